@@ -1,0 +1,56 @@
+//! The two shapes that an operator can have.
+//!
+//! Operators are synchronous and never wait: the pipeline around them owns tasks, motions and cancellation.
+//! Each call does a bounded amount of work, a few milliseconds where it can, so short queries get their turn.
+
+use std::sync::Arc;
+
+use memory::Account;
+use model::{Batch, Result};
+
+/// What any operator is made with, besides its plan node.
+#[derive(Clone)]
+pub struct Setup {
+    pub context: Arc<expr::Context>,
+    /// Metered for this operator alone.
+    pub memory: Account,
+    /// How many workers run the pipelines around it, at most.
+    pub workers: usize,
+}
+
+/// Turns batches into batches as they pass. Each worker has its own.
+pub trait Transform: Send {
+    /// Takes a batch. The pipeline then calls `pull` until that gives `None`.
+    fn push(&mut self, batch: Batch) -> Result<()>;
+
+    /// This worker's input has ended. The pipeline then calls `pull` until that gives `None`.
+    fn finish(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    /// An empty batch means "still working; call again".
+    fn pull(&mut self) -> Result<Option<Batch>>;
+}
+
+/// Takes all of its input before it outputs anything: it ends one pipeline and starts the next.
+pub trait Breaker: Send + Sync {
+    fn writer(self: Arc<Self>) -> Result<Box<dyn Writer>>;
+
+    /// Called after every writer has finished, once for each worker. The readers share the output between them.
+    fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>>;
+
+    /// Whether the output has an order, and so must be read by a single reader.
+    fn is_ordered(&self) -> bool {
+        false
+    }
+}
+
+pub trait Writer: Send {
+    fn push(&mut self, batch: Batch) -> Result<()>;
+    fn finish(self: Box<Self>) -> Result<()>;
+}
+
+pub trait Reader: Send {
+    /// An empty batch means "still working; call again".
+    fn next(&mut self) -> Result<Option<Batch>>;
+}

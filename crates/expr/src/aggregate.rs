@@ -1,0 +1,84 @@
+//! The aggregates that the executor computes.
+//!
+//! There are few, because the rest are arithmetic on these: the binder spells `avg` as a sum over a count. A
+//! two-stage aggregate is likewise two ordinary aggregates, so no hidden state crosses a motion.
+
+use model::Type;
+use serde::{Deserialize, Serialize};
+
+use crate::{Column, Expr};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AggregateFunction {
+    /// With no argument, the rows; with one, the rows where it is not NULL.
+    Count,
+    /// Adds up in the result's type, and fails with 22003 if that overflows. The argument has the result's scale:
+    /// any integer into `Int8` or `Decimal(38,0)`; `Decimal(p,s)` into `Decimal(38,s)`; others into their own type.
+    Sum,
+    /// For booleans this is `bool_and`, and `Max` is `bool_or`.
+    Min,
+    Max,
+    /// Any one of the values that are not NULL: for columns that the grouping keys determine.
+    AnyValue,
+    BitAnd,
+    BitOr,
+    /// Arguments: the text, and the delimiter that goes before it.
+    StringAgg,
+    /// Arguments: the fraction, which is the same throughout a group. The values are the one `order_by` key.
+    PercentileCont,
+    PercentileDisc,
+    /// No arguments. The values are the one `order_by` key.
+    Mode,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub function: AggregateFunction,
+    pub args: Vec<Expr>,
+    pub distinct: bool,
+    pub filter: Option<Expr>,
+    pub order_by: Vec<SortKey>,
+    pub ty: Type,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SortKey {
+    pub expr: Expr,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl Aggregate {
+    pub fn new(function: AggregateFunction, args: Vec<Expr>, ty: Type) -> Self {
+        Self { function, args, distinct: false, filter: None, order_by: Vec::new(), ty }
+    }
+
+    pub fn count_rows() -> Self {
+        Self::new(AggregateFunction::Count, Vec::new(), Type::Int8)
+    }
+
+    /// Whether results over parts of a group can be combined into the result over the whole.
+    pub fn is_decomposable(&self) -> bool {
+        use AggregateFunction::*;
+        match self.function {
+            Min | Max | AnyValue | BitAnd | BitOr => true,
+            Count | Sum => !self.distinct,
+            StringAgg | PercentileCont | PercentileDisc | Mode => false,
+        }
+    }
+
+    /// The aggregate that combines partial results. Over no rows at all, a combined `Count` is NULL and not 0.
+    pub fn combining(&self, partial: Column) -> Aggregate {
+        assert!(self.is_decomposable());
+        let function = if self.function == AggregateFunction::Count { AggregateFunction::Sum } else { self.function };
+        Aggregate::new(function, vec![partial.into()], self.ty)
+    }
+
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.args.iter().chain(&self.filter).chain(self.order_by.iter().map(|key| &key.expr))
+    }
+
+    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.args.iter_mut().chain(&mut self.filter).chain(self.order_by.iter_mut().map(|key| &mut key.expr))
+    }
+}

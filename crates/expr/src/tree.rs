@@ -1,0 +1,159 @@
+//! The typed expression tree. One tree serves the binder, the planner and the executor.
+
+use std::collections::BTreeSet;
+
+use model::{Type, Value};
+use serde::{Deserialize, Serialize};
+
+/// Names a column throughout one statement, so that moving an expression around a plan never renumbers it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ColumnId(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Column {
+    pub id: ColumnId,
+    pub ty: Type,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CompareOp {
+    Eq,
+    NotEq,
+    Lt,
+    LtEq,
+    Gt,
+    GtEq,
+    /// `IS NOT DISTINCT FROM`: equality in which NULL equals NULL.
+    NotDistinct,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Expr {
+    Column(Column),
+    Literal(Value, Type),
+    /// `$n`, from 1, while a statement is only being described. A statement that runs has literals instead.
+    Parameter(u16, Type),
+    /// `explicit` matters only for text that is too long: a CAST cuts it, an assignment refuses it.
+    Cast {
+        input: Box<Expr>,
+        to: Type,
+        explicit: bool,
+    },
+    /// A function or operator, with arguments already coerced to one of its overloads.
+    Call {
+        name: String,
+        args: Vec<Expr>,
+        ty: Type,
+    },
+    /// Both sides have one type, but for the length of a text type.
+    Compare(CompareOp, Box<Expr>, Box<Expr>),
+    And(Vec<Expr>),
+    Or(Vec<Expr>),
+    Not(Box<Expr>),
+    IsNull(Box<Expr>),
+    /// The items have the type of the value that is sought.
+    InList(Box<Expr>, Vec<Expr>),
+    /// The results all have one type. A branch is evaluated only for the rows that reach it.
+    Case {
+        branches: Vec<(Expr, Expr)>,
+        otherwise: Box<Expr>,
+    },
+    /// The arguments all have one type. Each is evaluated only for the rows that reach it.
+    Coalesce(Vec<Expr>),
+}
+
+impl From<Column> for Expr {
+    fn from(column: Column) -> Self {
+        Expr::Column(column)
+    }
+}
+
+impl Expr {
+    pub const TRUE: Expr = Expr::Literal(Value::Bool(true), Type::Bool);
+    pub const FALSE: Expr = Expr::Literal(Value::Bool(false), Type::Bool);
+
+    pub fn null(ty: Type) -> Expr {
+        Expr::Literal(Value::Null, ty)
+    }
+
+    pub fn bigint(value: i64) -> Expr {
+        Expr::Literal(Value::Int(value.into()), Type::Int8)
+    }
+
+    pub fn all(mut conjuncts: Vec<Expr>) -> Expr {
+        if conjuncts.len() > 1 { Expr::And(conjuncts) } else { conjuncts.pop().unwrap_or(Expr::TRUE) }
+    }
+
+    /// The parts that must all be true for this to be.
+    pub fn into_conjuncts(self) -> Vec<Expr> {
+        match self {
+            Expr::And(parts) => parts.into_iter().flat_map(Expr::into_conjuncts).collect(),
+            Expr::Literal(Value::Bool(true), _) => Vec::new(),
+            other => vec![other],
+        }
+    }
+
+    pub fn ty(&self) -> Type {
+        match self {
+            Expr::Column(column) => column.ty,
+            Expr::Literal(_, ty) | Expr::Parameter(_, ty) | Expr::Cast { to: ty, .. } | Expr::Call { ty, .. } => *ty,
+            Expr::Case { otherwise, .. } => otherwise.ty(),
+            Expr::Coalesce(args) => args[0].ty(),
+            Expr::Compare(..) | Expr::And(_) | Expr::Or(_) | Expr::Not(_) | Expr::IsNull(_) | Expr::InList(..) => {
+                Type::Bool
+            }
+        }
+    }
+
+    pub fn as_column(&self) -> Option<Column> {
+        if let Expr::Column(column) = self { Some(*column) } else { None }
+    }
+
+    pub fn children(&self) -> Vec<&Expr> {
+        match self {
+            Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..) => Vec::new(),
+            Expr::Cast { input, .. } | Expr::Not(input) | Expr::IsNull(input) => vec![input],
+            Expr::Call { args, .. } | Expr::And(args) | Expr::Or(args) | Expr::Coalesce(args) => args.iter().collect(),
+            Expr::Compare(_, left, right) => vec![left, right],
+            Expr::InList(sought, items) => [&**sought].into_iter().chain(items).collect(),
+            Expr::Case { branches, otherwise } => {
+                branches.iter().flat_map(|(when, then)| [when, then]).chain([&**otherwise]).collect()
+            }
+        }
+    }
+
+    pub fn children_mut(&mut self) -> Vec<&mut Expr> {
+        match self {
+            Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..) => Vec::new(),
+            Expr::Cast { input, .. } | Expr::Not(input) | Expr::IsNull(input) => vec![input],
+            Expr::Call { args, .. } | Expr::And(args) | Expr::Or(args) | Expr::Coalesce(args) => {
+                args.iter_mut().collect()
+            }
+            Expr::Compare(_, left, right) => vec![left, right],
+            Expr::InList(sought, items) => [&mut **sought].into_iter().chain(items).collect(),
+            Expr::Case { branches, otherwise } => {
+                branches.iter_mut().flat_map(|(when, then)| [when, then]).chain([&mut **otherwise]).collect()
+            }
+        }
+    }
+
+    /// Visits every node, parents first.
+    pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Expr)) {
+        visitor(self);
+        self.children().into_iter().for_each(|child| child.visit(visitor));
+    }
+
+    pub fn columns(&self) -> BTreeSet<ColumnId> {
+        let mut columns = BTreeSet::new();
+        self.visit(&mut |expr| columns.extend(expr.as_column().map(|column| column.id)));
+        columns
+    }
+
+    /// Replaces each node for which `replacement` has one, parents first, and does not look inside replacements.
+    pub fn replace(&mut self, replacement: &mut impl FnMut(&Expr) -> Option<Expr>) {
+        match replacement(self) {
+            Some(new) => *self = new,
+            None => self.children_mut().into_iter().for_each(|child| child.replace(replacement)),
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The unit in which rows move: a few thousand rows, column by column.
+
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::compute;
+use arrow::datatypes::*;
+
+use crate::{Interval, Layout, Numeric, Result, Value};
+
+/// Producers aim for this many rows in a batch, so that its columns stay in the processor's cache ...
+pub const BATCH_ROWS: usize = 4096;
+/// ... and for no more than this many bytes, unless one row is larger.
+pub const BATCH_BYTES: usize = 512 << 10;
+
+/// Text as positions in a shared `StringArray`: a file's dictionary, or a column of a join's build side.
+///
+/// NULLs are in the keys, never only in the values. Values may repeat, and may far outnumber the keys, so
+/// whatever keeps a batch calls [`Batch::flatten`] first.
+pub type TextDictionary = DictionaryArray<UInt32Type>;
+
+#[derive(Clone, Debug)]
+pub struct Batch {
+    columns: Vec<ArrayRef>,
+    /// Kept apart, because `count(*)` reads rows without columns.
+    rows: usize,
+}
+
+impl Batch {
+    pub fn new(columns: Vec<ArrayRef>, rows: usize) -> Self {
+        debug_assert!(columns.iter().all(|column| column.len() == rows), "a batch's columns differ in length");
+        Self { columns, rows }
+    }
+
+    pub fn empty(layouts: &[Layout]) -> Self {
+        Self::new(layouts.iter().map(|layout| new_empty_array(&layout.data_type())).collect(), 0)
+    }
+
+    pub fn from_rows(layouts: &[Layout], rows: &[Vec<Value>]) -> Self {
+        let column = |(i, &layout): (usize, &Layout)| Value::to_array(layout, rows.iter().map(|row| &row[i]));
+        Self::new(layouts.iter().enumerate().map(column).collect(), rows.len())
+    }
+
+    pub fn row(&self, row: usize) -> Vec<Value> {
+        self.columns.iter().map(|column| Value::from_array(column, row)).collect()
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn columns(&self) -> &[ArrayRef] {
+        &self.columns
+    }
+
+    pub fn column(&self, position: usize) -> &ArrayRef {
+        &self.columns[position]
+    }
+
+    pub fn into_columns(self) -> Vec<ArrayRef> {
+        self.columns
+    }
+
+    /// The memory that holding this batch keeps alive, including what a slice or a dictionary only points into.
+    pub fn held_bytes(&self) -> usize {
+        self.columns.iter().map(|column| column.get_array_memory_size()).sum()
+    }
+
+    /// The bytes that these rows would take if they were copied out flat.
+    pub fn flat_bytes(&self) -> usize {
+        self.columns.iter().map(|column| flat_bytes(column)).sum()
+    }
+
+    #[must_use]
+    pub fn project(&self, positions: &[usize]) -> Self {
+        Self::new(positions.iter().map(|&i| self.columns[i].clone()).collect(), self.rows)
+    }
+
+    #[must_use]
+    pub fn slice(&self, offset: usize, rows: usize) -> Self {
+        Self::new(self.columns.iter().map(|column| column.slice(offset, rows)).collect(), rows)
+    }
+
+    /// Keeps the rows for which `keep` is true, and neither false nor NULL.
+    pub fn filter(&self, keep: &BooleanArray) -> Result<Self> {
+        let predicate = compute::FilterBuilder::new(keep).optimize().build();
+        let columns = self.columns.iter().map(|column| predicate.filter(column)).collect::<Result<_, _>>()?;
+        Ok(Self::new(columns, predicate.count()))
+    }
+
+    /// The rows at these positions; a NULL position gives a row of NULLs.
+    pub fn take(&self, positions: &UInt32Array) -> Result<Self> {
+        Ok(Self::new(compute::take_arrays(&self.columns, positions, None)?, positions.len()))
+    }
+
+    pub fn flatten(&self) -> Result<Self> {
+        Ok(Self::new(self.columns.iter().map(flatten).collect::<Result<_>>()?, self.rows))
+    }
+
+    /// Joins one or more batches end to end, flat.
+    pub fn concat(batches: &[Batch]) -> Result<Self> {
+        let column = |i: usize| {
+            let parts = batches.iter().map(|batch| flatten(&batch.columns[i])).collect::<Result<Vec<_>>>()?;
+            Ok(compute::concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+        };
+        let columns = (0..batches[0].columns.len()).map(column).collect::<Result<_>>()?;
+        Ok(Self::new(columns, batches.iter().map(Batch::rows).sum()))
+    }
+}
+
+/// Turns a [`TextDictionary`] into a `StringArray`, and leaves any other array as it is.
+pub fn flatten(array: &ArrayRef) -> Result<ArrayRef> {
+    match array.as_dictionary_opt::<UInt32Type>() {
+        Some(dictionary) => Ok(compute::take(dictionary.values(), dictionary.keys(), None)?),
+        None => Ok(array.clone()),
+    }
+}
+
+pub fn flat_bytes(array: &dyn Array) -> usize {
+    let span = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize;
+    let variable = if let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() {
+        let offsets = dictionary.values().as_string::<i32>().value_offsets();
+        dictionary.keys().iter().flatten().map(|key| span(&offsets[key as usize..key as usize + 2])).sum()
+    } else if let Some(text) = array.as_string_opt::<i32>() {
+        span(text.value_offsets())
+    } else if let Some(bytes) = array.as_binary_opt::<i32>() {
+        span(bytes.value_offsets())
+    } else {
+        return array.data_type().primitive_width().map_or(array.len().div_ceil(8), |width| width * array.len());
+    };
+    variable + 4 * array.len()
+}
+
+/// A stand-in whose bits hash, equate and order (floats by `total_cmp`) as the array's SQL values do.
+///
+/// It is for use as a key only: `1.0` and `1.00`, or `1 day` and `24 hours`, cannot be told apart afterwards.
+pub fn comparable(array: &ArrayRef) -> ArrayRef {
+    match Layout::of(array) {
+        // Adding zero turns -0 into 0.
+        Layout::F32 => {
+            let floats = array.as_primitive::<Float32Type>();
+            Arc::new(floats.unary::<_, Float32Type>(|v| if v.is_nan() { f32::NAN } else { v + 0.0 }))
+        }
+        Layout::F64 => {
+            let floats = array.as_primitive::<Float64Type>();
+            Arc::new(floats.unary::<_, Float64Type>(|v| if v.is_nan() { f64::NAN } else { v + 0.0 }))
+        }
+        Layout::Numeric => {
+            let numerics = array.as_primitive::<Decimal256Type>();
+            Arc::new(numerics.unary::<_, Decimal256Type>(|v| Numeric::unpack(v).comparable()))
+        }
+        Layout::Interval => {
+            let intervals = array.as_primitive::<IntervalMonthDayNanoType>();
+            Arc::new(intervals.unary::<_, Decimal128Type>(|v| Interval::unpack(v).comparable()))
+        }
+        _ => array.clone(),
+    }
+}

@@ -1,0 +1,32 @@
+//! Declares a request that one process can make of another. The interconnect carries it.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// `host:port`.
+pub type Address = String;
+
+/// Each lane has its own connection to a peer, so a heartbeat or a cancel never queues behind bulk data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// Heartbeats, votes and commits: small and urgent.
+    Control,
+    /// A primary's log, on its way to the mirror.
+    Log,
+    /// Whole files.
+    Files,
+    /// Plans, and their cancellation.
+    Queries,
+    /// The rows of motions.
+    Rows,
+}
+
+/// Calls are encoded by postcard. Hold bulk data as `bytes::Bytes`, which is copied whole and not byte by byte.
+pub trait Call: Serialize + DeserializeOwned + Send + 'static {
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+    /// Unique among calls; it names the handler on the wire.
+    const NAME: &'static str;
+    const LANE: Lane;
+    /// Whether the handler is dropped when the caller gives up or is lost. Otherwise it runs to its end.
+    const CANCELLABLE: bool = false;
+}

@@ -1,0 +1,204 @@
+//! An error gives programs a SQLSTATE, and gives people the fact and a next step.
+
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = SqlError> = std::result::Result<T, E>;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SqlState([u8; 5]);
+
+/// PostgreSQL's codes, in its order.
+impl SqlState {
+    pub const SUCCESSFUL_COMPLETION: Self = Self(*b"00000");
+    pub const WARNING: Self = Self(*b"01000");
+    pub const CONNECTION_FAILURE: Self = Self(*b"08006");
+    pub const TRANSACTION_RESOLUTION_UNKNOWN: Self = Self(*b"08007");
+    pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
+    pub const FEATURE_NOT_SUPPORTED: Self = Self(*b"0A000");
+    pub const CARDINALITY_VIOLATION: Self = Self(*b"21000");
+    pub const STRING_DATA_RIGHT_TRUNCATION: Self = Self(*b"22001");
+    pub const NUMERIC_VALUE_OUT_OF_RANGE: Self = Self(*b"22003");
+    pub const NULL_VALUE_NOT_ALLOWED: Self = Self(*b"22004");
+    pub const INVALID_DATETIME_FORMAT: Self = Self(*b"22007");
+    pub const DATETIME_FIELD_OVERFLOW: Self = Self(*b"22008");
+    pub const INVALID_TIME_ZONE_DISPLACEMENT_VALUE: Self = Self(*b"22009");
+    pub const SUBSTRING_ERROR: Self = Self(*b"22011");
+    pub const DIVISION_BY_ZERO: Self = Self(*b"22012");
+    pub const INVALID_PRECEDING_OR_FOLLOWING_SIZE: Self = Self(*b"22013");
+    pub const INVALID_ARGUMENT_FOR_NTILE: Self = Self(*b"22014");
+    pub const INTERVAL_FIELD_OVERFLOW: Self = Self(*b"22015");
+    pub const INVALID_ARGUMENT_FOR_NTH_VALUE: Self = Self(*b"22016");
+    pub const INVALID_REGULAR_EXPRESSION: Self = Self(*b"2201B");
+    pub const INVALID_ARGUMENT_FOR_LOG: Self = Self(*b"2201E");
+    pub const INVALID_ARGUMENT_FOR_POWER_FUNCTION: Self = Self(*b"2201F");
+    pub const INVALID_ARGUMENT_FOR_WIDTH_BUCKET: Self = Self(*b"2201G");
+    pub const INVALID_ROW_COUNT_IN_LIMIT: Self = Self(*b"2201W");
+    pub const INVALID_ROW_COUNT_IN_OFFSET: Self = Self(*b"2201X");
+    pub const CHARACTER_NOT_IN_REPERTOIRE: Self = Self(*b"22021");
+    pub const INVALID_PARAMETER_VALUE: Self = Self(*b"22023");
+    pub const INVALID_ESCAPE_SEQUENCE: Self = Self(*b"22025");
+    pub const INVALID_TEXT_REPRESENTATION: Self = Self(*b"22P02");
+    pub const INVALID_BINARY_REPRESENTATION: Self = Self(*b"22P03");
+    pub const BAD_COPY_FILE_FORMAT: Self = Self(*b"22P04");
+    pub const NOT_NULL_VIOLATION: Self = Self(*b"23502");
+    pub const CHECK_VIOLATION: Self = Self(*b"23514");
+    pub const ACTIVE_SQL_TRANSACTION: Self = Self(*b"25001");
+    pub const READ_ONLY_SQL_TRANSACTION: Self = Self(*b"25006");
+    pub const NO_ACTIVE_SQL_TRANSACTION: Self = Self(*b"25P01");
+    pub const IN_FAILED_SQL_TRANSACTION: Self = Self(*b"25P02");
+    pub const INVALID_SQL_STATEMENT_NAME: Self = Self(*b"26000");
+    pub const DEPENDENT_OBJECTS_STILL_EXIST: Self = Self(*b"2BP01");
+    pub const INVALID_CURSOR_NAME: Self = Self(*b"34000");
+    pub const INVALID_SAVEPOINT_SPECIFICATION: Self = Self(*b"3B001");
+    pub const INVALID_SCHEMA_NAME: Self = Self(*b"3F000");
+    pub const SERIALIZATION_FAILURE: Self = Self(*b"40001");
+    pub const DEADLOCK_DETECTED: Self = Self(*b"40P01");
+    pub const INSUFFICIENT_PRIVILEGE: Self = Self(*b"42501");
+    pub const SYNTAX_ERROR: Self = Self(*b"42601");
+    pub const DUPLICATE_COLUMN: Self = Self(*b"42701");
+    pub const AMBIGUOUS_COLUMN: Self = Self(*b"42702");
+    pub const UNDEFINED_COLUMN: Self = Self(*b"42703");
+    pub const UNDEFINED_OBJECT: Self = Self(*b"42704");
+    pub const DUPLICATE_ALIAS: Self = Self(*b"42712");
+    pub const AMBIGUOUS_FUNCTION: Self = Self(*b"42725");
+    pub const GROUPING_ERROR: Self = Self(*b"42803");
+    pub const DATATYPE_MISMATCH: Self = Self(*b"42804");
+    pub const WRONG_OBJECT_TYPE: Self = Self(*b"42809");
+    pub const CANNOT_COERCE: Self = Self(*b"42846");
+    pub const UNDEFINED_FUNCTION: Self = Self(*b"42883");
+    pub const UNDEFINED_TABLE: Self = Self(*b"42P01");
+    pub const UNDEFINED_PARAMETER: Self = Self(*b"42P02");
+    pub const DUPLICATE_CURSOR: Self = Self(*b"42P03");
+    pub const DUPLICATE_PREPARED_STATEMENT: Self = Self(*b"42P05");
+    pub const DUPLICATE_SCHEMA: Self = Self(*b"42P06");
+    pub const DUPLICATE_TABLE: Self = Self(*b"42P07");
+    pub const INVALID_COLUMN_REFERENCE: Self = Self(*b"42P10");
+    pub const INVALID_TABLE_DEFINITION: Self = Self(*b"42P16");
+    pub const INDETERMINATE_DATATYPE: Self = Self(*b"42P18");
+    pub const INVALID_RECURSION: Self = Self(*b"42P19");
+    pub const WINDOWING_ERROR: Self = Self(*b"42P20");
+    pub const DISK_FULL: Self = Self(*b"53100");
+    pub const OUT_OF_MEMORY: Self = Self(*b"53200");
+    pub const TOO_MANY_CONNECTIONS: Self = Self(*b"53300");
+    pub const PROGRAM_LIMIT_EXCEEDED: Self = Self(*b"54000");
+    pub const STATEMENT_TOO_COMPLEX: Self = Self(*b"54001");
+    pub const TOO_MANY_COLUMNS: Self = Self(*b"54011");
+    pub const OBJECT_NOT_IN_PREREQUISITE_STATE: Self = Self(*b"55000");
+    pub const CANT_CHANGE_RUNTIME_PARAM: Self = Self(*b"55P02");
+    pub const LOCK_NOT_AVAILABLE: Self = Self(*b"55P03");
+    pub const QUERY_CANCELED: Self = Self(*b"57014");
+    pub const ADMIN_SHUTDOWN: Self = Self(*b"57P01");
+    pub const CANNOT_CONNECT_NOW: Self = Self(*b"57P03");
+    pub const IO_ERROR: Self = Self(*b"58030");
+    pub const CONFIG_FILE_ERROR: Self = Self(*b"F0000");
+    pub const INTERNAL_ERROR: Self = Self(*b"XX000");
+    pub const DATA_CORRUPTED: Self = Self(*b"XX001");
+
+    pub fn as_str(&self) -> &str {
+        std::str::from_utf8(&self.0).unwrap_or("XX000")
+    }
+}
+
+impl fmt::Debug for SqlState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.as_str())
+    }
+}
+
+/// Boxed, so that a `Result` in an inner loop stays small.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SqlError(Box<Fields>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fields {
+    pub state: SqlState,
+    pub message: String,
+    pub detail: Option<String>,
+    pub hint: Option<String>,
+    /// Where it happened, such as the line and column of a COPY.
+    pub context: Option<String>,
+}
+
+impl SqlError {
+    pub fn new(state: SqlState, message: impl Into<String>) -> Self {
+        Self(Box::new(Fields { state, message: message.into(), detail: None, hint: None, context: None }))
+    }
+
+    #[must_use]
+    pub fn detail(mut self, detail: impl Into<String>) -> Self {
+        self.0.detail = Some(detail.into());
+        self
+    }
+
+    #[must_use]
+    pub fn hint(mut self, hint: impl Into<String>) -> Self {
+        self.0.hint = Some(hint.into());
+        self
+    }
+
+    #[must_use]
+    pub fn context(mut self, context: impl Into<String>) -> Self {
+        self.0.context = Some(context.into());
+        self
+    }
+
+    pub fn unsupported(what: impl fmt::Display) -> Self {
+        Self::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
+    }
+
+    /// A bug in Ledgerline. It fails one statement rather than the process.
+    pub fn internal(message: impl Into<String>) -> Self {
+        Self::new(SqlState::INTERNAL_ERROR, message)
+    }
+
+    /// Bytes that fail their checksum or cannot be decoded.
+    pub fn corrupted(message: impl Into<String>) -> Self {
+        Self::new(SqlState::DATA_CORRUPTED, message)
+    }
+
+    /// The membership changed, or a peer was lost, under a statement. Drivers read 40001 as "safe to repeat".
+    pub fn interrupted(message: impl Into<String>) -> Self {
+        Self::new(SqlState::SERIALIZATION_FAILURE, message)
+            .detail("The transaction was rolled back.")
+            .hint("Run the transaction again; failover finishes within a minute.")
+    }
+
+    pub fn unavailable(site: crate::Site) -> Self {
+        Self::new(SqlState::CANNOT_CONNECT_NOW, format!("{site} is unavailable"))
+            .hint("`ledgerline status` shows which processes are down.")
+    }
+}
+
+impl std::ops::Deref for SqlError {
+    type Target = Fields;
+
+    fn deref(&self) -> &Fields {
+        &self.0
+    }
+}
+
+impl fmt::Display for SqlError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({})", self.message, self.state.as_str())
+    }
+}
+
+impl std::error::Error for SqlError {}
+
+impl From<io::Error> for SqlError {
+    fn from(error: io::Error) -> Self {
+        let state = match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => SqlState::DISK_FULL,
+            _ => SqlState::IO_ERROR,
+        };
+        Self::new(state, error.to_string())
+    }
+}
+
+impl From<arrow::error::ArrowError> for SqlError {
+    fn from(error: arrow::error::ArrowError) -> Self {
+        Self::internal(error.to_string())
+    }
+}

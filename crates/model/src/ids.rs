@@ -1,0 +1,113 @@
+//! Each kind of number has its own type, so that an epoch is never compared with a term.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl $name {
+            #[must_use]
+            pub fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+id! {
+    /// Drawn at random when a cluster is made. Folders and connections carry it, so two clusters never mix.
+    ClusterId(u64)
+}
+id! {
+    /// A machine's position in the cluster's configuration.
+    HostId(u16)
+}
+id! {
+    /// A slice of every table. Segments are numbered from 0.
+    SegmentId(u16)
+}
+id! {
+    /// Rises whenever a segment's primary or mirror changes or restarts.
+    Epoch(u64)
+}
+id! {
+    /// Rises whenever the coordinators elect a leader.
+    Term(u64)
+}
+id! {
+    /// The order in which transactions committed. A snapshot is one of these.
+    CommitNumber(u64)
+}
+id! {
+    /// A statement's position in its transaction.
+    StatementNumber(u32)
+}
+id! {
+    /// A schema, table or view, whatever its name is at the moment.
+    ObjectId(u64)
+}
+id! {
+    /// A table's rows. TRUNCATE gives the table new storage, so older snapshots keep reading the old one.
+    StorageId(u64)
+}
+id! {
+    /// A column's identity in its table. It survives renames and is never reused after a drop.
+    ColumnNumber(u16)
+}
+id! {
+    /// One motion in a query's plan.
+    MotionId(u16)
+}
+
+/// A transaction. It can commit only in the term in which it began.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxnId {
+    pub term: Term,
+    pub sequence: u64,
+}
+
+/// One attempt at running a plan. A query that is run again gets a new id, so rows of two attempts never meet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct QueryId {
+    pub term: Term,
+    pub sequence: u64,
+}
+
+/// Where a part of a plan runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Site {
+    Coordinator,
+    Segment(SegmentId),
+}
+
+impl fmt::Display for TxnId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.term, self.sequence)
+    }
+}
+
+impl fmt::Display for QueryId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.term, self.sequence)
+    }
+}
+
+impl fmt::Display for Site {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Site::Coordinator => write!(f, "the coordinator"),
+            Site::Segment(segment) => write!(f, "segment {segment}"),
+        }
+    }
+}

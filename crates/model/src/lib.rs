@@ -1,0 +1,21 @@
+//! The vocabulary that every other crate shares. Nothing here touches a socket or a clock.
+
+pub mod batch;
+pub mod call;
+pub mod catalog;
+pub mod distribution;
+mod error;
+mod ids;
+mod lock;
+mod snapshot;
+pub mod statistics;
+mod types;
+mod value;
+
+pub use batch::Batch;
+pub use error::{Result, SqlError, SqlState};
+pub use ids::*;
+pub use lock::LockMode;
+pub use snapshot::{OwnWrites, SegmentStamp};
+pub use types::{Layout, Type};
+pub use value::{Interval, Numeric, Value};

@@ -1,0 +1,30 @@
+//! What a statement tells a segment about the data that it must see.
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{CommitNumber, Epoch, StatementNumber, Term, TxnId};
+
+/// A snapshot as one segment needs it. A copy that cannot show exactly this refuses; it never shows less.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SegmentStamp {
+    pub term: Term,
+    pub epoch: Epoch,
+    /// Everything committed up to here is visible, and nothing later.
+    pub snapshot: CommitNumber,
+    /// The last commit up to `snapshot` that touched this segment.
+    pub last_commit: CommitNumber,
+    /// Present once the transaction has begun to write.
+    pub own: Option<OwnWrites>,
+}
+
+/// A transaction's uncommitted work on one segment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OwnWrites {
+    pub txn: TxnId,
+    /// The number under which the present statement writes. It does not see those writes itself.
+    pub current: StatementNumber,
+    /// Exactly the earlier statements that wrote here and were not rolled back. A primary that lacks one of
+    /// them has restarted since, and must fail the transaction; work of any other statement is ignored.
+    pub earlier: RoaringBitmap,
+}

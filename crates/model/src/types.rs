@@ -1,0 +1,162 @@
+//! SQL's types, and the few physical layouts that hold them.
+//!
+//! Plans carry a [`Type`] for every column, so an Arrow array is only a container: a date is an `Int32Array`,
+//! and `numeric(9,2)` is an `Int64Array` of cents. Operators, files and the wire know layouts and no types.
+
+use std::fmt;
+
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, IntervalUnit};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Type {
+    /// A quoted literal, NULL or parameter that has not met its context yet. No finished plan holds one.
+    Unknown,
+    Bool,
+    Int2,
+    Int4,
+    Int8,
+    Float4,
+    Float8,
+    /// A `numeric` whose values all have one scale: declared `numeric(p,s)`, or derived by exact arithmetic.
+    /// Every value is below `10^precision` units, which lets most arithmetic skip its overflow check.
+    Decimal {
+        precision: u8,
+        scale: u8,
+    },
+    /// A `numeric` whose values each have their own scale, such as a quotient.
+    Numeric,
+    Text,
+    Varchar(Option<u32>),
+    /// Held without its trailing blanks, which come back on output.
+    Char(Option<u32>),
+    /// Days since 1970-01-01.
+    Date,
+    /// Microseconds since midnight.
+    Time,
+    /// Microseconds since 1970-01-01 00:00.
+    Timestamp,
+    /// Microseconds since 1970-01-01 00:00 UTC.
+    TimestampTz,
+    Interval,
+    Uuid,
+    Bytea,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Layout {
+    Bool,
+    I16,
+    I32,
+    I64,
+    /// A `Decimal128Array` with Arrow's default precision and scale, which mean nothing here.
+    I128,
+    F32,
+    F64,
+    /// A `Decimal256Array` of packed [`crate::Numeric`]s. Its bits do not compare as its values do.
+    Numeric,
+    /// An `IntervalMonthDayNanoArray` of packed [`crate::Interval`]s. Its bits do not compare as its values do.
+    Interval,
+    /// A `StringArray` or a [`crate::batch::TextDictionary`]; one column may switch from batch to batch.
+    Text,
+    /// A `BinaryArray`.
+    Bytes,
+}
+
+impl Type {
+    pub const MAX_PRECISION: u8 = 38;
+    /// The widest decimal that is held in 64 bits.
+    pub const NARROW_PRECISION: u8 = 18;
+
+    pub fn layout(self) -> Layout {
+        match self {
+            Type::Bool => Layout::Bool,
+            Type::Int2 => Layout::I16,
+            Type::Int4 | Type::Date => Layout::I32,
+            Type::Int8 | Type::Time | Type::Timestamp | Type::TimestampTz => Layout::I64,
+            Type::Decimal { precision, .. } if precision <= Self::NARROW_PRECISION => Layout::I64,
+            Type::Decimal { .. } => Layout::I128,
+            Type::Float4 => Layout::F32,
+            Type::Float8 => Layout::F64,
+            Type::Numeric => Layout::Numeric,
+            Type::Interval => Layout::Interval,
+            Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) => Layout::Text,
+            Type::Uuid | Type::Bytea => Layout::Bytes,
+        }
+    }
+
+    pub fn is_integer(self) -> bool {
+        matches!(self, Type::Int2 | Type::Int4 | Type::Int8)
+    }
+
+    /// Whether values are exact numbers. These all hash alike when they are equal.
+    pub fn is_exact_number(self) -> bool {
+        self.is_integer() || matches!(self, Type::Decimal { .. } | Type::Numeric)
+    }
+}
+
+impl Layout {
+    pub fn data_type(self) -> DataType {
+        match self {
+            Layout::Bool => DataType::Boolean,
+            Layout::I16 => DataType::Int16,
+            Layout::I32 => DataType::Int32,
+            Layout::I64 => DataType::Int64,
+            Layout::I128 => Decimal128Type::DATA_TYPE,
+            Layout::F32 => DataType::Float32,
+            Layout::F64 => DataType::Float64,
+            Layout::Numeric => Decimal256Type::DATA_TYPE,
+            Layout::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
+            Layout::Text => DataType::Utf8,
+            Layout::Bytes => DataType::Binary,
+        }
+    }
+
+    pub fn of(array: &dyn arrow::array::Array) -> Layout {
+        match array.data_type() {
+            DataType::Boolean => Layout::Bool,
+            DataType::Int16 => Layout::I16,
+            DataType::Int32 => Layout::I32,
+            DataType::Int64 => Layout::I64,
+            DataType::Decimal128(..) => Layout::I128,
+            DataType::Float32 => Layout::F32,
+            DataType::Float64 => Layout::F64,
+            DataType::Decimal256(..) => Layout::Numeric,
+            DataType::Interval(_) => Layout::Interval,
+            DataType::Utf8 | DataType::Dictionary(..) => Layout::Text,
+            DataType::Binary => Layout::Bytes,
+            other => unreachable!("no Ledgerline type is held as {other}"),
+        }
+    }
+
+    /// The bytes that one value takes, if that is a fixed whole number.
+    pub fn width(self) -> Option<usize> {
+        self.data_type().primitive_width()
+    }
+}
+
+/// The name that PostgreSQL's messages use.
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Type::Unknown => "unknown",
+            Type::Bool => "boolean",
+            Type::Int2 => "smallint",
+            Type::Int4 => "integer",
+            Type::Int8 => "bigint",
+            Type::Float4 => "real",
+            Type::Float8 => "double precision",
+            Type::Decimal { .. } | Type::Numeric => "numeric",
+            Type::Text => "text",
+            Type::Varchar(_) => "character varying",
+            Type::Char(_) => "character",
+            Type::Date => "date",
+            Type::Time => "time without time zone",
+            Type::Timestamp => "timestamp without time zone",
+            Type::TimestampTz => "timestamp with time zone",
+            Type::Interval => "interval",
+            Type::Uuid => "uuid",
+            Type::Bytea => "bytea",
+        })
+    }
+}

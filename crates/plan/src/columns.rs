@@ -1,0 +1,26 @@
+//! The register of a statement's columns.
+
+use expr::{Column, ColumnId};
+use model::Type;
+
+/// Hands out column ids, and remembers a name for each, which only EXPLAIN uses.
+#[derive(Clone, Debug, Default)]
+pub struct Columns {
+    names: Vec<String>,
+}
+
+impl Columns {
+    pub fn add(&mut self, name: impl Into<String>, ty: Type) -> Column {
+        self.names.push(name.into());
+        Column { id: ColumnId(self.names.len() as u32 - 1), ty }
+    }
+
+    /// A new column with the name and type of an old one.
+    pub fn add_like(&mut self, column: Column) -> Column {
+        self.add(self.name(column.id).to_owned(), column.ty)
+    }
+
+    pub fn name(&self, id: ColumnId) -> &str {
+        &self.names[id.0 as usize]
+    }
+}

@@ -1,0 +1,14 @@
+//! What passes between the binder, the planner and the executor.
+//!
+//! The binder turns SQL into a [`logical`] plan, which says what to compute. The planner turns that into a
+//! [`physical`] plan, which says how and where. Every site runs its share of the same physical plan.
+
+mod columns;
+mod copy;
+pub mod logical;
+pub mod physical;
+mod window;
+
+pub use columns::Columns;
+pub use copy::{CopyFormat, CopyOptions};
+pub use window::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};

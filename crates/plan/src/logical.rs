@@ -1,0 +1,314 @@
+//! What a statement computes, with no thought of where.
+//!
+//! Expressions hold no subqueries. The binder turns each into a [`JoinKind::Single`] or [`JoinKind::Mark`] join
+//! whose right side may use the left side's columns, as a LATERAL item may. Such a join is *dependent*. The
+//! planner's first step removes every dependency.
+
+use std::sync::Arc;
+
+use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
+use model::catalog::{Table, TableColumn};
+use model::{SqlError, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::{Columns, CopyOptions, Window};
+
+/// A plan, and which of its columns the client gets, under which names.
+#[derive(Clone, Debug)]
+pub struct Query {
+    /// If the result is ordered, this is a [`Logical::Sort`], under nothing but limits and projections.
+    pub root: Logical,
+    pub outputs: Vec<(String, Column)>,
+    pub columns: Columns,
+}
+
+/// Each column is made by exactly one node of a plan.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Logical {
+    Scan(Scan),
+    /// `SELECT` without `FROM` reads one row of no columns.
+    Values {
+        columns: Vec<Column>,
+        rows: Vec<Vec<Expr>>,
+    },
+    /// The rows that the client sends to a COPY.
+    CopyIn(CopyIn),
+    /// Repeats each input row for each value of a series.
+    Series {
+        input: Box<Logical>,
+        series: Series,
+    },
+    Filter {
+        input: Box<Logical>,
+        predicate: Expr,
+    },
+    /// Outputs only these columns. One that is passed through keeps its id, and is its own expression.
+    Project {
+        input: Box<Logical>,
+        exprs: Vec<(Column, Expr)>,
+    },
+    Join {
+        kind: JoinKind,
+        left: Box<Logical>,
+        right: Box<Logical>,
+        condition: Expr,
+    },
+    /// Outputs the keys, then the aggregates. Without keys it outputs one row, even for no input.
+    Aggregate {
+        input: Box<Logical>,
+        keys: Vec<Column>,
+        aggregates: Vec<(Column, Aggregate)>,
+    },
+    /// Several groupings of one input. Outputs `keys`' new columns, then `set_number`, then the aggregates.
+    GroupingSets {
+        input: Box<Logical>,
+        /// Each new column is its input column, or NULL in a set that leaves it out.
+        keys: Vec<(Column, Column)>,
+        /// Positions in `keys`. An empty set outputs one row, even for no input.
+        sets: Vec<Vec<usize>>,
+        /// The `Int4` position in `sets`, from which `GROUPING()` is computed.
+        set_number: Column,
+        aggregates: Vec<(Column, Aggregate)>,
+    },
+    Window {
+        input: Box<Logical>,
+        window: Window,
+    },
+    Sort {
+        input: Box<Logical>,
+        keys: Vec<SortKey>,
+    },
+    /// Takes rows in order if its input is a sort, with nothing but projections between.
+    Limit {
+        input: Box<Logical>,
+        offset: u64,
+        limit: Option<u64>,
+    },
+    /// Each input names its columns that become `columns`. The other set operations are built on this and grouping.
+    UnionAll {
+        columns: Vec<Column>,
+        inputs: Vec<(Logical, Vec<Column>)>,
+    },
+    /// Computes `definition` once, for the [`Logical::CteScan`]s in `body`, whose rows it outputs.
+    With {
+        cte: CteId,
+        definition: Box<Logical>,
+        body: Box<Logical>,
+    },
+    /// Pairs each new column with a column of the definition, or of the enclosing [`Logical::Recursive`].
+    CteScan {
+        cte: CteId,
+        columns: Vec<(Column, ColumnId)>,
+    },
+    /// Outputs `seed`, then `step` over the previous round's rows (its scan of `cte`) until a round is empty.
+    Recursive {
+        cte: CteId,
+        columns: Vec<Column>,
+        seed: (Box<Logical>, Vec<Column>),
+        step: (Box<Logical>, Vec<Column>),
+        distinct: bool,
+    },
+    /// Deletes the rows that a [`Scan`] below named, and passes on one input row for each row deleted.
+    /// An UPDATE is an `Insert` over a `Project` over a `Delete`.
+    Delete {
+        input: Box<Logical>,
+        table: Arc<Table>,
+        segment_id: Column,
+        row_id: Column,
+    },
+    /// Stores `values`, one for each of the table's columns, and passes its input on.
+    Insert {
+        input: Box<Logical>,
+        table: Arc<Table>,
+        values: Vec<Column>,
+        checks: Vec<Check>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CteId(pub u32);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scan {
+    pub table: Arc<Table>,
+    /// The name that the query gave it.
+    pub alias: String,
+    pub columns: Vec<(Column, ScanColumn)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ScanColumn {
+    Stored(TableColumn),
+    /// `gp_segment_id`, an `Int4`.
+    SegmentId,
+    /// An `Int8` that names a row on its segment, for the length of one statement.
+    RowId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CopyIn {
+    pub table_name: String,
+    /// With their names, for error messages.
+    pub columns: Vec<(Column, String)>,
+    pub options: CopyOptions,
+}
+
+/// `generate_series` of integers, decimals or timestamps. `start` and `stop` have the column's type.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Series {
+    pub column: Column,
+    pub start: Expr,
+    pub stop: Expr,
+    /// Of the column's type too, or an interval.
+    pub step: Expr,
+}
+
+/// NOT NULL or CHECK: a row for which `violated` is true fails the statement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Check {
+    pub violated: Expr,
+    pub error: SqlError,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+    /// The left rows that have a match.
+    Semi,
+    /// The left rows that have none.
+    Anti,
+    /// A left join that fails with 21000 if a left row has two matches: a scalar subquery.
+    Single,
+    /// Each left row, with `test` ORed over its matches in three-valued logic, or false if it has none.
+    /// `test` is true for EXISTS, and the comparison for IN and ANY.
+    Mark {
+        mark: Column,
+        test: Expr,
+    },
+}
+
+impl Logical {
+    /// One row of no columns.
+    pub fn unit() -> Logical {
+        Logical::Values { columns: Vec::new(), rows: vec![Vec::new()] }
+    }
+
+    /// Rows that the coordinator already has, such as those of a system view.
+    pub fn constant(columns: Vec<Column>, rows: Vec<Vec<Value>>) -> Logical {
+        let literals = |row: Vec<Value>| row.into_iter().zip(&columns).map(|(v, c)| Expr::Literal(v, c.ty)).collect();
+        let rows = rows.into_iter().map(literals).collect();
+        Logical::Values { columns, rows }
+    }
+
+    #[must_use]
+    pub fn filter(self, predicate: Expr) -> Logical {
+        if predicate == Expr::TRUE { self } else { Logical::Filter { input: Box::new(self), predicate } }
+    }
+
+    #[must_use]
+    pub fn project(self, exprs: Vec<(Column, Expr)>) -> Logical {
+        Logical::Project { input: Box::new(self), exprs }
+    }
+
+    /// Keeps every column, and adds these.
+    #[must_use]
+    pub fn extend(self, exprs: Vec<(Column, Expr)>) -> Logical {
+        if exprs.is_empty() {
+            return self;
+        }
+        let all = self.outputs().into_iter().map(|column| (column, column.into())).chain(exprs).collect();
+        self.project(all)
+    }
+
+    #[must_use]
+    pub fn join(self, kind: JoinKind, right: Logical, condition: Expr) -> Logical {
+        Logical::Join { kind, left: Box::new(self), right: Box::new(right), condition }
+    }
+
+    #[must_use]
+    pub fn aggregate(self, keys: Vec<Column>, aggregates: Vec<(Column, Aggregate)>) -> Logical {
+        Logical::Aggregate { input: Box::new(self), keys, aggregates }
+    }
+
+    pub fn outputs(&self) -> Vec<Column> {
+        fn firsts<T>(pairs: &[(Column, T)]) -> Vec<Column> {
+            pairs.iter().map(|(column, _)| *column).collect()
+        }
+        use Logical::*;
+        match self {
+            Scan(scan) => firsts(&scan.columns),
+            CopyIn(copy) => firsts(&copy.columns),
+            CteScan { columns, .. } => firsts(columns),
+            Project { exprs, .. } => firsts(exprs),
+            Values { columns, .. } | UnionAll { columns, .. } | Recursive { columns, .. } => columns.clone(),
+            Series { input, series } => [input.outputs(), vec![series.column]].concat(),
+            Window { input, window } => [input.outputs(), firsts(&window.calls)].concat(),
+            Aggregate { keys, aggregates, .. } => [keys.clone(), firsts(aggregates)].concat(),
+            GroupingSets { keys, set_number, aggregates, .. } => {
+                [firsts(keys), vec![*set_number], firsts(aggregates)].concat()
+            }
+            Join { kind: JoinKind::Semi | JoinKind::Anti, left, .. } => left.outputs(),
+            Join { kind: JoinKind::Mark { mark, .. }, left, .. } => [left.outputs(), vec![*mark]].concat(),
+            Join { left, right, .. } => [left.outputs(), right.outputs()].concat(),
+            With { body: input, .. }
+            | Filter { input, .. }
+            | Sort { input, .. }
+            | Limit { input, .. }
+            | Delete { input, .. }
+            | Insert { input, .. } => input.outputs(),
+        }
+    }
+}
+
+/// Defines `inputs` and `inputs_mut`, which differ only in their borrows.
+macro_rules! inputs {
+    ($name:ident $(, $mut:tt)?) => {
+        pub fn $name(&$($mut)? self) -> Vec<&$($mut)? Logical> {
+            use Logical::*;
+            match self {
+                Scan(_) | Values { .. } | CopyIn(_) | CteScan { .. } => Vec::new(),
+                Join { left, right, .. } => vec![left, right],
+                With { definition, body, .. } => vec![definition, body],
+                Recursive { seed: (seed, _), step: (step, _), .. } => vec![seed, step],
+                UnionAll { inputs, .. } => inputs.into_iter().map(|(input, _)| input).collect(),
+                Series { input, .. } | Filter { input, .. } | Project { input, .. } | Aggregate { input, .. }
+                | GroupingSets { input, .. } | Window { input, .. } | Sort { input, .. } | Limit { input, .. }
+                | Delete { input, .. } | Insert { input, .. } => vec![input],
+            }
+        }
+    };
+}
+
+impl Logical {
+    inputs!(inputs);
+    inputs!(inputs_mut, mut);
+
+    /// This node's own expressions. Columns that it names bare, such as grouping keys, are not among them.
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        use Logical::*;
+        match self {
+            Values { rows, .. } => rows.iter_mut().flatten().collect(),
+            Series { series, .. } => vec![&mut series.start, &mut series.stop, &mut series.step],
+            Filter { predicate, .. } => vec![predicate],
+            Project { exprs, .. } => exprs.iter_mut().map(|(_, expr)| expr).collect(),
+            Join { kind: JoinKind::Mark { test, .. }, condition, .. } => vec![condition, test],
+            Join { condition, .. } => vec![condition],
+            Aggregate { aggregates, .. } | GroupingSets { aggregates, .. } => {
+                aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.exprs_mut()).collect()
+            }
+            Window { window, .. } => window.exprs_mut(),
+            Sort { keys, .. } => keys.iter_mut().map(|key| &mut key.expr).collect(),
+            Insert { checks, .. } => checks.iter_mut().map(|check| &mut check.violated).collect(),
+            Scan(_)
+            | CopyIn(_)
+            | Limit { .. }
+            | UnionAll { .. }
+            | With { .. }
+            | CteScan { .. }
+            | Recursive { .. }
+            | Delete { .. } => Vec::new(),
+        }
+    }
+}

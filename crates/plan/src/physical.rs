@@ -1,0 +1,292 @@
+//! How and where a statement is computed.
+//!
+//! Every site that takes part gets the whole tree. [`Motion`]s cut it into stages: what lies under a motion runs
+//! on that motion's senders, and the root runs on the coordinator. All sites go through the stages in one order,
+//! each join's build side before its probe side, so none waits for rows that another has not begun to make.
+
+use std::collections::BTreeSet;
+
+use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
+use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId};
+use serde::{Deserialize, Serialize};
+
+use crate::Window;
+use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    /// Its columns are the statement's outputs, in order.
+    pub root: Node,
+    /// How many segments the cluster has.
+    pub segments: u16,
+    /// Roughly the nanoseconds of processor time that all sites spend together. Admission sorts by it.
+    pub cost: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub id: NodeId,
+    pub operator: Operator,
+    pub inputs: Vec<Node>,
+    /// What it outputs: any of the columns that its operator has, in any order. The rest it need not produce.
+    pub columns: Vec<Column>,
+    /// Over all the sites that run it.
+    pub estimated_rows: f64,
+}
+
+/// Operators keep no order unless they say so. `Filter`, `Project` and `Limit` keep their input's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Operator {
+    Scan(Scan),
+    /// Every site that runs it outputs all the rows, in order.
+    Values {
+        columns: Vec<Column>,
+        rows: Vec<Vec<Expr>>,
+    },
+    /// On the coordinator: what the client sends to a COPY, cut at the ends of rows. Its two columns are the `Int8`
+    /// number of a piece's first line, and the piece as `Bytea`.
+    ClientData,
+    /// Turns the pieces of `ClientData` into rows.
+    ParseCopy(CopyIn),
+    /// With `split`, every segment has the same input and makes only its share of the values, in interleaved blocks.
+    Series {
+        series: Series,
+        split: bool,
+    },
+    Filter(Expr),
+    /// Adds columns to its input's.
+    Project(Vec<(Column, Expr)>),
+    /// Inputs: the probe side, then the build side.
+    Join(Join),
+    /// Has the keys and the aggregates. Without keys it outputs one row, even for no input.
+    ///
+    /// A `partial` one may output a group many times, and so never spills; its aggregates are all decomposable.
+    Aggregate {
+        keys: Vec<Column>,
+        aggregates: Vec<(Column, Aggregate)>,
+        partial: bool,
+    },
+    /// Outputs each input row once for each projection, for grouping sets and DISTINCT aggregates.
+    Expand {
+        columns: Vec<Column>,
+        projections: Vec<Vec<Expr>>,
+    },
+    /// Needs each partition whole on one site, in any order.
+    Window(Window),
+    /// Outputs in order. With a `limit`, only that many rows are wanted.
+    Sort {
+        keys: Vec<SortKey>,
+        limit: Option<u64>,
+    },
+    /// Counts on each site by itself.
+    Limit {
+        offset: u64,
+        limit: Option<u64>,
+    },
+    /// Each input's columns become `columns` by position.
+    UnionAll {
+        columns: Vec<Column>,
+    },
+    /// Inputs: the definition, which is run first on `sites` and kept there; then the body, which it outputs.
+    With {
+        cte: CteId,
+        sites: Gang,
+    },
+    /// Reads what this site kept, or the last round of the enclosing `Recursive`.
+    CteScan {
+        cte: CteId,
+        columns: Vec<(Column, ColumnId)>,
+    },
+    /// Inputs: the seed and the step, whose columns become `columns` by position. It runs on one site, and the
+    /// step has no motion: whatever else that reads was brought here by a `With`.
+    Recursive {
+        cte: CteId,
+        columns: Vec<Column>,
+        distinct: bool,
+    },
+    Motion(Motion),
+    /// Runs its input to the end on every site, and outputs it only on this one: one copy of replicated rows.
+    OnlyOn(SegmentId),
+    /// Runs on the segment that holds each row, and drops rows that this statement has already deleted.
+    Delete {
+        table: TableRef,
+        row_id: Column,
+    },
+    /// Runs on the segment where each row belongs, and passes its input on.
+    Insert {
+        table: TableRef,
+        values: Vec<(ColumnNumber, Column)>,
+        checks: Vec<Check>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableRef {
+    pub name: String,
+    pub storage: StorageId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scan {
+    pub table: TableRef,
+    pub alias: String,
+    /// Those that are output, and those that only filters need.
+    pub columns: Vec<(Column, ScanColumn)>,
+    /// Conjuncts, in the order in which to try them.
+    pub filters: Vec<Expr>,
+    pub runtime_filters: Vec<(RuntimeFilterId, ColumnId)>,
+}
+
+/// A summary of a join's build keys, with which scans on its probe side drop rows that cannot match.
+/// It may let any row through, so a scan is free to ignore it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RuntimeFilterId(pub u16);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RuntimeFilter {
+    pub id: RuntimeFilterId,
+    /// Which of the join's keys. The scanned column has that key's type, or is a narrower integer.
+    pub key: usize,
+    /// Present if a scan may read rows that another site will join, and this site has only a share of the build
+    /// side. The sites then send each other their summaries under this id, and filter by the union.
+    pub exchange: Option<MotionId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    pub kind: JoinKind,
+    /// With none, every pair of rows is a candidate.
+    pub keys: Vec<JoinKey>,
+    /// What a pair with equal keys must also satisfy to match.
+    pub residual: Option<Expr>,
+    pub runtime_filters: Vec<RuntimeFilter>,
+}
+
+/// Both sides have one layout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinKey {
+    pub probe: Expr,
+    pub build: Expr,
+    pub nulls_equal: bool,
+}
+
+/// As in [`crate::logical::JoinKind`]. The `Left` kinds keep the probe side, and the `Right` kinds the build side.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Right,
+    Full,
+    LeftSemi,
+    LeftAnti,
+    RightSemi,
+    RightAnti,
+    Single,
+    /// Whether the probe row has a match; never NULL. The planner builds IN's third value from such marks.
+    Mark(Column),
+}
+
+/// The sites that run a stage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Gang {
+    Coordinator,
+    One(SegmentId),
+    All,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Motion {
+    pub id: MotionId,
+    pub senders: Gang,
+    /// The receivers are whoever runs the node above.
+    pub routing: Routing,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Routing {
+    /// To the one receiver. With keys, each sender's rows are in that order, and are merged into it.
+    Gather {
+        merge: Vec<SortKey>,
+    },
+    Broadcast,
+    /// By [`model::distribution`], so rows meet those of a table distributed on equal keys.
+    Redistribute {
+        keys: Vec<Expr>,
+        hot: HotKeys,
+    },
+    /// To any receiver, evenly.
+    Deal,
+    /// To the segment that this `Int4` column names.
+    Explicit(Column),
+}
+
+/// What a redistribution for a join does with keys too common to give to one segment. Keys are known here by their
+/// [`model::distribution`] hash; both sides agree on the hashes, so a collision costs time and nothing else.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HotKeys {
+    None,
+    /// The large side: these rows stay where they are.
+    Stay(Vec<u64>),
+    /// The other side: these rows go to every segment.
+    Broadcast(Vec<u64>),
+}
+
+impl Gang {
+    pub fn sites(self, segments: u16) -> Vec<Site> {
+        match self {
+            Gang::Coordinator => vec![Site::Coordinator],
+            Gang::One(segment) => vec![Site::Segment(segment)],
+            Gang::All => (0..segments).map(|segment| Site::Segment(SegmentId(segment))).collect(),
+        }
+    }
+
+    pub fn contains(self, site: Site) -> bool {
+        match (self, site) {
+            (Gang::Coordinator, Site::Coordinator) | (Gang::All, Site::Segment(_)) => true,
+            (Gang::One(only), Site::Segment(segment)) => only == segment,
+            _ => false,
+        }
+    }
+}
+
+impl Node {
+    /// Visits every node, parents first.
+    pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Node)) {
+        visitor(self);
+        self.inputs.iter().for_each(|input| input.visit(visitor));
+    }
+
+    pub fn column_ids(&self) -> Vec<ColumnId> {
+        self.columns.iter().map(|column| column.id).collect()
+    }
+}
+
+impl Plan {
+    /// The segments that have something to do. The others never hear of the statement.
+    pub fn participants(&self) -> BTreeSet<SegmentId> {
+        let mut sites = BTreeSet::new();
+        self.root.visit(&mut |node| {
+            if let Operator::Motion(Motion { senders: gang, .. }) | Operator::With { sites: gang, .. } = node.operator {
+                sites.extend(gang.sites(self.segments));
+            }
+        });
+        sites
+            .into_iter()
+            .filter_map(|site| if let Site::Segment(segment) = site { Some(segment) } else { None })
+            .collect()
+    }
+}
+
+/// What one node did on one site, for EXPLAIN ANALYZE.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeMetrics {
+    pub node: NodeId,
+    /// The rows that it output; for a motion, those that this site received.
+    pub rows: u64,
+    pub busy_nanos: u64,
+    pub peak_memory_bytes: u64,
+    pub spilled_bytes: u64,
+}

@@ -1,0 +1,110 @@
+//! Window functions that share a partitioning and an order.
+
+use expr::{Aggregate, Column, Expr, SortKey};
+use serde::{Deserialize, Serialize};
+
+/// Adds one column to each row for each call.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Window {
+    pub partition_by: Vec<Expr>,
+    pub order_by: Vec<SortKey>,
+    pub calls: Vec<(Column, WindowCall)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WindowCall {
+    pub function: WindowFunction,
+    pub frame: Frame,
+}
+
+/// Counts and offsets are `Int4` expressions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile(Expr),
+    Lag {
+        value: Expr,
+        offset: Expr,
+        default: Expr,
+    },
+    Lead {
+        value: Expr,
+        offset: Expr,
+        default: Expr,
+    },
+    FirstValue(Expr),
+    LastValue(Expr),
+    NthValue(Expr, Expr),
+    /// Neither DISTINCT nor ordered.
+    Aggregate(Aggregate),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Frame {
+    pub units: FrameUnits,
+    pub start: FrameBound,
+    pub end: FrameBound,
+    pub exclusion: FrameExclusion,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FrameUnits {
+    Rows,
+    Range,
+    Groups,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FrameBound {
+    /// The partition's first row as a start, and its last as an end.
+    Unbounded,
+    CurrentRow,
+    /// For ROWS and GROUPS: this many after the current one, or before it if negative.
+    Offset(i64),
+    /// For RANGE: the value at which the one sort key meets the bound, such as `day - 7`. It has the key's type.
+    Value(Expr),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FrameExclusion {
+    NoOthers,
+    CurrentRow,
+    Group,
+    Ties,
+}
+
+impl Default for Frame {
+    fn default() -> Self {
+        let (start, end) = (FrameBound::Unbounded, FrameBound::CurrentRow);
+        Self { units: FrameUnits::Range, start, end, exclusion: FrameExclusion::NoOthers }
+    }
+}
+
+impl Window {
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        let mut exprs: Vec<_> = self.partition_by.iter_mut().collect();
+        exprs.extend(self.order_by.iter_mut().map(|key| &mut key.expr));
+        for (_, WindowCall { function, frame }) in &mut self.calls {
+            use WindowFunction::*;
+            match function {
+                RowNumber | Rank | DenseRank | PercentRank | CumeDist => {}
+                Ntile(arg) | FirstValue(arg) | LastValue(arg) => exprs.push(arg),
+                NthValue(value, n) => exprs.extend([value, n]),
+                Lag { value, offset, default } | Lead { value, offset, default } => {
+                    exprs.extend([value, offset, default]);
+                }
+                Aggregate(aggregate) => exprs.extend(aggregate.exprs_mut()),
+            }
+            for bound in [&mut frame.start, &mut frame.end] {
+                if let FrameBound::Value(value) = bound {
+                    exprs.push(value);
+                }
+            }
+        }
+        exprs
+    }
+}

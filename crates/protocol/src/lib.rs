@@ -1,0 +1,1 @@
+//! Pure state machines for commit, mirroring and membership.

@@ -1,0 +1,1 @@
+//! A client's statements and transactions: plan, admit, dispatch, reply.

@@ -1,0 +1,111 @@
+//! A statement with its names and types resolved: all that a session needs in order to run it.
+
+use std::sync::Arc;
+
+use model::catalog::{CatalogChange, Table};
+use model::{Type, Value};
+use plan::CopyOptions;
+use plan::logical::Query;
+
+use crate::Parsed;
+
+#[derive(Clone, Debug)]
+pub enum Statement {
+    Query(Query),
+    Write(Write),
+    CopyOut {
+        query: Query,
+        options: CopyOptions,
+    },
+    /// Anything that changes only the catalog, TRUNCATE included.
+    Define {
+        tag: &'static str,
+        changes: Vec<CatalogChange>,
+    },
+    Explain {
+        statement: Box<Statement>,
+        analyze: bool,
+        costs: bool,
+    },
+    Analyze(Vec<Arc<Table>>),
+    Vacuum(Vec<Arc<Table>>),
+    /// `LOCK TABLE`: taking [`crate::Bound::locks`] is all there is to do.
+    Lock,
+    Begin(TransactionMode),
+    SetTransaction(TransactionMode),
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    /// The name is in lower case, and a list is joined by `, `. No value means the default.
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
+    ResetAll,
+    /// No name means all.
+    Show(Option<String>),
+    DiscardAll,
+    Declare {
+        cursor: String,
+        query: Query,
+        hold: bool,
+    },
+    Fetch(Fetch),
+    /// No name means all.
+    Close(Option<String>),
+    Prepare {
+        name: String,
+        statement: Parsed,
+        parameter_types: Vec<Type>,
+    },
+    Execute {
+        name: String,
+        arguments: Vec<(Value, Type)>,
+    },
+    /// No name means all.
+    Deallocate(Option<String>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Write {
+    pub verb: WriteVerb,
+    pub table: Arc<Table>,
+    /// What CREATE TABLE AS changes before it fills `table`.
+    pub changes: Vec<CatalogChange>,
+    /// Outputs the RETURNING list; without one, a single `Int8` that counts the rows.
+    pub query: Query,
+    pub returning: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum WriteVerb {
+    Insert,
+    Update,
+    Delete,
+    CreateTableAs,
+    CopyIn { options: CopyOptions, columns: usize },
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TransactionMode {
+    pub isolation: Option<Isolation>,
+    pub read_only: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Isolation {
+    ReadCommitted,
+    RepeatableRead,
+}
+
+#[derive(Clone, Debug)]
+pub struct Fetch {
+    pub cursor: String,
+    /// Forwards; none means all.
+    pub rows: Option<u64>,
+    /// MOVE skips the rows instead of returning them.
+    pub skip: bool,
+}

@@ -1,0 +1,1 @@
+//! A segment copy's files, log and snapshots.
