@@ -1,6 +1,9 @@
 //! Pipelines of operators that work in bounded memory.
 
+pub mod aggregate;
 pub mod operator;
+pub mod sort;
+pub mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
