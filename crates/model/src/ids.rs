@@ -34,6 +34,14 @@ id! {
     HostId(u16)
 }
 id! {
+    /// One of the three coordinators, by its position in the cluster's configuration.
+    CoordinatorId(u8)
+}
+id! {
+    /// A place on a host for one segment copy. It fixes the port on which the copy listens.
+    Slot(u16)
+}
+id! {
     /// A slice of every table. Segments are numbered from 0.
     SegmentId(u16)
 }

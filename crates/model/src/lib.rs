@@ -3,6 +3,7 @@
 pub mod batch;
 pub mod call;
 pub mod catalog;
+pub mod config;
 pub mod distribution;
 mod error;
 mod ids;

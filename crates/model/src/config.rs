@@ -1,0 +1,399 @@
+//! The one file that every machine of a cluster shares, and the addresses that follow from it.
+//!
+//! ```toml
+//! cluster_id = 20270101
+//! segments_per_host = 4
+//! segment_memory = "256MiB"
+//! coordinators = ["a", "b", "c"]
+//!
+//! [[hosts]]
+//! name = "a"
+//! address = "10.0.0.1"
+//! port = 5432
+//! # ... and so on for each host
+//! ```
+//!
+//! A host owns a block of consecutive ports that begins at its `port`:
+//!
+//! | Offset  | Listener                                                                |
+//! |---------|-------------------------------------------------------------------------|
+//! | 0, 1, 2 | its coordinator, if it has one: SQL, other processes, console           |
+//! | 3, 4, 5 | the same for a second coordinator, which only a two-host cluster needs  |
+//! | 6       | the host process                                                        |
+//! | 7 and up| one [`Slot`] for each segment copy that the host may be given           |
+//!
+//! Invariant: every address is a function of this file alone, so no process has to discover another.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::call::Address;
+use crate::{ClusterId, CoordinatorId, HostId, Result, Slot, SqlError, SqlState};
+
+/// Two cannot tell a crash from a partition.
+pub const COORDINATORS: usize = 3;
+
+const PORTS_PER_COORDINATOR: u16 = 3;
+const HOST_PROCESS_OFFSET: u16 = 2 * PORTS_PER_COORDINATOR;
+const FIRST_SLOT_OFFSET: u16 = HOST_PROCESS_OFFSET + 1;
+const MOST_SEGMENTS_PER_HOST: u16 = 64;
+const LEAST_MEMORY: ByteSize = ByteSize(64 << 20);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub cluster_id: ClusterId,
+    /// Primaries. Each host also holds as many mirrors.
+    pub segments_per_host: u16,
+    /// The cap of each primary, mirror and host process.
+    #[serde(default = "ByteSize::default_for_segment")]
+    pub segment_memory: ByteSize,
+    #[serde(default = "ByteSize::default_for_coordinator")]
+    pub coordinator_memory: ByteSize,
+    /// See [`ClusterConfig::worker_threads`].
+    #[serde(default)]
+    pub threads_per_segment: Option<usize>,
+    /// The names of the hosts that run them.
+    pub coordinators: Vec<String>,
+    pub hosts: Vec<HostConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostConfig {
+    pub name: String,
+    /// A name or IP address. The host listens on it, and its peers connect to it.
+    pub address: String,
+    /// The first of the host's ports.
+    pub port: u16,
+}
+
+impl ClusterConfig {
+    /// Many hosts played by one machine, on consecutive ports from `port`.
+    pub fn loopback(cluster_id: ClusterId, hosts: u16, segments_per_host: u16, port: u16) -> Result<Self> {
+        let mut config = Self {
+            cluster_id,
+            segments_per_host,
+            segment_memory: ByteSize::default_for_segment(),
+            coordinator_memory: ByteSize::default_for_coordinator(),
+            threads_per_segment: None,
+            coordinators: (0..COORDINATORS).map(|index| format!("h{}", index % usize::from(hosts.max(1)))).collect(),
+            hosts: Vec::new(),
+        };
+        config.validate_segments_per_host()?;
+        for index in 0..hosts {
+            let first = u32::from(port) + u32::from(index) * u32::from(config.ports_per_host());
+            let port = u16::try_from(first).map_err(|_| invalid(format!("{hosts} hosts need ports beyond 65535")))?;
+            config.hosts.push(HostConfig { name: format!("h{index}"), address: "127.0.0.1".to_owned(), port });
+        }
+        config.validate()?;
+        Ok(config)
+    }
+
+    pub fn from_toml(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text).map_err(|error| invalid(error.to_string().trim_end()))?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        toml::to_string(self).map_err(|error| invalid(error.to_string()))
+    }
+
+    /// Every other method assumes that this has passed.
+    pub fn validate(&self) -> Result<()> {
+        if self.hosts.len() < 2 {
+            return Err(invalid("with fewer than two hosts, both copies of a segment would be on one host")
+                .hint("Use at least two hosts, and at least three to survive the loss of any one."));
+        }
+        self.validate_segments_per_host()?;
+        if self.hosts.len() * usize::from(self.segments_per_host) > usize::from(u16::MAX) {
+            return Err(invalid("a cluster can have at most 65535 segments"));
+        }
+        if self.segment_memory.min(self.coordinator_memory) < LEAST_MEMORY {
+            return Err(invalid(format!("a process needs a memory cap of at least {LEAST_MEMORY}")));
+        }
+        if self.threads_per_segment == Some(0) {
+            return Err(invalid("threads_per_segment must be at least 1"));
+        }
+        self.validate_hosts()?;
+        self.validate_coordinators()
+    }
+
+    fn validate_segments_per_host(&self) -> Result<()> {
+        if (1..=MOST_SEGMENTS_PER_HOST).contains(&self.segments_per_host) {
+            return Ok(());
+        }
+        Err(invalid(format!("a host must have between 1 and {MOST_SEGMENTS_PER_HOST} segments")))
+    }
+
+    fn validate_hosts(&self) -> Result<()> {
+        let ports = self.ports_per_host();
+        let mut names = BTreeSet::new();
+        for host in &self.hosts {
+            let name = &host.name;
+            let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+            if name.is_empty() || name.starts_with('.') || !name.chars().all(is_plain) {
+                return Err(invalid(format!("host name \"{name}\" must be letters, digits, '-', '_' and '.'")));
+            }
+            if !names.insert(name) {
+                return Err(invalid(format!("two hosts are named \"{name}\"")));
+            }
+            if host.address.is_empty() {
+                return Err(invalid(format!("host \"{name}\" has no address")));
+            }
+            if host.port == 0 || host.port.checked_add(ports - 1).is_none() {
+                return Err(invalid(format!("host \"{name}\" needs {ports} ports between 1 and 65535")));
+            }
+        }
+        let mut by_port: Vec<_> = self.hosts.iter().collect();
+        by_port.sort_by_key(|host| (&host.address, host.port));
+        match by_port.windows(2).find(|pair| pair[0].address == pair[1].address && pair[1].port - pair[0].port < ports)
+        {
+            Some(pair) => {
+                Err(invalid(format!("the ports of hosts \"{}\" and \"{}\" overlap", pair[0].name, pair[1].name))
+                    .hint(format!("Each host uses {ports} consecutive ports.")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn validate_coordinators(&self) -> Result<()> {
+        if self.coordinators.len() != COORDINATORS {
+            return Err(invalid(format!("coordinators must name exactly {COORDINATORS} hosts")));
+        }
+        let hosts = self.coordinators.iter().map(|name| self.host_named(name)).collect::<Result<BTreeSet<_>>>()?;
+        if hosts.len() < COORDINATORS.min(self.hosts.len()) {
+            return Err(invalid("the coordinators must be on different hosts"));
+        }
+        Ok(())
+    }
+
+    pub fn segments(&self) -> u16 {
+        self.hosts.len() as u16 * self.segments_per_host
+    }
+
+    pub fn host_ids(&self) -> impl Iterator<Item = HostId> + use<> {
+        (0..self.hosts.len() as u16).map(HostId)
+    }
+
+    pub fn host(&self, host: HostId) -> &HostConfig {
+        &self.hosts[usize::from(host.0)]
+    }
+
+    pub fn host_named(&self, name: &str) -> Result<HostId> {
+        let found = self.host_ids().find(|host| self.host(*host).name == name);
+        found.ok_or_else(|| invalid(format!("there is no host named \"{name}\"")))
+    }
+
+    /// Half are for a host's own primaries and mirrors, and half are room for tail mirrors.
+    pub fn slots_per_host(&self) -> u16 {
+        4 * self.segments_per_host
+    }
+
+    pub fn ports_per_host(&self) -> u16 {
+        FIRST_SLOT_OFFSET + self.slots_per_host()
+    }
+
+    /// Where the segment copy in this slot listens.
+    pub fn slot_address(&self, host: HostId, slot: Slot) -> Address {
+        assert!(slot.0 < self.slots_per_host(), "host {host} has no slot {slot}");
+        self.address(host, FIRST_SLOT_OFFSET + slot.0)
+    }
+
+    pub fn host_process_address(&self, host: HostId) -> Address {
+        self.address(host, HOST_PROCESS_OFFSET)
+    }
+
+    pub fn coordinator_ids(&self) -> impl Iterator<Item = CoordinatorId> + use<> {
+        (0..COORDINATORS as u8).map(CoordinatorId)
+    }
+
+    pub fn coordinator_host(&self, coordinator: CoordinatorId) -> HostId {
+        self.host_named(&self.coordinators[usize::from(coordinator.0)]).expect("the configuration was validated")
+    }
+
+    pub fn coordinators_on(&self, host: HostId) -> impl Iterator<Item = CoordinatorId> {
+        self.coordinator_ids().filter(move |coordinator| self.coordinator_host(*coordinator) == host)
+    }
+
+    /// Where clients connect.
+    pub fn sql_address(&self, coordinator: CoordinatorId) -> Address {
+        self.coordinator_port(coordinator, 0)
+    }
+
+    /// Where the cluster's other processes call it.
+    pub fn coordinator_address(&self, coordinator: CoordinatorId) -> Address {
+        self.coordinator_port(coordinator, 1)
+    }
+
+    pub fn console_address(&self, coordinator: CoordinatorId) -> Address {
+        self.coordinator_port(coordinator, 2)
+    }
+
+    /// Names every coordinator, so it is all that a client needs.
+    pub fn dsn(&self) -> String {
+        let addresses: Vec<_> = self.coordinator_ids().map(|coordinator| self.sql_address(coordinator)).collect();
+        format!("postgresql://ledgerline@{}/ledgerline", addresses.join(","))
+    }
+
+    /// For each segment on this host. Unless the file says otherwise, the machine's `cores` are shared out among
+    /// the primaries of all the hosts that it plays.
+    pub fn worker_threads(&self, host: HostId, cores: usize) -> usize {
+        let hosts_here = self.hosts.iter().filter(|other| other.address == self.host(host).address).count();
+        self.threads_per_segment.unwrap_or((cores / (hosts_here * usize::from(self.segments_per_host))).max(2))
+    }
+
+    /// The sum of the caps on a host: its own process, its primaries and mirrors, one tail, and any coordinator.
+    pub fn memory_needed(&self, host: HostId) -> ByteSize {
+        let segment_sized = self.segment_memory.0.saturating_mul(2 * u64::from(self.segments_per_host) + 2);
+        let coordinators = self.coordinator_memory.0.saturating_mul(self.coordinators_on(host).count() as u64);
+        ByteSize(segment_sized.saturating_add(coordinators))
+    }
+
+    fn coordinator_port(&self, coordinator: CoordinatorId, offset: u16) -> Address {
+        let host = self.coordinator_host(coordinator);
+        let earlier_here = self.coordinators_on(host).filter(|other| *other < coordinator).count() as u16;
+        self.address(host, earlier_here * PORTS_PER_COORDINATOR + offset)
+    }
+
+    fn address(&self, host: HostId, offset: u16) -> Address {
+        let HostConfig { address, port, .. } = self.host(host);
+        let is_ipv6 = address.contains(':');
+        if is_ipv6 { format!("[{address}]:{}", port + offset) } else { format!("{address}:{}", port + offset) }
+    }
+}
+
+/// An amount of memory, written as `256MiB` or `1GiB`. As in PostgreSQL, `MB` and `GB` are powers of two as well.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct ByteSize(pub u64);
+
+impl ByteSize {
+    fn default_for_segment() -> Self {
+        Self(256 << 20)
+    }
+
+    fn default_for_coordinator() -> Self {
+        Self(1 << 30)
+    }
+
+    pub fn bytes(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl FromStr for ByteSize {
+    type Err = SqlError;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let malformed = || invalid(format!("\"{text}\" is not a size such as 256MiB or 1GiB"));
+        let (digits, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len()));
+        let shift = match unit.trim().to_ascii_lowercase().as_str() {
+            "" | "b" => 0,
+            "k" | "kb" | "kib" => 10,
+            "m" | "mb" | "mib" => 20,
+            "g" | "gb" | "gib" => 30,
+            "t" | "tb" | "tib" => 40,
+            _ => return Err(malformed()),
+        };
+        digits.parse::<u64>().ok().and_then(|count| count.checked_mul(1 << shift)).map(Self).ok_or_else(malformed)
+    }
+}
+
+impl fmt::Display for ByteSize {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let exact = [(30, "GiB"), (20, "MiB"), (10, "KiB")].into_iter().find(|unit| self.0.trailing_zeros() >= unit.0);
+        let (shift, unit) = exact.unwrap_or((0, "B"));
+        write!(f, "{}{unit}", self.0 >> shift)
+    }
+}
+
+impl TryFrom<String> for ByteSize {
+    type Error = SqlError;
+
+    fn try_from(text: String) -> Result<Self> {
+        text.parse()
+    }
+}
+
+impl From<ByteSize> for String {
+    fn from(size: ByteSize) -> String {
+        size.to_string()
+    }
+}
+
+fn invalid(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::CONFIG_FILE_ERROR, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn loopback(hosts: u16, segments_per_host: u16) -> Result<ClusterConfig> {
+        ClusterConfig::loopback(ClusterId(7), hosts, segments_per_host, 5432)
+    }
+
+    fn every_address(config: &ClusterConfig) -> Vec<Address> {
+        let mut addresses = Vec::new();
+        for id in config.coordinator_ids() {
+            addresses.extend([config.sql_address(id), config.coordinator_address(id), config.console_address(id)]);
+        }
+        for host in config.host_ids() {
+            addresses.push(config.host_process_address(host));
+            addresses.extend((0..config.slots_per_host()).map(|slot| config.slot_address(host, Slot(slot))));
+        }
+        addresses
+    }
+
+    #[test]
+    fn no_two_listeners_share_a_port_and_all_fit_in_two_thousand() {
+        for (hosts, segments_per_host) in [(2, 1), (3, 1), (4, 2), (48, 4)] {
+            let config = loopback(hosts, segments_per_host).unwrap();
+            let addresses = every_address(&config);
+            let ports: BTreeSet<u16> =
+                addresses.iter().map(|a| a.rsplit(':').next().unwrap().parse().unwrap()).collect();
+            assert_eq!(ports.len(), addresses.len());
+            assert!(ports.iter().all(|port| (5432..7432).contains(port)));
+            assert_eq!(config.sql_address(CoordinatorId(0)), "127.0.0.1:5432");
+        }
+    }
+
+    #[test]
+    fn a_configuration_survives_its_file() {
+        let config = loopback(4, 2).unwrap();
+        assert_eq!(ClusterConfig::from_toml(&config.to_toml().unwrap()).unwrap(), config);
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        assert!(loopback(1, 2).unwrap_err().message.contains("both copies of a segment would be on one host"));
+        assert!(loopback(4, 0).unwrap_err().message.contains("between 1 and 64"));
+        let text = loopback(3, 1).unwrap().to_toml().unwrap();
+        for (right, wrong, complaint) in [
+            ("port = 5443", "port = 5440", "overlap"),
+            ("name = \"h1\"", "name = \"h0\"", "two hosts are named"),
+            ("\"h2\"]", "\"h9\"]", "no host named \"h9\""),
+            ("\"h2\"]", "\"h1\"]", "different hosts"),
+            ("256MiB", "256 bananas", "not a size"),
+            ("256MiB", "1MiB", "at least 64MiB"),
+            ("segment_memory", "segment_memry", "unknown field"),
+        ] {
+            let error = ClusterConfig::from_toml(&text.replace(right, wrong)).unwrap_err();
+            assert!(error.message.contains(complaint), "{wrong}: {error}");
+        }
+    }
+
+    #[test]
+    fn cores_are_shared_among_the_primaries_of_one_machine() {
+        let mut config = loopback(4, 2).unwrap();
+        assert_eq!(config.worker_threads(HostId(0), 32), 4);
+        assert_eq!(config.worker_threads(HostId(0), 4), 2);
+        config.hosts[0].address = "10.0.0.1".to_owned();
+        assert_eq!(config.worker_threads(HostId(0), 32), 16);
+    }
+}
