@@ -15,12 +15,12 @@
 //!
 //! A host owns a block of consecutive ports that begins at its `port`:
 //!
-//! | Offset  | Listener                                                                |
-//! |---------|-------------------------------------------------------------------------|
-//! | 0, 1, 2 | its coordinator, if it has one: SQL, other processes, console           |
-//! | 3, 4, 5 | the same for a second coordinator, which only a two-host cluster needs  |
-//! | 6       | the host process                                                        |
-//! | 7 and up| one [`Slot`] for each segment copy that the host may be given           |
+//! | Offset   | Listener                                                               |
+//! |----------|------------------------------------------------------------------------|
+//! | 0 to 3   | its coordinator, if it has one: SQL, control, query results, console   |
+//! | 4 to 7   | the same for a second coordinator, which only a two-host cluster needs |
+//! | 8        | the host process                                                       |
+//! | 9 and up | one [`Slot`] for each segment copy that the host may be given          |
 //!
 //! Invariant: every address is a function of this file alone, so no process has to discover another.
 
@@ -36,7 +36,7 @@ use crate::{ClusterId, CoordinatorId, HostId, Result, Slot, SqlError, SqlState};
 /// Two cannot tell a crash from a partition.
 pub const COORDINATORS: usize = 3;
 
-const PORTS_PER_COORDINATOR: u16 = 3;
+const PORTS_PER_COORDINATOR: u16 = 4;
 const HOST_PROCESS_OFFSET: u16 = 2 * PORTS_PER_COORDINATOR;
 const FIRST_SLOT_OFFSET: u16 = HOST_PROCESS_OFFSET + 1;
 const MOST_SEGMENTS_PER_HOST: u16 = 64;
@@ -225,13 +225,18 @@ impl ClusterConfig {
         self.coordinator_port(coordinator, 0)
     }
 
-    /// Where the cluster's other processes call it.
+    /// Where the cluster's other processes call it: Raft, heartbeats and commits.
     pub fn coordinator_address(&self, coordinator: CoordinatorId) -> Address {
         self.coordinator_port(coordinator, 1)
     }
 
-    pub fn console_address(&self, coordinator: CoordinatorId) -> Address {
+    /// Where segments send it the rows of queries. Other threads serve this port, so rows never delay a vote.
+    pub fn motion_address(&self, coordinator: CoordinatorId) -> Address {
         self.coordinator_port(coordinator, 2)
+    }
+
+    pub fn console_address(&self, coordinator: CoordinatorId) -> Address {
+        self.coordinator_port(coordinator, 3)
     }
 
     /// Names every coordinator, so it is all that a client needs.
@@ -341,7 +346,8 @@ mod tests {
     fn every_address(config: &ClusterConfig) -> Vec<Address> {
         let mut addresses = Vec::new();
         for id in config.coordinator_ids() {
-            addresses.extend([config.sql_address(id), config.coordinator_address(id), config.console_address(id)]);
+            addresses.extend([config.sql_address(id), config.coordinator_address(id)]);
+            addresses.extend([config.motion_address(id), config.console_address(id)]);
         }
         for host in config.host_ids() {
             addresses.push(config.host_process_address(host));
@@ -375,7 +381,7 @@ mod tests {
         assert!(loopback(4, 0).unwrap_err().message.contains("between 1 and 64"));
         let text = loopback(3, 1).unwrap().to_toml().unwrap();
         for (right, wrong, complaint) in [
-            ("port = 5443", "port = 5440", "overlap"),
+            ("port = 5445", "port = 5440", "overlap"),
             ("name = \"h1\"", "name = \"h0\"", "two hosts are named"),
             ("\"h2\"]", "\"h9\"]", "no host named \"h9\""),
             ("\"h2\"]", "\"h1\"]", "different hosts"),
