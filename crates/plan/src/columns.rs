@@ -3,10 +3,13 @@
 use expr::{Column, ColumnId};
 use model::Type;
 
+use crate::logical::CteId;
+
 /// Hands out column ids, and remembers a name for each, which only EXPLAIN uses.
 #[derive(Clone, Debug, Default)]
 pub struct Columns {
     names: Vec<String>,
+    ctes: u32,
 }
 
 impl Columns {
@@ -18,6 +21,16 @@ impl Columns {
     /// A new column with the name and type of an old one.
     pub fn add_like(&mut self, column: Column) -> Column {
         self.add(self.name(column.id).to_owned(), column.ty)
+    }
+
+    pub fn add_cte(&mut self) -> CteId {
+        self.ctes += 1;
+        CteId(self.ctes - 1)
+    }
+
+    /// How many columns have been handed out.
+    pub fn count(&self) -> usize {
+        self.names.len()
     }
 
     pub fn name(&self, id: ColumnId) -> &str {

@@ -7,6 +7,7 @@ mod columns;
 mod copy;
 pub mod logical;
 pub mod physical;
+mod rewrite;
 mod window;
 
 pub use columns::Columns;

@@ -281,34 +281,41 @@ macro_rules! inputs {
     };
 }
 
+/// Defines `exprs` and `exprs_mut`, which differ only in their borrows.
+macro_rules! exprs {
+    ($exprs:ident, $iter:ident $(, $mut:tt)?) => {
+        /// This node's own expressions. Columns that it names bare, such as grouping keys, are not among them.
+        pub fn $exprs(&$($mut)? self) -> Vec<&$($mut)? Expr> {
+            use Logical::*;
+            match self {
+                Values { rows, .. } => rows.$iter().flatten().collect(),
+                Series { series, .. } => vec![&$($mut)? series.start, &$($mut)? series.stop, &$($mut)? series.step],
+                Filter { predicate, .. } => vec![predicate],
+                Project { exprs, .. } => exprs.$iter().map(|(_, expr)| expr).collect(),
+                Join { kind: JoinKind::Mark { test, .. }, condition, .. } => vec![condition, test],
+                Join { condition, .. } => vec![condition],
+                Aggregate { aggregates, .. } | GroupingSets { aggregates, .. } => {
+                    aggregates.$iter().flat_map(|(_, aggregate)| aggregate.$exprs()).collect()
+                }
+                Window { window, .. } => window.$exprs(),
+                Sort { keys, .. } => keys.$iter().map(|key| &$($mut)? key.expr).collect(),
+                Insert { checks, .. } => checks.$iter().map(|check| &$($mut)? check.violated).collect(),
+                Scan(_)
+                | CopyIn(_)
+                | Limit { .. }
+                | UnionAll { .. }
+                | With { .. }
+                | CteScan { .. }
+                | Recursive { .. }
+                | Delete { .. } => Vec::new(),
+            }
+        }
+    };
+}
+
 impl Logical {
     inputs!(inputs);
     inputs!(inputs_mut, mut);
-
-    /// This node's own expressions. Columns that it names bare, such as grouping keys, are not among them.
-    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
-        use Logical::*;
-        match self {
-            Values { rows, .. } => rows.iter_mut().flatten().collect(),
-            Series { series, .. } => vec![&mut series.start, &mut series.stop, &mut series.step],
-            Filter { predicate, .. } => vec![predicate],
-            Project { exprs, .. } => exprs.iter_mut().map(|(_, expr)| expr).collect(),
-            Join { kind: JoinKind::Mark { test, .. }, condition, .. } => vec![condition, test],
-            Join { condition, .. } => vec![condition],
-            Aggregate { aggregates, .. } | GroupingSets { aggregates, .. } => {
-                aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.exprs_mut()).collect()
-            }
-            Window { window, .. } => window.exprs_mut(),
-            Sort { keys, .. } => keys.iter_mut().map(|key| &mut key.expr).collect(),
-            Insert { checks, .. } => checks.iter_mut().map(|check| &mut check.violated).collect(),
-            Scan(_)
-            | CopyIn(_)
-            | Limit { .. }
-            | UnionAll { .. }
-            | With { .. }
-            | CteScan { .. }
-            | Recursive { .. }
-            | Delete { .. } => Vec::new(),
-        }
-    }
+    exprs!(exprs, iter);
+    exprs!(exprs_mut, iter_mut, mut);
 }

@@ -84,27 +84,35 @@ impl Default for Frame {
     }
 }
 
-impl Window {
-    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
-        let mut exprs: Vec<_> = self.partition_by.iter_mut().collect();
-        exprs.extend(self.order_by.iter_mut().map(|key| &mut key.expr));
-        for (_, WindowCall { function, frame }) in &mut self.calls {
-            use WindowFunction::*;
-            match function {
-                RowNumber | Rank | DenseRank | PercentRank | CumeDist => {}
-                Ntile(arg) | FirstValue(arg) | LastValue(arg) => exprs.push(arg),
-                NthValue(value, n) => exprs.extend([value, n]),
-                Lag { value, offset, default } | Lead { value, offset, default } => {
-                    exprs.extend([value, offset, default]);
+/// Defines `exprs` and `exprs_mut`, which differ only in their borrows.
+macro_rules! exprs {
+    ($exprs:ident, $iter:ident $(, $mut:tt)?) => {
+        pub fn $exprs(&$($mut)? self) -> Vec<&$($mut)? Expr> {
+            let mut exprs: Vec<_> = self.partition_by.$iter().collect();
+            exprs.extend(self.order_by.$iter().map(|key| &$($mut)? key.expr));
+            for (_, WindowCall { function, frame }) in &$($mut)? self.calls {
+                use WindowFunction::*;
+                match function {
+                    RowNumber | Rank | DenseRank | PercentRank | CumeDist => {}
+                    Ntile(arg) | FirstValue(arg) | LastValue(arg) => exprs.push(arg),
+                    NthValue(value, n) => exprs.extend([value, n]),
+                    Lag { value, offset, default } | Lead { value, offset, default } => {
+                        exprs.extend([value, offset, default]);
+                    }
+                    Aggregate(aggregate) => exprs.extend(aggregate.$exprs()),
                 }
-                Aggregate(aggregate) => exprs.extend(aggregate.exprs_mut()),
-            }
-            for bound in [&mut frame.start, &mut frame.end] {
-                if let FrameBound::Value(value) = bound {
-                    exprs.push(value);
+                for bound in [&$($mut)? frame.start, &$($mut)? frame.end] {
+                    if let FrameBound::Value(value) = bound {
+                        exprs.push(value);
+                    }
                 }
             }
+            exprs
         }
-        exprs
-    }
+    };
+}
+
+impl Window {
+    exprs!(exprs, iter);
+    exprs!(exprs_mut, iter_mut, mut);
 }

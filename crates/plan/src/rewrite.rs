@@ -1,0 +1,137 @@
+//! Walking, renaming and copying logical plans.
+//!
+//! Invariant: each column is made by exactly one node of a plan. So a subtree is never simply cloned into a second
+//! place; [`Logical::duplicate`] gives the copy columns of its own.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use expr::{Column, ColumnId, Expr};
+
+use crate::Columns;
+use crate::logical::{CteId, JoinKind, Logical};
+
+impl Logical {
+    /// Moves the plan out, and leaves a stand-in.
+    #[must_use]
+    pub fn take(&mut self) -> Logical {
+        std::mem::replace(self, Logical::Values { columns: Vec::new(), rows: Vec::new() })
+    }
+
+    /// Outputs only these columns.
+    #[must_use]
+    pub fn keep(self, columns: impl IntoIterator<Item = Column>) -> Logical {
+        self.project(columns.into_iter().map(|column| (column, column.into())).collect())
+    }
+
+    /// Visits every node, parents first.
+    pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Logical)) {
+        visitor(self);
+        self.inputs().into_iter().for_each(|input| input.visit(visitor));
+    }
+
+    /// Visits every node, inputs first.
+    pub fn visit_mut(&mut self, visitor: &mut impl FnMut(&mut Logical)) {
+        self.inputs_mut().into_iter().for_each(|input| input.visit_mut(visitor));
+        visitor(self);
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.exprs().into_iter().any(Expr::is_volatile) || self.inputs().into_iter().any(Logical::is_volatile)
+    }
+
+    /// The columns that the plan uses and does not make: its references to enclosing queries.
+    pub fn free_columns(&self) -> Vec<Column> {
+        let (mut used, mut made) = (BTreeMap::new(), HashSet::new());
+        self.visit(&mut |node| {
+            made.extend(node.new_columns().into_iter().map(|column| column.id));
+            for expr in node.exprs() {
+                expr.visit(&mut |part| used.extend(part.as_column().map(|column| (column.id, column))));
+            }
+        });
+        used.into_values().filter(|column| !made.contains(&column.id)).collect()
+    }
+
+    /// Substitutes for columns in every expression of the plan.
+    pub fn replace_columns(&mut self, replacements: &HashMap<ColumnId, Expr>) {
+        self.visit_mut(&mut |node| {
+            for expr in node.exprs_mut() {
+                expr.replace(&mut |part| replacements.get(&part.as_column()?.id).cloned());
+            }
+        });
+    }
+
+    /// A copy that can stand in the same plan as the original, and what each of the original's columns became.
+    pub fn duplicate(&self, columns: &mut Columns) -> (Logical, HashMap<ColumnId, Column>) {
+        let mut renamed = HashMap::new();
+        let mut ctes = HashMap::<CteId, CteId>::new();
+        self.visit(&mut |node| {
+            renamed.extend(node.new_columns().into_iter().map(|column| (column.id, columns.add_like(column))));
+            if let Logical::With { cte, .. } | Logical::Recursive { cte, .. } = node {
+                ctes.insert(*cte, columns.add_cte());
+            }
+        });
+        let mut copy = self.clone();
+        copy.visit_mut(&mut |node| {
+            for id in node.bare_columns_mut() {
+                *id = renamed.get(id).map_or(*id, |column| column.id);
+            }
+            for expr in node.exprs_mut() {
+                expr.replace(&mut |part| Some(Expr::Column(*renamed.get(&part.as_column()?.id)?)));
+            }
+            if let Logical::With { cte, .. } | Logical::Recursive { cte, .. } | Logical::CteScan { cte, .. } = node {
+                *cte = ctes.get(cte).copied().unwrap_or(*cte);
+            }
+        });
+        (copy, renamed)
+    }
+
+    /// The columns that this node makes, rather than passes on.
+    pub fn new_columns(&self) -> Vec<Column> {
+        use Logical::*;
+        match self {
+            Scan(_) | Values { .. } | CopyIn(_) | CteScan { .. } => self.outputs(),
+            UnionAll { .. } | Recursive { .. } | GroupingSets { .. } => self.outputs(),
+            Project { exprs, .. } => {
+                exprs.iter().filter(|(column, expr)| expr.as_column() != Some(*column)).map(|pair| pair.0).collect()
+            }
+            Series { series, .. } => vec![series.column],
+            Window { window, .. } => window.calls.iter().map(|call| call.0).collect(),
+            Aggregate { aggregates, .. } => aggregates.iter().map(|aggregate| aggregate.0).collect(),
+            Join { kind: JoinKind::Mark { mark, .. }, .. } => vec![*mark],
+            Join { .. } | Filter { .. } | Sort { .. } | Limit { .. } | With { .. } => Vec::new(),
+            Delete { .. } | Insert { .. } => Vec::new(),
+        }
+    }
+
+    /// Every column that this node makes or names outside an expression.
+    fn bare_columns_mut(&mut self) -> Vec<&mut ColumnId> {
+        fn firsts<T>(pairs: &mut [(Column, T)]) -> impl Iterator<Item = &mut Column> {
+            pairs.iter_mut().map(|(column, _)| column)
+        }
+        use Logical::*;
+        let columns: Vec<&mut Column> = match self {
+            Scan(scan) => firsts(&mut scan.columns).collect(),
+            Values { columns, .. } | Insert { values: columns, .. } => columns.iter_mut().collect(),
+            CopyIn(copy) => firsts(&mut copy.columns).collect(),
+            Series { series, .. } => vec![&mut series.column],
+            Project { exprs, .. } => firsts(exprs).collect(),
+            Join { kind: JoinKind::Mark { mark, .. }, .. } => vec![mark],
+            Aggregate { keys, aggregates, .. } => keys.iter_mut().chain(firsts(aggregates)).collect(),
+            GroupingSets { keys, set_number, aggregates, .. } => keys
+                .iter_mut()
+                .flat_map(|(new, old)| [new, old])
+                .chain([set_number])
+                .chain(firsts(aggregates))
+                .collect(),
+            Window { window, .. } => firsts(&mut window.calls).collect(),
+            UnionAll { columns, inputs } => {
+                columns.iter_mut().chain(inputs.iter_mut().flat_map(|(_, columns)| columns)).collect()
+            }
+            CteScan { columns, .. } => return columns.iter_mut().flat_map(|(new, old)| [&mut new.id, old]).collect(),
+            Recursive { columns, seed, step, .. } => columns.iter_mut().chain(&mut seed.1).chain(&mut step.1).collect(),
+            Delete { segment_id, row_id, .. } => vec![segment_id, row_id],
+            Join { .. } | Filter { .. } | Sort { .. } | Limit { .. } | With { .. } => Vec::new(),
+        };
+        columns.into_iter().map(|column| &mut column.id).collect()
+    }
+}
