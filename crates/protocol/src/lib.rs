@@ -1,1 +1,29 @@
-//! Pure state machines for commit, mirroring and membership.
+//! Pure state machines for commit, mirroring and membership. Nothing here touches a socket, a disk or a clock.
+//!
+//! A segment's data is a function of its *chain*: the commits that touched it, in order. The coordinators' log
+//! decides the chain, and says who the segment's two *members* are in each *epoch*. Both members flush a
+//! transaction's writes before its commit is proposed, and the commit counts only if their epoch still stands.
+//!
+//! | Module | Runs on | Decides |
+//! |---|---|---|
+//! | [`ClusterState`] | every coordinator | what each entry of the replicated log does |
+//! | [`Watch`] | the leader | which entries to propose, given who has answered and when |
+//! | [`Replica`] | every copy of a segment | what to apply, refuse and acknowledge |
+//!
+//! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
+
+mod membership;
+mod messages;
+mod outcomes;
+mod placement;
+mod replica;
+mod state;
+mod watch;
+
+pub use membership::{Incarnation, Member, Membership, Place};
+pub use messages::{Directive, LiveStorages, OpenTransactions, Prepare, Report, Vote};
+pub use outcomes::TxnStatus;
+pub use placement::Layout;
+pub use replica::{Ledger, Preparation, Readiness, Replica};
+pub use state::{ClusterState, Command, CommitRecord, Rejection};
+pub use watch::{HEARTBEAT, Watch};

@@ -1,0 +1,117 @@
+//! What the leader and a segment's copies say to each other. The leader always calls, and a copy only answers.
+
+use std::time::Duration;
+
+use model::call::{Call, Lane};
+use model::{CommitNumber, Epoch, SegmentId, StorageId, Term, TxnId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, Membership};
+
+/// The heartbeat: everything that the log says about one segment.
+///
+/// It states only facts that stay true, so it does no harm late, twice, or from a deposed leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Directive {
+    pub segment: SegmentId,
+    pub membership: Membership,
+    /// The link of the segment's chain that comes just before `commits`.
+    pub after: CommitNumber,
+    /// The rest of the chain, to its end.
+    pub commits: Vec<(CommitNumber, TxnId)>,
+    /// Noted before the chain was read, so a transaction that is in neither will never commit here.
+    pub open: OpenTransactions,
+    /// No snapshot is older than this.
+    pub horizon: CommitNumber,
+    /// Sent only to a copy that may still hold a dropped table.
+    pub live_storages: Option<LiveStorages>,
+}
+
+impl Directive {
+    pub fn last_commit(&self) -> CommitNumber {
+        self.commits.last().map_or(self.after, |(commit, _)| *commit)
+    }
+}
+
+impl Call for Directive {
+    type Reply = Report;
+    const NAME: &'static str = "directive";
+    const LANE: Lane = Lane::Control;
+}
+
+/// The transactions that may yet commit, according to a leader that has applied an entry of its own term.
+///
+/// A transaction stays open from its beginning until it is given up *without* a commit record in flight, or until that
+/// record has been applied. One whose record has an unknown fate stays open for the rest of the term.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OpenTransactions {
+    pub term: Term,
+    /// Every transaction that begins later has this sequence number or a higher one.
+    pub next: u64,
+    pub sequences: Vec<u64>,
+}
+
+impl OpenTransactions {
+    pub fn has_ended(&self, txn: TxnId) -> bool {
+        txn.term < self.term
+            || (txn.term == self.term && txn.sequence < self.next && !self.sequences.contains(&txn.sequence))
+    }
+}
+
+/// The tables that some snapshot can still see.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LiveStorages {
+    /// Rises whenever the horizon passes a drop. The copy repeats it in [`Report::sweep`].
+    pub sweep: u64,
+    pub storages: Vec<StorageId>,
+}
+
+/// A copy's state, just after it followed a [`Directive`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub incarnation: Incarnation,
+    pub epoch: Epoch,
+    /// Its manifest holds the chain up to here.
+    pub applied: CommitNumber,
+    /// The same, of what it has flushed.
+    pub durable: CommitNumber,
+    /// Files that its manifest names and its disk lacks.
+    pub missing_files: u64,
+    pub sweep: u64,
+    /// How long its own log has been waiting for the disk.
+    pub disk_stall: Duration,
+    /// How long commits have been waiting for a mirror that makes no progress.
+    pub mirror_stall: Duration,
+    /// The age of the oldest transaction that would be lost with this primary.
+    pub oldest_work: Option<Duration>,
+    /// Some of the tables that compaction would improve.
+    pub untidy: Vec<StorageId>,
+}
+
+/// Asks a primary to make a transaction's writes durable on both members. It may be repeated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Prepare {
+    pub segment: SegmentId,
+    pub epoch: Epoch,
+    /// Conflicts are judged once the primary has applied this.
+    pub last_commit: CommitNumber,
+    pub txn: TxnId,
+    /// The statements whose writes count.
+    pub statements: RoaringBitmap,
+}
+
+/// An error instead of a vote means that the transaction cannot commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Vote {
+    Prepared,
+    /// The epoch is over, or is about to be. Ask again under the next.
+    Superseded,
+}
+
+impl Call for Prepare {
+    type Reply = Vote;
+    const NAME: &'static str = "prepare";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}

@@ -1,0 +1,68 @@
+//! Where copies live when every host is up.
+//!
+//! Invariant: a segment's two homes are on different hosts, and a host's mirrors are spread over as many other hosts
+//! as there are, so that its death adds a little work to several instead of doubling one.
+
+use model::config::ClusterConfig;
+use model::{HostId, SegmentId, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::Place;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// At least two.
+    pub hosts: u16,
+    pub segments_per_host: u16,
+    /// What exceeds twice `segments_per_host` is room for tail mirrors.
+    pub slots_per_host: u16,
+}
+
+impl From<&ClusterConfig> for Layout {
+    fn from(config: &ClusterConfig) -> Layout {
+        Layout {
+            hosts: config.hosts.len() as u16,
+            segments_per_host: config.segments_per_host,
+            slots_per_host: config.slots_per_host(),
+        }
+    }
+}
+
+impl Layout {
+    pub fn segment_ids(&self) -> impl Iterator<Item = SegmentId> + use<> {
+        (0..self.hosts * self.segments_per_host).map(SegmentId)
+    }
+
+    /// The primary's home, then the mirror's.
+    pub fn homes(&self, segment: SegmentId) -> [Place; 2] {
+        let (host, index) = (segment.0 / self.segments_per_host, segment.0 % self.segments_per_host);
+        // For each index this is a rotation of the hosts, so no two mirrors ask for one slot.
+        let distance = 1 + u32::from(index % (self.hosts - 1));
+        let mirror_host = ((u32::from(host) + distance) % u32::from(self.hosts)) as u16;
+        [
+            Place { host: HostId(host), slot: Slot(index) },
+            Place { host: HostId(mirror_host), slot: Slot(self.segments_per_host + index) },
+        ]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn homes_never_collide_and_a_hosts_mirrors_are_spread() {
+        for (hosts, segments_per_host) in [(2, 3), (3, 1), (4, 2), (48, 4)] {
+            let layout = Layout { hosts, segments_per_host, slots_per_host: 4 * segments_per_host };
+            let homes: Vec<_> = layout.segment_ids().map(|segment| layout.homes(segment)).collect();
+            assert_eq!(homes.iter().flatten().collect::<BTreeSet<_>>().len(), 2 * homes.len());
+            for of_one_host in homes.chunks(usize::from(segments_per_host)) {
+                let mirrors: BTreeSet<_> = of_one_host.iter().map(|[_, mirror]| mirror.host).collect();
+                assert!(!mirrors.contains(&of_one_host[0][0].host));
+                assert_eq!(mirrors.len(), usize::from(segments_per_host.min(hosts - 1)));
+            }
+        }
+    }
+}

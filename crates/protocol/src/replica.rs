@@ -1,0 +1,163 @@
+//! What one copy of a segment applies, refuses and acknowledges.
+//!
+//! A copy decides nothing about its own standing. It starts as nobody, however complete its folder looks, and is a
+//! member only once a [`Directive`] names this very process.
+//!
+//! Invariant: a copy applies the segment's chain in order and without gaps, and lets go of a prepared transaction only
+//! after learning that it has ended and applying every commit that it could have been.
+
+use model::{CommitNumber, Epoch, SegmentStamp, Term, TxnId};
+
+use crate::{Directive, Member, Membership, OpenTransactions, Place, Prepare, Vote};
+
+/// A copy's data, as far as the protocol cares.
+pub trait Ledger {
+    /// The last link of the chain that it holds.
+    fn applied(&self) -> CommitNumber;
+    /// Makes a prepared transaction the next link. Returns false, and does nothing, if it is not prepared here.
+    fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool;
+    /// Throws away whatever ended transactions have left that is not part of the chain.
+    fn discard_ended(&mut self, open: &OpenTransactions);
+}
+
+/// Whether a request can be served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    Ready,
+    /// The caller knows something that this copy has yet to hear. Look again after the next directive.
+    Behind,
+    Refused,
+}
+
+#[derive(Clone, Debug)]
+pub struct Replica {
+    me: Member,
+    term: Term,
+    membership: Membership,
+}
+
+impl Replica {
+    pub fn new(me: Member) -> Replica {
+        Replica { me, term: Term(0), membership: Membership::default() }
+    }
+
+    pub fn me(&self) -> Member {
+        self.me
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// The epoch since which this process has been the primary, if it is. Unprepared work lasts only as long.
+    pub fn tenure(&self) -> Option<Epoch> {
+        (self.membership.primary == Some(self.me)).then_some(self.membership.tenure)
+    }
+
+    /// Follows a directive as far as it can. Returns whether the ledger now stands exactly at the directive's end.
+    pub fn follow(&mut self, directive: &Directive, ledger: &mut impl Ledger) -> bool {
+        self.term = self.term.max(directive.open.term);
+        if directive.membership.epoch >= self.membership.epoch {
+            self.membership.clone_from(&directive.membership);
+        }
+        let mut previous = directive.after;
+        for &(commit, txn) in &directive.commits {
+            if ledger.applied() == previous && !ledger.commit(commit, txn) {
+                break;
+            }
+            previous = commit;
+        }
+        // Short of the end, an ended transaction may be one whose commit this copy has yet to apply.
+        if ledger.applied() >= directive.last_commit() {
+            ledger.discard_ended(&directive.open);
+        }
+        ledger.applied() == directive.last_commit()
+    }
+
+    /// Whether the copy has missed commits and must take its manifest from another. Any that is at the epoch's base or
+    /// later will do, whoever has it: a manifest is the same wherever the chain was applied.
+    pub fn needs_manifest(&self, applied: CommitNumber) -> bool {
+        applied < self.membership.base
+    }
+
+    /// The other copies, in the order in which to ask them for a manifest or a file.
+    pub fn peers(&self) -> Vec<Place> {
+        let Membership { primary, mirror, copies, .. } = &self.membership;
+        let mut peers: Vec<_> = copies.iter().copied().filter(|place| *place != self.me.place).collect();
+        peers.sort_by_key(|place| [primary, mirror].map(|member| member.is_none_or(|member| member.place != *place)));
+        peers
+    }
+
+    /// Whether a statement may run here. `horizon` is the oldest snapshot that the copy can still show.
+    pub fn may_run(&self, stamp: &SegmentStamp, applied: CommitNumber, horizon: CommitNumber) -> Readiness {
+        if stamp.term < self.term || stamp.snapshot < horizon {
+            return Readiness::Refused;
+        }
+        if self.membership.epoch < stamp.epoch {
+            return Readiness::Behind;
+        }
+        let handed_over = self.membership.mirror == Some(self.me) && self.membership.still_serves(stamp.epoch);
+        if self.tenure() == Some(stamp.epoch) || (handed_over && stamp.own.is_none()) {
+            ready_if(applied >= stamp.last_commit)
+        } else {
+            Readiness::Refused
+        }
+    }
+
+    /// Whether this copy, as the primary, may prepare a transaction.
+    pub fn may_prepare(&self, prepare: &Prepare, applied: CommitNumber) -> Readiness {
+        self.may_act(self.membership.primary, prepare.txn, prepare.epoch, applied >= prepare.last_commit)
+    }
+
+    /// Whether this copy, as the mirror, may take a transaction. It needs the manifest first, though not the old files,
+    /// so that it can apply the commit.
+    pub fn may_mirror(&self, txn: TxnId, epoch: Epoch, applied: CommitNumber) -> Readiness {
+        self.may_act(self.membership.mirror, txn, epoch, !self.needs_manifest(applied))
+    }
+
+    fn may_act(&self, role: Option<Member>, txn: TxnId, epoch: Epoch, is_current: bool) -> Readiness {
+        if txn.term < self.term || epoch < self.membership.epoch {
+            Readiness::Refused
+        } else if epoch > self.membership.epoch {
+            Readiness::Behind
+        } else if role == Some(self.me) {
+            ready_if(is_current)
+        } else {
+            Readiness::Refused
+        }
+    }
+}
+
+fn ready_if(is_current: bool) -> Readiness {
+    if is_current { Readiness::Ready } else { Readiness::Behind }
+}
+
+/// A primary's progress with one [`Prepare`].
+///
+/// Invariant: it votes yes only when both members of the epoch have flushed, so promoting the mirror loses nothing
+/// that a client was told is committed.
+#[derive(Clone, Debug)]
+pub struct Preparation {
+    epoch: Epoch,
+    waiting_for: Vec<Option<Member>>,
+}
+
+impl Preparation {
+    pub fn new(replica: &Replica) -> Preparation {
+        let Membership { epoch, primary, mirror, .. } = replica.membership;
+        Preparation { epoch, waiting_for: vec![primary, mirror] }
+    }
+
+    /// A late reply from a replaced or restarted mirror says nothing about today's, and is ignored.
+    pub fn flushed_by(&mut self, process: Member) {
+        self.waiting_for.retain(|member| *member != Some(process));
+    }
+
+    /// `None` means keep waiting.
+    pub fn vote(&self, replica: &Replica) -> Option<Vote> {
+        if replica.membership.epoch != self.epoch {
+            return Some(Vote::Superseded);
+        }
+        self.waiting_for.is_empty().then_some(Vote::Prepared)
+    }
+}

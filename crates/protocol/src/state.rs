@@ -1,0 +1,349 @@
+//! The state that the coordinators replicate, and what each entry of their log does to it.
+//!
+//! Commands are proposed on old information, so each carries what it assumed, and is checked when it is applied.
+//! The log's order then settles every race between a commit and a change of membership.
+//!
+//! Invariant: a segment's primary holds every commit of the segment's chain, and each commit was flushed by the two
+//! processes that were the segment's members when it was applied.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use imbl::Vector;
+use model::catalog::{Catalog, CatalogChange, changed_meanwhile};
+use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::outcomes::Outcomes;
+use crate::{Directive, Layout, LiveStorages, Member, Membership, OpenTransactions, Place, Prepare, Report, TxnStatus};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    Commit(CommitRecord),
+    /// Ends the epoch `from` and begins one with these members.
+    Reconfigure {
+        segment: SegmentId,
+        from: Epoch,
+        primary: Option<Member>,
+        /// For a new primary: the commit at which it reported that it lacked no file.
+        whole_at: Option<CommitNumber>,
+        mirror: Option<Member>,
+    },
+    /// Has a host start one more copy, which can become a member once it answers.
+    AddCopy {
+        segment: SegmentId,
+        host: HostId,
+    },
+    /// Has a host delete a copy that is not a member, both members of `epoch` being whole.
+    DropCopy {
+        segment: SegmentId,
+        epoch: Epoch,
+        place: Place,
+    },
+    /// Raises the horizon, and forgets the links up to `settled` of every chain but those in `except`.
+    Tidy {
+        horizon: CommitNumber,
+        settled: CommitNumber,
+        except: RoaringBitmap,
+    },
+}
+
+/// A few dozen bytes and a bit for each segment, besides any DDL.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommitRecord {
+    pub txn: TxnId,
+    /// [`ClusterState::epoch`] of the state from which the [`Prepare`]s were made.
+    pub prepared_in: Epoch,
+    pub segments: RoaringBitmap,
+    pub storages: Vec<StorageId>,
+    pub catalog: Vec<CatalogChange>,
+}
+
+/// Why a command changed nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rejection {
+    /// The membership that it assumed is gone. A transaction may prepare again.
+    Superseded,
+    /// The transaction can never commit.
+    Failed(SqlError),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Segment {
+    membership: Membership,
+    /// The last link of the chain that was forgotten.
+    settled: CommitNumber,
+    chain: Vector<(CommitNumber, TxnId)>,
+}
+
+/// Cloning is cheap, so a snapshot is simply a clone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterState {
+    layout: Layout,
+    commit: CommitNumber,
+    epoch: Epoch,
+    horizon: CommitNumber,
+    catalog: Catalog,
+    segments: Vector<Segment>,
+    outcomes: Outcomes,
+    /// Storages that have left the catalog but that an old snapshot can see, each with the commit that dropped it.
+    dropped: Vector<(CommitNumber, StorageId)>,
+    sweep: u64,
+}
+
+impl ClusterState {
+    /// A new cluster: no tables, and no members until the copies at home answer.
+    pub fn new(layout: Layout) -> ClusterState {
+        let segment = |id| Segment {
+            membership: Membership { copies: layout.homes(id).to_vec(), ..Membership::default() },
+            settled: CommitNumber(0),
+            chain: Vector::new(),
+        };
+        ClusterState {
+            layout,
+            commit: CommitNumber(0),
+            epoch: Epoch(0),
+            horizon: CommitNumber(0),
+            catalog: Catalog::default(),
+            segments: layout.segment_ids().map(segment).collect(),
+            outcomes: Outcomes::default(),
+            dropped: Vector::new(),
+            sweep: 0,
+        }
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    pub fn commit(&self) -> CommitNumber {
+        self.commit
+    }
+
+    /// Rises with every change to any segment's members or copies.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn horizon(&self) -> CommitNumber {
+        self.horizon
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn membership(&self, segment: SegmentId) -> &Membership {
+        &self.segment(segment).membership
+    }
+
+    pub fn last_commit(&self, segment: SegmentId) -> CommitNumber {
+        self.last_commit_through(segment, self.commit)
+    }
+
+    /// The last link of a segment's chain that is no later than `commit`, or else the last that was forgotten.
+    pub(crate) fn last_commit_through(&self, segment: SegmentId, commit: CommitNumber) -> CommitNumber {
+        let Segment { settled, chain, .. } = self.segment(segment);
+        chain.iter().rev().map(|link| link.0).find(|link| *link <= commit).unwrap_or(*settled)
+    }
+
+    pub(crate) fn settled(&self, segment: SegmentId) -> CommitNumber {
+        self.segment(segment).settled
+    }
+
+    /// Every copy that should be running. A host deletes any other, given a list of a later [`ClusterState::epoch`]
+    /// than any that it has seen.
+    pub fn copies(&self) -> impl Iterator<Item = (SegmentId, Place)> {
+        let segments = self.layout.segment_ids().zip(&self.segments);
+        segments.flat_map(|(id, segment)| segment.membership.copies.iter().map(move |place| (id, *place)))
+    }
+
+    pub fn copies_on(&self, host: HostId) -> Vec<(SegmentId, Slot)> {
+        self.copies().filter(|(_, place)| place.host == host).map(|(segment, place)| (segment, place.slot)).collect()
+    }
+
+    /// `open` must have been noted before this state was read.
+    pub fn status(&self, txn: TxnId, open: &OpenTransactions) -> TxnStatus {
+        self.outcomes.status(txn, open)
+    }
+
+    /// This state as a snapshot, for the primary of `tenure`.
+    pub fn stamp(&self, segment: SegmentId, term: Term, tenure: Epoch, own: Option<OwnWrites>) -> SegmentStamp {
+        SegmentStamp { term, epoch: tenure, snapshot: self.commit, last_commit: self.last_commit(segment), own }
+    }
+
+    /// `open` must have been noted before this state was read. `last` is the copy's last report, to save repeating.
+    pub fn directive(&self, segment: SegmentId, open: OpenTransactions, last: Option<&Report>) -> Directive {
+        let Segment { membership, chain, .. } = self.segment(segment);
+        let after = self.last_commit_through(segment, last.map_or(CommitNumber(0), |report| report.durable));
+        let mut commits: Vec<_> = chain.iter().rev().take_while(|link| link.0 > after).copied().collect();
+        commits.reverse();
+        let live_storages = last.is_some_and(|report| report.sweep != self.sweep).then(|| {
+            let dropped = self.dropped.iter().map(|(_, storage)| *storage);
+            LiveStorages {
+                sweep: self.sweep,
+                storages: storages_of(&self.catalog).into_iter().chain(dropped).collect(),
+            }
+        });
+        Directive {
+            segment,
+            membership: membership.clone(),
+            after,
+            commits,
+            open,
+            horizon: self.horizon,
+            live_storages,
+        }
+    }
+
+    /// The calls that must all vote yes before a record with `prepared_in: self.epoch()` is proposed, and where to
+    /// send each. Fails with the first segment that lacks a member.
+    pub fn prepares(
+        &self,
+        txn: TxnId,
+        writes: &BTreeMap<SegmentId, RoaringBitmap>,
+    ) -> Result<Vec<(Place, Prepare)>, SegmentId> {
+        let prepare = |(&segment, statements): (&SegmentId, &RoaringBitmap)| {
+            let Membership { epoch, primary: Some(primary), mirror: Some(_), .. } = *self.membership(segment) else {
+                return Err(segment);
+            };
+            let last_commit = self.last_commit(segment);
+            Ok((primary.place, Prepare { segment, epoch, last_commit, txn, statements: statements.clone() }))
+        };
+        writes.iter().map(prepare).collect()
+    }
+
+    /// Applies an entry that was appended in `term`, and returns the latest commit number.
+    pub fn apply(&mut self, term: Term, command: &Command) -> Result<CommitNumber, Rejection> {
+        match *command {
+            Command::Commit(ref record) => self.apply_commit(term, record)?,
+            Command::Reconfigure { segment, from, primary, whole_at, mirror } => {
+                self.reconfigure(segment, from, primary, whole_at, mirror)?;
+            }
+            Command::AddCopy { segment, host } => self.add_copy(segment, host)?,
+            Command::DropCopy { segment, epoch, place } => self.drop_copy(segment, epoch, place)?,
+            Command::Tidy { horizon, settled, ref except } => self.tidy(horizon, settled, except),
+        }
+        Ok(self.commit)
+    }
+
+    fn apply_commit(&mut self, term: Term, record: &CommitRecord) -> Result<(), Rejection> {
+        if record.txn.term != term {
+            // Its locks died with the leader that held them, and the copies may have been told that it ended.
+            return Err(Rejection::Failed(SqlError::interrupted("the coordinator changed during the transaction")));
+        }
+        if self.outcomes.has_committed(record.txn) {
+            return Ok(());
+        }
+        let segments = || record.segments.iter().map(|segment| SegmentId(segment as u16));
+        require(segments().all(|segment| self.membership(segment).epoch <= record.prepared_in))?;
+        let (catalog, dropped) = self.catalog_after(record).map_err(Rejection::Failed)?;
+
+        let commit = self.commit.next();
+        self.commit = commit;
+        self.catalog = catalog;
+        self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
+        self.outcomes.record_commit(record.txn);
+        segments().for_each(|segment| self.segment_mut(segment).chain.push_back((commit, record.txn)));
+        Ok(())
+    }
+
+    /// The catalog after a commit, and the storages that it leaves without a table.
+    fn catalog_after(&self, record: &CommitRecord) -> model::Result<(Catalog, Vec<StorageId>)> {
+        let mut known = storages_of(&self.catalog);
+        known.extend(record.catalog.iter().filter_map(|change| match change {
+            CatalogChange::Create(new) | CatalogChange::Replace { new, .. } => Some(new.as_table()?.storage),
+            _ => None,
+        }));
+        if !record.storages.iter().all(|storage| known.contains(storage)) {
+            return Err(changed_meanwhile());
+        }
+        let catalog = self.catalog.with(&record.catalog)?;
+        let dropped = if record.catalog.is_empty() { BTreeSet::new() } else { &known - &storages_of(&catalog) };
+        Ok((catalog, dropped.into_iter().collect()))
+    }
+
+    fn reconfigure(
+        &mut self,
+        segment: SegmentId,
+        from: Epoch,
+        primary: Option<Member>,
+        whole_at: Option<CommitNumber>,
+        mirror: Option<Member>,
+    ) -> Result<(), Rejection> {
+        let old = self.membership(segment);
+        require(old.epoch == from)?;
+        require(primary.iter().chain(&mirror).all(|member| old.copies.contains(&member.place)))?;
+        require(mirror.is_none_or(|mirror| primary.is_some_and(|primary| primary.place.host != mirror.place.host)))?;
+        let epoch = self.epoch.next();
+        let (tenure, mirrors_tenure) = if primary == old.primary {
+            (old.tenure, old.mirrors_tenure.filter(|_| mirror == old.mirror))
+        } else {
+            require(primary.is_none_or(|new| whole_at.is_some_and(|at| self.holds_every_commit(segment, new, at))))?;
+            (epoch, (mirror.is_some() && mirror == old.primary).then_some(old.tenure))
+        };
+        let (base, copies) = (self.last_commit(segment), old.copies.clone());
+        self.epoch = epoch;
+        self.segment_mut(segment).membership =
+            Membership { epoch, base, primary, tenure, mirror, mirrors_tenure, copies };
+        Ok(())
+    }
+
+    /// Whether a process that was whole at `whole_at` has the segment's entire chain now. A member has, if it was whole
+    /// at its epoch's base, since it flushed all that came after. Any other must have been whole at the very end.
+    pub(crate) fn holds_every_commit(&self, segment: SegmentId, process: Member, whole_at: CommitNumber) -> bool {
+        let membership = self.membership(segment);
+        whole_at == self.last_commit(segment) || (membership.has(process) && whole_at >= membership.base)
+    }
+
+    fn add_copy(&mut self, segment: SegmentId, host: HostId) -> Result<(), Rejection> {
+        let present = self.copies_on(host);
+        require(present.iter().all(|(other, _)| *other != segment))?;
+        let free = (0..self.layout.slots_per_host).map(Slot).find(|slot| present.iter().all(|(_, used)| used != slot));
+        let slot = free.ok_or(Rejection::Superseded)?;
+        self.segment_mut(segment).membership.copies.push(Place { host, slot });
+        self.epoch = self.epoch.next();
+        Ok(())
+    }
+
+    fn drop_copy(&mut self, segment: SegmentId, epoch: Epoch, place: Place) -> Result<(), Rejection> {
+        let membership = &mut self.segment_mut(segment).membership;
+        let is_another = |member: Option<Member>| member.is_some_and(|member| member.place != place);
+        require(membership.epoch == epoch && is_another(membership.primary) && is_another(membership.mirror))?;
+        require(membership.rank(place) == 2)?;
+        membership.copies.retain(|copy| *copy != place);
+        self.epoch = self.epoch.next();
+        Ok(())
+    }
+
+    fn tidy(&mut self, horizon: CommitNumber, settled: CommitNumber, except: &RoaringBitmap) {
+        self.horizon = self.horizon.max(horizon.min(self.commit));
+        while self.dropped.front().is_some_and(|(commit, _)| *commit <= self.horizon) {
+            self.dropped.pop_front();
+            self.sweep += 1;
+        }
+        for id in self.layout.segment_ids().filter(|segment| !except.contains(u32::from(segment.0))) {
+            while let Some(&(commit, _)) = self.segment(id).chain.front().filter(|link| link.0 <= settled) {
+                let segment = self.segment_mut(id);
+                segment.chain.pop_front();
+                segment.settled = commit;
+            }
+        }
+    }
+
+    fn segment(&self, segment: SegmentId) -> &Segment {
+        &self.segments[usize::from(segment.0)]
+    }
+
+    fn segment_mut(&mut self, segment: SegmentId) -> &mut Segment {
+        &mut self.segments[usize::from(segment.0)]
+    }
+}
+
+fn require(assumption: bool) -> Result<(), Rejection> {
+    if assumption { Ok(()) } else { Err(Rejection::Superseded) }
+}
+
+fn storages_of(catalog: &Catalog) -> BTreeSet<StorageId> {
+    catalog.tables().map(|table| table.storage).collect()
+}

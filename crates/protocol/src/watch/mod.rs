@@ -1,0 +1,125 @@
+//! The leader's watch over the copies: turns their reports, and their silence, into commands.
+//!
+//! Time is passed in, as the time since this leader took office. It bears only on *when* something is proposed. A
+//! wrong suspicion costs some copying and never a commit, because [`ClusterState::apply`] checks each proposal.
+//!
+//! The driver calls each of [`ClusterState::copies`] with a [`Directive`](crate::Directive), one call at a time,
+//! every [`HEARTBEAT`] and as soon as the segment's membership or last commit changes. It gives the answers to
+//! [`Watch::heard`], and several times a second proposes what [`Watch::decide`] returns and waits for the result.
+
+mod roles;
+mod sightings;
+mod spares;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use model::{CommitNumber, Epoch, SegmentId, StorageId};
+use roaring::RoaringBitmap;
+
+use self::roles::{Roles, Trouble};
+use self::sightings::Sightings;
+use self::spares::Spares;
+use crate::{ClusterState, Command, Member, Place, Report};
+
+pub const HEARTBEAT: Duration = Duration::from_millis(500);
+/// A longer gap between decisions means that the leader itself was held up, and the silence was its own.
+const LONGEST_ATTENTIVE_GAP: Duration = Duration::from_millis(1500);
+const TIDY_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub struct Watch {
+    sightings: Sightings,
+    troubles: BTreeMap<SegmentId, Trouble>,
+    last_decision: Duration,
+    last_tidy: (Duration, CommitNumber),
+    copies_known_at: Option<Epoch>,
+}
+
+impl Watch {
+    pub fn heard(&mut self, now: Duration, segment: SegmentId, place: Place, report: Report) {
+        self.sightings.record(now, segment, place, report);
+    }
+
+    pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {
+        self.sightings.last_report(segment, place)
+    }
+
+    /// The commands to propose now. `oldest_snapshot` is the oldest that is pinned, noted after `state` was read.
+    pub fn decide(
+        &mut self,
+        now: Duration,
+        state: &ClusterState,
+        oldest_snapshot: Option<CommitNumber>,
+    ) -> Vec<Command> {
+        let gap = now.saturating_sub(std::mem::replace(&mut self.last_decision, now));
+        if gap > LONGEST_ATTENTIVE_GAP {
+            self.sightings.excuse(now, gap);
+        }
+        if self.copies_known_at.replace(state.epoch()) != Some(state.epoch()) {
+            self.sightings.expect_exactly(now, state.copies());
+        }
+
+        let mut commands = Vec::new();
+        let mut spares = None;
+        for segment in state.layout().segment_ids() {
+            let trouble = self.troubles.entry(segment).or_default();
+            let mut roles = Roles { now, state, segment, sightings: &mut self.sightings, trouble };
+            commands.extend(roles.next_step());
+            if roles.wants_another_copy() {
+                let spares = spares.get_or_insert_with(|| Spares::survey(now, state, &self.sightings));
+                commands.extend(spares.take_for(state, segment).map(|host| Command::AddCopy { segment, host }));
+            }
+        }
+        commands.extend(self.tidy(now, state, oldest_snapshot));
+        commands
+    }
+
+    /// Whether this member is answering, as the same process that was appointed.
+    pub fn is_answering(&self, now: Duration, segment: SegmentId, member: Member) -> bool {
+        self.sightings.answer_of(now, segment, member).is_some()
+    }
+
+    /// Whether both members are answering, and either could carry on alone.
+    pub fn has_two_whole_copies(&self, now: Duration, state: &ClusterState, segment: SegmentId) -> bool {
+        self.sightings.has_two_whole_members(now, segment, state.membership(segment))
+    }
+
+    /// The tables that some primary would like compacted, and where.
+    pub fn untidy(&self, state: &ClusterState) -> BTreeMap<StorageId, BTreeSet<SegmentId>> {
+        let mut untidy = BTreeMap::<_, BTreeSet<_>>::new();
+        for segment in state.layout().segment_ids() {
+            let report = state.membership(segment).primary.and_then(|primary| self.last_report(segment, primary.place));
+            for storage in report.iter().flat_map(|report| &report.untidy) {
+                untidy.entry(*storage).or_default().insert(segment);
+            }
+        }
+        untidy
+    }
+
+    /// Raises the horizon, and forgets the links that both members have flushed. An idle cluster proposes nothing.
+    fn tidy(&mut self, now: Duration, state: &ClusterState, oldest_snapshot: Option<CommitNumber>) -> Option<Command> {
+        let (then, settled) = self.last_tidy;
+        if now < then + TIDY_EVERY {
+            return None;
+        }
+        self.last_tidy = (now, state.commit());
+        let horizon = oldest_snapshot.map_or(state.commit(), |oldest| oldest.min(state.commit()));
+        let mut is_useful = horizon > state.horizon();
+        let mut except = RoaringBitmap::new();
+        for segment in state.layout().segment_ids() {
+            let link = state.last_commit_through(segment, settled);
+            let has_flushed = |member: Option<Member>| {
+                let report = member.and_then(|member| self.sightings.answer_of(now, segment, member));
+                report.is_some_and(|report| report.durable >= link)
+            };
+            let membership = state.membership(segment);
+            if has_flushed(membership.primary) && has_flushed(membership.mirror) {
+                is_useful |= link > state.settled(segment);
+            } else {
+                except.insert(u32::from(segment.0));
+            }
+        }
+        is_useful.then_some(Command::Tidy { horizon, settled, except })
+    }
+}

@@ -1,0 +1,206 @@
+//! Chooses one segment's next step: first a primary that works, then a mirror that works, then balance.
+//!
+//! Invariant: a copy is proposed as primary only on its own word that it lacks nothing, and a copy is dropped only
+//! while two others say the same.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use model::{CommitNumber, SegmentId};
+
+use super::sightings::{Sightings, is_caught_up};
+use crate::{ClusterState, Command, Member, Membership, Place, Report};
+
+/// Replacing a primary interrupts statements, so it gets longer than a mirror, whose loss only costs copying.
+const PRIMARY_SILENCE: Duration = Duration::from_secs(4);
+/// With the time to start another, this keeps a paused or slow mirror from holding commits for five seconds.
+const MIRROR_SILENCE: Duration = Duration::from_secs(3);
+const MIRROR_STALL: Duration = Duration::from_secs(3);
+const DISK_STALL: Duration = Duration::from_secs(6);
+/// How long a copy must have answered before it is given back a role that another is filling.
+const PROBATION: Duration = Duration::from_secs(2);
+/// A primary hands over when no transaction would be lost. After this long, it settles for losing only young ones.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+const YOUNG_WORK: Duration = Duration::from_secs(2);
+/// A report that no transaction is under way goes stale quickly.
+const JUST_NOW: Duration = Duration::from_millis(100);
+/// However badly a segment's mirrors behave, it does not spread over more live hosts than this.
+const MOST_ANSWERING_COPIES: usize = 4;
+
+/// What the watch remembers about a segment between decisions.
+#[derive(Debug, Default)]
+pub(super) struct Trouble {
+    /// The mirror that last stalled, and the segment's last commit then.
+    stalled_mirror: Option<(Place, CommitNumber)>,
+    handover_due_since: Option<Duration>,
+}
+
+pub(super) struct Roles<'a> {
+    pub now: Duration,
+    pub state: &'a ClusterState,
+    pub segment: SegmentId,
+    pub sightings: &'a mut Sightings,
+    pub trouble: &'a mut Trouble,
+}
+
+impl<'a> Roles<'a> {
+    pub fn next_step(&mut self) -> Option<Command> {
+        let Membership { primary, mirror, .. } = *self.membership();
+        let Some(primary) = primary.filter(|primary| !self.is_gone(*primary, PRIMARY_SILENCE)) else {
+            return self.replace_primary();
+        };
+        // Until the primary is either heard or given up on, there is nothing to build on.
+        let report = self.answer_of(primary)?.clone();
+        let mirror_is_stalled = report.epoch == self.membership().epoch && report.mirror_stall > MIRROR_STALL;
+        let is_at_fault = self.disk_is_at_fault(&report) || (mirror_is_stalled && self.has_stalled_another_mirror());
+        if is_at_fault && let Some(successor) = self.successor(|other| other != primary && self.is_trusted(other)) {
+            self.sightings.distrust(self.now, self.segment, primary.place);
+            self.trouble.stalled_mirror = None;
+            return Some(self.reconfigure(Some(successor), None));
+        }
+        match mirror {
+            Some(mirror) if self.is_gone(mirror, MIRROR_SILENCE) => self.replace_mirror(primary),
+            Some(mirror) if mirror_is_stalled => {
+                self.sightings.distrust(self.now, self.segment, mirror.place);
+                self.trouble.stalled_mirror = Some((mirror.place, self.state.last_commit(self.segment)));
+                self.replace_mirror(primary)
+            }
+            Some(mirror) => self.restore_balance(primary, &report, mirror),
+            None => self.replace_mirror(primary),
+        }
+    }
+
+    /// Whether the segment has a primary, and no copy that could be its mirror now or is about to answer.
+    pub fn wants_another_copy(&self) -> bool {
+        let Membership { primary: Some(primary), mirror: None, .. } = *self.membership() else { return false };
+        self.answer_of(primary).is_some()
+            && self.mirror_candidate(primary, |other| self.is_trusted(other)).is_none()
+            && !self.membership().copies.iter().any(|place| self.is_starting(*place))
+            && self.answers().count() < MOST_ANSWERING_COPIES
+    }
+
+    fn replace_primary(&self) -> Option<Command> {
+        let Membership { primary, copies, .. } = self.membership();
+        if primary.is_none() && self.is_starting(copies[0]) {
+            return None;
+        }
+        if let Some(successor) = self.successor(|_| true) {
+            let mirror = self.mirror_candidate(successor, |other| self.is_trusted(other));
+            return Some(self.reconfigure(Some(successor), mirror));
+        }
+        // A restart is not yet an outage: the other copy may be a heartbeat away from showing that it is whole.
+        let place = primary.as_ref()?.place;
+        let is_outage = self.sightings.steady_for(self.now, self.segment, place) >= PRIMARY_SILENCE
+            || self.silence(place) >= PRIMARY_SILENCE;
+        is_outage.then(|| self.reconfigure(None, None))
+    }
+
+    fn replace_mirror(&self, primary: Member) -> Option<Command> {
+        let old = self.membership().mirror;
+        let trusted = self.mirror_candidate(primary, |other| self.is_trusted(other));
+        // Where no other copy has turned up, a slow mirror is better than none.
+        let is_hopeless = old.is_none() && self.sightings.steady_for(self.now, self.segment, primary.place) > PROBATION;
+        let has_no_room = self.answers().count() >= MOST_ANSWERING_COPIES.min(self.state.layout().hosts.into());
+        let mirror = trusted.or_else(|| self.mirror_candidate(primary, |_| is_hopeless && has_no_room));
+        (mirror != old).then(|| self.reconfigure(Some(primary), mirror))
+    }
+
+    /// Brings a home copy back in as the mirror once it has caught up, lets the member that is nearer home lead, and
+    /// drops the copies that stood in.
+    fn restore_balance(&mut self, primary: Member, report: &Report, mirror: Member) -> Option<Command> {
+        let membership = self.membership();
+        let returning = self.answers().find(|(other, report)| {
+            !membership.has(*other)
+                && membership.rank(other.place) < membership.rank(mirror.place)
+                && is_caught_up(report, membership)
+                && self.is_reliable(*other)
+        });
+        if let Some((returning, _)) = returning {
+            return Some(self.reconfigure(Some(primary), Some(returning)));
+        }
+        if !self.sightings.has_two_whole_members(self.now, self.segment, membership) {
+            self.trouble.handover_due_since = None;
+            return None;
+        }
+        if membership.rank(mirror.place) < membership.rank(primary.place) && self.is_reliable(mirror) {
+            let waited = self.now - *self.trouble.handover_due_since.get_or_insert(self.now);
+            let is_harmless = report.oldest_work.is_none_or(|age| waited > HANDOVER_PATIENCE && age < YOUNG_WORK);
+            if is_harmless && self.silence(primary.place) <= JUST_NOW {
+                return Some(self.reconfigure(Some(mirror), Some(primary)));
+            }
+        } else {
+            self.trouble.handover_due_since = None;
+        }
+        let place = *membership.copies[2..].iter().find(|place| ![primary.place, mirror.place].contains(place))?;
+        Some(Command::DropCopy { segment: self.segment, epoch: membership.epoch, place })
+    }
+
+    /// A disk that every copy is waiting for, as when one machine plays many hosts, is no reason to move.
+    fn disk_is_at_fault(&self, primary: &Report) -> bool {
+        let mirror = self.membership().mirror.and_then(|mirror| self.answer_of(mirror));
+        primary.disk_stall > DISK_STALL && mirror.is_some_and(|mirror| mirror.disk_stall < MIRROR_STALL / 3)
+    }
+
+    /// When two mirrors in a row stall with no commit between, the fault is more likely the primary's.
+    fn has_stalled_another_mirror(&self) -> bool {
+        self.trouble.stalled_mirror.is_some_and(|(place, commit)| {
+            commit == self.state.last_commit(self.segment)
+                && self.membership().mirror.is_some_and(|mirror| mirror.place != place)
+        })
+    }
+
+    /// The whole copy that is nearest home.
+    fn successor(&self, is_allowed: impl Fn(Member) -> bool) -> Option<Member> {
+        let is_whole = |process, report: &Report| {
+            report.missing_files == 0 && self.state.holds_every_commit(self.segment, process, report.applied)
+        };
+        let whole = self.answers().filter(|(process, report)| is_allowed(*process) && is_whole(*process, report));
+        whole.map(|(process, _)| process).min_by_key(|process| !self.is_trusted(*process))
+    }
+
+    /// The copy that has least to fetch.
+    fn mirror_candidate(&self, primary: Member, is_allowed: impl Fn(Member) -> bool) -> Option<Member> {
+        let others = self.answers().filter(|(other, _)| other.place != primary.place && is_allowed(*other));
+        others.min_by_key(|(_, report)| (report.missing_files, Reverse(report.applied))).map(|(other, _)| other)
+    }
+
+    fn reconfigure(&self, primary: Option<Member>, mirror: Option<Member>) -> Command {
+        let whole_at = primary.and_then(|primary| self.answer_of(primary)).map(|report| report.applied);
+        Command::Reconfigure { segment: self.segment, from: self.membership().epoch, primary, whole_at, mirror }
+    }
+
+    /// Whether a member has been silent too long, or another process answers in its place.
+    fn is_gone(&self, member: Member, limit: Duration) -> bool {
+        let report = self.sightings.last_report(self.segment, member.place);
+        self.silence(member.place) >= limit || report.is_some_and(|report| report.incarnation != member.incarnation)
+    }
+
+    fn is_starting(&self, place: Place) -> bool {
+        self.sightings.last_report(self.segment, place).is_none() && self.silence(place) < MIRROR_SILENCE
+    }
+
+    fn is_trusted(&self, process: Member) -> bool {
+        self.sightings.is_trusted(self.now, self.segment, process.place)
+    }
+
+    fn is_reliable(&self, process: Member) -> bool {
+        self.is_trusted(process) && self.sightings.steady_for(self.now, self.segment, process.place) >= PROBATION
+    }
+
+    /// The copies that are answering, home first.
+    fn answers(&self) -> impl Iterator<Item = (Member, &Report)> {
+        self.membership().copies.iter().filter_map(|place| self.sightings.answer_at(self.now, self.segment, *place))
+    }
+
+    fn answer_of(&self, member: Member) -> Option<&Report> {
+        self.sightings.answer_of(self.now, self.segment, member)
+    }
+
+    fn silence(&self, place: Place) -> Duration {
+        self.sightings.silence(self.now, self.segment, place)
+    }
+
+    fn membership(&self) -> &'a Membership {
+        self.state.membership(self.segment)
+    }
+}

@@ -1,0 +1,120 @@
+//! When each copy last answered, and what it said.
+//!
+//! Invariant: silence is counted only while the leader was listening for that copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use model::{HostId, SegmentId};
+
+use crate::{Member, Membership, Place, Report};
+
+/// A report older than three heartbeats is no ground for giving a copy a role.
+pub(super) const FRESH: Duration = Duration::from_millis(1500);
+const FIRST_PENALTY: Duration = Duration::from_secs(10);
+const LONGEST_PENALTY: Duration = Duration::from_secs(600);
+
+#[derive(Debug, Default)]
+struct Sighting {
+    report: Option<Report>,
+    /// When the report came, or else when the leader began to listen.
+    heard_at: Duration,
+    /// Since when this process has answered without a break.
+    steady_since: Duration,
+    penalty: Duration,
+    distrusted_until: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Sightings(BTreeMap<(SegmentId, Place), Sighting>);
+
+impl Sightings {
+    pub fn record(&mut self, now: Duration, segment: SegmentId, place: Place, report: Report) {
+        let was_steady = self.answer_of(now, segment, Member { place, incarnation: report.incarnation }).is_some();
+        let sighting = self.0.entry((segment, place)).or_default();
+        if !was_steady {
+            sighting.steady_since = now;
+        }
+        sighting.heard_at = now;
+        sighting.report = Some(report);
+    }
+
+    /// Begins to listen for new copies, and forgets dropped ones.
+    pub fn expect_exactly(&mut self, now: Duration, copies: impl Iterator<Item = (SegmentId, Place)>) {
+        let mut old = std::mem::take(&mut self.0);
+        let unheard = || Sighting { heard_at: now, ..Sighting::default() };
+        self.0 = copies.map(|copy| (copy, old.remove(&copy).unwrap_or_else(unheard))).collect();
+    }
+
+    /// Leaves the last `gap` out of every silence, though never so far that an old report would look fresh.
+    pub fn excuse(&mut self, now: Duration, gap: Duration) {
+        for sighting in self.0.values_mut() {
+            sighting.heard_at = sighting.heard_at.max((sighting.heard_at + gap).min(now.saturating_sub(FRESH)));
+        }
+    }
+
+    pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {
+        self.0.get(&(segment, place))?.report.as_ref()
+    }
+
+    pub fn silence(&self, now: Duration, segment: SegmentId, place: Place) -> Duration {
+        self.0.get(&(segment, place)).map_or(Duration::ZERO, |sighting| now.saturating_sub(sighting.heard_at))
+    }
+
+    /// The process that is answering at a place, if any is.
+    pub fn answer_at(&self, now: Duration, segment: SegmentId, place: Place) -> Option<(Member, &Report)> {
+        let report = self.last_report(segment, place).filter(|_| self.silence(now, segment, place) < FRESH)?;
+        Some((Member { place, incarnation: report.incarnation }, report))
+    }
+
+    pub fn answer_of(&self, now: Duration, segment: SegmentId, member: Member) -> Option<&Report> {
+        self.answer_at(now, segment, member.place).filter(|(process, _)| *process == member).map(|(_, report)| report)
+    }
+
+    pub fn steady_for(&self, now: Duration, segment: SegmentId, place: Place) -> Duration {
+        self.0.get(&(segment, place)).map_or(Duration::ZERO, |sighting| now.saturating_sub(sighting.steady_since))
+    }
+
+    pub fn has_two_whole_members(&self, now: Duration, segment: SegmentId, membership: &Membership) -> bool {
+        [membership.primary, membership.mirror].iter().all(|member| {
+            let report = member.and_then(|member| self.answer_of(now, segment, member));
+            report.is_some_and(|report| is_caught_up(report, membership))
+        })
+    }
+
+    /// Keeps a copy that answers but does not work out of any role for a while: twice as long each time in a row.
+    pub fn distrust(&mut self, now: Duration, segment: SegmentId, place: Place) {
+        let sighting = self.0.entry((segment, place)).or_default();
+        if now >= sighting.distrusted_until {
+            let is_repeat = now < sighting.distrusted_until + LONGEST_PENALTY;
+            let doubled = if is_repeat { 2 * sighting.penalty } else { Duration::ZERO };
+            sighting.penalty = doubled.clamp(FIRST_PENALTY, LONGEST_PENALTY);
+            sighting.distrusted_until = now + sighting.penalty;
+        }
+    }
+
+    pub fn is_trusted(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
+        self.0.get(&(segment, place)).is_none_or(|sighting| now >= sighting.distrusted_until)
+    }
+
+    /// The hosts on which some copy is answering.
+    pub fn answering_hosts(&self, now: Duration) -> BTreeSet<HostId> {
+        let answering = self.0.keys().filter(|(segment, place)| self.answer_at(now, *segment, *place).is_some());
+        answering.map(|(_, place)| place.host).collect()
+    }
+
+    /// For each host, how long all of its copies have been silent.
+    pub fn silence_by_host(&self, now: Duration) -> BTreeMap<HostId, Duration> {
+        let mut hosts = BTreeMap::new();
+        for &(segment, place) in self.0.keys() {
+            let silence = hosts.entry(place.host).or_insert(Duration::MAX);
+            *silence = self.silence(now, segment, place).min(*silence);
+        }
+        hosts
+    }
+}
+
+/// Whether a copy has everything from before this epoch. For a member, that is being whole.
+pub(super) fn is_caught_up(report: &Report, membership: &Membership) -> bool {
+    report.applied >= membership.base && report.missing_files == 0
+}

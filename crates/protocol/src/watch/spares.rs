@@ -1,0 +1,46 @@
+//! Chooses the hosts on which tail mirrors start.
+//!
+//! Many hosts that vanish together are more likely a switch or a reboot than that many dead machines, and copying all
+//! their data would only load the survivors. So the cluster waits, and refuses the writes that it cannot mirror.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use model::{HostId, SegmentId};
+
+use super::sightings::{FRESH, Sightings};
+use crate::ClusterState;
+
+/// How long to wait for hosts that vanished together. While over a third of all hosts are gone, the wait has no end.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// The hosts that can take a copy, each with the number that it has.
+pub(super) struct Spares(BTreeMap<HostId, u16>);
+
+impl Spares {
+    pub fn survey(now: Duration, state: &ClusterState, sightings: &Sightings) -> Spares {
+        let hosts = usize::from(state.layout().hosts);
+        let lost: Vec<_> = sightings.silence_by_host(now).into_values().filter(|silence| *silence >= FRESH).collect();
+        let lost_lately = lost.iter().filter(|silence| **silence < PATIENCE).count();
+        if lost_lately > (hosts / 8).max(1) || lost.len() > (hosts / 3).max(2) {
+            return Spares(BTreeMap::new());
+        }
+        let mut loads: BTreeMap<_, _> = sightings.answering_hosts(now).into_iter().map(|host| (host, 0)).collect();
+        for (_, place) in state.copies() {
+            loads.entry(place.host).and_modify(|load| *load += 1);
+        }
+        Spares(loads)
+    }
+
+    /// The least loaded host that has room and no copy of this segment. A dead host's copies thus go to many.
+    pub fn take_for(&mut self, state: &ClusterState, segment: SegmentId) -> Option<HostId> {
+        let copies = &state.membership(segment).copies;
+        let has_room = |host: HostId, load: u16| {
+            load < state.layout().slots_per_host && copies.iter().all(|place| place.host != host)
+        };
+        let candidates = self.0.iter_mut().filter(|(host, load)| has_room(**host, **load));
+        let (host, load) = candidates.min_by_key(|(_, load)| **load)?;
+        *load += 1;
+        Some(*host)
+    }
+}
