@@ -1,0 +1,271 @@
+//! A batch as bytes, for a spill file or the wire.
+//!
+//! These bytes are written once and read once, so the compression must cost less than the copying it saves.
+//! Integers are stored as distances from the batch's least, in the narrowest of 0, 1, 2 or 4 bytes that holds
+//! them all; those loops vectorise. Only text goes through LZ4. The caller adds the checksum.
+
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
+use arrow::datatypes::*;
+use model::{Batch, Layout, Result, SqlError};
+
+/// A layout is written as its position here.
+const LAYOUTS: [Layout; 11] = {
+    use Layout::*;
+    [Bool, I16, I32, I64, I128, F32, F64, Numeric, Interval, Text, Bytes]
+};
+/// In place of a width: the values follow as they are in memory.
+const VERBATIM: u8 = 0xff;
+/// No batch is longer, so a damaged count cannot ask for the moon.
+const MAX_ROWS: usize = 1 << 26;
+
+pub fn pack(batch: &Batch, out: &mut Vec<u8>) -> Result<()> {
+    let batch = batch.flatten()?;
+    out.reserve(batch.flat_bytes() / 2 + 64);
+    out.extend((batch.rows() as u32).to_le_bytes());
+    out.extend((batch.columns().len() as u32).to_le_bytes());
+    for column in batch.columns() {
+        let layout = Layout::of(column);
+        let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
+        out.push(LAYOUTS.iter().position(|&listed| listed == layout).expect("every layout is listed") as u8);
+        out.push(nulls.is_some().into());
+        if let Some(nulls) = nulls {
+            pack_bits(nulls.inner(), out);
+        }
+        match layout {
+            Layout::Bool => pack_bits(column.as_boolean().values(), out),
+            Layout::I16 => pack_integers(column.as_primitive::<Int16Type>().values(), out),
+            Layout::I32 => pack_integers(column.as_primitive::<Int32Type>().values(), out),
+            Layout::I64 => pack_integers(column.as_primitive::<Int64Type>().values(), out),
+            Layout::I128 => pack_integers(column.as_primitive::<Decimal128Type>().values(), out),
+            Layout::F32 => out.extend_from_slice(column.as_primitive::<Float32Type>().values().inner()),
+            Layout::F64 => out.extend_from_slice(column.as_primitive::<Float64Type>().values().inner()),
+            Layout::Numeric => compress(column.as_primitive::<Decimal256Type>().values().inner(), out),
+            Layout::Interval => compress(column.as_primitive::<IntervalMonthDayNanoType>().values().inner(), out),
+            Layout::Text => pack_strings(column.as_string::<i32>(), out),
+            Layout::Bytes => pack_strings(column.as_binary::<i32>(), out),
+        }
+    }
+    Ok(())
+}
+
+pub fn unpack(bytes: &[u8]) -> Result<Batch> {
+    let mut input = Input(bytes);
+    let (rows, columns) = (input.length()?, input.length()?);
+    if rows > MAX_ROWS {
+        return Err(malformed());
+    }
+    Ok(Batch::new((0..columns).map(|_| input.column(rows)).collect::<Result<_>>()?, rows))
+}
+
+trait Integer: ArrowNativeType + Ord + Into<i128> {
+    fn wrap(value: i128) -> Self;
+    /// The low 32 bits of `self - least`.
+    fn distance(self, least: Self) -> u32;
+    fn plus(self, distance: u32) -> Self;
+}
+
+macro_rules! integer {
+    ($($native:ty),*) => {$(
+        impl Integer for $native {
+            fn wrap(value: i128) -> Self {
+                value as Self
+            }
+
+            fn distance(self, least: Self) -> u32 {
+                self.wrapping_sub(least) as u32
+            }
+
+            fn plus(self, distance: u32) -> Self {
+                self.wrapping_add(distance as Self)
+            }
+        }
+    )*};
+}
+integer!(i16, i32, i64, i128);
+
+fn pack_integers<T: Integer>(values: &[T], out: &mut Vec<u8>) {
+    let first = values.first().copied().unwrap_or_default();
+    let (least, most) = values.iter().fold((first, first), |(least, most), &value| (least.min(value), most.max(value)));
+    let width = match most.into().abs_diff(least.into()) {
+        0 => 0,
+        1..=0xff => 1,
+        0x100..=0xffff => 2,
+        0x1_0000..=0xffff_ffff => 4,
+        _ => VERBATIM,
+    };
+    out.push(width);
+    out.extend(least.into().to_le_bytes());
+    match width {
+        0 => {}
+        1 => narrow::<T, 1>(values, least, out),
+        2 => narrow::<T, 2>(values, least, out),
+        4 => narrow::<T, 4>(values, least, out),
+        _ => out.extend_from_slice(values.to_byte_slice()),
+    }
+}
+
+fn narrow<T: Integer, const WIDTH: usize>(values: &[T], least: T, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.resize(start + values.len() * WIDTH, 0);
+    for (bytes, value) in out[start..].as_chunks_mut::<WIDTH>().0.iter_mut().zip(values) {
+        bytes.copy_from_slice(&value.distance(least).to_le_bytes()[..WIDTH]);
+    }
+}
+
+fn widen<T: Integer, const WIDTH: usize>(bytes: &[u8], least: T) -> Vec<T> {
+    let value = |bytes: &[u8; WIDTH]| {
+        let mut distance = [0; 4];
+        distance[..WIDTH].copy_from_slice(bytes);
+        least.plus(u32::from_le_bytes(distance))
+    };
+    bytes.as_chunks::<WIDTH>().0.iter().map(value).collect()
+}
+
+fn pack_bits(bits: &BooleanBuffer, out: &mut Vec<u8>) {
+    out.extend_from_slice(&bits.sliced()[..bits.len().div_ceil(8)]);
+}
+
+fn pack_strings<T: ByteArrayType<Offset = i32>>(strings: &GenericByteArray<T>, out: &mut Vec<u8>) {
+    let offsets = strings.value_offsets();
+    let lengths: Vec<i32> = offsets.iter().zip(&offsets[1..]).map(|(start, end)| end - start).collect();
+    pack_integers(&lengths, out);
+    compress(&strings.value_data()[offsets[0] as usize..offsets[lengths.len()] as usize], out);
+}
+
+fn compress(bytes: &[u8], out: &mut Vec<u8>) {
+    let compressed = lz4_flex::block::compress(bytes);
+    out.extend((compressed.len() as u32).to_le_bytes());
+    out.extend_from_slice(&compressed);
+}
+
+struct Input<'a>(&'a [u8]);
+
+impl<'a> Input<'a> {
+    fn take(&mut self, length: usize) -> Result<&'a [u8]> {
+        self.0.split_off(..length).ok_or_else(malformed)
+    }
+
+    fn fixed<const N: usize>(&mut self) -> Result<[u8; N]> {
+        Ok(self.take(N)?.try_into().expect("N bytes were taken"))
+    }
+
+    fn length(&mut self) -> Result<usize> {
+        Ok(u32::from_le_bytes(self.fixed()?) as usize)
+    }
+
+    fn column(&mut self, rows: usize) -> Result<ArrayRef> {
+        let [layout, has_nulls] = self.fixed()?;
+        let nulls = if has_nulls == 0 { None } else { Some(NullBuffer::new(self.bits(rows)?)) };
+        Ok(match LAYOUTS.get(usize::from(layout)).ok_or_else(malformed)? {
+            Layout::Bool => Arc::new(BooleanArray::new(self.bits(rows)?, nulls)),
+            Layout::I16 => Arc::new(Int16Array::new(self.integers(rows)?, nulls)),
+            Layout::I32 => Arc::new(Int32Array::new(self.integers(rows)?, nulls)),
+            Layout::I64 => Arc::new(Int64Array::new(self.integers(rows)?, nulls)),
+            Layout::I128 => Arc::new(Decimal128Array::new(self.integers(rows)?, nulls)),
+            Layout::F32 => Arc::new(Float32Array::new(self.verbatim(rows)?, nulls)),
+            Layout::F64 => Arc::new(Float64Array::new(self.verbatim(rows)?, nulls)),
+            Layout::Numeric => Arc::new(Decimal256Array::new(self.compressed(rows)?, nulls)),
+            Layout::Interval => Arc::new(IntervalMonthDayNanoArray::new(self.compressed(rows)?, nulls)),
+            Layout::Text => Arc::new(self.strings::<Utf8Type>(rows, nulls)?),
+            Layout::Bytes => Arc::new(self.strings::<BinaryType>(rows, nulls)?),
+        })
+    }
+
+    fn bits(&mut self, rows: usize) -> Result<BooleanBuffer> {
+        Ok(BooleanBuffer::new(Buffer::from(self.take(rows.div_ceil(8))?), 0, rows))
+    }
+
+    fn verbatim<T: ArrowNativeType>(&mut self, rows: usize) -> Result<ScalarBuffer<T>> {
+        Ok(Buffer::from(self.take(rows * size_of::<T>())?).into())
+    }
+
+    fn integers<T: Integer>(&mut self, rows: usize) -> Result<ScalarBuffer<T>> {
+        let [width] = self.fixed()?;
+        let least = T::wrap(i128::from_le_bytes(self.fixed()?));
+        Ok(match width {
+            0 => vec![least; rows].into(),
+            1 => widen::<T, 1>(self.take(rows)?, least).into(),
+            2 => widen::<T, 2>(self.take(rows * 2)?, least).into(),
+            4 => widen::<T, 4>(self.take(rows * 4)?, least).into(),
+            _ => self.verbatim(rows)?,
+        })
+    }
+
+    fn compressed<T: ArrowNativeType>(&mut self, values: usize) -> Result<ScalarBuffer<T>> {
+        let length = self.length()?;
+        let (compressed, bytes) = (self.take(length)?, values * size_of::<T>());
+        // LZ4 cannot do better than 255 to 1.
+        if bytes / 256 > length {
+            return Err(malformed());
+        }
+        let mut buffer = MutableBuffer::from_len_zeroed(bytes);
+        match lz4_flex::block::decompress_into(compressed, &mut buffer) {
+            Ok(written) if written == bytes => Ok(buffer.into()),
+            _ => Err(malformed()),
+        }
+    }
+
+    fn strings<T>(&mut self, rows: usize, nulls: Option<NullBuffer>) -> Result<GenericByteArray<T>>
+    where
+        T: ByteArrayType<Offset = i32>,
+    {
+        let lengths = self.integers::<i32>(rows)?;
+        let total: u64 = lengths.iter().map(|&length| u64::from(length as u32)).sum();
+        let total = i32::try_from(total).map_err(|_| malformed())?;
+        let offsets = OffsetBuffer::from_lengths(lengths.iter().map(|&length| length as usize));
+        let bytes = self.compressed::<u8>(total as usize)?.into_inner();
+        GenericByteArray::try_new(offsets, bytes, nulls).map_err(|_| malformed())
+    }
+}
+
+fn malformed() -> SqlError {
+    SqlError::corrupted("a packed batch is malformed")
+}
+
+#[cfg(test)]
+mod tests {
+    use model::Value;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn value(layout: Layout, bits: i128) -> Value {
+        match layout {
+            _ if bits % 5 == 1 => Value::Null,
+            Layout::Bool => Value::Bool(bits % 2 == 0),
+            Layout::I16 | Layout::I32 | Layout::I64 | Layout::I128 => Value::Int(bits),
+            Layout::F32 | Layout::F64 => Value::Float(bits as f64),
+            Layout::Numeric => Value::Numeric(model::Numeric { mantissa: bits, scale: 3 }),
+            Layout::Interval => Value::Interval(model::Interval { months: 1, days: bits as i32, micros: bits as i64 }),
+            Layout::Text => Value::Text(format!("é{bits}")),
+            Layout::Bytes => Value::Bytes(bits.to_le_bytes().to_vec()),
+        }
+    }
+
+    fn packed(bits: &[i128], skip: usize) -> (Batch, Vec<u8>) {
+        let rows: Vec<_> = bits.iter().map(|&bits| LAYOUTS.map(|layout| value(layout, bits)).to_vec()).collect();
+        let skip = skip.min(rows.len());
+        let batch = Batch::from_rows(&LAYOUTS, &rows).slice(skip, rows.len() - skip);
+        let mut bytes = Vec::new();
+        pack(&batch, &mut bytes).unwrap();
+        (batch, bytes)
+    }
+
+    proptest! {
+        #[test]
+        fn every_layout_survives(bits in prop::collection::vec(any::<i128>(), 0..70), shift in 0..128, skip in 0..11usize) {
+            let (batch, bytes) = packed(&bits.iter().map(|bits| bits >> shift).collect::<Vec<_>>(), skip);
+            let unpacked = unpack(&bytes).unwrap();
+            prop_assert_eq!(unpacked.columns(), batch.columns());
+        }
+
+        #[test]
+        fn a_cut_batch_is_an_error(bits in prop::collection::vec(any::<i128>(), 0..20), cut: prop::sample::Index) {
+            let (_, bytes) = packed(&bits, 0);
+            prop_assert!(unpack(&bytes[..cut.index(bytes.len())]).is_err());
+        }
+    }
+}
