@@ -97,6 +97,11 @@ impl SpillWriter {
         contents.area.check_quota(before, before + written)
     }
 
+    /// Where the next batch will begin, for [`SpillFile::reader_at`].
+    pub fn position(&self) -> u64 {
+        self.contents.bytes
+    }
+
     pub fn finish(self) -> SpillFile {
         SpillFile(Arc::new(self.contents))
     }
@@ -118,7 +123,12 @@ impl SpillFile {
 
     /// Yields the batches as they were written, but flat. Any number of readers may run at once.
     pub fn reader(&self) -> SpillReader {
-        SpillReader { contents: self.0.clone(), offset: 0, header: None }
+        self.reader_at(0)
+    }
+
+    /// Reads on from a [`SpillWriter::position`].
+    pub fn reader_at(&self, position: u64) -> SpillReader {
+        SpillReader { contents: self.0.clone(), offset: position, header: None }
     }
 }
 

@@ -1,0 +1,205 @@
+//! Requests and their replies.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use model::call::Call;
+use model::{Result, SqlError, SqlState};
+use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+
+use crate::link::{Header, Link, frame};
+use crate::network::{Connection, Network};
+
+const MAX_PAYLOAD_BYTES: usize = 64 << 20;
+
+/// "It failed" and "it may have happened" are different things to a caller.
+#[derive(Clone, Debug)]
+pub enum CallError {
+    /// No connection could be made. The peer never saw the call.
+    NotSent(String),
+    /// The connection broke. The peer may or may not have acted.
+    Lost(String),
+    /// The peer's handler returned this.
+    Refused(SqlError),
+}
+
+impl fmt::Display for CallError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            CallError::NotSent(reason) | CallError::Lost(reason) => f.write_str(reason),
+            CallError::Refused(error) => error.fmt(f),
+        }
+    }
+}
+
+impl std::error::Error for CallError {}
+
+/// The peer's own error, or 40001.
+impl From<CallError> for SqlError {
+    fn from(error: CallError) -> SqlError {
+        match error {
+            CallError::NotSent(reason) | CallError::Lost(reason) => SqlError::interrupted(reason),
+            CallError::Refused(error) => error,
+        }
+    }
+}
+
+impl Network {
+    /// Answers this kind of call from now on, on the caller's runtime if it has one.
+    /// Each call runs as a task of its own, so calls may overtake each other.
+    pub fn handle<C: Call, F>(&self, handler: impl Fn(C) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<C::Reply>> + Send + 'static,
+    {
+        let handler = Arc::new(handler);
+        let answer = move |payload: Bytes| {
+            let handler = handler.clone();
+            async move { encode(&Ok::<_, SqlError>(handler(decode(payload)?).await?)) }.boxed()
+        };
+        let (answer, runtime) = (Box::new(answer), Handle::try_current().ok());
+        self.handlers.0.write().insert(C::NAME, Handler { answer, runtime, cancellable: C::CANCELLABLE });
+    }
+
+    /// Has no time limit but on connecting: a caller that needs one drops the future. At most 64 MiB each way.
+    pub async fn call<C: Call>(self: &Arc<Self>, to: &str, call: &C) -> Result<C::Reply, CallError> {
+        let connection = self.connect(to, C::LANE).await;
+        let connection = connection.map_err(|reason| CallError::NotSent(format!("cannot reach {to}: {reason}")))?;
+        let lost = || CallError::Lost(format!("the connection to {to} was lost"));
+        let (id, reply) = connection.pending.expect_reply().ok_or_else(lost)?;
+        let waiting = Waiting { connection, id, cancellable: C::CANCELLABLE };
+        let header = Header::Call { id, name: C::NAME.to_owned() };
+        waiting.connection.link.send(frame(&header, &encode(call).map_err(CallError::Refused)?));
+        let reply = reply.await.map_err(|_| lost())?;
+        decode::<Result<C::Reply>>(reply).flatten().map_err(CallError::Refused)
+    }
+}
+
+fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
+    let bytes =
+        postcard::to_stdvec(value).map_err(|error| SqlError::internal(format!("cannot encode a call: {error}")))?;
+    if bytes.len() > MAX_PAYLOAD_BYTES {
+        let message = format!("a message of {} MiB is too large to send to a segment", bytes.len() >> 20);
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Send bulk data with COPY."));
+    }
+    Ok(bytes)
+}
+
+fn decode<T: DeserializeOwned>(bytes: Bytes) -> Result<T> {
+    postcard::from_bytes(&bytes).map_err(|error| SqlError::corrupted(format!("cannot decode a call: {error}")))
+}
+
+/// The calls on one connection that await a reply.
+#[derive(Default)]
+pub(crate) struct Pending(Mutex<PendingState>);
+
+#[derive(Default)]
+struct PendingState {
+    last_id: u64,
+    replies: HashMap<u64, oneshot::Sender<Bytes>>,
+    abandoned: bool,
+}
+
+impl Pending {
+    fn expect_reply(&self) -> Option<(u64, oneshot::Receiver<Bytes>)> {
+        let state = &mut *self.0.lock();
+        (!state.abandoned).then(|| {
+            let (sender, receiver) = oneshot::channel();
+            state.last_id += 1;
+            state.replies.insert(state.last_id, sender);
+            (state.last_id, receiver)
+        })
+    }
+
+    pub(crate) fn resolve(&self, id: u64, payload: Bytes) {
+        if let Some(caller) = self.0.lock().replies.remove(&id) {
+            let _ = caller.send(payload);
+        }
+    }
+
+    pub(crate) fn abandon(&self) {
+        let mut state = self.0.lock();
+        state.abandoned = true;
+        state.replies.clear();
+    }
+}
+
+/// Tells the peer if the caller gives up.
+struct Waiting {
+    connection: Connection,
+    id: u64,
+    cancellable: bool,
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        let unanswered = self.connection.pending.0.lock().replies.remove(&self.id).is_some();
+        if unanswered && self.cancellable {
+            self.connection.link.send(frame(&Header::Cancel { id: self.id }, &[]));
+        }
+    }
+}
+
+type Answerer = dyn Fn(Bytes) -> BoxFuture<'static, Result<Vec<u8>>> + Send + Sync;
+
+struct Handler {
+    answer: Box<Answerer>,
+    runtime: Option<Handle>,
+    cancellable: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Handlers(RwLock<HashMap<&'static str, Handler>>);
+
+impl Handlers {
+    pub(crate) fn start(&self, running: &Running, link: &Arc<Link>, id: u64, name: &str, payload: Bytes) {
+        let handlers = self.0.read();
+        let Some(handler) = handlers.get(name) else {
+            return reply(link, id, Err(SqlError::interrupted(format!("the peer does not yet answer {name} calls"))));
+        };
+        let (answer, link, tasks) = ((handler.answer)(payload), link.clone(), running.0.clone());
+        // Held across the spawn, so that a quick task cannot remove itself before it has been added.
+        let mut cancellable = running.0.lock();
+        let task = handler.runtime.clone().unwrap_or_else(Handle::current).spawn(async move {
+            let answer = AssertUnwindSafe(answer).catch_unwind().await;
+            reply(&link, id, answer.unwrap_or_else(|_| Err(SqlError::internal("a call's handler panicked"))));
+            tasks.lock().remove(&id);
+        });
+        if handler.cancellable {
+            cancellable.insert(id, task.abort_handle());
+        }
+    }
+}
+
+fn reply(link: &Link, id: u64, answer: Result<Vec<u8>>) {
+    // An error encodes alike whatever the reply's type would have been.
+    let payload = answer.or_else(|error| encode(&Err::<(), _>(error))).unwrap_or_default();
+    link.send(frame(&Header::Reply { id }, &payload));
+}
+
+/// The cancellable calls that one connection has started. They end with it.
+#[derive(Default)]
+pub(crate) struct Running(Arc<Mutex<HashMap<u64, AbortHandle>>>);
+
+impl Running {
+    pub(crate) fn cancel(&self, id: u64) {
+        if let Some(task) = self.0.lock().remove(&id) {
+            task.abort();
+        }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.lock().values().for_each(AbortHandle::abort);
+    }
+}

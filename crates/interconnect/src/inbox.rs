@@ -1,0 +1,247 @@
+//! The receiving end of a motion: who may send, and when a stream has ended. A pure state machine.
+//!
+//! A motion has one budget at each receiver, however many senders there are. Half is shared out as standing
+//! *allowances*, so that a small result needs no round trip. The other half is a pool: a sender whose batch
+//! exceeds what is left of its allowance asks, and is *granted* room in turn.
+//!
+//! Invariants:
+//! - Buffered and granted bytes stay within the budget, but for one batch for each sender that a merge is waiting
+//!   on, and one batch that is larger than the pool. Without those two exceptions the reader would starve.
+//! - A stream ends only by [`Notice::End`] with the count of rows that did arrive. Silence is never an end.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use model::{Result, Site, SqlError};
+use serde::{Deserialize, Serialize};
+
+/// From a sender to a receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Notice {
+    Rows { rows: u64, bytes: usize, granted: bool },
+    Want { bytes: usize },
+    End { rows: u64 },
+}
+
+/// From a receiver to a sender.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// So much of the allowance may be used again.
+    Refill { bytes: usize },
+    /// The oldest `Want` may be sent.
+    Grant,
+    /// No more rows are wanted.
+    HangUp,
+}
+
+/// The allowance of each stream. Both ends derive it from what every site of a query is told.
+pub fn allowance(budget: usize, sites: usize) -> usize {
+    budget / 2 / sites
+}
+
+pub enum Taken<T> {
+    Rows(T),
+    NotYet,
+    Ended,
+}
+
+struct Parcel<T> {
+    from: Site,
+    bytes: usize,
+    granted: bool,
+    contents: T,
+}
+
+#[derive(Default)]
+struct Stream {
+    rows: u64,
+    ended: bool,
+    /// Pool bytes granted to this stream that have not yet arrived.
+    on_the_way: usize,
+    /// Allowance that has been read and not yet refilled.
+    to_refill: usize,
+}
+
+pub struct Inbox<T> {
+    /// Unknown until the reader opens the inbox. Rows may come before that, within their allowances.
+    terms: Option<Terms>,
+    streams: BTreeMap<Site, Stream>,
+    ended_streams: usize,
+    parcels: VecDeque<Parcel<T>>,
+    wants: VecDeque<(Site, usize)>,
+    pool_used: usize,
+    hung_up: bool,
+    /// What the driver must now send.
+    pub answers: Vec<(Site, Answer)>,
+}
+
+#[derive(Clone, Copy)]
+struct Terms {
+    pool: usize,
+    allowance: usize,
+}
+
+impl<T> Default for Inbox<T> {
+    fn default() -> Self {
+        let (streams, parcels, wants, answers) = Default::default();
+        Self { terms: None, streams, ended_streams: 0, parcels, wants, pool_used: 0, hung_up: false, answers }
+    }
+}
+
+impl<T> Inbox<T> {
+    pub fn open(&mut self, senders: &[Site], budget: usize, allowance: usize) {
+        self.terms = Some(Terms { pool: budget / 2, allowance });
+        for &sender in senders {
+            self.streams.entry(sender).or_default();
+        }
+        self.grant_in_turn();
+    }
+
+    pub fn receive(&mut self, from: Site, notice: Notice, contents: T) -> Result<()> {
+        if self.hung_up {
+            self.answers.extend((!matches!(notice, Notice::End { .. })).then_some((from, Answer::HangUp)));
+            return Ok(());
+        }
+        let stream = self.streams.entry(from).or_default();
+        match notice {
+            _ if stream.ended => return Err(SqlError::internal(format!("{from} sent more after the end of its rows"))),
+            Notice::Rows { rows, bytes, granted } => {
+                stream.rows += rows;
+                stream.on_the_way = stream.on_the_way.saturating_sub(if granted { bytes } else { 0 });
+                self.parcels.push_back(Parcel { from, bytes, granted, contents });
+            }
+            Notice::Want { bytes } => self.wants.push_back((from, bytes)),
+            Notice::End { rows } if rows != stream.rows => {
+                return Err(SqlError::interrupted(format!("{from} sent {rows} rows, but {} arrived", stream.rows)));
+            }
+            Notice::End { .. } => {
+                stream.ended = true;
+                self.ended_streams += 1;
+                // A sender may have asked for room and then been stopped short, by a LIMIT above it.
+                self.pool_used -= std::mem::take(&mut stream.on_the_way);
+                self.wants.retain(|(site, _)| *site != from);
+            }
+        }
+        self.grant_in_turn();
+        Ok(())
+    }
+
+    /// The oldest parcel from `sender`, or from anyone.
+    pub fn take(&mut self, sender: Option<Site>) -> Taken<T> {
+        let position = self.parcels.iter().position(|parcel| sender.is_none_or(|site| site == parcel.from));
+        if let Some(parcel) = position.and_then(|position| self.parcels.remove(position)) {
+            self.release(&parcel);
+            return Taken::Rows(parcel.contents);
+        }
+        let Some(site) = sender else {
+            return if self.hung_up || self.ended_streams == self.streams.len() { Taken::Ended } else { Taken::NotYet };
+        };
+        let stream = self.streams.entry(site).or_default();
+        if self.hung_up || stream.ended {
+            return Taken::Ended;
+        }
+        // The pool may be full of other senders' rows, which a merge will not read before this one's.
+        if stream.on_the_way == 0
+            && let Some(position) = self.wants.iter().position(|(wanting, _)| *wanting == site)
+        {
+            self.grant(position);
+        }
+        Taken::NotYet
+    }
+
+    pub fn hang_up(&mut self) {
+        if !std::mem::replace(&mut self.hung_up, true) {
+            let open = self.streams.iter().filter(|(_, stream)| !stream.ended);
+            self.answers.extend(open.map(|(&site, _)| (site, Answer::HangUp)));
+            self.parcels.clear();
+            self.wants.clear();
+        }
+    }
+
+    /// The senders whose end the reader has yet to see.
+    pub fn awaited(&self) -> impl Iterator<Item = Site> {
+        let is_reading = self.terms.is_some() && !self.hung_up;
+        self.streams.iter().filter(move |(_, stream)| is_reading && !stream.ended).map(|(&site, _)| site)
+    }
+
+    fn release(&mut self, parcel: &Parcel<T>) {
+        let stream = self.streams.entry(parcel.from).or_default();
+        if parcel.granted {
+            self.pool_used = self.pool_used.saturating_sub(parcel.bytes);
+            return self.grant_in_turn();
+        }
+        stream.to_refill += parcel.bytes;
+        // Nobody ever waits for a refill, so it can be put off until it is worth a message.
+        if !stream.ended && self.terms.is_some_and(|terms| stream.to_refill * 2 >= terms.allowance) {
+            self.answers.push((parcel.from, Answer::Refill { bytes: std::mem::take(&mut stream.to_refill) }));
+        }
+    }
+
+    fn grant_in_turn(&mut self) {
+        let Some(Terms { pool, .. }) = self.terms else { return };
+        while self.wants.front().is_some_and(|(_, bytes)| self.pool_used == 0 || self.pool_used + bytes <= pool) {
+            self.grant(0);
+        }
+    }
+
+    fn grant(&mut self, position: usize) {
+        let (site, bytes) = self.wants.remove(position).expect("the want is queued");
+        self.pool_used += bytes;
+        self.streams.entry(site).or_default().on_the_way += bytes;
+        self.answers.push((site, Answer::Grant));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::SegmentId;
+
+    use super::*;
+
+    const A: Site = Site::Segment(SegmentId(0));
+    const B: Site = Site::Segment(SegmentId(1));
+
+    fn inbox() -> Inbox<&'static str> {
+        let mut inbox = Inbox::default();
+        inbox.open(&[A, B], 200, allowance(200, 2));
+        inbox
+    }
+
+    fn fill_pool_from_a_and_queue_b(inbox: &mut Inbox<&'static str>) {
+        inbox.receive(A, Notice::Want { bytes: 80 }, "").unwrap();
+        inbox.receive(B, Notice::Want { bytes: 80 }, "").unwrap();
+        inbox.receive(A, Notice::Rows { rows: 1, bytes: 80, granted: true }, "a").unwrap();
+        assert_eq!(std::mem::take(&mut inbox.answers), [(A, Answer::Grant)]);
+    }
+
+    #[test]
+    fn a_full_pool_holds_senders_back_until_it_is_read() {
+        let mut inbox = inbox();
+        fill_pool_from_a_and_queue_b(&mut inbox);
+        assert!(matches!(inbox.take(None), Taken::Rows("a")));
+        assert_eq!(inbox.answers, [(B, Answer::Grant)]);
+    }
+
+    #[test]
+    fn a_merge_gets_the_sender_it_waits_for_even_when_the_pool_is_full() {
+        let mut inbox = inbox();
+        fill_pool_from_a_and_queue_b(&mut inbox);
+        assert!(matches!(inbox.take(Some(B)), Taken::NotYet));
+        assert_eq!(inbox.answers, [(B, Answer::Grant)]);
+    }
+
+    #[test]
+    fn the_motion_ends_only_when_every_sender_has() {
+        let mut inbox = inbox();
+        inbox.receive(A, Notice::End { rows: 0 }, "").unwrap();
+        assert!(matches!(inbox.take(None), Taken::NotYet));
+        inbox.receive(B, Notice::End { rows: 0 }, "").unwrap();
+        assert!(matches!(inbox.take(None), Taken::Ended));
+    }
+
+    #[test]
+    fn an_end_that_counts_rows_which_never_came_is_an_error() {
+        let mut inbox = inbox();
+        inbox.receive(A, Notice::Rows { rows: 5, bytes: 9, granted: false }, "a").unwrap();
+        assert!(inbox.receive(A, Notice::End { rows: 6 }, "").is_err());
+    }
+}

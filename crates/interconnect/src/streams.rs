@@ -1,0 +1,263 @@
+//! What an executor holds of a motion: its sending and its receiving end. The rules are in [`crate::inbox`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use memory::{Account, Reservation, packing};
+use model::call::{Address, Lane};
+use model::{Batch, MotionId, QueryId, Result, Site, SqlError, SqlState};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::Network;
+use crate::inbox::{Notice, Taken, allowance};
+use crate::link::{Header, StreamId, frame};
+use crate::mailbox::{Contents, Mailbox, Outflow, Path, lost_contact};
+
+/// A batch has one row at least, however large, and a segment must be able to hold a few.
+const MAX_BATCH_BYTES: usize = 32 << 20;
+
+/// This process's ends of a query's motions. Dropping it, and all that it made, frees whatever they had buffered.
+#[derive(Clone)]
+pub struct Streams(Arc<Ends>);
+
+struct Ends {
+    network: Arc<Network>,
+    mailbox: Arc<Mailbox>,
+    budget: usize,
+    allowance: usize,
+    memory: Account,
+}
+
+impl Drop for Ends {
+    fn drop(&mut self) {
+        self.network.mailboxes.end(&self.mailbox);
+    }
+}
+
+impl Network {
+    /// `routes` names every site that takes part. `budget` is the bytes that each motion may buffer at each end.
+    pub fn streams(
+        self: &Arc<Self>,
+        query: QueryId,
+        here: Site,
+        routes: Vec<(Site, Address)>,
+        budget: usize,
+        memory: Account,
+    ) -> Streams {
+        let mailbox = self.mailboxes.get_or_make(query, here).unwrap_or_else(|| {
+            // The plan came so late that its early rows were thrown away.
+            let mailbox = Arc::new(Mailbox { query, here, state: Mutex::default() });
+            mailbox.fail(lost_contact(Site::Coordinator));
+            mailbox
+        });
+        let allowance = allowance(budget, routes.len().max(1));
+        mailbox.state.lock().routes = routes.into_iter().collect();
+        Streams(Arc::new(Ends { network: self.clone(), mailbox, budget, allowance, memory }))
+    }
+}
+
+impl Streams {
+    pub fn sender(&self, motion: MotionId, receivers: &[Site]) -> MotionSender {
+        MotionSender { ends: self.0.clone(), motion, receivers: receivers.to_vec(), asking: Mutex::new(()) }
+    }
+
+    pub fn receiver(&self, motion: MotionId, senders: &[Site]) -> MotionReceiver {
+        MotionReceiver { ends: self.0.clone(), motion, senders: senders.to_vec(), buffer: Mutex::new(None) }
+    }
+}
+
+/// Shared by a site's workers. It buffers nothing: each batch is one message, so give it full ones.
+/// Batches from one task to one receiver arrive in order.
+pub struct MotionSender {
+    ends: Arc<Ends>,
+    motion: MotionId,
+    receivers: Vec<Site>,
+    asking: Mutex<()>,
+}
+
+impl MotionSender {
+    /// Waits for credit. `to` is a position in `receivers`. Rows for a receiver that has hung up are dropped.
+    pub async fn send(&self, to: usize, batch: &Batch) -> Result<()> {
+        self.send_to_each(&self.receivers[to..=to], batch).await
+    }
+
+    pub async fn broadcast(&self, batch: &Batch) -> Result<()> {
+        self.send_to_each(&self.receivers, batch).await
+    }
+
+    /// Whether any receiver still wants rows.
+    pub fn is_wanted(&self) -> bool {
+        let state = self.ends.mailbox.state.lock();
+        self.receivers.iter().any(|&to| state.outflows.get(&(self.motion, to)).is_none_or(|outflow| !outflow.hung_up))
+    }
+
+    /// Tells each receiver how many rows it should have. Call it once, after the last `send` has returned.
+    pub async fn finish(&self) -> Result<()> {
+        let end = async |&to: &Site| {
+            let rows = self.with_outflow(to, |outflow| outflow.rows)?;
+            self.post(to, &self.path(to).await?, Notice::End { rows }, Bytes::new().into()).await
+        };
+        try_join_all(self.receivers.iter().map(end)).await.map(drop)
+    }
+
+    async fn send_to_each(&self, receivers: &[Site], batch: &Batch) -> Result<()> {
+        if batch.rows() == 0 {
+            return Ok(());
+        }
+        let (here, flat_bytes) = (self.ends.mailbox.here, batch.flat_bytes());
+        if flat_bytes > MAX_BATCH_BYTES {
+            let message = format!("{} MiB of rows is too much to move between segments at once", flat_bytes >> 20);
+            return Err(
+                SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Make the longest values shorter.")
+            );
+        }
+        let (batch, mut packed) = (batch.flatten()?, Vec::new());
+        if receivers != [here] {
+            packing::pack(&batch, &mut packed)?;
+        }
+        let (packed, rows) = (Bytes::from(packed), batch.rows() as u64);
+        let sends = receivers.iter().map(|&to| match to == here {
+            true => self.send_one(to, rows, flat_bytes + size_of::<Batch>(), Contents::Plain(batch.clone())),
+            false => self.send_one(to, rows, packed.len(), Contents::Packed(packed.clone())),
+        });
+        try_join_all(sends).await.map(drop)
+    }
+
+    async fn send_one(&self, to: Site, rows: u64, bytes: usize, contents: Contents) -> Result<()> {
+        let path = self.path(to).await?;
+        let within_allowance = self.with_outflow(to, |outflow| {
+            let fits = outflow.allowance_used + bytes <= self.ends.allowance;
+            outflow.allowance_used += if fits { bytes } else { 0 };
+            fits
+        })?;
+        if !within_allowance {
+            // A hang-up or a failure ends the wait too, and the next line finds out which.
+            let _ = self.ask_for_room(to, &path, bytes)?.await;
+        }
+        let is_wanted = self.with_outflow(to, |outflow| {
+            outflow.rows += if outflow.hung_up { 0 } else { rows };
+            !outflow.hung_up
+        })?;
+        if is_wanted {
+            self.post(to, &path, Notice::Rows { rows, bytes, granted: !within_allowance }, contents).await?;
+        }
+        Ok(())
+    }
+
+    fn ask_for_room(&self, to: Site, path: &Path, bytes: usize) -> Result<oneshot::Receiver<()>> {
+        let (want, grant) = oneshot::channel();
+        // Grants are matched to wants by their order, so the receiver must see them in the order they were queued.
+        let _in_turn = self.asking.lock();
+        if self.with_outflow(to, |outflow| (!outflow.hung_up).then(|| outflow.wants.push_back(want)))?.is_some() {
+            self.post_now(to, path, Notice::Want { bytes }, Bytes::new().into());
+        }
+        Ok(grant)
+    }
+
+    /// Returns once the kernel has the message, so a slow connection holds at most one for each worker.
+    async fn post(&self, to: Site, path: &Path, notice: Notice, contents: Contents) -> Result<()> {
+        if let Some(written) = self.post_now(to, path, notice, contents) {
+            let _ = written.await;
+        }
+        if matches!(path, Path::Remote(link) if link.is_closed()) { Err(lost_contact(to)) } else { Ok(()) }
+    }
+
+    fn post_now(&self, to: Site, path: &Path, notice: Notice, contents: Contents) -> Option<oneshot::Receiver<()>> {
+        let mailbox = &self.ends.mailbox;
+        let stream = StreamId { query: mailbox.query, motion: self.motion, from: mailbox.here, to };
+        match (path, contents) {
+            (Path::Remote(link), Contents::Packed(bytes)) => link.send(frame(&Header::Notice(stream, notice), &bytes)),
+            (Path::Remote(_), Contents::Plain(_)) => unreachable!("rows for another site are packed"),
+            (Path::Local, contents) => {
+                mailbox.deliver(stream, notice, contents, Path::Local);
+                None
+            }
+        }
+    }
+
+    async fn path(&self, to: Site) -> Result<Path> {
+        let Ends { network, mailbox, .. } = &*self.ends;
+        if to == mailbox.here {
+            return Ok(Path::Local);
+        }
+        let address = {
+            let state = mailbox.state.lock();
+            if let Some(path) = state.paths_out.get(&to) {
+                return Ok(path.clone());
+            }
+            state.routes.get(&to).cloned().ok_or_else(|| SqlError::internal(format!("there is no route to {to}")))?
+        };
+        let connection = network.connect(&address, Lane::Rows).await.map_err(|_| lost_contact(to))?;
+        Ok(mailbox.state.lock().paths_out.entry(to).or_insert(Path::Remote(connection.link)).clone())
+    }
+
+    fn with_outflow<R>(&self, to: Site, step: impl FnOnce(&mut Outflow) -> R) -> Result<R> {
+        let mut state = self.ends.mailbox.state.lock();
+        state.failure.clone().map_or_else(|| Ok(step(state.outflows.entry((self.motion, to)).or_default())), Err)
+    }
+}
+
+/// Shared by a site's workers. Its futures are safe to drop.
+pub struct MotionReceiver {
+    ends: Arc<Ends>,
+    motion: MotionId,
+    senders: Vec<Site>,
+    /// Taken at the first read. Until then nothing is granted, so a later stage's motion holds next to nothing.
+    buffer: Mutex<Option<Reservation>>,
+}
+
+impl MotionReceiver {
+    /// A flat batch from any sender, or `None` once every sender's count has been met. A lost sender is an error.
+    pub async fn next(&self) -> Result<Option<Batch>> {
+        self.take(None).await
+    }
+
+    /// The same for one sender, by its position in `senders`: for merging.
+    pub async fn next_from(&self, sender: usize) -> Result<Option<Batch>> {
+        self.take(Some(self.senders[sender])).await
+    }
+
+    /// Tells the senders that no more rows are wanted. Dropping the receiver before its end does too.
+    pub fn hang_up(&self) {
+        let _ = self.ends.mailbox.with_inbox(self.motion, |inbox, changed| {
+            inbox.hang_up();
+            changed.notify_waiters();
+        });
+    }
+
+    async fn take(&self, sender: Option<Site>) -> Result<Option<Batch>> {
+        self.open()?;
+        loop {
+            // The wait is made under the inbox's lock, so no arrival can slip between the look and the wait.
+            let look = |inbox: &mut crate::inbox::Inbox<Contents>, changed: &Arc<tokio::sync::Notify>| {
+                (inbox.take(sender), changed.clone().notified_owned())
+            };
+            match self.ends.mailbox.with_inbox(self.motion, look)? {
+                (Taken::Rows(Contents::Plain(batch)), _) => return Ok(Some(batch)),
+                (Taken::Rows(Contents::Packed(bytes)), _) => return packing::unpack(&bytes).map(Some),
+                (Taken::Ended, _) => return Ok(None),
+                (Taken::NotYet, changed) => changed.await,
+            }
+        }
+    }
+
+    fn open(&self) -> Result<()> {
+        let Ends { mailbox, budget, allowance, memory, .. } = &*self.ends;
+        let mut buffer = self.buffer.lock();
+        if buffer.is_none() {
+            let mut reservation = memory.reservation();
+            reservation.require(*budget)?;
+            mailbox.with_inbox(self.motion, |inbox, _| inbox.open(&self.senders, *budget, *allowance))?;
+            *buffer = Some(reservation);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for MotionReceiver {
+    fn drop(&mut self) {
+        self.hang_up();
+    }
+}

@@ -1,0 +1,120 @@
+//! Calls and motions over real sockets.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use ledgerline_interconnect::{CallError, Network, Streams};
+use memory::Account;
+use model::call::{Call, Lane};
+use model::*;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+const MOTION: MotionId = MotionId(1);
+
+async fn peer(cluster: u64) -> (Arc<Network>, String) {
+    let network = Network::new(ClusterId(cluster));
+    let address = network.listen("127.0.0.1:0").await.unwrap().to_string();
+    (network, address)
+}
+
+async fn query(segments: u16, budget: usize) -> (Vec<Site>, Vec<Streams>) {
+    let sites: Vec<_> = (0..segments).map(|segment| Site::Segment(SegmentId(segment))).collect();
+    let peers = join_all(sites.iter().map(|_| peer(1))).await;
+    let routes: Vec<_> = sites.iter().zip(&peers).map(|(&site, (_, address))| (site, address.clone())).collect();
+    let id = QueryId { term: Term(1), sequence: 1 };
+    let open = |(&site, (network, _)): (&Site, &(Arc<Network>, _))| {
+        network.streams(id, site, routes.clone(), budget, Account::standalone(1 << 30))
+    };
+    let streams = sites.iter().zip(&peers).map(open).collect();
+    (sites, streams)
+}
+
+fn numbers(range: std::ops::Range<i128>) -> Batch {
+    Batch::from_rows(&[Layout::I64], &range.map(|n| vec![Value::Int(n)]).collect::<Vec<_>>())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_row_arrives_once_whatever_the_budget() {
+    for budget in [1, 3000, 1 << 20] {
+        let (sites, streams) = query(4, budget).await;
+        let site = |streams: Streams| {
+            let (sender, receiver) = (streams.sender(MOTION, &sites), streams.receiver(MOTION, &sites));
+            tokio::spawn(async move {
+                let worker = async |worker: i128| {
+                    for i in (worker..200).step_by(2) {
+                        sender.broadcast(&numbers(0..i)).await.unwrap();
+                    }
+                };
+                let send = async {
+                    tokio::join!(worker(0), worker(1));
+                    sender.finish().await.unwrap();
+                };
+                let receive = async {
+                    let mut rows = 0;
+                    while let Some(batch) = receiver.next().await.unwrap() {
+                        rows += batch.rows();
+                    }
+                    rows
+                };
+                tokio::join!(send, receive).1
+            })
+        };
+        for rows in join_all(streams.into_iter().map(site)).await {
+            assert_eq!(rows.unwrap(), 4 * (0..200).sum::<usize>());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_receiver_that_hangs_up_releases_a_waiting_sender() {
+    let (sites, streams) = query(2, 1).await;
+    let sender = streams[0].sender(MOTION, &sites[1..]);
+    drop(streams[1].receiver(MOTION, &sites[..1]));
+    sender.send(0, &numbers(0..10)).await.unwrap();
+    assert!(!sender.is_wanted());
+}
+
+#[tokio::test]
+async fn a_sender_that_goes_away_without_finishing_is_an_error_and_not_an_end() {
+    let (sites, mut streams) = query(2, 1 << 20).await;
+    let receiver = streams[0].receiver(MOTION, &sites[1..]);
+    streams.pop().unwrap().sender(MOTION, &sites[..1]).send(0, &numbers(0..10)).await.unwrap();
+    assert_eq!(receiver.next().await.unwrap().unwrap().rows(), 10);
+    assert_eq!(receiver.next().await.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
+}
+
+#[derive(Serialize, Deserialize)]
+struct Halve(u32);
+
+impl Call for Halve {
+    type Reply = u32;
+    const NAME: &'static str = "halve";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}
+
+#[tokio::test]
+async fn a_call_brings_back_its_reply_or_its_error_but_not_from_another_cluster() {
+    let ((client, _), (stranger, _), (server, address)) = (peer(1).await, peer(2).await, peer(1).await);
+    server.handle(|Halve(n)| async move { if n % 2 == 0 { Ok(n / 2) } else { Err(SqlError::internal("odd")) } });
+    assert_eq!(client.call(&address, &Halve(8)).await.unwrap(), 4);
+    assert!(matches!(client.call(&address, &Halve(7)).await, Err(CallError::Refused(error)) if error.message == "odd"));
+    assert!(matches!(stranger.call(&address, &Halve(8)).await, Err(CallError::NotSent(_))));
+}
+
+#[tokio::test]
+async fn giving_up_on_a_call_cancels_its_handler() {
+    let ((client, _), (server, address)) = (peer(1).await, peer(1).await);
+    let (started, mut starts) = mpsc::unbounded_channel();
+    server.handle(move |Halve(_)| {
+        let (alive, watch) = tokio::sync::oneshot::channel::<()>();
+        started.send(watch).unwrap();
+        async move { (std::future::pending().await, alive).0 }
+    });
+    let handler = tokio::select! {
+        _ = client.call(&address, &Halve(8)) => unreachable!(),
+        handler = starts.recv() => handler.unwrap(),
+    };
+    assert!(handler.await.is_err());
+}
