@@ -69,11 +69,6 @@ pub enum Operator {
         aggregates: Vec<(Column, Aggregate)>,
         partial: bool,
     },
-    /// Outputs each input row once for each projection, for grouping sets and DISTINCT aggregates.
-    Expand {
-        columns: Vec<Column>,
-        projections: Vec<Vec<Expr>>,
-    },
     /// Needs each partition whole on one site, in any order.
     Window(Window),
     /// Outputs in order. With a `limit`, only that many rows are wanted.

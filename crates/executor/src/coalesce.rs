@@ -1,0 +1,85 @@
+//! Joins the tiny batches that selective filters leave, before they reach an operator that pays for each batch.
+//!
+//! Invariant: the batches that are held share their dictionaries, so they stay dictionaries when joined, and
+//! keep no more alive than one batch does.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::concat;
+use arrow::datatypes::UInt32Type;
+use futures::TryStreamExt;
+use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary};
+use model::{Batch, Result};
+
+use crate::stream::{self, Rows};
+
+/// A batch with this many rows passes untouched.
+const LARGE_ENOUGH: usize = BATCH_ROWS / 8;
+/// A tiny batch may be a slice of a large one.
+const MOST_HELD: usize = 32;
+
+/// Keeps the order of rows.
+pub fn coalesce(mut input: Rows) -> Rows {
+    stream::generate(|output| async move {
+        let mut held = Held::default();
+        // The first batch is often the only one, or all that a LIMIT needs.
+        let mut is_first = true;
+        while let Some(batch) = input.try_next().await? {
+            let passes = std::mem::take(&mut is_first) || batch.rows() >= LARGE_ENOUGH;
+            if held.batches.first().is_some_and(|first| passes || !share_dictionaries(first, &batch)) {
+                output.emit(held.take()?).await;
+            }
+            if passes {
+                output.emit(batch).await;
+            } else if held.push(batch) {
+                output.emit(held.take()?).await;
+            }
+        }
+        if !held.batches.is_empty() {
+            output.emit(held.take()?).await;
+        }
+        Ok(())
+    })
+}
+
+#[derive(Default)]
+struct Held {
+    batches: Vec<Batch>,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Held {
+    /// Returns whether there is now enough.
+    fn push(&mut self, batch: Batch) -> bool {
+        self.rows += batch.rows();
+        self.bytes += batch.flat_bytes();
+        self.batches.push(batch);
+        self.rows >= BATCH_ROWS / 2 || self.bytes >= BATCH_BYTES / 2 || self.batches.len() >= MOST_HELD
+    }
+
+    fn take(&mut self) -> Result<Batch> {
+        let Held { batches, rows, .. } = std::mem::take(self);
+        let column = |position: usize| -> Result<ArrayRef> {
+            let parts = batches.iter().map(|batch| batch.column(position));
+            let Some(values) = dictionary(batches[0].column(position)) else {
+                return Ok(concat(&parts.map(AsRef::as_ref).collect::<Vec<_>>())?);
+            };
+            let keys: Vec<&dyn Array> = parts.map(|part| part.as_dictionary::<UInt32Type>().keys() as _).collect();
+            Ok(Arc::new(TextDictionary::try_new(concat(&keys)?.as_primitive().clone(), values.clone())?))
+        };
+        Ok(Batch::new((0..batches[0].columns().len()).map(column).collect::<Result<_>>()?, rows))
+    }
+}
+
+fn dictionary(array: &ArrayRef) -> Option<&ArrayRef> {
+    array.as_dictionary_opt::<UInt32Type>().map(TextDictionary::values)
+}
+
+fn share_dictionaries(a: &Batch, b: &Batch) -> bool {
+    a.columns().iter().zip(b.columns()).all(|(a, b)| match (dictionary(a), dictionary(b)) {
+        (Some(a), Some(b)) => Arc::ptr_eq(a, b),
+        (a, b) => a.is_none() && b.is_none(),
+    })
+}

@@ -1,0 +1,64 @@
+//! What a site is asked to run, and what it answers.
+
+use std::sync::Arc;
+
+use model::call::{Address, Call, Lane};
+use model::{Batch, QueryId, Result, SegmentStamp, Site};
+use plan::physical::{NodeMetrics, Plan};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use crate::Tables;
+
+/// What every site of a query is told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Job {
+    pub query: QueryId,
+    pub plan: Arc<Plan>,
+    pub routes: Vec<(Site, Address)>,
+    pub context: expr::Context,
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Tuning {
+    /// For tests: whatever can spill does.
+    pub force_spill: bool,
+    /// What each motion may buffer at each end.
+    pub motion_buffer_bytes: usize,
+}
+
+/// The coordinator's call to a primary. It returns when the segment has done its share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunJob {
+    pub job: Job,
+    pub stamp: SegmentStamp,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct JobReport {
+    pub metrics: Vec<NodeMetrics>,
+    /// Whether the statement added or deleted any row on this segment.
+    pub wrote: bool,
+}
+
+impl Call for RunJob {
+    type Reply = JobReport;
+    const NAME: &'static str = "run_job";
+    const LANE: Lane = Lane::Queries;
+    const CANCELLABLE: bool = true;
+}
+
+/// What differs between the sites of a query.
+pub enum Role {
+    Segment {
+        id: model::SegmentId,
+        tables: Arc<dyn Tables>,
+    },
+    /// If `results` is closed the query is cancelled. `client_data` feeds [`plan::physical::Operator::ClientData`];
+    /// an error from it fails the query, and its closing is the end of the data.
+    Coordinator {
+        results: mpsc::Sender<Batch>,
+        client_data: Option<mpsc::Receiver<Result<Batch>>>,
+    },
+}

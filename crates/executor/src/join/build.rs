@@ -1,0 +1,176 @@
+//! Collects a join's build side, in memory for as long as the broker lends it.
+//!
+//! When it does not, half of the partitions that are still in memory go to disk, as often as it takes.
+//!
+//! Invariant: every row reaches the run-time filters before it is kept or spilled, so they cover both.
+
+use std::sync::Arc;
+
+use columnar::KeyFilterBuilder;
+use memory::{Account, Reservation};
+use model::{Batch, Result};
+use parking_lot::Mutex;
+use plan::physical::{Node, Operator, RuntimeFilter};
+
+use super::filters::LocalFilter;
+use super::key_set::KeySet;
+use super::shape::Shape;
+use super::spill::{CHUNK_BYTES, PARTITIONS, PartitionFiles, Splitter};
+use super::table::{BuildRows, Table};
+use super::{Built, Spilled, keys};
+use crate::operator::{Setup, Writer};
+use crate::spool::compact;
+
+pub struct Builder {
+    shape: Arc<Shape>,
+    memory: Account,
+    filters: Vec<RuntimeFilter>,
+    sites: usize,
+    collected: Arc<Mutex<Collected>>,
+}
+
+struct Collected {
+    /// Stands in for `rows` while it can.
+    key_set: Option<KeySet>,
+    rows: BuildRows,
+    held: Reservation,
+    /// The partitions below this number are in memory.
+    resident: usize,
+    /// Present once something has been spilled.
+    splitter: Option<Splitter>,
+    /// What the finished workers gathered.
+    filters: Option<Vec<KeyFilterBuilder>>,
+}
+
+impl Builder {
+    /// `sites` is how many run the join.
+    pub fn new(node: &Node, setup: &Setup, sites: usize) -> Result<Self> {
+        let Operator::Join(join) = &node.operator else { unreachable!("only a join has a build side") };
+        let shape = Shape::new(node, join, &setup.context)?;
+        let is_key_set =
+            shape.needs_only_keys() && shape.nulls_equal == [false] && shape.build.key_layouts().all(keys::is_integer);
+        let collected = Collected {
+            key_set: is_key_set.then(|| KeySet::new(node.inputs[1].estimated_rows as usize / sites)),
+            rows: BuildRows::new(&shape),
+            held: setup.memory.reservation(),
+            resident: PARTITIONS,
+            splitter: None,
+            filters: None,
+        };
+        // A filter drops NULLs.
+        let filters = join.runtime_filters.iter().filter(|filter| !shape.nulls_equal[filter.key]).cloned().collect();
+        let collected = Arc::new(Mutex::new(collected));
+        Ok(Self { shape: Arc::new(shape), memory: setup.memory.clone(), filters, sites, collected })
+    }
+
+    pub fn writer(&self) -> Box<dyn Writer> {
+        let filter = |filter: &RuntimeFilter| {
+            let column = self.shape.build.keys[filter.key];
+            (column, KeyFilterBuilder::new(self.shape.build.layouts[column], KeyFilterBuilder::DEFAULT_BYTES))
+        };
+        Box::new(BuildWriter {
+            shape: self.shape.clone(),
+            memory: self.memory.clone(),
+            collected: self.collected.clone(),
+            filters: self.filters.iter().map(filter).collect(),
+            filters_held: self.memory.reservation(),
+        })
+    }
+
+    /// Call it when every writer has finished.
+    pub fn finish(self) -> Result<(Built, Vec<LocalFilter>)> {
+        let Self { shape, memory, filters, sites, collected } = self;
+        let mut collected = Arc::into_inner(collected).expect("every writer has finished").into_inner();
+        collected.flush(&shape)?;
+        collected.fit(&shape, &memory)?;
+        let Collected { key_set, rows, held, resident, splitter, filters: gathered } = collected;
+        let table = match key_set {
+            Some(set) => Table::of_key_set(set, held),
+            None => rows.into_table(&shape, held)?,
+        };
+        let probe_files = || PartitionFiles::new(0, &memory);
+        let spilled = splitter.map(|splitter| Spilled { resident, build: splitter.into_files(), probe: probe_files() });
+        let local = |(plan, builder)| LocalFilter::new(plan, builder, sites, &memory);
+        let filters = filters.into_iter().zip(gathered.into_iter().flatten()).map(local).collect();
+        Ok((Built { shape, memory, table: Arc::new(table), spilled }, filters))
+    }
+}
+
+impl Collected {
+    fn push(&mut self, shape: &Shape, memory: &Account, batch: Batch) -> Result<()> {
+        if let Some(set) = &mut self.key_set
+            && set.try_insert(batch.column(0), &mut self.held)
+        {
+            return Ok(());
+        }
+        if let Some(set) = self.key_set.take() {
+            let _bitmap_held = std::mem::replace(&mut self.held, memory.reservation());
+            set.into_batches(shape.build.layouts[0]).try_for_each(|keys| self.push(shape, memory, keys?))?;
+        }
+        self.route(shape, batch)?;
+        self.fit(shape, memory)
+    }
+
+    fn route(&mut self, shape: &Shape, batch: Batch) -> Result<()> {
+        let Some(splitter) = &mut self.splitter else {
+            self.rows.push(shape, batch);
+            return Ok(());
+        };
+        splitter.push(&shape.build, &batch, 0)?;
+        if splitter.is_full() { self.flush(shape) } else { Ok(()) }
+    }
+
+    fn flush(&mut self, shape: &Shape) -> Result<()> {
+        if let Some(splitter) = &mut self.splitter {
+            splitter.flush(self.resident)?.into_iter().for_each(|batch| self.rows.push(shape, batch));
+        }
+        Ok(())
+    }
+
+    /// Spills until the broker lends enough for the rows that are left.
+    fn fit(&mut self, shape: &Shape, memory: &Account) -> Result<()> {
+        // Spilling a small table would take more memory than it frees.
+        let mut must_yield = self.held.size() > CHUNK_BYTES && self.held.should_yield();
+        while self.rows.rows() > 0 && (must_yield || !self.rows.try_reserve(shape, &mut self.held)) {
+            self.resident = if shape.nulls_equal.is_empty() { 0 } else { self.resident / 2 };
+            if self.splitter.is_none() {
+                self.splitter = Some(Splitter::new(PartitionFiles::new(0, memory), memory)?);
+            }
+            let batches = std::mem::replace(&mut self.rows, BuildRows::new(shape)).into_batches();
+            batches.into_iter().try_for_each(|batch| self.route(shape, batch))?;
+            self.flush(shape)?;
+            if self.rows.rows() == 0 {
+                self.held = memory.reservation();
+            }
+            must_yield = false;
+        }
+        Ok(())
+    }
+}
+
+struct BuildWriter {
+    shape: Arc<Shape>,
+    memory: Account,
+    collected: Arc<Mutex<Collected>>,
+    /// Each with the position of its key.
+    filters: Vec<(usize, KeyFilterBuilder)>,
+    filters_held: Reservation,
+}
+
+impl Writer for BuildWriter {
+    fn push(&mut self, batch: Batch) -> Result<()> {
+        let batch = compact(&self.shape.build.arrange(&batch)?)?;
+        self.filters.iter_mut().for_each(|(key, filter)| filter.insert(batch.column(*key)));
+        self.filters_held.require(self.filters.iter().map(|(_, filter)| filter.held_bytes()).sum())?;
+        self.collected.lock().push(&self.shape, &self.memory, batch)
+    }
+
+    fn finish(self: Box<Self>) -> Result<()> {
+        let mine = self.filters.into_iter().map(|(_, filter)| filter);
+        match &mut self.collected.lock().filters {
+            Some(others) => others.iter_mut().zip(mine).for_each(|(others, mine)| others.merge(mine)),
+            none => *none = Some(mine.collect()),
+        }
+        Ok(())
+    }
+}

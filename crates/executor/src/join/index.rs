@@ -1,0 +1,195 @@
+//! Maps a key's code to the number of its group: the build rows that have that key.
+//!
+//! The denser the codes, the simpler the map. Groups are numbered from 0 without gaps.
+
+use model::batch::BATCH_ROWS;
+
+use super::keys::{NO_CODE, NONE};
+
+pub enum Index {
+    /// The group of every code, and a last entry of [`NONE`] for all the codes beyond.
+    Direct(Vec<u32>),
+    /// For every 32 codes, which are present, and how many are present before them; the last block is empty.
+    /// A code's group is its rank. At 2 bits a code, this suits keys of which a segment or a filter leaves few.
+    Ranked(Vec<Block>),
+    /// Open addressing with linear probing, never more than half full.
+    Hashed(Vec<Slot>),
+    /// One bit for each code, and a last word of zeroes. It tells only whether a key is present: all are group 0.
+    Bits(Vec<u64>),
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Block {
+    present: u32,
+    before: u32,
+}
+
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+pub struct Slot {
+    code: u64,
+    group: u32,
+}
+
+/// Indexes up to this size are taken for their speed, however few rows they hold.
+const SMALL_BYTES: u64 = 128 << 10;
+/// Larger indexes miss the cache, so their entries are fetched ahead of use.
+const CACHED_BYTES: usize = 512 << 10;
+const LOOKAHEAD: usize = 16;
+
+#[derive(Clone, Copy)]
+enum Form {
+    Direct,
+    Ranked,
+    Hashed,
+}
+
+/// The form for `rows` codes below `span`, and its length.
+fn choose(span: u64, rows: usize) -> (Form, usize) {
+    let rows = rows as u64;
+    if span <= (2 * rows).max(SMALL_BYTES / 4) {
+        (Form::Direct, span as usize + 1)
+    } else if span <= (64 * rows).max(SMALL_BYTES * 4) {
+        (Form::Ranked, span.div_ceil(32) as usize + 1)
+    } else {
+        // A sparser table takes fewer steps to find that a key is absent.
+        (Form::Hashed, (2 * rows).max((8 * rows).min(SMALL_BYTES / 12)) as usize + 1)
+    }
+}
+
+impl Index {
+    pub fn bytes_for(span: u64, rows: usize) -> usize {
+        match choose(span, rows) {
+            (Form::Direct, length) => length * size_of::<u32>(),
+            (Form::Ranked, length) => length * size_of::<Block>(),
+            (Form::Hashed, length) => length * size_of::<Slot>(),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        match self {
+            Index::Direct(groups) => size_of_val(groups.as_slice()),
+            Index::Ranked(blocks) => size_of_val(blocks.as_slice()),
+            Index::Hashed(slots) => size_of_val(slots.as_slice()),
+            Index::Bits(words) => size_of_val(words.as_slice()),
+        }
+    }
+
+    /// Returns the index, each row's group or [`NONE`], and the number of groups.
+    /// `encode` gives the codes of so many rows from a first one.
+    pub fn build(span: u64, rows: usize, encode: impl Fn(usize, usize, &mut Vec<u64>)) -> (Index, Vec<u32>, usize) {
+        let mut codes = Vec::new();
+        let mut each_batch = |visit: &mut dyn FnMut(&[u64])| {
+            for first in (0..rows).step_by(BATCH_ROWS) {
+                encode(first, BATCH_ROWS.min(rows - first), &mut codes);
+                visit(&codes);
+            }
+        };
+        let (mut group_of, mut groups) = (Vec::with_capacity(rows), 0);
+        let mut number = |group: &mut u32| {
+            if *group == NONE {
+                *group = groups;
+                groups += 1;
+            }
+            *group
+        };
+        let index = match choose(span, rows) {
+            (Form::Direct, length) => {
+                let mut direct = vec![NONE; length];
+                let mut insert = |&code: &u64| if code == NO_CODE { NONE } else { number(&mut direct[code as usize]) };
+                each_batch(&mut |codes| group_of.extend(codes.iter().map(&mut insert)));
+                Index::Direct(direct)
+            }
+            (Form::Ranked, length) => {
+                let mut blocks = vec![Block::default(); length];
+                each_batch(&mut |codes| {
+                    for &code in codes.iter().filter(|&&code| code != NO_CODE) {
+                        blocks[(code / 32) as usize].present |= 1 << (code % 32);
+                    }
+                });
+                for block in &mut blocks {
+                    block.before = groups;
+                    groups += block.present.count_ones();
+                }
+                let index = Index::Ranked(blocks);
+                each_batch(&mut |codes| index.find(codes, &mut group_of));
+                index
+            }
+            (Form::Hashed, length) => {
+                let mut slots = vec![Slot { code: NO_CODE, group: NONE }; length];
+                each_batch(&mut |codes| {
+                    for (row, &code) in codes.iter().enumerate() {
+                        prefetch_slot(&slots, codes, row);
+                        let place = locate(&slots, code);
+                        let Slot { mut group, .. } = slots[place];
+                        if code != NO_CODE {
+                            slots[place] = Slot { code, group: number(&mut group) };
+                        }
+                        group_of.push(group);
+                    }
+                });
+                Index::Hashed(slots)
+            }
+        };
+        (index, group_of, groups as usize)
+    }
+
+    /// Appends each code's group, or [`NONE`]. The array forms do it without a branch.
+    pub fn find(&self, codes: &[u64], groups: &mut Vec<u32>) {
+        match self {
+            Index::Direct(direct) => groups.extend(codes.iter().map(|&code| *clamped(direct, code))),
+            Index::Ranked(blocks) => groups.extend(codes.iter().map(|&code| {
+                let (block, bit) = (clamped(blocks, code / 32), 1 << (code % 32));
+                let rank = block.before + (block.present & (bit - 1)).count_ones();
+                std::hint::select_unpredictable(block.present & bit == 0, NONE, rank)
+            })),
+            Index::Bits(words) => groups.extend(codes.iter().map(|&code| {
+                let is_present = clamped(words, code / 64) >> (code % 64) & 1;
+                (is_present as u32).wrapping_sub(1)
+            })),
+            Index::Hashed(slots) => {
+                let is_large = self.bytes() > CACHED_BYTES;
+                groups.extend(codes.iter().enumerate().map(|(row, &code)| {
+                    if is_large {
+                        prefetch_slot(slots, codes, row);
+                    }
+                    slots[locate(slots, code)].group
+                }));
+            }
+        }
+    }
+}
+
+fn clamped<T>(entries: &[T], position: u64) -> &T {
+    &entries[(position as usize).min(entries.len() - 1)]
+}
+
+fn home(slots: &[Slot], code: u64) -> usize {
+    // Packed codes are far from random, so both halves of a wide product are folded in.
+    let product = u128::from(code) * 0x9E37_79B9_7F4A_7C15;
+    let mixed = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xD6E8_FEB8_6659_FD93);
+    ((u128::from(mixed) * slots.len() as u128) >> 64) as usize
+}
+
+/// The slot that has this code, or else the empty one where it belongs.
+#[inline(always)]
+fn locate(slots: &[Slot], code: u64) -> usize {
+    let mut place = home(slots, code);
+    loop {
+        let found = slots[place].code;
+        if found == code || found == NO_CODE {
+            return place;
+        }
+        place = if place + 1 == slots.len() { 0 } else { place + 1 };
+    }
+}
+
+#[inline(always)]
+fn prefetch_slot(slots: &[Slot], codes: &[u64], row: usize) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(&code) = codes.get(row + LOOKAHEAD) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: a prefetch reads nothing, and every x86-64 processor has the instruction.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(slots.as_ptr().wrapping_add(home(slots, code)).cast()) };
+    }
+}

@@ -1,0 +1,268 @@
+//! Reduces a row's join key, whatever its columns, to one 64-bit code.
+//!
+//! Integer keys are *packed*: each becomes its offset in the build side's range, and the offsets are the digits of
+//! one number. Equal codes then mean equal keys, and dense keys give small codes, which can index an array. Any
+//! other key is *hashed*, and a match must be confirmed by [`drop_unequal`].
+//!
+//! Invariant: equal keys have equal codes, and a row that can match nothing may have [`NO_CODE`].
+
+use std::hash::{BuildHasher, Hasher};
+
+use arrow::array::{Array, ArrayRef, AsArray, downcast_primitive_array};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{ArrowNativeType, Int16Type, Int32Type, Int64Type, ToByteSlice, UInt32Type};
+use foldhash::quality::FixedState;
+use model::Layout;
+
+/// Above every real code.
+pub const NO_CODE: u64 = u64::MAX;
+/// No row, or no group.
+pub const NONE: u32 = u32::MAX;
+
+/// Runs `$body` with `$values` as the slice of an integer array of any width.
+macro_rules! with_integers {
+    ($array:expr, $values:ident => $body:expr) => {
+        match Layout::of($array) {
+            Layout::I16 => with_integers!(@ $array, Int16Type, $values => $body),
+            Layout::I32 => with_integers!(@ $array, Int32Type, $values => $body),
+            _ => with_integers!(@ $array, Int64Type, $values => $body),
+        }
+    };
+    (@ $array:expr, $ty:ident, $values:ident => $body:expr) => {{
+        let $values = $array.as_primitive::<$ty>().values().iter().map(|&value| Into::<i64>::into(value));
+        $body
+    }};
+}
+
+pub fn is_integer(layout: Layout) -> bool {
+    matches!(layout, Layout::I16 | Layout::I32 | Layout::I64)
+}
+
+/// Visits the values of an integer array that are not NULL.
+pub fn for_each_integer(array: &dyn Array, mut visit: impl FnMut(i64)) {
+    match array.nulls() {
+        None => with_integers!(array, values => values.for_each(&mut visit)),
+        Some(nulls) => with_integers!(array, values => values.zip(nulls).filter(|v| v.1).for_each(|v| visit(v.0))),
+    }
+}
+
+/// The least and the greatest of some integers. It is empty while `min > max`.
+#[derive(Clone, Copy)]
+pub struct Extent {
+    pub min: i64,
+    pub max: i64,
+}
+
+impl Extent {
+    pub const EMPTY: Extent = Extent { min: i64::MAX, max: i64::MIN };
+
+    pub fn include(&mut self, array: &dyn Array) {
+        let Extent { mut min, mut max } = *self;
+        for_each_integer(array, |value| (min, max) = (min.min(value), max.max(value)));
+        *self = Extent { min, max };
+    }
+
+    fn values(self) -> u128 {
+        (i128::from(self.max) - i128::from(self.min) + 1).max(0) as u128
+    }
+}
+
+#[derive(Clone)]
+pub enum Coding {
+    Packed { digits: Vec<Digit>, span: u64 },
+    Hashed { seed: u64 },
+}
+
+#[derive(Clone)]
+pub struct Digit {
+    min: i64,
+    /// How many values there are. NULL, if it equals itself, is one more.
+    values: u64,
+    weight: u64,
+}
+
+impl Coding {
+    /// Packs if every key is an integer, which is when it has an extent, and the digits fit.
+    pub fn choose(extents: &[Option<Extent>], nulls_equal: &[bool]) -> Coding {
+        let pack = || {
+            let (mut digits, mut span) = (Vec::new(), 1u64);
+            for (extent, &nulls_equal) in extents.iter().zip(nulls_equal) {
+                let (min, values) = ((*extent)?.min, u64::try_from((*extent)?.values()).ok()?);
+                digits.push(Digit { min, values, weight: span });
+                span = span.checked_mul(values.checked_add(nulls_equal.into())?.max(1))?;
+            }
+            (span < NO_CODE).then_some(Coding::Packed { digits, span })
+        };
+        pack().unwrap_or(Coding::Hashed { seed: 0 })
+    }
+
+    /// All codes are below this.
+    pub fn span(&self) -> u64 {
+        match self {
+            Coding::Packed { span, .. } => *span,
+            Coding::Hashed { .. } => NO_CODE,
+        }
+    }
+
+    pub fn encode(&self, keys: &[ArrayRef], nulls_equal: &[bool], rows: usize, codes: &mut Vec<u64>) {
+        codes.clear();
+        match self {
+            Coding::Packed { digits, .. } => match (digits.as_slice(), keys) {
+                ([digit], [key]) if key.null_count() == 0 => {
+                    with_integers!(key, values => codes.extend(values.map(|value| digit.offset(value))));
+                }
+                _ => {
+                    codes.resize(rows, 0);
+                    for ((digit, key), &nulls_equal) in digits.iter().zip(keys).zip(nulls_equal) {
+                        digit.add(key, nulls_equal, codes);
+                    }
+                }
+            },
+            Coding::Hashed { seed } => {
+                hash(keys, *seed, rows, codes);
+                codes.iter_mut().for_each(|code| *code >>= 1);
+                for (key, _) in keys.iter().zip(nulls_equal).filter(|(_, nulls_equal)| !**nulls_equal) {
+                    null_rows(key.nulls()).for_each(|row| codes[row] = NO_CODE);
+                }
+            }
+        }
+    }
+}
+
+impl Digit {
+    fn offset(&self, value: i64) -> u64 {
+        let offset = value.wrapping_sub(self.min) as u64;
+        if offset < self.values { offset } else { NO_CODE }
+    }
+
+    fn add(&self, key: &ArrayRef, nulls_equal: bool, codes: &mut [u64]) {
+        let add = |code: &mut u64, offset: u64| {
+            *code = if *code == NO_CODE || offset == NO_CODE { NO_CODE } else { *code + offset * self.weight };
+        };
+        let null = if nulls_equal { self.values } else { NO_CODE };
+        match key.nulls() {
+            None => {
+                with_integers!(key, values => codes.iter_mut().zip(values).for_each(|(c, v)| add(c, self.offset(v))))
+            }
+            Some(nulls) => with_integers!(key, values => {
+                for ((code, value), is_valid) in codes.iter_mut().zip(values).zip(nulls) {
+                    add(code, if is_valid { self.offset(value) } else { null });
+                }
+            }),
+        }
+    }
+}
+
+fn null_rows(nulls: Option<&NullBuffer>) -> impl Iterator<Item = usize> {
+    nulls.into_iter().flat_map(|nulls| (0..nulls.len()).filter(|&row| nulls.is_null(row)))
+}
+
+/// Hashes with different seeds are independent of each other, and of the hash that picked the segment.
+pub fn hash(keys: &[ArrayRef], seed: u64, rows: usize, hashes: &mut Vec<u64>) {
+    let state = FixedState::with_seed(seed);
+    let of_bytes = |bytes: &[u8]| {
+        let mut hasher = state.build_hasher();
+        hasher.write(bytes);
+        hasher.finish()
+    };
+    hashes.clear();
+    hashes.resize(rows, 0);
+    for key in keys {
+        let mut mix = |value: &dyn Fn(usize) -> u64| {
+            for (row, hash) in hashes.iter_mut().enumerate() {
+                *hash = state.hash_one((*hash, key.is_valid(row).then(|| value(row))));
+            }
+        };
+        match Layout::of(key) {
+            Layout::I16 | Layout::I32 | Layout::I64 if key.null_count() == 0 => with_integers!(key, values => {
+                hashes.iter_mut().zip(values).for_each(|(hash, v)| *hash = state.hash_one((*hash, Some(v as u64))));
+            }),
+            Layout::I16 | Layout::I32 | Layout::I64 => {
+                let values: Vec<i64> = with_integers!(key, values => values.collect());
+                mix(&|row| values[row] as u64);
+            }
+            _ => {
+                let values = Bytes::of(key);
+                match values.positions {
+                    // A small dictionary is hashed once, not once for each row.
+                    Some(positions) if values.len() <= rows / 2 => {
+                        let known: Vec<u64> = (0..values.len()).map(|entry| of_bytes(values.entry(entry))).collect();
+                        mix(&|row| known[positions[row] as usize]);
+                    }
+                    _ => mix(&|row| of_bytes(values.get(row))),
+                }
+            }
+        }
+    }
+}
+
+/// Sets `partners[row]` to [`NONE`] unless that row of `build` has the same keys as `row` of `probe`.
+/// NULL equals NULL here: a NULL that matches nothing was given no code, and so has no partner.
+pub fn drop_unequal(probe: &[ArrayRef], build: &[ArrayRef], partners: &mut [u32]) {
+    for (probe, build) in probe.iter().zip(build) {
+        let (left, right) = (Bytes::of(probe), Bytes::of(build));
+        let (left_nulls, right_nulls) = (probe.nulls(), build.nulls());
+        for (row, partner) in partners.iter_mut().enumerate().filter(|(_, partner)| **partner != NONE) {
+            let other = *partner as usize;
+            let left = left_nulls.is_none_or(|nulls| nulls.is_valid(row)).then(|| left.get(row));
+            let right = right_nulls.is_none_or(|nulls| nulls.is_valid(other)).then(|| right.get(other));
+            if left != right {
+                *partner = NONE;
+            }
+        }
+    }
+}
+
+/// The values of an array of any layout, as bytes.
+struct Bytes<'a> {
+    entries: Entries<'a>,
+    /// Each row's entry, in a dictionary.
+    positions: Option<&'a [u32]>,
+}
+
+enum Entries<'a> {
+    Fixed { data: &'a [u8], width: usize },
+    Variable { data: &'a [u8], offsets: &'a [i32] },
+    Bits(&'a arrow::buffer::BooleanBuffer),
+}
+
+impl<'a> Bytes<'a> {
+    fn of(array: &'a dyn Array) -> Self {
+        if let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() {
+            return Self { positions: Some(dictionary.keys().values()), ..Self::of(dictionary.values()) };
+        }
+        let entries = if let Some(text) = array.as_string_opt::<i32>() {
+            Entries::Variable { data: text.value_data(), offsets: text.value_offsets() }
+        } else if let Some(bytes) = array.as_binary_opt::<i32>() {
+            Entries::Variable { data: bytes.value_data(), offsets: bytes.value_offsets() }
+        } else {
+            let width = array.data_type().primitive_width().unwrap_or(0);
+            downcast_primitive_array!(
+                array => Entries::Fixed { data: array.values().to_byte_slice(), width },
+                _ => Entries::Bits(array.as_boolean().values()),
+            )
+        };
+        Self { entries, positions: None }
+    }
+
+    fn len(&self) -> usize {
+        match self.entries {
+            Entries::Fixed { data, width } => data.len() / width,
+            Entries::Variable { offsets, .. } => offsets.len() - 1,
+            Entries::Bits(bits) => bits.len(),
+        }
+    }
+
+    fn entry(&self, entry: usize) -> &'a [u8] {
+        match self.entries {
+            Entries::Fixed { data, width } => &data[entry * width..][..width],
+            Entries::Variable { data, offsets } => &data[offsets[entry].as_usize()..offsets[entry + 1].as_usize()],
+            Entries::Bits(bits) => &[0, 1][usize::from(bits.value(entry))..][..1],
+        }
+    }
+
+    /// The row must not be NULL.
+    fn get(&self, row: usize) -> &'a [u8] {
+        self.entry(self.positions.map_or(row, |positions| positions[row] as usize))
+    }
+}

@@ -1,0 +1,112 @@
+//! The hash join, of every kind, in bounded memory. A join without keys is the case in which all rows have one key.
+//!
+//! The build side is collected (`build`) and becomes a `table`. There each row's key is reduced to one 64-bit code
+//! (`keys`), and an `index` maps codes to groups of rows with equal keys. Workers then `probe` the table with whole
+//! batches. If the build side does not fit, some partitions of both sides go to disk, and the last worker to
+//! finish joins them afterwards (`spill`).
+//!
+//! Invariant: a probe row and a build row with equal keys are always in the same partition, so each partition is
+//! a complete join by itself, whatever its kind.
+
+mod build;
+mod columns;
+mod filters;
+mod index;
+mod key_set;
+mod keys;
+mod probe;
+mod shape;
+mod spill;
+mod table;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::AcqRel};
+
+use futures::TryStreamExt;
+use memory::Account;
+use model::{Batch, Result};
+
+pub use self::build::Builder;
+pub use self::columns::widest_value;
+pub use self::filters::ReadyFilter;
+use self::probe::Prober;
+use self::shape::Shape;
+use self::spill::{PartitionFiles, Splitter};
+use self::table::Table;
+use crate::stream::{self, Output, Rows};
+
+/// What a join needs in order to finish by spilling: a buffer to partition through, and a chunk of its build side.
+pub const MINIMUM_BYTES: usize = spill::BUFFER_BYTES + spill::CHUNK_BYTES;
+
+/// A join whose build side is complete.
+pub struct Built {
+    shape: Arc<Shape>,
+    memory: Account,
+    /// The rows of the partitions that stayed in memory.
+    table: Arc<Table>,
+    spilled: Option<Spilled>,
+}
+
+#[derive(Clone)]
+struct Spilled {
+    /// The partitions below this number are in memory.
+    resident: usize,
+    build: Arc<PartitionFiles>,
+    probe: Arc<PartitionFiles>,
+}
+
+impl Built {
+    /// Whether the probe side need not even be read.
+    pub fn outputs_nothing(&self) -> bool {
+        self.table.is_empty() && self.spilled.is_none() && !self.shape.outputs_unmatched_probe_rows()
+    }
+}
+
+pub fn probe(built: Arc<Built>, input: Vec<Rows>) -> Vec<Rows> {
+    let workers_left = Arc::new(AtomicUsize::new(input.len()));
+    let worker = |rows| {
+        let (built, workers_left) = (built.clone(), workers_left.clone());
+        stream::generate(|output| async move {
+            probe_resident(&built, rows, &output).await?;
+            // A worker that fails or is dropped never counts down, so no row is wrongly reported as unmatched.
+            if workers_left.fetch_sub(1, AcqRel) > 1 {
+                return Ok(());
+            }
+            probe::emit_build_rows(&built.shape, &built.table, &output).await?;
+            let (shape, memory, spilled) = (built.shape.clone(), built.memory.clone(), built.spilled.clone());
+            // The spilled partitions need the table's memory.
+            drop(built);
+            match spilled {
+                Some(spilled) => spill::join_partitions(&shape, &memory, &spilled.build, &spilled.probe, &output).await,
+                None => Ok(()),
+            }
+        })
+    };
+    input.into_iter().map(worker).collect()
+}
+
+async fn probe_resident(built: &Built, mut rows: Rows, output: &Output) -> Result<()> {
+    let mut prober = Prober::new(&built.shape, &built.table);
+    let mut probe = async |batch: Batch| prober.probe(&batch, None, true, output).await;
+    let Some(spilled) = &built.spilled else {
+        while let Some(batch) = rows.try_next().await? {
+            probe(built.shape.probe.arrange(&batch)?).await?;
+        }
+        return Ok(());
+    };
+    let mut splitter = Splitter::new(spilled.probe.clone(), &built.memory)?;
+    loop {
+        let next = rows.try_next().await?;
+        if let Some(batch) = &next {
+            splitter.push(&built.shape.probe, &built.shape.probe.arrange(batch)?, spilled.resident)?;
+        }
+        if next.is_none() || splitter.is_full() {
+            for batch in splitter.flush(spilled.resident)? {
+                probe(batch).await?;
+            }
+        }
+        if next.is_none() {
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! Joins batches of the probe side to a table.
+//!
+//! A batch's keys are looked up together. That gives candidate pairs, which the residual thins to matches. If keys
+//! are unique and every row matches, as in most joins to a dimension, the probe side's columns pass on untouched.
+//!
+//! Invariant: however many matches a row has, and however wide they are, no step handles more than a batch of them.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::array::{ArrayRef, BooleanArray, UInt32Array, new_null_array};
+use arrow::buffer::BooleanBuffer;
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::{Batch, Result, SqlError, SqlState};
+use plan::physical::JoinKind;
+
+use super::columns::{gather, value_bytes, widest_value};
+use super::keys::NONE;
+use super::shape::{Shape, Source};
+use super::table::{Members, Table};
+use crate::rowwise::keep;
+use crate::stream::Output;
+
+/// One worker's.
+pub struct Prober<'a> {
+    shape: &'a Shape,
+    table: &'a Table,
+    codes: Vec<u64>,
+    /// For each row of the last batch, if the kind of join needs to know.
+    matched: Vec<bool>,
+}
+
+/// Rows of the probe batch, each beside a row of the table.
+struct Pairs {
+    /// `None` is every row once, in order.
+    probe: Option<UInt32Array>,
+    build: UInt32Array,
+}
+
+impl<'a> Prober<'a> {
+    pub fn new(shape: &'a Shape, table: &'a Table) -> Self {
+        Self { shape, table, codes: Vec::new(), matched: Vec::new() }
+    }
+
+    /// Joins an arranged batch. When the build side comes in chunks, `earlier` says which rows have matched in other
+    /// chunks, and only in the last is it known which rows have no match at all.
+    pub async fn probe(
+        &mut self,
+        batch: &Batch,
+        earlier: Option<&BooleanBuffer>,
+        is_last_chunk: bool,
+        output: &Output,
+    ) -> Result<()> {
+        let mut groups = Vec::with_capacity(batch.rows());
+        self.table.find(self.shape, batch, &mut self.codes, &mut groups);
+        if self.shape.tracks_probe_rows() {
+            self.matched.clear();
+            self.matched.extend(earlier.into_iter().flatten());
+            self.matched.resize(batch.rows(), false);
+        }
+        match &self.table.members {
+            _ if self.shape.needs_only_keys() => {
+                self.matched.iter_mut().zip(groups).for_each(|(matched, group)| *matched |= group != NONE);
+            }
+            Members::Many { starts, rows } => self.expand(batch, &groups, starts, rows, output).await?,
+            members => {
+                let (probe, mut build) = found(groups);
+                members.pick_one(&mut build);
+                let pairs = Pairs { probe: probe.map(Into::into), build: build.into() };
+                self.offer(batch, pairs, 0, output).await?;
+            }
+        }
+        if is_last_chunk && self.shape.tracks_probe_rows() {
+            output.emit(self.verdicts(batch)?).await;
+        }
+        Ok(())
+    }
+
+    pub fn matched(&self) -> BooleanBuffer {
+        BooleanBuffer::collect_bool(self.matched.len(), |row| self.matched[row])
+    }
+
+    /// Pairs each row with all the members of its group.
+    async fn expand(
+        &mut self,
+        batch: &Batch,
+        groups: &[u32],
+        starts: &[u32],
+        members: &[u32],
+        output: &Output,
+    ) -> Result<()> {
+        let span = |group: u32| starts[group as usize] as usize..starts[group as usize + 1] as usize;
+        let grouped = (0..).zip(groups).filter(|(_, group)| **group != NONE);
+        let mut spans: Vec<(u32, Range<usize>)> = grouped.map(|(row, &group)| (row, span(group))).collect();
+        if !self.shape.outputs_pairs() && self.shape.residual.is_none() {
+            // A group's rows all match together, so a group is marked only the first time.
+            for (_, span) in spans {
+                if !self.table.matched[members[span.start] as usize].load(Relaxed) {
+                    members[span].iter().for_each(|&row| self.table.matched[row as usize].store(true, Relaxed));
+                }
+            }
+            return Ok(());
+        }
+        let widest_probe_row = self.payload(batch).iter().map(|column| widest_value(column)).sum();
+        // If one match settles a row, it is tried with a few members first, and with more only while it has none.
+        let mut quota = if self.shape.needs_one_match() { 2 } else { usize::MAX };
+        let room = || Vec::with_capacity(BATCH_ROWS);
+        while !spans.is_empty() {
+            let (mut probe, mut build): (Vec<u32>, Vec<u32>) = (room(), room());
+            for (row, span) in &mut spans {
+                let end = span.end.min(span.start.saturating_add(quota));
+                while span.start < end {
+                    let count = (end - span.start).min(BATCH_ROWS - build.len());
+                    build.extend_from_slice(&members[span.start..][..count]);
+                    probe.resize(build.len(), *row);
+                    span.start += count;
+                    if build.len() == BATCH_ROWS {
+                        let [probe, build] = [&mut probe, &mut build].map(|rows| std::mem::replace(rows, room()));
+                        let pairs = Pairs { probe: Some(probe.into()), build: build.into() };
+                        self.offer(batch, pairs, widest_probe_row, output).await?;
+                    }
+                }
+            }
+            let pairs = Pairs { probe: Some(probe.into()), build: build.into() };
+            self.offer(batch, pairs, widest_probe_row, output).await?;
+            spans.retain(|(row, span)| !span.is_empty() && !self.matched[*row as usize]);
+            quota = quota.saturating_mul(4);
+        }
+        Ok(())
+    }
+
+    fn payload<'b>(&self, batch: &'b Batch) -> &'b [ArrayRef] {
+        &batch.columns()[..self.shape.probe.payload_columns()]
+    }
+
+    /// Handles candidates, in as many steps as their width calls for. `widest_probe_row` is 0 if no row repeats.
+    async fn offer(&mut self, batch: &Batch, pairs: Pairs, widest_probe_row: usize, output: &Output) -> Result<()> {
+        let (table, mut done) = (self.table, 0);
+        while done < pairs.build.len() {
+            let pair_bytes = |pair: usize| {
+                row_bytes(self.payload(batch), pairs.probe_row(pair))
+                    + row_bytes(&table.columns, pairs.build.value(pair))
+            };
+            let count = fitting(done..pairs.build.len(), widest_probe_row + table.widest_row, pair_bytes);
+            let matches = self.matches(batch, pairs.slice(done, count))?;
+            self.record(&matches)?;
+            if self.shape.outputs_pairs() {
+                output.emit(self.assemble(&self.shape.outputs, batch, &matches)?).await;
+            } else {
+                output.still_working().await;
+            }
+            done += count;
+        }
+        Ok(())
+    }
+
+    fn matches(&self, batch: &Batch, pairs: Pairs) -> Result<Pairs> {
+        let Some((residual, sources)) = &self.shape.residual else { return Ok(pairs) };
+        let holds = residual.select(&self.assemble(sources, batch, &pairs)?)?;
+        let count = holds.count_set_bits();
+        if count == holds.len() {
+            return Ok(pairs);
+        }
+        let (mut probe, mut build) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        for pair in holds.set_indices() {
+            probe.push(pairs.probe_row(pair));
+            build.push(pairs.build.value(pair));
+        }
+        Ok(Pairs { probe: Some(probe.into()), build: build.into() })
+    }
+
+    fn record(&mut self, matches: &Pairs) -> Result<()> {
+        if self.shape.tracks_build_rows() {
+            for flag in matches.build.values().iter().map(|&row| &self.table.matched[row as usize]) {
+                // Reading first keeps a popular row's cache line shared between workers.
+                if !flag.load(Relaxed) {
+                    flag.store(true, Relaxed);
+                }
+            }
+        }
+        if self.shape.tracks_probe_rows() {
+            let mut matched_twice = false;
+            for pair in 0..matches.build.len() {
+                matched_twice |= std::mem::replace(&mut self.matched[matches.probe_row(pair) as usize], true);
+            }
+            if matched_twice && self.shape.kind == JoinKind::Single {
+                let message = "more than one row returned by a subquery used as an expression";
+                return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
+            }
+        }
+        Ok(())
+    }
+
+    fn assemble(&self, sources: &[Source], batch: &Batch, pairs: &Pairs) -> Result<Batch> {
+        let column = |source: &Source| match (*source, &pairs.probe) {
+            (Source::Probe(position), None) => Ok(batch.column(position).clone()),
+            (Source::Probe(position), Some(rows)) => Ok(arrow::compute::take(batch.column(position), rows, None)?),
+            (Source::Build(position), _) => gather(&self.table.columns[position], &pairs.build),
+            (Source::Mark, _) => Err(SqlError::internal("a mark is not a column of a pair")),
+        };
+        Ok(Batch::new(sources.iter().map(column).collect::<Result<_>>()?, pairs.build.len()))
+    }
+
+    /// The probe rows that are output by themselves, now that it is known which have matched.
+    fn verdicts(&self, batch: &Batch) -> Result<Batch> {
+        let matched = self.matched();
+        let payload = Batch::new(self.payload(batch).to_vec(), batch.rows());
+        let kept = match self.shape.kind {
+            JoinKind::Mark(_) => payload,
+            JoinKind::LeftSemi => keep(payload, matched.clone())?,
+            _ => keep(payload, !&matched)?,
+        };
+        let column = |source: &Source| match *source {
+            Source::Probe(position) => kept.column(position).clone(),
+            Source::Build(position) => new_null_array(&self.shape.build.layouts[position].data_type(), kept.rows()),
+            Source::Mark => Arc::new(BooleanArray::new(matched.clone(), None)),
+        };
+        Ok(Batch::new(self.shape.outputs.iter().map(column).collect(), kept.rows()))
+    }
+}
+
+impl Pairs {
+    fn probe_row(&self, pair: usize) -> u32 {
+        self.probe.as_ref().map_or(pair as u32, |rows| rows.value(pair))
+    }
+
+    fn slice(&self, first: usize, count: usize) -> Pairs {
+        let probe = match &self.probe {
+            Some(rows) => Some(rows.slice(first, count)),
+            None if count == self.build.len() => None,
+            None => Some(UInt32Array::from_iter_values(first as u32..(first + count) as u32)),
+        };
+        Pairs { probe, build: self.build.slice(first, count) }
+    }
+}
+
+/// The rows that have a group, or `None` if all have, and those groups.
+fn found(mut groups: Vec<u32>) -> (Option<Vec<u32>>, Vec<u32>) {
+    if !groups.contains(&NONE) {
+        return (None, groups);
+    }
+    let (mut rows, mut count) = (vec![0; groups.len()], 0);
+    // Always writing, and advancing only on a hit, leaves no branch to mispredict.
+    for row in 0..groups.len() {
+        let group = groups[row];
+        (rows[count], groups[count]) = (row as u32, group);
+        count += usize::from(group != NONE);
+    }
+    rows.truncate(count);
+    groups.truncate(count);
+    (Some(rows), groups)
+}
+
+fn row_bytes(columns: &[ArrayRef], row: u32) -> usize {
+    columns.iter().map(|column| value_bytes(column, row as usize)).sum()
+}
+
+/// How many of these items make one batch: at least one. They are measured only if the widest might not fit.
+fn fitting(items: Range<usize>, widest: usize, bytes: impl Fn(usize) -> usize) -> usize {
+    if items.len() * widest <= BATCH_BYTES {
+        return items.len();
+    }
+    let mut total = 0;
+    let fits = |item: &usize| {
+        total += bytes(*item);
+        total <= BATCH_BYTES
+    };
+    items.take_while(fits).count().max(1)
+}
+
+/// Outputs the build rows that a right or full join owes, once every probe row has been seen.
+pub async fn emit_build_rows(shape: &Shape, table: &Table, output: &Output) -> Result<()> {
+    let wanted = shape.kind == JoinKind::RightSemi;
+    for (flags, first) in table.matched.chunks(BATCH_ROWS).zip((0u32..).step_by(BATCH_ROWS)) {
+        let flagged = (first..).zip(flags).filter(|(_, flag)| flag.load(Relaxed) == wanted);
+        let (rows, mut done) = (UInt32Array::from_iter_values(flagged.map(|(row, _)| row).collect::<Vec<_>>()), 0);
+        while done < rows.len() {
+            let count = fitting(done..rows.len(), table.widest_row, |i| row_bytes(&table.columns, rows.value(i)));
+            let column = |source: &Source| match *source {
+                Source::Build(position) => gather(&table.columns[position], &rows.slice(done, count)),
+                Source::Probe(position) => Ok(new_null_array(&shape.probe.layouts[position].data_type(), count)),
+                Source::Mark => unreachable!("a mark join outputs no build rows"),
+            };
+            let batch = Batch::new(shape.outputs.iter().map(column).collect::<Result<_>>()?, count);
+            output.emit(batch).await;
+            done += count;
+        }
+    }
+    Ok(())
+}

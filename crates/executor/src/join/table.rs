@@ -1,0 +1,214 @@
+//! Build rows in memory, and the table that they become.
+//!
+//! Invariant: the rows of a group have equal keys. If two keys ever share a hash the table is built again with
+//! another seed, so a probe row is compared with one row of its group rather than with each.
+
+use std::sync::atomic::AtomicBool;
+
+use arrow::array::{ArrayRef, new_empty_array};
+use memory::Reservation;
+use model::{Batch, Result};
+
+use super::columns::{deduplicate, widest_value};
+use super::index::Index;
+use super::key_set::KeySet;
+use super::keys::{self, Coding, Extent, NONE};
+use super::shape::Shape;
+
+/// Flat, arranged batches of the build side.
+pub struct BuildRows {
+    batches: Vec<Batch>,
+    rows: usize,
+    bytes: usize,
+    /// For each key that is an integer.
+    extents: Vec<Option<Extent>>,
+}
+
+pub struct Table {
+    coding: Coding,
+    index: Index,
+    pub members: Members,
+    /// The build side's payload.
+    pub columns: Vec<ArrayRef>,
+    /// Kept only to confirm hashed matches.
+    keys: Vec<ArrayRef>,
+    pub rows: usize,
+    /// No row's payload is larger than this.
+    pub widest_row: usize,
+    /// For each row, if the kind of join needs to know.
+    pub matched: Vec<AtomicBool>,
+    _held: Reservation,
+}
+
+/// The rows of each group.
+pub enum Members {
+    /// Group `g` is row `g` alone.
+    Identity,
+    /// Group `g` is one row, or else only one of its rows matters.
+    One(Vec<u32>),
+    /// Group `g` is `rows[starts[g]..starts[g + 1]]`.
+    Many { starts: Vec<u32>, rows: Vec<u32> },
+}
+
+impl BuildRows {
+    /// Row numbers and text offsets are 32 bits wide, so more than this is spilled however much memory there is.
+    const MOST_BYTES: usize = 1 << 30;
+
+    pub fn new(shape: &Shape) -> Self {
+        let extents = shape.build.key_layouts().map(|layout| keys::is_integer(layout).then_some(Extent::EMPTY));
+        Self { batches: Vec::new(), rows: 0, bytes: 0, extents: extents.collect() }
+    }
+
+    pub fn push(&mut self, shape: &Shape, batch: Batch) {
+        for (extent, &key) in self.extents.iter_mut().zip(&shape.build.keys) {
+            extent.iter_mut().for_each(|extent| extent.include(batch.column(key)));
+        }
+        self.rows += batch.rows();
+        self.bytes += batch.held_bytes();
+        self.batches.push(batch);
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn into_batches(self) -> Vec<Batch> {
+        self.batches
+    }
+
+    /// What it will take to make a table of these rows.
+    pub fn table_bytes(&self, shape: &Shape) -> usize {
+        let span = Coding::choose(&self.extents, &shape.nulls_equal).span();
+        // Each row's group while the table is built, and its place among the members.
+        self.bytes + Index::bytes_for(span, self.rows) + self.rows * 2 * size_of::<u32>()
+    }
+
+    /// Asks for [`Self::table_bytes`].
+    pub fn try_reserve(&self, shape: &Shape, held: &mut Reservation) -> bool {
+        let bytes = self.table_bytes(shape);
+        bytes <= Self::MOST_BYTES && held.try_resize(bytes)
+    }
+
+    pub fn into_table(self, shape: &Shape, mut held: Reservation) -> Result<Table> {
+        let rows = self.rows;
+        let mut coding = Coding::choose(&self.extents, &shape.nulls_equal);
+        let whole = Batch::new(concatenate(self.batches, shape)?, rows);
+        let keys = shape.build.keys_of(&whole);
+        let (index, members) = loop {
+            let (index, group_of, groups) = Index::build(coding.span(), rows, |first, count, codes| {
+                let keys: Vec<_> = keys.iter().map(|key| key.slice(first, count)).collect();
+                coding.encode(&keys, &shape.nulls_equal, count, codes);
+            });
+            let members = Members::new(&group_of, groups, shape.needs_only_keys());
+            match &mut coding {
+                Coding::Hashed { seed } if members.mixes_keys(group_of, &keys) => *seed += 1,
+                _ => break (index, members),
+            }
+        };
+        let keys = if matches!(coding, Coding::Hashed { .. }) { keys } else { Vec::new() };
+        let payload = whole.into_columns().into_iter().take(shape.build.payload_columns());
+        let columns: Vec<ArrayRef> = payload.map(deduplicate).collect();
+        let matched: Vec<_> = (0..if shape.tracks_build_rows() { rows } else { 0 }).map(|_| false.into()).collect();
+        let unshared_keys = keys.iter().filter(|key| !columns.iter().any(|column| std::sync::Arc::ptr_eq(column, key)));
+        let arrays: usize = columns.iter().chain(unshared_keys).map(|array| array.get_buffer_memory_size()).sum();
+        held.require(arrays + index.bytes() + members.bytes() + matched.len())?;
+        let widest_row = columns.iter().map(|column| widest_value(column)).sum();
+        Ok(Table { coding, index, members, columns, keys, rows, widest_row, matched, _held: held })
+    }
+}
+
+/// Frees each column's pieces before it copies the next, so that the rows are never held twice.
+fn concatenate(batches: Vec<Batch>, shape: &Shape) -> Result<Vec<ArrayRef>> {
+    let mut batches: Vec<_> = batches.into_iter().map(|batch| batch.into_columns().into_iter()).collect();
+    let column = |layout: &model::Layout| {
+        let pieces: Vec<ArrayRef> = batches.iter_mut().filter_map(Iterator::next).collect();
+        if pieces.is_empty() {
+            return Ok(new_empty_array(&layout.data_type()));
+        }
+        Ok(arrow::compute::concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+    };
+    shape.build.layouts.iter().map(column).collect()
+}
+
+impl Members {
+    fn new(group_of: &[u32], groups: usize, one_is_enough: bool) -> Self {
+        let members = || group_of.iter().zip(0u32..).filter(|(group, _)| **group != NONE);
+        if members().all(|(&group, row)| group == row) {
+            return Members::Identity;
+        }
+        if one_is_enough || members().count() == groups {
+            let mut rows = vec![0; groups];
+            members().for_each(|(&group, row)| rows[group as usize] = row);
+            return Members::One(rows);
+        }
+        // A counting sort. Each group's start is kept one place on, where filling the group turns it into the next's.
+        let mut starts = vec![0; groups + 2];
+        members().for_each(|(&group, _)| starts[group as usize + 2] += 1);
+        (2..starts.len()).for_each(|group| starts[group] += starts[group - 1]);
+        let mut rows = vec![0; starts[groups + 1] as usize];
+        for (&group, row) in members() {
+            let place = &mut starts[group as usize + 1];
+            rows[*place as usize] = row;
+            *place += 1;
+        }
+        Members::Many { starts, rows }
+    }
+
+    fn bytes(&self) -> usize {
+        match self {
+            Members::Identity => 0,
+            Members::One(rows) => size_of_val(rows.as_slice()),
+            Members::Many { starts, rows } => size_of_val(starts.as_slice()) + size_of_val(rows.as_slice()),
+        }
+    }
+
+    /// Replaces each group by one of its rows.
+    pub fn pick_one(&self, groups: &mut [u32]) {
+        let groups = groups.iter_mut().filter(|group| **group != NONE);
+        match self {
+            Members::Identity => {}
+            Members::One(rows) => groups.for_each(|group| *group = rows[*group as usize]),
+            Members::Many { starts, rows } => groups.for_each(|group| *group = rows[starts[*group as usize] as usize]),
+        }
+    }
+
+    fn mixes_keys(&self, mut group_of: Vec<u32>, keys: &[ArrayRef]) -> bool {
+        self.pick_one(&mut group_of);
+        group_of
+            .iter_mut()
+            .zip(0..)
+            .filter(|(partner, row)| **partner == *row)
+            .for_each(|(partner, _)| *partner = NONE);
+        let paired = |partners: &[u32]| partners.iter().filter(|partner| **partner != NONE).count();
+        let before = paired(&group_of);
+        keys::drop_unequal(keys, keys, &mut group_of);
+        paired(&group_of) < before
+    }
+}
+
+impl Table {
+    pub fn of_key_set(set: KeySet, held: Reservation) -> Self {
+        let rows = usize::from(!set.is_empty());
+        let (coding, index) = set.into_index();
+        let (columns, keys, matched) = (Vec::new(), Vec::new(), Vec::new());
+        Self { coding, index, members: Members::Identity, columns, keys, rows, widest_row: 0, matched, _held: held }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
+    }
+
+    /// Sets `groups` to the group of each row of an arranged probe batch, or [`NONE`]. `codes` is scratch space.
+    pub fn find(&self, shape: &Shape, batch: &Batch, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
+        let keys = shape.probe.keys_of(batch);
+        self.coding.encode(&keys, &shape.nulls_equal, batch.rows(), codes);
+        groups.clear();
+        self.index.find(codes, groups);
+        if !self.keys.is_empty() {
+            let mut partners = groups.clone();
+            self.members.pick_one(&mut partners);
+            keys::drop_unequal(&keys, &self.keys, &mut partners);
+            groups.iter_mut().zip(partners).for_each(|(group, row)| *group = if row == NONE { NONE } else { *group });
+        }
+    }
+}

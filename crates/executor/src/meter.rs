@@ -1,0 +1,83 @@
+//! Stands between every two operators: it counts for EXPLAIN ANALYZE, and it is where a worker can be stopped.
+//!
+//! Invariant: no operator sees a batch without rows, and none runs for more than one batch after its thread's slice
+//! has ended or the memory guard has cancelled its query.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Poll, ready};
+use std::time::Instant;
+
+use futures::StreamExt;
+use memory::Account;
+use plan::physical::{NodeId, NodeMetrics};
+
+use crate::scheduler::slice_is_over;
+use crate::stream::Rows;
+
+thread_local! {
+    /// All the time that meters on this thread have charged. An operator is not charged again for its inputs.
+    static CHARGED_NANOS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// One node's counters on one site.
+pub struct Meter {
+    pub memory: Account,
+    rows: AtomicU64,
+    busy_nanos: AtomicU64,
+}
+
+impl Meter {
+    pub fn new(query: &Account) -> Self {
+        Self { memory: query.metered(), rows: AtomicU64::new(0), busy_nanos: AtomicU64::new(0) }
+    }
+
+    pub fn time<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.time_from(Instant::now(), work)
+    }
+
+    fn time_from<T>(&self, start: Instant, work: impl FnOnce() -> T) -> T {
+        let before = CHARGED_NANOS.get();
+        let result = work();
+        let elapsed = start.elapsed().as_nanos() as u64;
+        let inputs = CHARGED_NANOS.replace(before + elapsed) - before;
+        self.busy_nanos.fetch_add(elapsed.saturating_sub(inputs), Relaxed);
+        result
+    }
+
+    /// Wraps one worker's output of this node. What the node holds is freed as soon as its rows end.
+    pub fn watch(self: &Arc<Self>, rows: Rows) -> Rows {
+        let (meter, mut rows) = (self.clone(), Some(rows));
+        let next = move |context: &mut std::task::Context<'_>| {
+            while let Some(input) = &mut rows {
+                let now = Instant::now();
+                if slice_is_over(now) {
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
+                meter.memory.check()?;
+                match ready!(meter.time_from(now, || input.poll_next_unpin(context))?) {
+                    Some(batch) if batch.rows() == 0 => {}
+                    Some(batch) => {
+                        meter.rows.fetch_add(batch.rows() as u64, Relaxed);
+                        return Poll::Ready(Some(Ok(batch)));
+                    }
+                    None => rows = None,
+                }
+            }
+            Poll::Ready(None)
+        };
+        futures::stream::poll_fn(next).boxed()
+    }
+
+    pub fn report(&self, node: NodeId) -> NodeMetrics {
+        NodeMetrics {
+            node,
+            rows: self.rows.load(Relaxed),
+            busy_nanos: self.busy_nanos.load(Relaxed),
+            peak_memory_bytes: self.memory.peak_bytes() as u64,
+            spilled_bytes: self.memory.spilled_bytes(),
+        }
+    }
+}

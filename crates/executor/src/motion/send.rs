@@ -1,0 +1,151 @@
+//! The sending end of a motion: gathers rows into messages that are worth their cost.
+
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::future::{poll_fn, try_join_all};
+use interconnect::MotionSender;
+use memory::Reservation;
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::{Batch, Result, Site};
+use plan::physical::{Gang, Motion, Node, Routing};
+
+use super::receive::is_merged;
+use super::route::Router;
+use crate::meter::Meter;
+use crate::phases;
+use crate::rowwise::positions;
+use crate::run::Run;
+use crate::scatter::Scatter;
+use crate::stream::Rows;
+
+/// How long a gather lets rows collect, so that a client sees a slow query's rows as they are found.
+const GATHER_PATIENCE: Duration = Duration::from_millis(20);
+
+/// What a site's workers share.
+struct Outlet {
+    sender: MotionSender,
+    receivers: u16,
+    /// Where this sender's rows go first, so that senders do not all queue at one receiver.
+    home: u16,
+    router: Option<Router>,
+    is_gather: bool,
+    is_broadcast: bool,
+    /// The positions of the columns that travel.
+    sent: Vec<usize>,
+    /// One worker's part of the buffer.
+    buffer_bytes: usize,
+    /// Whether the input may be left unread once every receiver has hung up.
+    may_stop: bool,
+    meter: Arc<Meter>,
+}
+
+/// Sends the rows of `workers` to `receivers`, the gang above the motion `node`.
+pub async fn send(run: &Run, node: &Node, motion: &Motion, receivers: Gang, workers: Vec<Rows>) -> Result<()> {
+    let sites = receivers.sites(run.segments);
+    let receivers = sites.len() as u16;
+    let home = if let Site::Segment(segment) = run.here { segment.0 % receivers } else { 0 };
+    let available = node.inputs[0].column_ids();
+    let is_merged = is_merged(motion, motion.senders.sites(run.segments).len());
+    let outlet = Arc::new(Outlet {
+        sender: run.streams.sender(motion.id, &sites),
+        receivers,
+        home,
+        router: Router::new(&motion.routing, &available, &run.context, home, receivers)?,
+        is_gather: matches!(motion.routing, Routing::Gather { .. }),
+        is_broadcast: matches!(motion.routing, Routing::Broadcast),
+        sent: if is_merged { (0..available.len()).collect() } else { positions(&node.columns, &available)? },
+        buffer_bytes: run.tuning.motion_buffer_bytes / workers.len(),
+        may_stop: !phases::writes(node),
+        meter: run.meter(node),
+    });
+    let start = |rows| {
+        let outlet = outlet.clone();
+        run.tasks.spawn(async move {
+            match &outlet.router {
+                Some(router) => outlet.send_by_row(router, rows).await,
+                None => outlet.send_by_batch(rows).await,
+            }
+        })
+    };
+    let tasks: Vec<_> = workers.into_iter().map(start).collect();
+    try_join_all(tasks).await?;
+    outlet.sender.finish().await
+}
+
+impl Outlet {
+    /// Looks at the receivers whenever the task resumes, so that even an input that finds no rows is stopped.
+    async fn next(&self, rows: &mut Rows) -> Result<Option<Batch>> {
+        let is_over = || self.may_stop && !self.sender.is_wanted();
+        poll_fn(|context| if is_over() { Poll::Ready(None) } else { rows.poll_next_unpin(context) }).await.transpose()
+    }
+
+    async fn send_by_row(&self, router: &Router, mut rows: Rows) -> Result<()> {
+        let (mut buffer, mut held) = (Scatter::default(), self.meter.memory.reservation());
+        while let Some(batch) = self.next(&mut rows).await? {
+            self.meter.time(|| buffer.push(&batch.project(&self.sent), router.targets(&batch, self.receivers)?))?;
+            grow(&mut held, buffer.bytes())?;
+            if buffer.bytes() >= self.buffer_bytes || buffer.rows() >= usize::from(self.receivers) * BATCH_ROWS * 3 / 4
+            {
+                self.flush(&mut buffer).await?;
+            }
+        }
+        self.flush(&mut buffer).await
+    }
+
+    async fn flush(&self, buffer: &mut Scatter) -> Result<()> {
+        let everyone = usize::from(self.receivers);
+        let mut messages = self.meter.time(|| buffer.drain(everyone + 1, self.home.into()))?;
+        while let Some((target, batch)) = self.meter.time(|| messages.next()).transpose()? {
+            if target == everyone {
+                self.sender.broadcast(&batch).await?;
+            } else {
+                self.sender.send(target, &batch).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the order of rows.
+    async fn send_by_batch(&self, mut rows: Rows) -> Result<()> {
+        let mut held = self.meter.memory.reservation();
+        let (mut buffer, mut buffered_rows, mut buffered_bytes) = (Vec::new(), 0, 0);
+        let mut turn = self.home;
+        let mut due = self.is_gather.then(Instant::now);
+        while let Some(batch) = self.next(&mut rows).await? {
+            let batch = self.meter.time(|| batch.project(&self.sent).flatten())?;
+            buffered_rows += batch.rows();
+            buffered_bytes += batch.flat_bytes();
+            buffer.push(batch);
+            grow(&mut held, buffered_bytes)?;
+            let is_full =
+                buffered_rows >= BATCH_ROWS * 3 / 4 || buffered_bytes >= self.buffer_bytes.min(BATCH_BYTES / 4);
+            if is_full || due.is_some_and(|due| Instant::now() >= due) {
+                self.deliver(std::mem::take(&mut buffer), turn).await?;
+                (buffered_rows, buffered_bytes, turn) = (0, 0, (turn + 1) % self.receivers);
+                due = due.map(|_| Instant::now() + GATHER_PATIENCE);
+            }
+        }
+        self.deliver(buffer, turn).await
+    }
+
+    async fn deliver(&self, batches: Vec<Batch>, turn: u16) -> Result<()> {
+        if batches.is_empty() {
+            return Ok(());
+        }
+        let batch = self.meter.time(|| Batch::concat(&batches))?;
+        drop(batches);
+        if self.is_broadcast {
+            self.sender.broadcast(&batch).await
+        } else {
+            self.sender.send(turn.into(), &batch).await
+        }
+    }
+}
+
+/// A buffer refills as soon as it is sent, so its memory is kept rather than asked for again.
+fn grow(held: &mut Reservation, bytes: usize) -> Result<()> {
+    if bytes > held.size() { held.require(bytes) } else { Ok(()) }
+}

@@ -1,0 +1,96 @@
+//! The order in which a plan runs, and why no site can wait for ever.
+//!
+//! Some operators take all of an input before they output anything: a join its build side, a sort, a window, a
+//! complete aggregate, a `With` its definition. Filling one of them is a *phase*, and so is sending the results.
+//! A phase runs the pipeline that ends in that sink, together with the pipelines that feed it through motions.
+//! Every site derives the same list of phases from the plan and goes through it alone. Nobody coordinates them:
+//! a site that is ahead simply waits for credit or for rows.
+//!
+//! # Why this cannot deadlock
+//!
+//! A worker waits only for rows or credit on a motion (or for the client). It never waits for memory, and holds no
+//! lock while it waits that a worker of another pipeline needs. Take the earliest phase that some site has not
+//! finished. Every site has either finished it, and owes it nothing, or is in it. Its motions form a tree.
+//!
+//! - A pipeline reads one motion at a time, from whichever sender has rows. So if a sender waits for credit, its
+//!   receiver has rows to read, and is itself waiting only to send, nearer the root. The root's sink never waits
+//!   on another site. If instead every receiver waits for rows, the leaves have credit, and they wait for nothing.
+//! - An ordered gather does wait for one particular sender. But ordered rows come from a sort that an earlier phase
+//!   filled, so that sender depends on none of the others.
+//! - `UNION ALL` reads its inputs one after another, and each site starts an input's senders when those of the input
+//!   before have finished. The argument above then holds for the earliest input that some site has not finished.
+//! - A `With` is written whole in its own phase, so its scans are leaves and cannot hold each other up.
+//! - Run-time filters are exchanged at the end of their build's phase. Each site sends and receives at once.
+//! - A site that needs no more rows (a `LIMIT` is met, a build side is empty) drops its receivers, which hangs up,
+//!   so no sender waits for it. It still runs its own senders, for as long as any other site wants their rows.
+//!   Whatever has an `Insert` or `Delete` under it is never cut short: see [`writes`].
+
+use plan::physical::{Gang, Node, Operator};
+
+pub struct Phase<'a> {
+    /// The rows that go into the sink.
+    pub input: &'a Node,
+    /// The sites that have the sink. Others may still take part, as senders.
+    pub gang: Gang,
+    pub sink: Sink<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Sink<'a> {
+    /// The build side of this join.
+    Build(&'a Node),
+    /// This sort, window or complete aggregate.
+    Breaker(&'a Node),
+    /// The definition of this `With`.
+    Spool(&'a Node),
+    Results,
+}
+
+/// All the phases of a statement.
+pub fn of_plan(root: &Node) -> Vec<Phase<'_>> {
+    let mut phases = before(root, Gang::Coordinator);
+    phases.push(Phase { input: root, gang: Gang::Coordinator, sink: Sink::Results });
+    phases
+}
+
+/// The phases that must be over before `node`, which `gang` runs, can output rows.
+pub fn before(node: &Node, gang: Gang) -> Vec<Phase<'_>> {
+    let mut phases = Vec::new();
+    collect(node, gang, &mut phases);
+    phases
+}
+
+fn collect<'a>(node: &'a Node, gang: Gang, phases: &mut Vec<Phase<'a>>) {
+    let filled = match &node.operator {
+        Operator::Join(_) => Some(Phase { input: &node.inputs[1], gang, sink: Sink::Build(node) }),
+        Operator::With { sites, .. } => Some(Phase { input: &node.inputs[0], gang: *sites, sink: Sink::Spool(node) }),
+        _ if is_breaker(node) => Some(Phase { input: &node.inputs[0], gang, sink: Sink::Breaker(node) }),
+        _ => None,
+    };
+    if let Some(phase) = filled {
+        collect(phase.input, phase.gang, phases);
+        phases.push(phase);
+    }
+    let below = if let Operator::Motion(motion) = &node.operator { motion.senders } else { gang };
+    streamed_inputs(node).iter().for_each(|input| collect(input, below, phases));
+}
+
+pub fn is_breaker(node: &Node) -> bool {
+    matches!(node.operator, Operator::Sort { .. } | Operator::Window(_) | Operator::Aggregate { partial: false, .. })
+}
+
+/// The inputs that flow through `node` in the phase in which it outputs. A recursion runs its step by itself.
+pub fn streamed_inputs(node: &Node) -> &[Node] {
+    match node.operator {
+        Operator::Join(_) | Operator::Recursive { .. } => &node.inputs[..1],
+        Operator::With { .. } => &node.inputs[1..],
+        _ if is_breaker(node) => &[],
+        _ => &node.inputs,
+    }
+}
+
+/// Whether reading `node` changes a table, so that it must be read to its end even if nobody wants its rows.
+pub fn writes(node: &Node) -> bool {
+    matches!(node.operator, Operator::Insert { .. } | Operator::Delete { .. })
+        || streamed_inputs(node).iter().any(writes)
+}

@@ -1,0 +1,159 @@
+//! Turns a subtree into one stream of batches for each worker.
+//!
+//! The source decides how many workers there are: one if its rows are ordered or few. Workers share the source,
+//! each taking the next morsel when it is ready for one, and every operator above maps their streams one to one.
+//!
+//! Invariant: there is at least one stream, and its batches have the node's columns, in order.
+
+use std::sync::Arc;
+
+use columnar::ScanRequest;
+use futures::StreamExt;
+use model::{Result, Site, SqlError};
+use plan::physical::{Gang, Node, Operator, Scan};
+
+use crate::coalesce::coalesce;
+use crate::rowwise::{self, positions};
+use crate::run::{Prepared, Run};
+use crate::stream::{self, Rows};
+use crate::{aggregate, join, limit, motion, phases, recursive, series, write};
+
+/// Fewer rows than this are not worth waking a thread for.
+const ROWS_FOR_A_WORKER: f64 = 32_768.0;
+
+pub fn workers_for(rows: f64, width: usize) -> usize {
+    ((rows / ROWS_FOR_A_WORKER) as usize).clamp(1, width)
+}
+
+impl Run {
+    /// Opens `node`, which `gang` runs, for at most `width` workers. The phases before it must be over.
+    /// Nothing is read until a stream is polled.
+    pub fn open(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
+        let meter = self.meter(node);
+        let workers = self.open_operator(node, gang, width)?;
+        Ok(workers.into_iter().map(|rows| meter.watch(rows)).collect())
+    }
+
+    fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
+        let input = |position: usize| self.open(&node.inputs[position], gang, width);
+        let setup = self.setup(node, width);
+        let context = &self.context;
+        let sites = if gang == Gang::All { f64::from(self.segments) } else { 1.0 };
+        let expected_workers = workers_for(node.estimated_rows / sites, width);
+        match &node.operator {
+            Operator::Scan(scan) => self.open_scan(node, scan, width),
+            Operator::Values { columns, rows } => Ok(vec![rowwise::values(node, columns, rows, context)?]),
+            Operator::ClientData => self.open_client_data(),
+            Operator::ParseCopy(copy) => rowwise::parse_copy(node, copy, context, input(0)?),
+            Operator::Series { series, split } => {
+                let share = match self.here {
+                    Site::Segment(segment) if *split => Some((segment, self.segments)),
+                    _ => None,
+                };
+                let mut workers = series::series(node, series, share, context, input(0)?)?;
+                if *split && workers.len() == 1 {
+                    workers = stream::spread(workers.remove(0), expected_workers);
+                }
+                Ok(workers)
+            }
+            Operator::Filter(predicate) => rowwise::filter(node, predicate, context, input(0)?),
+            Operator::Project(exprs) => rowwise::project(node, exprs, context, input(0)?),
+            Operator::Limit { offset, limit } => limit::limit(node, *offset, *limit, input(0)?),
+            Operator::Join(_) => {
+                let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };
+                let probe = input(0)?;
+                if built.outputs_nothing() && !phases::writes(node) {
+                    return Ok(vec![stream::nothing()]);
+                }
+                Ok(join::probe(built, probe.into_iter().map(coalesce).collect()))
+            }
+            Operator::Aggregate { partial: true, .. } => {
+                let workers = input(0)?;
+                let setup = self.setup(node, workers.len());
+                let partial = |rows| Ok(stream::transform(coalesce(rows), aggregate::partial(node, &setup)?));
+                workers.into_iter().map(partial).collect()
+            }
+            Operator::Aggregate { .. } | Operator::Sort { .. } | Operator::Window(_) => {
+                let Prepared::Breaker { breaker, workers } = self.take_prepared(node)? else {
+                    unreachable!("a breaker is filled")
+                };
+                let read = |_| breaker.clone().reader().map(|mut reader| stream::pull(move || reader.next()));
+                (0..workers.min(width)).map(read).collect()
+            }
+            Operator::UnionAll { columns } => {
+                let outputs = positions(&node.columns, &rowwise::ids(columns))?;
+                let mut lanes: Vec<Vec<Rows>> = vec![Vec::new()];
+                for position in 0..node.inputs.len() {
+                    let workers = rowwise::select(input(position)?, &outputs);
+                    lanes.resize_with(lanes.len().max(workers.len()), Vec::new);
+                    lanes.iter_mut().zip(workers).for_each(|(lane, rows)| lane.push(rows));
+                }
+                Ok(lanes.into_iter().map(|lane| futures::stream::iter(lane).flatten().boxed()).collect())
+            }
+            Operator::With { .. } => {
+                Ok(rowwise::select(input(1)?, &positions(&node.columns, &node.inputs[1].column_ids())?))
+            }
+            Operator::CteScan { columns, .. } => {
+                let Prepared::Spool(spool) = self.take_prepared(node)? else { unreachable!("a spool is written") };
+                let scanned: Vec<_> = columns.iter().map(|(column, _)| column.id).collect();
+                let sources: Vec<_> = positions(&node.columns, &scanned)?.iter().map(|&i| columns[i].1).collect();
+                spool.read(&sources, workers_for(spool.rows() as f64, width))
+            }
+            Operator::Recursive { .. } => Ok(vec![recursive::recursive(self, node, gang)?]),
+            Operator::Motion(motion) => {
+                // One piece of a COPY is as much work as a morsel.
+                let carries_pieces = matches!(node.inputs[0].operator, Operator::ClientData);
+                motion::receive(self, node, motion, if carries_pieces { width } else { expected_workers })
+            }
+            Operator::OnlyOn(segment) => {
+                let workers = rowwise::select(input(0)?, &positions(&node.columns, &node.inputs[0].column_ids())?);
+                Ok(if self.here == Site::Segment(*segment) {
+                    workers
+                } else if phases::writes(node) {
+                    workers.into_iter().map(|rows| stream::map(rows, |batch| Ok(batch.slice(0, 0)))).collect()
+                } else {
+                    vec![stream::nothing()]
+                })
+            }
+            Operator::Delete { table, row_id } => {
+                write::delete(node, self.write_target(table)?, *row_id, &setup, input(0)?)
+            }
+            Operator::Insert { table, values, checks } => {
+                write::insert(node, self.write_target(table)?, values, checks, &setup, input(0)?)
+            }
+        }
+    }
+
+    fn take_prepared(&self, node: &Node) -> Result<Prepared> {
+        let missing = || SqlError::internal(format!("node {} was not prepared on {}", node.id.0, self.here));
+        self.prepared.lock().remove(&node.id).ok_or_else(missing)
+    }
+
+    fn write_target(&self, table: &plan::physical::TableRef) -> Result<write::Target> {
+        Ok(write::Target { tables: self.segment()?.1, storage: table.storage, wrote: self.wrote.clone() })
+    }
+
+    fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
+        let (segment, tables) = self.segment()?;
+        let key_filters = {
+            let ready = self.filters.lock();
+            plan.runtime_filters.iter().filter_map(|(id, column)| Some((*column, ready.get(id)?.filter()))).collect()
+        };
+        let scan = columnar::Scan::new(ScanRequest {
+            files: tables.files(plan.table.storage)?,
+            plan,
+            output: &node.column_ids(),
+            segment,
+            context: &self.context,
+            key_filters,
+            memory: &self.meter(node).memory,
+        })?;
+        let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));
+        Ok((0..workers).map(|_| scan.cursor()).map(|mut cursor| stream::pull(move || cursor.next())).collect())
+    }
+
+    fn open_client_data(&self) -> Result<Vec<Rows>> {
+        let mut pieces = self.client_data.lock().take().ok_or_else(|| SqlError::internal("no client data to read"))?;
+        Ok(vec![futures::stream::poll_fn(move |context| pieces.poll_recv(context)).boxed()])
+    }
+}

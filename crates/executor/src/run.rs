@@ -1,0 +1,258 @@
+//! One site's way through the [`crate::phases`] of one query.
+//!
+//! Invariant: everything that the query holds here is owned by the future of [`Executor::run`] or by tasks that it
+//! owns, so dropping that future frees it all.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::{FutureExt, TryStreamExt};
+use interconnect::{Network, Streams};
+use memory::{Account, Broker};
+use model::{Batch, Result, SegmentId, Site, SqlError, SqlState};
+use parking_lot::Mutex;
+use plan::logical::CteId;
+use plan::physical::{Gang, Node, NodeId, Operator, RuntimeFilterId};
+use tokio::sync::mpsc;
+
+use crate::coalesce::coalesce;
+use crate::meter::Meter;
+use crate::operator::{Breaker, Setup, Writer};
+use crate::phases::{self, Phase, Sink};
+use crate::scheduler::{Scheduler, Spawner};
+use crate::spool::{Spool, SpoolWriter};
+use crate::stream::Rows;
+use crate::{Job, JobReport, Role, Tables, Tuning, aggregate, join, memory_need, motion, sort, window};
+
+/// One for each process: the worker threads, and the order in which queries get them.
+pub struct Executor {
+    scheduler: Scheduler,
+    broker: Arc<Broker>,
+    network: Arc<Network>,
+}
+
+impl Executor {
+    pub fn new(threads: usize, broker: Arc<Broker>, network: Arc<Network>) -> Arc<Executor> {
+        Arc::new(Executor { scheduler: Scheduler::new(threads), broker, network })
+    }
+
+    /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
+    pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
+        let Job { query, plan, routes, context, tuning } = job;
+        let (here, tables, results, client_data) = match role {
+            Role::Segment { id, tables } => (Site::Segment(id), Some(tables), None, None),
+            Role::Coordinator { results, client_data } => (Site::Coordinator, None, Some(results), client_data),
+        };
+        let memory = self.broker.account(memory_need(&plan, &tuning).minimum, tuning.force_spill);
+        let run = Arc::new(Run {
+            here,
+            segments: plan.segments,
+            context: Arc::new(context),
+            tuning,
+            streams: self.network.streams(query, here, routes, tuning.motion_buffer_bytes, memory.clone()),
+            memory,
+            tasks: self.scheduler.admit(),
+            tables,
+            results: results.clone(),
+            client_data: Mutex::new(client_data),
+            prepared: Mutex::default(),
+            filters: Mutex::default(),
+            meters: Mutex::default(),
+            wrote: Arc::default(),
+        });
+        let driver = run.clone();
+        let work = run.tasks.spawn(async move { driver.run_phases(phases::of_plan(&plan.root)).await });
+        match results {
+            Some(results) => tokio::select! {
+                biased;
+                outcome = work => outcome?,
+                () = results.closed() => return Err(results_closed()),
+            },
+            None => work.await?,
+        }
+        let metrics = run.meters.lock().iter().map(|(node, meter)| meter.report(*node)).collect();
+        Ok(JobReport { metrics, wrote: run.wrote.load(Relaxed) })
+    }
+}
+
+/// What a finished phase leaves for the node that will output it.
+#[derive(Clone)]
+pub enum Prepared {
+    Join(Arc<join::Built>),
+    Breaker { breaker: Arc<dyn Breaker>, workers: usize },
+    Spool(Arc<Spool>),
+}
+
+/// One query on one site.
+pub struct Run {
+    pub here: Site,
+    pub segments: u16,
+    pub context: Arc<expr::Context>,
+    pub tuning: Tuning,
+    pub streams: Streams,
+    pub tasks: Spawner,
+    pub client_data: Mutex<Option<mpsc::Receiver<Result<Batch>>>>,
+    /// A node takes its entry when it is opened, so that the memory goes when its rows end.
+    pub prepared: Mutex<HashMap<NodeId, Prepared>>,
+    pub filters: Mutex<HashMap<RuntimeFilterId, join::ReadyFilter>>,
+    pub wrote: Arc<AtomicBool>,
+    memory: Account,
+    tables: Option<Arc<dyn Tables>>,
+    results: Option<mpsc::Sender<Batch>>,
+    meters: Mutex<BTreeMap<NodeId, Arc<Meter>>>,
+}
+
+impl Run {
+    pub fn meter(&self, node: &Node) -> Arc<Meter> {
+        self.meters.lock().entry(node.id).or_insert_with(|| Arc::new(Meter::new(&self.memory))).clone()
+    }
+
+    pub fn setup(&self, node: &Node, workers: usize) -> Setup {
+        Setup { context: self.context.clone(), memory: self.meter(node).memory.clone(), workers }
+    }
+
+    pub fn segment(&self) -> Result<(SegmentId, Arc<dyn Tables>)> {
+        match (self.here, &self.tables) {
+            (Site::Segment(segment), Some(tables)) => Ok((segment, tables.clone())),
+            _ => Err(SqlError::internal("the plan uses a table on the coordinator")),
+        }
+    }
+
+    /// Gives a spool to each scan of `cte` under `body`.
+    pub fn offer(&self, cte: CteId, spool: &Arc<Spool>, body: &Node) {
+        let mut prepared = self.prepared.lock();
+        body.visit(&mut |node| {
+            if matches!(node.operator, Operator::CteScan { cte: scanned, .. } if scanned == cte) {
+                prepared.insert(node.id, Prepared::Spool(spool.clone()));
+            }
+        });
+    }
+
+    /// Boxed, because a recursion runs phases inside a phase.
+    pub fn run_phases<'a>(self: &'a Arc<Self>, phases: Vec<Phase<'a>>) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            for phase in phases {
+                let width = self.tasks.width();
+                let feeders = self.feed(phase.input, phase.gang, width);
+                if phase.gang.contains(self.here) {
+                    let workers = self.open(phase.input, phase.gang, width)?;
+                    try_join(feeders, self.fill(&phase, workers, width)).await?;
+                } else {
+                    feeders.await?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Runs this site's senders for the motions that flow into `node`, which `gang` runs.
+    fn feed<'a>(self: &'a Arc<Self>, node: &'a Node, gang: Gang, width: usize) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            if let Operator::Motion(motion) = &node.operator {
+                let feeders = self.feed(&node.inputs[0], motion.senders, width);
+                if !motion.senders.contains(self.here) {
+                    return feeders.await;
+                }
+                let workers = self.open(&node.inputs[0], motion.senders, width)?;
+                return try_join(feeders, motion::send(self, node, motion, gang, workers)).await.map(drop);
+            }
+            for input in phases::streamed_inputs(node) {
+                self.feed(input, gang, width).await?;
+            }
+            if let Operator::Join(join) = &node.operator {
+                // Every scan that could use them has been opened by now.
+                self.filters.lock().retain(|id, _| join.runtime_filters.iter().all(|filter| filter.id != *id));
+            }
+            Ok(())
+        })
+    }
+
+    async fn fill(self: &Arc<Self>, phase: &Phase<'_>, workers: Vec<Rows>, width: usize) -> Result<()> {
+        match phase.sink {
+            Sink::Build(node) => {
+                let sites = phase.gang.sites(self.segments);
+                let builder = join::Builder::new(node, &self.setup(node, width), sites.len())?;
+                self.write_all(node, workers, || Ok(builder.writer())).await?;
+                let (built, filters) = self.meter(node).time(|| builder.finish())?;
+                self.prepared.lock().insert(node.id, Prepared::Join(Arc::new(built)));
+                for filter in filters {
+                    let (id, ready) = filter.complete(&self.streams, &sites).await?;
+                    self.filters.lock().insert(id, ready);
+                }
+            }
+            Sink::Breaker(node) => {
+                let setup = self.setup(node, width);
+                let breaker = match node.operator {
+                    Operator::Sort { .. } => sort::sort(node, &setup)?,
+                    Operator::Window(_) => window::window(node, &setup)?,
+                    _ => aggregate::complete(node, &setup)?,
+                };
+                let workers = workers.into_iter().map(coalesce).collect();
+                let rows = self.write_all(node, workers, || breaker.clone().writer()).await?;
+                let workers = if breaker.is_ordered() { 1 } else { crate::pipeline::workers_for(rows as f64, width) };
+                self.prepared.lock().insert(node.id, Prepared::Breaker { breaker, workers });
+            }
+            Sink::Spool(node) => {
+                let Operator::With { cte, .. } = node.operator else { unreachable!("only a With fills a spool") };
+                let spool = SpoolWriter::new(phase.input.column_ids(), &self.meter(node).memory);
+                self.write_all(node, workers, || Ok(Box::new(spool.clone()))).await?;
+                self.offer(cte, &spool.into_spool(), &node.inputs[1]);
+            }
+            Sink::Results => {
+                let results = self.results.as_ref().expect("the coordinator has the results");
+                let deliver = |mut rows: Rows| {
+                    let results = results.clone();
+                    async move {
+                        while let Some(batch) = rows.try_next().await? {
+                            results.send(batch.flatten()?).await.map_err(|_| results_closed())?;
+                        }
+                        Ok(())
+                    }
+                };
+                self.run_workers(workers.into_iter().map(deliver).collect()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Drains each worker into a writer of its own, and counts the rows.
+    async fn write_all(
+        &self,
+        sink: &Node,
+        workers: Vec<Rows>,
+        new_writer: impl Fn() -> Result<Box<dyn Writer>>,
+    ) -> Result<usize> {
+        let drain = |mut rows: Rows| {
+            let (mut writer, meter) = (new_writer()?, self.meter(sink));
+            Ok(async move {
+                let mut count = 0;
+                while let Some(batch) = rows.try_next().await? {
+                    count += batch.rows();
+                    meter.time(|| writer.push(batch))?;
+                }
+                meter.time(|| writer.finish()).map(|()| count)
+            })
+        };
+        let workers = workers.into_iter().map(drain).collect::<Result<_>>()?;
+        Ok(self.run_workers(workers).await?.into_iter().sum())
+    }
+
+    /// The calling task is the first worker, so that a small pipeline wakes no other thread.
+    async fn run_workers<T: Send + 'static>(
+        &self,
+        workers: Vec<impl Future<Output = Result<T>> + Send + 'static>,
+    ) -> Result<Vec<T>> {
+        let start = |(number, worker): (usize, _)| match number {
+            0 => FutureExt::left_future(worker),
+            _ => self.tasks.spawn(worker).right_future(),
+        };
+        let started: Vec<_> = workers.into_iter().enumerate().map(start).collect();
+        try_join_all(started).await
+    }
+}
+
+fn results_closed() -> SqlError {
+    SqlError::new(SqlState::QUERY_CANCELED, "canceling statement because its results are no longer wanted")
+}

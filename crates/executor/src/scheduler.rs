@@ -1,0 +1,200 @@
+//! Shares a process's worker threads between queries, so that short ones stay quick beside heavy ones.
+//!
+//! Workers are async tasks that give up their thread after a slice of about a millisecond. A task that becomes
+//! ready is given a due time: now, plus a handicap that grows with the processor time that its query has had in
+//! this process. The task due first runs first. A new query therefore passes every heavy one, and because the
+//! handicap is bounded, a task that has waited that long is passed by nobody: nothing starves.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use async_task::{ScheduleInfo, WithInfo};
+use futures::FutureExt;
+use model::{Result, SqlError};
+use parking_lot::{Condvar, Mutex};
+
+const SLICE: Duration = Duration::from_millis(1);
+/// A query waits this many times as long as it has run ...
+const HANDICAP_FACTOR: u32 = 4;
+/// ... but never longer than this behind tasks that became ready after it.
+const MAX_HANDICAP: Duration = Duration::from_millis(200);
+/// Plans and expressions are walked by recursion. Only the pages that are touched become resident.
+const STACK_BYTES: usize = 256 << 20;
+
+thread_local! {
+    static SLICE_END: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// Whether the task on this thread should let others run.
+pub fn slice_is_over(now: Instant) -> bool {
+    SLICE_END.get().is_some_and(|end| now >= end)
+}
+
+/// Dropping it cancels the task.
+pub type Task<T> = async_task::Task<Result<T>, Arc<Usage>>;
+type Runnable = async_task::Runnable<Arc<Usage>>;
+
+/// What the tasks of one query share.
+pub struct Usage {
+    nanos: AtomicU64,
+    /// The runtime that owns the sockets and timers that the tasks use.
+    runtime: tokio::runtime::Handle,
+}
+
+/// The threads end when it is dropped and they have nothing left to do.
+pub struct Scheduler {
+    pool: Arc<Pool>,
+}
+
+struct Pool {
+    threads: usize,
+    queue: Mutex<Queue>,
+    work: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// By due time, then by arrival.
+    ready: BTreeMap<(Instant, u64), Runnable>,
+    arrivals: u64,
+    sleeping: usize,
+    closed: bool,
+}
+
+impl Scheduler {
+    pub fn new(threads: usize) -> Self {
+        let pool = Arc::new(Pool { threads: threads.max(1), queue: Mutex::default(), work: Condvar::new() });
+        for _ in 0..pool.threads {
+            let pool = pool.clone();
+            let thread = std::thread::Builder::new().name("worker".to_owned()).stack_size(STACK_BYTES);
+            thread.spawn(move || pool.serve()).expect("a starting process can start threads");
+        }
+        Self { pool }
+    }
+
+    /// Must be called on a tokio runtime.
+    pub fn admit(&self) -> Spawner {
+        let usage = Usage { nanos: AtomicU64::new(0), runtime: tokio::runtime::Handle::current() };
+        Spawner { pool: self.pool.clone(), usage: Arc::new(usage) }
+    }
+}
+
+impl Drop for Scheduler {
+    fn drop(&mut self) {
+        self.pool.queue.lock().closed = true;
+        self.pool.work.notify_all();
+    }
+}
+
+impl Pool {
+    fn serve(&self) {
+        while let Some(task) = self.next() {
+            let usage = task.metadata().clone();
+            let _runtime = usage.runtime.enter();
+            let start = Instant::now();
+            SLICE_END.set(Some(start + SLICE));
+            task.run();
+            usage.nanos.fetch_add(start.elapsed().as_nanos() as u64, Relaxed);
+        }
+    }
+
+    fn next(&self) -> Option<Runnable> {
+        let mut queue = self.queue.lock();
+        loop {
+            if let Some((_, task)) = queue.ready.pop_first() {
+                return Some(task);
+            }
+            if queue.closed {
+                return None;
+            }
+            queue.sleeping += 1;
+            self.work.wait(&mut queue);
+            queue.sleeping -= 1;
+        }
+    }
+
+    fn enqueue(&self, task: Runnable, info: ScheduleInfo) {
+        let used = Duration::from_nanos(task.metadata().nanos.load(Relaxed));
+        let due = Instant::now() + (used * HANDICAP_FACTOR).min(MAX_HANDICAP);
+        let mut queue = self.queue.lock();
+        queue.arrivals += 1;
+        let arrival = queue.arrivals;
+        queue.ready.insert((due, arrival), task);
+        // A task that yields is put back by its own thread, which is about to look for work itself.
+        let needs_thread = queue.sleeping > 0 && !info.woken_while_running;
+        drop(queue);
+        if needs_thread {
+            self.work.notify_one();
+        }
+    }
+}
+
+/// Starts the tasks of one query.
+pub struct Spawner {
+    pool: Arc<Pool>,
+    usage: Arc<Usage>,
+}
+
+impl Spawner {
+    /// A panic in the task becomes its error, so that a bug fails one query rather than the process.
+    pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Task<T> {
+        let guarded = AssertUnwindSafe(work).catch_unwind().map(|outcome| {
+            outcome.unwrap_or_else(|panic| {
+                let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+                Err(SqlError::internal(format!("the executor failed: {}", text.unwrap_or("no reason was given"))))
+            })
+        });
+        let pool = self.pool.clone();
+        let schedule = WithInfo(move |task, info| pool.enqueue(task, info));
+        let (runnable, task) = async_task::Builder::new().metadata(self.usage.clone()).spawn(|_| guarded, schedule);
+        runnable.schedule();
+        task
+    }
+
+    /// How many workers the calling task should split into: its fair part of the threads. On a saturated pool that
+    /// is one, since more would only hold more memory.
+    pub fn width(&self) -> usize {
+        let queue = self.pool.queue.lock();
+        let contenders = self.pool.threads - queue.sleeping + queue.ready.len();
+        self.pool.threads.div_ceil(contenders.max(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::SqlState;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_fails_its_task_and_the_thread_lives_on() {
+        let scheduler = Scheduler::new(1);
+        let error = scheduler.admit().spawn::<()>(async { panic!("planted") }).await.unwrap_err();
+        assert_eq!((error.state, error.message.as_str()), (SqlState::INTERNAL_ERROR, "the executor failed: planted"));
+        assert_eq!(scheduler.admit().spawn(async { Ok(7) }).await, Ok(7));
+    }
+
+    #[tokio::test]
+    async fn a_new_query_passes_one_that_has_run_for_long() {
+        let scheduler = Scheduler::new(1);
+        let (heavy, fresh) = (scheduler.admit(), scheduler.admit());
+        heavy.usage.nanos.store(1_000_000_000, Relaxed);
+        let order = Arc::new(Mutex::new(Vec::new()));
+        let note = |name| {
+            let order = order.clone();
+            async move {
+                order.lock().push(name);
+                Ok(())
+            }
+        };
+        // Spawning from the only thread keeps both in the queue until both are there.
+        let (first, second) = (note("heavy"), note("fresh"));
+        let both = async move { futures::future::try_join(heavy.spawn(first), fresh.spawn(second)).await };
+        scheduler.admit().spawn(both).await.unwrap();
+        assert_eq!(*order.lock(), ["fresh", "heavy"]);
+    }
+}

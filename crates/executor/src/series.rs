@@ -1,0 +1,193 @@
+//! `generate_series`: repeats each input row for each value from `start` to `stop`.
+//!
+//! Most series advance by a constant, so any block of one can be made without those before it. That is how
+//! segments split a long series. One that advances by months, or by days in a time zone, is walked step by step,
+//! because PostgreSQL's does: January 31st, February 28th, March 28th.
+
+use std::sync::Arc;
+
+use arrow::array::*;
+use expr::{Column, ColumnId, Context, Evaluator, Expr};
+use futures::TryStreamExt;
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::{Batch, Interval, Layout, Numeric, Result, SegmentId, SqlError, SqlState, Type, Value};
+use plan::logical::Series;
+use plan::physical::Node;
+
+use crate::rowwise::position;
+use crate::stream::{self, Output, Rows};
+
+/// `share` is this segment and the number of segments, if the series is split between them.
+pub fn series(
+    node: &Node,
+    series: &Series,
+    share: Option<(SegmentId, u16)>,
+    context: &Context,
+    input: Vec<Rows>,
+) -> Result<Vec<Rows>> {
+    let available = node.inputs[0].column_ids();
+    let compile = |expr| Evaluator::new(expr, &available, context);
+    let source = |column: &Column| (column.id != series.column.id).then(|| position(column.id, &available)).transpose();
+    let ty = series.column.ty;
+    let generator = Arc::new(Generator {
+        ty,
+        bounds: [compile(&series.start)?, compile(&series.stop)?, compile(&series.step)?],
+        advance: if series.step.ty() == Type::Interval { Some(add_interval(ty, context)?) } else { None },
+        sources: node.columns.iter().map(source).collect::<Result<_>>()?,
+        share: share.map_or((0, 1), |(segment, segments)| (segment.0.into(), segments.into())),
+    });
+    let worker = |mut rows: Rows| {
+        let generator = generator.clone();
+        stream::generate(|output| async move {
+            while let Some(batch) = rows.try_next().await? {
+                generator.expand(&batch, &output).await?;
+            }
+            Ok(())
+        })
+    };
+    Ok(input.into_iter().map(worker).collect())
+}
+
+fn add_interval(ty: Type, context: &Context) -> Result<Evaluator> {
+    let (time, step) = (Column { id: ColumnId(0), ty }, Column { id: ColumnId(1), ty: Type::Interval });
+    Evaluator::new(&expr::call("+", vec![Expr::from(time), Expr::from(step)])?, &[time.id, step.id], context)
+}
+
+struct Generator {
+    ty: Type,
+    bounds: [Evaluator; 3],
+    /// Adds an interval to a timestamp.
+    advance: Option<Evaluator>,
+    /// For each output, its position in the input, or `None` for the series.
+    sources: Vec<Option<usize>>,
+    /// This site makes every `.1`th block, from block `.0`.
+    share: (u64, u64),
+}
+
+/// One row's series, in units of `10^-scale`.
+struct Walk {
+    start: i128,
+    stop: i128,
+    step: i128,
+    /// The step, if its length depends on where it is taken.
+    calendar_step: Option<Interval>,
+    /// For `numeric`: the first value keeps the scale of `start`.
+    scales: (u8, u8),
+}
+
+/// Output rows that are not yet a batch.
+#[derive(Default)]
+struct Pending {
+    rows: Vec<u32>,
+    values: Vec<i128>,
+    scales: Vec<u8>,
+}
+
+impl Generator {
+    async fn expand(&self, batch: &Batch, output: &Output) -> Result<()> {
+        let bounds = self.bounds.iter().map(|bound| bound.evaluate(batch)).collect::<Result<Vec<_>>>()?;
+        let widest = self.sources.iter().flatten().map(|&i| crate::join::widest_value(batch.column(i))).sum::<usize>();
+        let batch_rows = (BATCH_BYTES / widest.max(1)).clamp(1, BATCH_ROWS);
+        let mut pending = Pending::default();
+        for row in 0..batch.rows() {
+            let [start, stop, step] = [0, 1, 2].map(|bound| Value::from_array(&bounds[bound], row));
+            let Some(walk) = self.walk(start, stop, step)? else { continue };
+            let (mut value, mut number) = (Some(walk.start), 0);
+            while let Some(current) = value.filter(|v| if walk.step > 0 { *v <= walk.stop } else { *v >= walk.stop }) {
+                let (block, mut steps) = (number / BATCH_ROWS as u64, 1);
+                let blocks_to_skip = match self.share {
+                    (_, 1) => 0,
+                    (mine, sites) => (mine + sites - block % sites) % sites,
+                };
+                if blocks_to_skip == 0 {
+                    pending.push(row, current, &walk, number == 0, self.ty);
+                } else if walk.calendar_step.is_none() {
+                    steps = blocks_to_skip * BATCH_ROWS as u64;
+                }
+                value = match walk.calendar_step {
+                    Some(step) => self.step_by_calendar(current, step)?,
+                    None => walk.step.checked_mul(steps.into()).and_then(|distance| current.checked_add(distance)),
+                };
+                number += steps;
+                if pending.rows.len() >= batch_rows {
+                    output.emit(self.assemble(batch, std::mem::take(&mut pending))?).await;
+                }
+            }
+        }
+        output.emit(self.assemble(batch, pending)?).await;
+        Ok(())
+    }
+
+    /// `None` if a bound is NULL.
+    fn walk(&self, start: Value, stop: Value, step: Value) -> Result<Option<Walk>> {
+        let walk = match (start, stop, step) {
+            (Value::Int(start), Value::Int(stop), Value::Int(step)) => {
+                Walk { start, stop, step, calendar_step: None, scales: (0, 0) }
+            }
+            (Value::Int(start), Value::Int(stop), Value::Interval(step)) => {
+                let varies = step.months != 0 || step.days != 0 && self.ty == Type::TimestampTz;
+                Walk { start, stop, step: step.comparable(), calendar_step: varies.then_some(step), scales: (0, 0) }
+            }
+            (Value::Numeric(start), Value::Numeric(stop), Value::Numeric(step)) => {
+                let scale = start.scale.max(step.scale);
+                let units = |number, rounds_up| in_units(number, scale, rounds_up);
+                let stop = units(stop, step.mantissa < 0)?;
+                let scales = (start.scale, scale);
+                Walk { start: units(start, false)?, stop, step: units(step, false)?, calendar_step: None, scales }
+            }
+            _ => return Ok(None),
+        };
+        if walk.step == 0 {
+            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "step size cannot equal zero"));
+        }
+        Ok(Some(walk))
+    }
+
+    fn step_by_calendar(&self, time: i128, step: Interval) -> Result<Option<i128>> {
+        let row = Batch::from_rows(&[Layout::I64, Layout::Interval], &[vec![Value::Int(time), Value::Interval(step)]]);
+        let advance = self.advance.as_ref().expect("a series by intervals can add them");
+        Ok(Value::from_array(&advance.evaluate(&row)?, 0).as_int())
+    }
+
+    fn assemble(&self, input: &Batch, pending: Pending) -> Result<Batch> {
+        let values = pending.values.iter().copied();
+        let series: ArrayRef = match self.ty.layout() {
+            Layout::I16 => Arc::new(Int16Array::from_iter_values(values.map(|value| value as i16))),
+            Layout::I32 => Arc::new(Int32Array::from_iter_values(values.map(|value| value as i32))),
+            Layout::I64 => Arc::new(Int64Array::from_iter_values(values.map(|value| value as i64))),
+            Layout::I128 => Arc::new(Decimal128Array::from_iter_values(values)),
+            _ => {
+                let numerics = values.zip(pending.scales).map(|(mantissa, scale)| Numeric { mantissa, scale }.pack());
+                Arc::new(Decimal256Array::from_iter_values(numerics))
+            }
+        };
+        let rows = UInt32Array::from(pending.rows);
+        let column = |source: &Option<usize>| match source {
+            Some(position) => Ok(arrow::compute::take(input.column(*position), &rows, None)?),
+            None => Ok(series.clone()),
+        };
+        Ok(Batch::new(self.sources.iter().map(column).collect::<Result<_>>()?, rows.len()))
+    }
+}
+
+impl Pending {
+    fn push(&mut self, row: usize, mut value: i128, walk: &Walk, is_first: bool, ty: Type) {
+        if ty == Type::Numeric {
+            let scale = if is_first { walk.scales.0 } else { walk.scales.1 };
+            value /= 10i128.pow((walk.scales.1 - scale).into());
+            self.scales.push(scale);
+        }
+        self.rows.push(row as u32);
+        self.values.push(value);
+    }
+}
+
+fn in_units(number: Numeric, scale: u8, rounds_up: bool) -> Result<i128> {
+    let factor = 10i128.pow(number.scale.abs_diff(scale).into());
+    if number.scale > scale {
+        let is_cut = number.mantissa.rem_euclid(factor) != 0;
+        return Ok(number.mantissa.div_euclid(factor) + i128::from(rounds_up && is_cut));
+    }
+    let units = number.mantissa.checked_mul(factor).filter(|units| units.unsigned_abs() < 10u128.pow(38));
+    units.ok_or_else(|| SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format"))
+}

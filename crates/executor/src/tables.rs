@@ -1,0 +1,23 @@
+//! What the executor asks of a segment's storage.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use columnar::{FileSummary, VisibleFile};
+use model::{Result, StorageId};
+use roaring::RoaringBitmap;
+
+/// One segment's tables, as one statement sees them. Its methods may use the disk but never the network.
+pub trait Tables: Send + Sync {
+    /// The same list each time, oldest first, without this statement's own writes. A row id is a position in this
+    /// list in its high 32 bits, and a row of that file in its low 32.
+    fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>>;
+    fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>>;
+    /// Deletes rows, by their file's position in [`Tables::files`].
+    fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()>;
+}
+
+/// A file that is dropped unfinished is removed.
+pub trait NewFile: std::io::Write + Send {
+    fn finish(self: Box<Self>, summary: FileSummary) -> Result<()>;
+}

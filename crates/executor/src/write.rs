@@ -1,0 +1,151 @@
+//! `Insert` and `Delete`, on the segment that holds the rows.
+//!
+//! A site's workers share one open file, and one set of deleted rows. So a small write makes one file, a load holds
+//! one row group, and rows are stored in about the order in which they came, which is what lets scans skip them.
+//!
+//! Invariant: the last worker's stream does not end until the change has been handed to [`Tables`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use arrow::array::AsArray;
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::Int64Type;
+use columnar::FileWriter;
+use expr::{Column, Evaluator};
+use futures::TryStreamExt;
+use memory::{Account, Reservation};
+use model::{Batch, ColumnNumber, Result, SqlError, StorageId, Type};
+use plan::logical::Check;
+use plan::physical::Node;
+use roaring::RoaringBitmap;
+
+use crate::operator::Setup;
+use crate::rowwise::{keep, position, positions};
+use crate::stream::{self, Rows};
+use crate::{NewFile, Tables};
+
+pub struct Target {
+    pub tables: Arc<dyn Tables>,
+    pub storage: StorageId,
+    pub wrote: Arc<AtomicBool>,
+}
+
+trait Change: Send + 'static {
+    /// Returns the rows that were changed.
+    fn apply(&mut self, batch: Batch) -> Result<Batch>;
+    fn finish(&mut self) -> Result<()>;
+}
+
+fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<Rows>> {
+    let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
+    // An async lock, so that a worker that waits its turn leaves its thread to other queries.
+    let shared = Arc::new(tokio::sync::Mutex::new((change, input.len())));
+    let worker = |mut rows: Rows| {
+        let (shared, outputs) = (shared.clone(), outputs.clone());
+        stream::generate(|output| async move {
+            while let Some(batch) = rows.try_next().await? {
+                let changed = shared.lock().await.0.apply(batch)?;
+                output.emit(changed.project(&outputs)).await;
+            }
+            let (change, workers_left) = &mut *shared.lock().await;
+            *workers_left -= 1;
+            if *workers_left == 0 { change.finish() } else { Ok(()) }
+        })
+    };
+    Ok(input.into_iter().map(worker).collect())
+}
+
+pub fn insert(
+    node: &Node,
+    target: Target,
+    values: &[(ColumnNumber, Column)],
+    checks: &[Check],
+    setup: &Setup,
+    input: Vec<Rows>,
+) -> Result<Vec<Rows>> {
+    let available = node.inputs[0].column_ids();
+    let compile =
+        |check: &Check| Ok((Evaluator::new(&check.violated, &available, &setup.context)?, check.error.clone()));
+    let insertion = Insertion {
+        target,
+        checks: checks.iter().map(compile).collect::<Result<_>>()?,
+        columns: values.iter().map(|(number, column)| (*number, column.ty)).collect(),
+        values: values.iter().map(|(_, column)| position(column.id, &available)).collect::<Result<_>>()?,
+        memory: setup.memory.clone(),
+        file: None,
+    };
+    run_change(node, insertion, input)
+}
+
+struct Insertion {
+    target: Target,
+    checks: Vec<(Evaluator, SqlError)>,
+    columns: Vec<(ColumnNumber, Type)>,
+    values: Vec<usize>,
+    memory: Account,
+    file: Option<FileWriter<Box<dyn NewFile>>>,
+}
+
+impl Change for Insertion {
+    fn apply(&mut self, batch: Batch) -> Result<Batch> {
+        for (violated, error) in &self.checks {
+            if violated.select(&batch)?.count_set_bits() > 0 {
+                return Err(error.clone());
+            }
+        }
+        let file = match &mut self.file {
+            Some(file) => file,
+            None => {
+                let new = self.target.tables.create_file(self.target.storage)?;
+                self.file.insert(FileWriter::new(new, &self.columns, &self.memory)?)
+            }
+        };
+        file.write(&batch.project(&self.values))?;
+        if file.is_full() {
+            self.finish()?;
+        }
+        Ok(batch)
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        let Some(writer) = self.file.take() else { return Ok(()) };
+        let (file, summary) = writer.finish()?;
+        self.target.wrote.store(true, Relaxed);
+        file.finish(summary)
+    }
+}
+
+pub fn delete(node: &Node, target: Target, row_id: Column, setup: &Setup, input: Vec<Rows>) -> Result<Vec<Rows>> {
+    let row_id = position(row_id.id, &node.inputs[0].column_ids())?;
+    let deletion = Deletion { target, row_id, deleted: BTreeMap::new(), held: setup.memory.reservation() };
+    run_change(node, deletion, input)
+}
+
+/// Holds at most two bytes for each deleted row, and at most one bit for each row of the table.
+struct Deletion {
+    target: Target,
+    row_id: usize,
+    deleted: BTreeMap<u32, RoaringBitmap>,
+    held: Reservation,
+}
+
+impl Change for Deletion {
+    fn apply(&mut self, batch: Batch) -> Result<Batch> {
+        let ids = batch.column(self.row_id).as_primitive::<Int64Type>().values();
+        let is_new = BooleanBuffer::collect_bool(ids.len(), |row| {
+            self.deleted.entry((ids[row] >> 32) as u32).or_default().insert(ids[row] as u32)
+        });
+        self.held.require(self.deleted.values().map(RoaringBitmap::serialized_size).sum())?;
+        keep(batch, is_new)
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        if self.deleted.is_empty() {
+            return Ok(());
+        }
+        self.target.wrote.store(true, Relaxed);
+        self.target.tables.delete(self.target.storage, std::mem::take(&mut self.deleted))
+    }
+}
