@@ -1,14 +1,44 @@
 //! The server that holds one copy of a segment.
+//!
+//! It is the same program whether the copy is a primary, a mirror or neither, and it changes role without restarting.
+//! The decisions are [`protocol::Replica`]'s and the data is a [`storage::Store`]; this crate gives them sockets, clocks
+//! and tasks.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | `server` | follows the leader's directives, and makes requests wait for those that they depend on |
+//! | `statements` | runs jobs, and describes tables |
+//! | `compaction` | rewrites small and hollow files |
+//! | `mirroring` | prepares a transaction on both members |
+//! | `peers`, `fetch` | moves files between copies |
+//! | `upkeep` | catches up, repairs, scrubs and removes garbage |
 
 mod calls;
+mod compaction;
+mod fetch;
+mod mirroring;
+mod peers;
+mod server;
+mod statements;
+mod upkeep;
 
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use executor::{Executor, RunJob};
+use interconnect::Network;
+use memory::Broker;
+use model::call::Call;
 use model::config::ClusterConfig;
-use model::{HostId, Result, SegmentId, Slot};
+use model::{HostId, Result, SegmentId, Slot, SqlError};
+use protocol::{Directive, Place, Prepare};
 
 pub use calls::{Compact, Describe};
+
+use crate::mirroring::{Mirror, Offer};
+use crate::peers::{ReadFile, ReadLog};
+use crate::server::Server;
 
 pub struct Settings {
     pub config: Arc<ClusterConfig>,
@@ -20,6 +50,43 @@ pub struct Settings {
 }
 
 /// Serves until the disk fails. The process should then exit, so that its host starts it afresh.
-pub async fn run(_settings: Settings) -> Result<std::convert::Infallible> {
-    todo!()
+pub async fn run(settings: Settings) -> Result<Infallible> {
+    let Settings { config, segment, host, slot, dir } = settings;
+    let network = Network::new(config.cluster_id);
+    let server = Server::open(&config, segment, Place { host, slot }, &dir, &network)?;
+    let broker = Broker::new(config.segment_memory.0 as usize, dir.join("spill"))?;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let executor = Executor::new(config.worker_threads(host, cores), broker.clone(), network.clone());
+
+    answer(&network, &server, |server, call: Directive| async move { server.follow(&call) });
+    answer(&network, &server, |server, call: Prepare| mirroring::prepare(server, call));
+    answer(&network, &server, |server, call: Mirror| mirroring::mirror(server, call));
+    answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
+    answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
+    answer(&network, &server, |server, call: ReadLog| peers::read_log(server.store.clone(), call));
+    answer(&network, &server, |server, call: Describe| statements::describe(server, call));
+    answer(&network, &server, move |server, call: RunJob| statements::run_job(server, executor.clone(), call));
+    answer(&network, &server, move |server, call: Compact| compaction::compact(server, broker.clone(), call));
+
+    let address = config.slot_address(host, slot);
+    let listening = network.listen(&address).await;
+    listening.map_err(|error| SqlError::from(error).context(format!("listening on {address}")))?;
+    tracing::info!(%segment, %address, applied = %server.store.applied(), "started");
+    tokio::select! {
+        error = server.store.broken() => Err(error),
+        never = upkeep::run(&server) => Ok(never),
+    }
+}
+
+fn answer<C: Call, F>(network: &Network, server: &Arc<Server>, f: impl Fn(Arc<Server>, C) -> F + Send + Sync + 'static)
+where
+    F: Future<Output = Result<C::Reply>> + Send + 'static,
+{
+    let server = server.clone();
+    network.handle(move |call| f(server.clone(), call));
+}
+
+/// Runs something that uses the disk, away from the threads that answer heartbeats.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| SqlError::internal(error.to_string()))?
 }

@@ -1,1 +1,29 @@
-//! A segment copy's files, log and snapshots.
+//! One copy's folder: its files, its log and its snapshots.
+//!
+//! ```text
+//! log          a checkpoint of the manifest, then what was prepared and committed since
+//! files/       immutable column files, each complete and flushed, under the same names on every copy
+//! incoming/    files being written or fetched; emptied at each start
+//! ```
+//!
+//! A transaction's effect on a segment is a [`WriteSet`]: files added, rows deleted and files replaced. The manifest is
+//! the sum of the committed ones, and remembers when each happened, so it can list a table as of any commit since the
+//! horizon. Damage to the log or a lost file is never fatal: the folder opens as an older or less complete copy, which
+//! is a case that the protocol has to handle anyway.
+
+mod compaction;
+mod files;
+mod log;
+mod log_writer;
+mod manifest;
+mod recovery;
+mod statement;
+mod store;
+mod write_set;
+
+pub use files::{Draft, Files, OtherCopy};
+pub use log::Identity;
+pub use recovery::Recovered;
+pub use statement::{FileBuilder, Statement};
+pub use store::Store;
+pub use write_set::{FileId, FileRecord, WriteSet};

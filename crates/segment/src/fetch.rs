@@ -1,0 +1,117 @@
+//! Fetches whole files and manifests from other copies.
+//!
+//! Files are always pulled, by the copy that lacks them. One mechanism therefore serves a mirror during a load, a tail
+//! that is backfilling, a copy that has come back, and a repair, and the receiver sets the pace.
+//!
+//! Invariant: memory holds one chunk for each of a few transfers, and a file is kept only if its checksum is right.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use model::{Result, SqlError, SqlState};
+use parking_lot::Mutex;
+use protocol::Place;
+use storage::{Draft, FileId, FileRecord, Recovered, Store};
+use tokio::sync::Semaphore;
+
+use crate::blocking;
+use crate::peers::{CHUNK_BYTES, Peers};
+
+const TRANSFERS_AT_ONCE: usize = 3;
+
+/// Carries on if it is dropped.
+pub type Transfer = Shared<BoxFuture<'static, Result<()>>>;
+
+pub struct Fetcher {
+    store: Arc<Store>,
+    peers: Arc<Peers>,
+    under_way: Mutex<HashMap<FileId, Transfer>>,
+    turns: Semaphore,
+    chunks: AtomicU64,
+}
+
+impl Fetcher {
+    pub fn new(store: Arc<Store>, peers: Arc<Peers>) -> Arc<Fetcher> {
+        let (under_way, turns, chunks) = (Mutex::default(), Semaphore::new(TRANSFERS_AT_ONCE), AtomicU64::new(0));
+        Arc::new(Fetcher { store, peers, under_way, turns, chunks })
+    }
+
+    /// How many chunks have been written, ever: a sign of life for a primary that is waiting.
+    pub fn chunks_fetched(&self) -> u64 {
+        self.chunks.load(Ordering::Relaxed)
+    }
+
+    /// Starts to fetch a file, or joins the transfer that already has.
+    pub fn fetch(self: &Arc<Self>, file: &Arc<FileRecord>) -> Transfer {
+        let start = || {
+            let (fetcher, file) = (self.clone(), file.clone());
+            let task = tokio::spawn(async move {
+                let result = fetcher.fetch_from_any(&file).await;
+                fetcher.under_way.lock().remove(&file.id);
+                result
+            });
+            task.map(|ended| ended.map_err(|error| SqlError::internal(error.to_string()))?).boxed().shared()
+        };
+        self.under_way.lock().entry(file.id).or_insert_with(start).clone()
+    }
+
+    /// Reads another copy's log by way of the disk.
+    pub async fn manifest_of(&self, place: Place) -> Result<Option<Recovered>> {
+        let mut draft = self.new_draft().await?;
+        loop {
+            let chunk = self.peers.log_chunk(place, draft.length()).await?;
+            let is_last = chunk.len() < CHUNK_BYTES;
+            draft = self.append(draft, chunk).await?;
+            if is_last {
+                let identity = self.store.identity();
+                return blocking(move || Recovered::from_log(draft.path(), identity)).await;
+            }
+        }
+    }
+
+    async fn fetch_from_any(&self, file: &FileRecord) -> Result<()> {
+        let _turn = self.turns.acquire().await;
+        if self.store.files().has(file) && !self.store.files().is_damaged(file.id) {
+            return Ok(());
+        }
+        let mut result = Err(SqlError::interrupted("no other copy is known"));
+        for place in self.peers.places() {
+            result = self.fetch_from(place, file).await;
+            if result.as_ref().map_or_else(|error| error.state == SqlState::DISK_FULL, |()| true) {
+                break;
+            }
+        }
+        result
+    }
+
+    async fn fetch_from(&self, place: Place, file: &FileRecord) -> Result<()> {
+        let mut draft = self.new_draft().await?;
+        while draft.length() < file.length {
+            let chunk = self.peers.file_chunk(place, file.id, draft.length(), file.length).await?;
+            draft = self.append(draft, chunk).await?;
+        }
+        let (id, checksum) = (file.id, file.checksum);
+        blocking(move || {
+            if draft.checksum() != checksum {
+                return Err(SqlError::corrupted(format!("file {id} is damaged on host {}", place.host)));
+            }
+            Ok(draft.publish(id)?)
+        })
+        .await
+    }
+
+    async fn new_draft(&self) -> Result<Draft> {
+        let files = self.store.files().clone();
+        blocking(move || Ok(files.draft()?)).await
+    }
+
+    async fn append(&self, mut draft: Draft, chunk: Bytes) -> Result<Draft> {
+        let draft = blocking(move || Ok(draft.append(&chunk).map(|()| draft)?)).await?;
+        self.chunks.fetch_add(1, Ordering::Relaxed);
+        Ok(draft)
+    }
+}

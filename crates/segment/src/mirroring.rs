@@ -1,0 +1,197 @@
+//! Prepares a transaction on both members.
+//!
+//! The primary tells the mirror of each file as it is written, so a load is mostly mirrored by the time it commits.
+//! That is only a head start. What counts is the [`Mirror`] call, which names every file again, and so works as well
+//! with a mirror that was appointed a moment ago.
+//!
+//! Invariant: the primary never gives up on its mirror by itself. It reports the stall, and waits for a new epoch.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use interconnect::CallError;
+use model::call::{Call, Lane};
+use model::{Epoch, Result, SegmentId, SqlState, TxnId};
+use parking_lot::Mutex;
+use protocol::{Member, Preparation, Prepare, Vote};
+use serde::{Deserialize, Serialize};
+use storage::{FileRecord, WriteSet};
+use tokio::time::{sleep, timeout};
+
+use crate::server::{Server, check_segment};
+
+/// A mirror that is still fetching says so this often.
+const PROGRESS_EVERY: Duration = Duration::from_millis(500);
+/// A mirror that takes longer than the leader's patience to fetch this many chunks is too slow to keep.
+const CHUNKS_THAT_ARE_PROGRESS: u64 = 8;
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Asks the mirror of an epoch to fetch and flush a prepared transaction.
+#[derive(Serialize, Deserialize)]
+pub struct Mirror {
+    segment: SegmentId,
+    epoch: Epoch,
+    writes: Arc<WriteSet>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Mirrored {
+    FlushedBy(Member),
+    /// Ask again.
+    Fetching {
+        chunks_fetched: u64,
+    },
+    NotTheMirror,
+}
+
+impl Call for Mirror {
+    type Reply = Mirrored;
+    const NAME: &'static str = "mirror";
+    const LANE: Lane = Lane::Log;
+    const CANCELLABLE: bool = true;
+}
+
+/// Tells the mirror of a file that it will probably need.
+#[derive(Serialize, Deserialize)]
+pub struct Offer {
+    segment: SegmentId,
+    file: Arc<FileRecord>,
+}
+
+impl Call for Offer {
+    type Reply = ();
+    const NAME: &'static str = "offer";
+    const LANE: Lane = Lane::Log;
+}
+
+pub async fn offer(server: Arc<Server>, file: Arc<FileRecord>) {
+    let mirror = server.replica.borrow().membership().mirror;
+    if let Some(mirror) = mirror {
+        let _ = timeout(OFFER_TIMEOUT, server.peers.call(mirror.place, &Offer { segment: server.segment, file })).await;
+    }
+}
+
+pub fn take_offer(server: &Server, offer: Offer) -> Result<()> {
+    check_segment(server.segment, offer.segment)?;
+    drop(server.fetcher.fetch(&offer.file));
+    Ok(())
+}
+
+/// The primary's side.
+pub async fn prepare(server: Arc<Server>, call: Prepare) -> Result<Vote> {
+    check_segment(server.segment, call.segment)?;
+    let admitted = server.admit(|replica| replica.may_prepare(&call, server.store.applied())).await;
+    let Some((mirror, replica)) = admitted.and_then(|replica| Some((replica.membership().mirror?, replica))) else {
+        return Ok(Vote::Superseded);
+    };
+    let writes = server.store.prepare(call.txn, &call.statements)?;
+    // A primary that was promoted in mid-commit has the record from its time as the mirror, and should have the files.
+    server.store.accept(writes.clone())?;
+
+    let request = Mirror { segment: server.segment, epoch: call.epoch, writes };
+    let both = async { tokio::try_join!(server.store.flushed(), send_to_mirror(&server, mirror, &request)) };
+    let mut preparation = Preparation::new(&replica);
+    let mut changes = server.replica.subscribe();
+    tokio::select! {
+        flushed = both => {
+            let ((), other) = flushed?;
+            preparation.flushed_by(replica.me());
+            preparation.flushed_by(other);
+        }
+        _ = changes.wait_for(|replica| preparation.vote(replica).is_some()) => {}
+    }
+    Ok(preparation.vote(&server.replica.borrow()).unwrap_or(Vote::Superseded))
+}
+
+/// Tries until the mirror has flushed, or its disk is full.
+async fn send_to_mirror(server: &Server, mirror: Member, request: &Mirror) -> Result<Member> {
+    let stall = server.stalls.begin(request.epoch, request.writes.txn);
+    let mut last_progress = None;
+    loop {
+        match server.peers.call(mirror.place, request).await {
+            Ok(Mirrored::FlushedBy(process)) => return Ok(stall.end_with(process)),
+            Ok(Mirrored::Fetching { chunks_fetched }) => {
+                if chunks_fetched >= *last_progress.get_or_insert(chunks_fetched) + CHUNKS_THAT_ARE_PROGRESS {
+                    last_progress = Some(chunks_fetched);
+                    stall.restart();
+                }
+            }
+            Err(CallError::Refused(error)) if error.state == SqlState::DISK_FULL => {
+                stall.leave_running();
+                return Err(error);
+            }
+            Ok(Mirrored::NotTheMirror) | Err(_) => sleep(RETRY_AFTER).await,
+        }
+    }
+}
+
+/// The mirror's side.
+pub async fn mirror(server: Arc<Server>, call: Mirror) -> Result<Mirrored> {
+    check_segment(server.segment, call.segment)?;
+    let Mirror { epoch, writes, .. } = call;
+    let ready = async {
+        let admitted = server.admit(|replica| replica.may_mirror(writes.txn, epoch, server.store.applied())).await;
+        let lacking = writes.files().filter(|file| admitted.is_some() && !server.store.files().has(file));
+        let transfers: Vec<_> = lacking.map(|file| server.fetcher.fetch(file)).collect();
+        try_join_all(transfers).await.map(|_| admitted)
+    };
+    let Ok(admitted) = timeout(PROGRESS_EVERY, ready).await else {
+        return Ok(Mirrored::Fetching { chunks_fetched: server.fetcher.chunks_fetched() });
+    };
+    let Some(replica) = admitted? else { return Ok(Mirrored::NotTheMirror) };
+    server.store.accept(writes)?;
+    server.store.flushed().await?;
+    Ok(Mirrored::FlushedBy(replica.me()))
+}
+
+/// Since when each transaction has seen no progress from the mirror.
+#[derive(Default)]
+pub struct Stalls {
+    waiting: Mutex<HashMap<(Epoch, TxnId), Instant>>,
+    /// When the mirror of an epoch first refused for lack of space, if it has taken nothing since.
+    full_since: Mutex<Option<(Epoch, Instant)>>,
+}
+
+impl Stalls {
+    pub fn longest(&self, epoch: Epoch) -> Duration {
+        let (waiting, full_since) = (self.waiting.lock(), *self.full_since.lock());
+        let stalls = waiting.iter().map(|((epoch, _), since)| (*epoch, *since)).chain(full_since);
+        stalls.filter(|stall| stall.0 == epoch).map(|(_, since)| since.elapsed()).max().unwrap_or_default()
+    }
+
+    fn begin(&self, epoch: Epoch, txn: TxnId) -> Stall<'_> {
+        let stall = Stall { stalls: self, key: (epoch, txn) };
+        stall.restart();
+        stall
+    }
+}
+
+struct Stall<'a> {
+    stalls: &'a Stalls,
+    key: (Epoch, TxnId),
+}
+
+impl Stall<'_> {
+    fn restart(&self) {
+        self.stalls.waiting.lock().insert(self.key, Instant::now());
+    }
+
+    fn leave_running(self) {
+        let mut full_since = self.stalls.full_since.lock();
+        *full_since = full_since.filter(|(epoch, _)| *epoch >= self.key.0).or(Some((self.key.0, Instant::now())));
+    }
+
+    fn end_with(self, process: Member) -> Member {
+        self.stalls.full_since.lock().take();
+        process
+    }
+}
+
+impl Drop for Stall<'_> {
+    fn drop(&mut self) {
+        self.stalls.waiting.lock().remove(&self.key);
+    }
+}

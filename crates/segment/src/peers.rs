@@ -1,0 +1,137 @@
+//! Reads from the segment's other copies, and answers their reads.
+//!
+//! These calls carry no epoch and need none. A file's name fixes its bytes and a log's hashes vouch for it, so the
+//! caller can check what it gets from any copy, however stale.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use interconnect::{CallError, Network};
+use model::call::{Call, Lane};
+use model::config::ClusterConfig;
+use model::{Result, SegmentId, SqlError};
+use protocol::{Place, Replica};
+use serde::{Deserialize, Serialize};
+use storage::{FileId, OtherCopy, Store};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::blocking;
+use crate::server::check_segment;
+
+/// The most that one call reads.
+pub const CHUNK_BYTES: usize = 1 << 20;
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Exactly `length` bytes of a data file.
+#[derive(Serialize, Deserialize)]
+pub struct ReadFile {
+    file: FileId,
+    offset: u64,
+    length: usize,
+}
+
+impl Call for ReadFile {
+    type Reply = Bytes;
+    const NAME: &'static str = "read_file";
+    const LANE: Lane = Lane::Files;
+}
+
+/// A chunk of the log, or less at its end.
+#[derive(Serialize, Deserialize)]
+pub struct ReadLog {
+    segment: SegmentId,
+    offset: u64,
+}
+
+impl Call for ReadLog {
+    type Reply = Bytes;
+    const NAME: &'static str = "read_log";
+    const LANE: Lane = Lane::Log;
+}
+
+pub async fn read_file(store: Arc<Store>, call: ReadFile) -> Result<Bytes> {
+    blocking(move || {
+        let mut bytes = vec![0; call.length.min(CHUNK_BYTES)];
+        store.files().read_at(call.file, call.offset, &mut bytes)?;
+        Ok(bytes.into())
+    })
+    .await
+}
+
+pub async fn read_log(store: Arc<Store>, call: ReadLog) -> Result<Bytes> {
+    check_segment(store.identity().segment, call.segment)?;
+    blocking(move || store.read_log(call.offset, CHUNK_BYTES)).await
+}
+
+pub struct Peers {
+    config: Arc<ClusterConfig>,
+    segment: SegmentId,
+    network: Arc<Network>,
+    replica: watch::Receiver<Replica>,
+}
+
+impl Peers {
+    pub fn new(
+        config: Arc<ClusterConfig>,
+        segment: SegmentId,
+        network: Arc<Network>,
+        replica: watch::Receiver<Replica>,
+    ) -> Peers {
+        Peers { config, segment, network, replica }
+    }
+
+    /// Members first.
+    pub fn places(&self) -> Vec<Place> {
+        self.replica.borrow().peers()
+    }
+
+    pub async fn call<C: Call>(&self, place: Place, call: &C) -> Result<C::Reply, CallError> {
+        self.network.call(&self.config.slot_address(place.host, place.slot), call).await
+    }
+
+    /// As much of `offset..end` as one call reads.
+    pub async fn file_chunk(&self, place: Place, file: FileId, offset: u64, end: u64) -> Result<Bytes> {
+        let length = (end - offset).min(CHUNK_BYTES as u64) as usize;
+        let bytes = self.read(place, &ReadFile { file, offset, length }).await?;
+        if bytes.len() == length { Ok(bytes) } else { Err(SqlError::corrupted(format!("a short read of {file}"))) }
+    }
+
+    pub async fn log_chunk(&self, place: Place, offset: u64) -> Result<Bytes> {
+        self.read(place, &ReadLog { segment: self.segment, offset }).await
+    }
+
+    /// For a scan that meets a damaged block. Scans run on the executor's threads, which may block.
+    pub fn as_other_copy(self: &Arc<Self>) -> OtherCopy {
+        let (peers, runtime) = (self.clone(), Handle::current());
+        Box::new(move |file, offset, length| {
+            let (peers, (sender, result)) = (peers.clone(), mpsc::channel());
+            runtime.spawn(async move { sender.send(peers.range_from_any(file, offset, length).await) });
+            result.recv().ok().flatten().ok_or_else(|| SqlError::corrupted(format!("no other copy has file {file}")))
+        })
+    }
+
+    async fn range_from_any(&self, file: FileId, offset: u64, length: usize) -> Option<Bytes> {
+        let mut bytes = Vec::with_capacity(length);
+        for place in self.places() {
+            while bytes.len() < length
+                && let Ok(chunk) =
+                    self.file_chunk(place, file, offset + bytes.len() as u64, offset + length as u64).await
+            {
+                bytes.extend_from_slice(&chunk);
+            }
+        }
+        (bytes.len() == length).then(|| bytes.into())
+    }
+
+    /// A peer's own errors, such as a full disk, are not this copy's: they all come back as an interruption.
+    async fn read<C: Call<Reply = Bytes>>(&self, place: Place, call: &C) -> Result<Bytes> {
+        let problem = match tokio::time::timeout(READ_TIMEOUT, self.call(place, call)).await {
+            Ok(Ok(bytes)) => return Ok(bytes),
+            Ok(Err(error)) => SqlError::from(error).message.clone(),
+            Err(_) => "no answer".to_owned(),
+        };
+        Err(SqlError::interrupted(format!("reading from the copy on host {}: {problem}", place.host)))
+    }
+}

@@ -1,0 +1,107 @@
+//! What all of a copy's tasks share, and the heartbeat that moves it on.
+//!
+//! Invariant: answering a directive touches only memory, so neither a slow disk nor a busy executor looks like a death.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use interconnect::Network;
+use model::config::ClusterConfig;
+use model::{Result, SegmentId, SqlError, StorageId};
+use parking_lot::Mutex;
+use protocol::{Directive, Incarnation, Member, Place, Readiness, Replica, Report};
+use storage::{Identity, Recovered, Store};
+use tokio::sync::watch;
+
+use crate::fetch::Fetcher;
+use crate::mirroring::Stalls;
+use crate::peers::Peers;
+
+pub struct Server {
+    pub segment: SegmentId,
+    pub store: Arc<Store>,
+    /// Its lock also orders changes to the store's chain. Its watchers wake at each directive and adopted manifest.
+    pub replica: watch::Sender<Replica>,
+    pub peers: Arc<Peers>,
+    pub fetcher: Arc<Fetcher>,
+    pub stalls: Stalls,
+    /// Kept up to date in the background.
+    pub untidy: Mutex<Vec<StorageId>>,
+}
+
+impl Server {
+    pub fn open(
+        config: &Arc<ClusterConfig>,
+        segment: SegmentId,
+        place: Place,
+        dir: &Path,
+        network: &Arc<Network>,
+    ) -> Result<Arc<Server>> {
+        let replica = watch::Sender::new(Replica::new(Member { place, incarnation: Incarnation(rand::random()) }));
+        let peers = Arc::new(Peers::new(config.clone(), segment, network.clone(), replica.subscribe()));
+        let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
+        let fetcher = Fetcher::new(store.clone(), peers.clone());
+        let (stalls, untidy) = Default::default();
+        Ok(Arc::new(Server { segment, store, replica, peers, fetcher, stalls, untidy }))
+    }
+
+    pub fn follow(&self, directive: &Directive) -> Result<Report> {
+        check_segment(self.segment, directive.segment)?;
+        self.replica.send_modify(|replica| {
+            let before = replica.membership().epoch;
+            let is_at_end = replica.follow(directive, &mut &*self.store);
+            self.store.set_tenure(replica.tenure());
+            self.store.reclaim(directive.horizon, directive.live_storages.as_ref().filter(|_| is_at_end));
+            if replica.membership().epoch != before {
+                tracing::info!(epoch = %replica.membership().epoch, role = role_of(replica), "a new epoch");
+            }
+        });
+        // Held so that no manifest is adopted between reading how far it goes and what it lacks.
+        let replica = self.replica.borrow();
+        let epoch = replica.membership().epoch;
+        Ok(Report {
+            incarnation: replica.me().incarnation,
+            epoch,
+            applied: self.store.applied(),
+            durable: self.store.durable(),
+            missing_files: self.store.missing_files().len() as u64,
+            sweep: self.store.sweep(),
+            disk_stall: self.store.disk_stall(),
+            mirror_stall: self.stalls.longest(epoch).saturating_sub(self.store.files().slowest_flush_lately() * 2),
+            oldest_work: self.store.oldest_work(),
+            untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
+        })
+    }
+
+    pub fn adopt(&self, manifest: Recovered) {
+        self.replica.send_modify(|_| self.store.adopt(manifest));
+    }
+
+    /// Waits while a request is ahead of this copy, then returns the replica that admitted it, or `None`.
+    ///
+    /// The leader pushes each commit as it is decided and with every heartbeat, so there is no need to ask. If those
+    /// pushes fail, it replaces this copy and the caller gives up.
+    pub async fn admit(&self, readiness: impl Fn(&Replica) -> Readiness) -> Option<Replica> {
+        let mut changes = self.replica.subscribe();
+        let mut verdict = Readiness::Behind;
+        let is_decided = |replica: &Replica| {
+            verdict = readiness(replica);
+            verdict != Readiness::Behind
+        };
+        let replica = changes.wait_for(is_decided).await.ok()?.clone();
+        (verdict == Readiness::Ready).then_some(replica)
+    }
+}
+
+/// A slot can be given to another segment's copy while a call to the old one is on its way.
+pub fn check_segment(here: SegmentId, wanted: SegmentId) -> Result<()> {
+    if here == wanted { Ok(()) } else { Err(SqlError::interrupted(format!("segment {wanted} is no longer here"))) }
+}
+
+fn role_of(replica: &Replica) -> &'static str {
+    match (replica.tenure(), replica.membership().has(replica.me())) {
+        (Some(_), _) => "primary",
+        (None, true) => "mirror",
+        (None, false) => "spare",
+    }
+}

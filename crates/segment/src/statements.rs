@@ -1,0 +1,89 @@
+//! Runs a coordinator's statements at their snapshots.
+//!
+//! Invariant: a statement starts only once this copy has applied the last commit that its snapshot needs here.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::sync::Arc;
+
+use columnar::{FileSummary, Sketch, VisibleFile};
+use executor::{Executor, JobReport, NewFile, Role, RunJob, Tables};
+use model::{Result, SegmentStamp, SqlError, StorageId};
+use roaring::RoaringBitmap;
+use storage::{FileBuilder, Statement};
+use tokio::runtime::Handle;
+
+use crate::server::Server;
+use crate::{Describe, blocking, mirroring};
+
+pub async fn run_job(server: Arc<Server>, executor: Arc<Executor>, call: RunJob) -> Result<JobReport> {
+    let tables = Arc::new(SegmentTables::at(&server, call.stamp).await?);
+    let report = executor.run(call.job, Role::Segment { id: server.segment, tables: tables.clone() }).await?;
+    Ok(JobReport { wrote: tables.statement.finish()?, ..report })
+}
+
+pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Sketch> {
+    let files = SegmentTables::at(&server, call.stamp).await?.files(call.storage)?;
+    blocking(move || Sketch::of_files(&files)).await
+}
+
+/// A [`Statement`] whose files start on their way to the mirror as soon as each is written.
+pub struct SegmentTables {
+    pub statement: Arc<Statement>,
+    server: Arc<Server>,
+    runtime: Handle,
+}
+
+impl SegmentTables {
+    pub async fn at(server: &Arc<Server>, stamp: SegmentStamp) -> Result<SegmentTables> {
+        let store = &server.store;
+        if server.admit(|replica| replica.may_run(&stamp, store.applied(), store.horizon())).await.is_none() {
+            return Err(SqlError::interrupted(format!("segment {} changed its primary", server.segment)));
+        }
+        Ok(SegmentTables {
+            statement: Statement::begin(store, stamp)?,
+            server: server.clone(),
+            runtime: Handle::current(),
+        })
+    }
+}
+
+impl Tables for SegmentTables {
+    fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
+        self.statement.files(storage)
+    }
+
+    fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>> {
+        let builder = self.statement.create_file(storage)?;
+        Ok(Box::new(MirroredFile { builder, server: self.server.clone(), runtime: self.runtime.clone() }))
+    }
+
+    fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
+        self.statement.delete(storage, rows)
+    }
+}
+
+struct MirroredFile {
+    builder: FileBuilder,
+    server: Arc<Server>,
+    runtime: Handle,
+}
+
+impl Write for MirroredFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.builder.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.builder.flush()
+    }
+}
+
+impl NewFile for MirroredFile {
+    fn finish(self: Box<Self>, summary: FileSummary) -> Result<()> {
+        if let Some(file) = self.builder.finish(summary)?.filter(|file| file.inline.is_none()) {
+            self.runtime.spawn(mirroring::offer(self.server, file));
+        }
+        Ok(())
+    }
+}

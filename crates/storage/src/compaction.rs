@@ -1,0 +1,174 @@
+//! Chooses files to rewrite, and carries later deletes over to the files that replace them.
+//!
+//! Only neighbours are merged, so a table stays in the order in which it was written and date ranges keep pruning. A
+//! file is merged only with at least its own weight of later ones, so a row is rewritten a logarithmic number of times.
+//!
+//! Invariant: a rewrite keeps its rows in order. A row's place in the output is therefore its rank among the rows that
+//! were live, and an UPDATE that commits during a rewrite neither waits for it nor makes it fail.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use columnar::VisibleFile;
+use model::Result;
+use roaring::RoaringBitmap;
+
+use crate::manifest::{Entry, Manifest};
+use crate::store::concurrent_update;
+use crate::{FileId, FileRecord};
+
+/// A file this large is left alone until many of its rows are deleted.
+const LARGE_BYTES: u64 = 4 << 20;
+/// A file this small costs more to open than to rewrite.
+const TINY_BYTES: u64 = 64 << 10;
+const FILES_WORTH_MERGING: usize = 8;
+/// A file is rewritten once one row in this many is deleted.
+const ROWS_PER_DELETED_ROW: u64 = 4;
+/// Bounds on one rewrite.
+const MOST_BYTES: u64 = 64 << 20;
+const MOST_FILES: usize = 2000;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Weight {
+    bytes: u64,
+    rows: u64,
+    pub live_rows: u64,
+}
+
+impl From<&Entry> for Weight {
+    fn from(entry: &Entry) -> Weight {
+        Weight { bytes: entry.file.summary.bytes, rows: entry.file.summary.rows.into(), live_rows: entry.live_rows() }
+    }
+}
+
+impl From<&VisibleFile> for Weight {
+    fn from(file: &VisibleFile) -> Weight {
+        let rows = u64::from(file.summary.rows);
+        Weight { bytes: file.summary.bytes, rows, live_rows: rows - file.deleted.as_ref().map_or(0, |rows| rows.len()) }
+    }
+}
+
+impl Weight {
+    fn live_bytes(&self) -> u64 {
+        self.bytes * self.live_rows / self.rows.max(1)
+    }
+
+    fn is_hollow(&self, thorough: bool) -> bool {
+        let deleted = self.rows - self.live_rows;
+        deleted > 0 && (thorough || (self.bytes > TINY_BYTES && deleted * ROWS_PER_DELETED_ROW >= self.rows))
+    }
+}
+
+/// The neighbours to rewrite next, if any are worth it.
+pub(crate) fn choose(files: &[Weight], thorough: bool) -> Option<Range<usize>> {
+    let is_small = |file: &Weight| file.live_bytes() < LARGE_BYTES;
+    let mut start = 0;
+    for run in files.chunk_by(|a, b| is_small(a) && is_small(b)) {
+        let skipped = if thorough { 0 } else { outweighing_prefix(run) };
+        if run.len() - skipped >= if thorough { 2 } else { FILES_WORTH_MERGING } {
+            return Some(within_bounds(files, start + skipped..start + run.len()));
+        }
+        start += run.len();
+    }
+    let first = files.iter().position(|file| file.is_hollow(thorough))?;
+    let hollow = files[first..].iter().take_while(|file| file.is_hollow(thorough)).count();
+    Some(within_bounds(files, first..first + hollow))
+}
+
+/// How many files at the head of a run are each heavier than all that follow them.
+fn outweighing_prefix(run: &[Weight]) -> usize {
+    let mut rest: u64 = run.iter().map(Weight::live_bytes).sum();
+    let mut outweighs_rest = |file: &&Weight| {
+        rest -= file.live_bytes();
+        file.live_bytes() > rest.max(TINY_BYTES)
+    };
+    run.iter().take_while(&mut outweighs_rest).count()
+}
+
+fn within_bounds(files: &[Weight], range: Range<usize>) -> Range<usize> {
+    let mut bytes = 0;
+    let mut fits = |file: &&Weight| {
+        bytes += file.live_bytes();
+        bytes <= MOST_BYTES
+    };
+    let count = files[range.clone()].iter().take(MOST_FILES).take_while(&mut fits).count();
+    range.start..range.start + count.max(1)
+}
+
+/// The files that a compaction read, each with the rows that were deleted then.
+#[derive(Clone, Debug)]
+pub(crate) struct Rewrite {
+    pub storage: model::StorageId,
+    pub inputs: Vec<(FileId, Option<Arc<RoaringBitmap>>)>,
+}
+
+impl Rewrite {
+    /// The rows of `outputs` that have been deleted from the inputs since they were read.
+    pub fn deletes_since(
+        &self,
+        manifest: &Manifest,
+        outputs: &[Arc<FileRecord>],
+    ) -> Result<BTreeMap<FileId, RoaringBitmap>> {
+        let entries = manifest.by_id(self.storage);
+        let mut deleted = BTreeMap::<_, RoaringBitmap>::new();
+        let (mut input_start, mut output_start, mut output) = (0, 0, 0);
+        let none = RoaringBitmap::new();
+        for (id, seen) in &self.inputs {
+            let is_usable = |entry: &&&Entry| entry.removed.is_none() || entry.live_rows() == 0;
+            let entry = entries.get(id).filter(is_usable).ok_or_else(concurrent_update)?;
+            let seen = seen.as_deref().unwrap_or(&none);
+            for row in entry.deleted_at(manifest.applied).as_deref().unwrap_or(&none) - seen {
+                let position = input_start + u64::from(row) - seen.rank(row);
+                while position >= output_start + u64::from(outputs[output].summary.rows) {
+                    output_start += u64::from(outputs[output].summary.rows);
+                    output += 1;
+                }
+                deleted.entry(outputs[output].id).or_default().insert((position - output_start) as u32);
+            }
+            input_start += u64::from(entry.file.summary.rows) - seen.len();
+        }
+        Ok(deleted)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn file(bytes: u64) -> Weight {
+        Weight { bytes, rows: 1000, live_rows: 1000 }
+    }
+
+    #[test]
+    fn large_files_are_left_alone_until_a_quarter_is_deleted() {
+        let mut files = vec![file(40 << 20); 20];
+        files[7].live_rows = 751;
+        assert_eq!(choose(&files, false), None);
+        files[7].live_rows = 750;
+        assert_eq!(choose(&files, false), Some(7..8));
+    }
+
+    #[test]
+    fn small_files_are_never_merged_across_a_large_one() {
+        let files = [vec![file(100); 5], vec![file(40 << 20)], vec![file(100); 5]].concat();
+        assert_eq!(choose(&files, false), None);
+        assert_eq!(choose(&files, true), Some(0..5));
+    }
+
+    #[test]
+    fn endless_small_commits_leave_few_files_and_are_rewritten_few_times() {
+        let (mut files, mut rewritten, mut most_small_files) = (Vec::new(), 0, 0);
+        for _ in 0..100_000 {
+            files.push(file(1000));
+            if let Some(range) = choose(&files, false) {
+                let bytes = files[range.clone()].iter().map(|file| file.bytes).sum();
+                rewritten += bytes;
+                files.splice(range, [file(bytes)]);
+            }
+            most_small_files = files.iter().filter(|file| file.bytes < LARGE_BYTES).count().max(most_small_files);
+        }
+        assert!(most_small_files <= 16, "{most_small_files} small files");
+        assert!(rewritten <= 12 * 100_000 * 1000, "{rewritten} bytes rewritten");
+    }
+}

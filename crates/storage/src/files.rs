@@ -1,0 +1,269 @@
+//! The data files on disk.
+//!
+//! Invariant: a file under its final name is complete and flushed. It is written under another name and renamed last,
+//! so after any crash, having a file and having all of it are the same thing.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use columnar::FileBytes;
+use model::{Result, SqlError};
+use parking_lot::Mutex;
+
+use crate::{FileId, FileRecord};
+
+const MOST_OPEN_FILES: usize = 256;
+/// A long file is flushed as it grows, so that no one flush takes long or holds up the log's.
+const FLUSH_EVERY_BYTES: u64 = 8 << 20;
+/// How long a slow flush is remembered.
+const LATELY: Duration = Duration::from_secs(10);
+
+/// Reads a range of a file from another copy of the segment, blocking.
+pub type OtherCopy = Box<dyn Fn(FileId, u64, usize) -> Result<Bytes> + Send + Sync>;
+
+pub struct Files {
+    dir: PathBuf,
+    incoming: PathBuf,
+    /// With the length of each.
+    present: Mutex<HashMap<FileId, u64>>,
+    /// Present, but some read of it failed.
+    damaged: Mutex<HashSet<FileId>>,
+    open: Mutex<HashMap<FileId, Arc<File>>>,
+    drafts: AtomicU64,
+    slowest_flush: Mutex<(Instant, Duration)>,
+    other_copy: OtherCopy,
+}
+
+impl Files {
+    pub(crate) fn open(folder: &Path, other_copy: OtherCopy) -> Result<Arc<Files>> {
+        let (dir, incoming) = (folder.join("files"), folder.join("incoming"));
+        if incoming.exists() {
+            fs::remove_dir_all(&incoming)?;
+        }
+        fs::create_dir_all(&incoming)?;
+        fs::create_dir_all(&dir)?;
+        // The last process may have died between a rename and its flush, and a power cut could still undo that.
+        for directory in [dir.as_path(), folder].into_iter().chain(folder.parent().filter(|parent| parent.is_dir())) {
+            File::open(directory)?.sync_all()?;
+        }
+        let mut present = HashMap::new();
+        for entry in fs::read_dir(&dir)? {
+            let entry = entry?;
+            if let Some(id) = entry.file_name().to_str().and_then(FileId::from_name) {
+                present.insert(id, entry.metadata()?.len());
+            }
+        }
+        Ok(Arc::new(Files {
+            dir,
+            incoming,
+            present: Mutex::new(present),
+            damaged: Mutex::default(),
+            open: Mutex::default(),
+            drafts: AtomicU64::new(0),
+            slowest_flush: Mutex::new((Instant::now(), Duration::ZERO)),
+            other_copy,
+        }))
+    }
+
+    pub fn has(&self, file: &FileRecord) -> bool {
+        file.inline.is_some() || self.present.lock().get(&file.id) == Some(&file.length)
+    }
+
+    pub fn is_damaged(&self, id: FileId) -> bool {
+        self.damaged.lock().contains(&id)
+    }
+
+    /// For a file that no other copy can replace: stops asking until a read fails again.
+    pub fn give_up_repair(&self, id: FileId) {
+        self.damaged.lock().remove(&id);
+    }
+
+    pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let cached = self.open.lock().get(&id).cloned();
+        let file = match cached {
+            Some(file) => file,
+            None => self.open_and_cache(id)?,
+        };
+        file.read_exact_at(buffer, offset)
+    }
+
+    /// Reads a whole file, and notes it as damaged if it fails its checksum.
+    pub fn verify(&self, record: &FileRecord) -> bool {
+        let checksum = || -> io::Result<u32> {
+            let (mut file, mut hasher) = (File::open(self.path(record.id))?, crc32fast::Hasher::new());
+            let mut buffer = vec![0; 256 << 10];
+            loop {
+                match file.read(&mut buffer)? {
+                    0 => return Ok(hasher.finalize()),
+                    read => hasher.update(&buffer[..read]),
+                }
+            }
+        };
+        let is_sound = record.inline.is_some() || checksum().is_ok_and(|checksum| checksum == record.checksum);
+        if !is_sound {
+            self.note_damage(record.id);
+        }
+        is_sound
+    }
+
+    pub fn draft(self: &Arc<Self>) -> io::Result<Draft> {
+        let path = self.incoming.join(self.drafts.fetch_add(1, Ordering::Relaxed).to_string());
+        let file = File::create_new(&path)?;
+        Ok(Draft { files: self.clone(), path, file, hasher: crc32fast::Hasher::new(), length: 0, flushed: 0 })
+    }
+
+    /// How long the slowest recent flush took: what a mirror on an equally busy disk should be forgiven.
+    pub fn slowest_flush_lately(&self) -> Duration {
+        let (at, took) = *self.slowest_flush.lock();
+        if at.elapsed() < LATELY { took } else { Duration::ZERO }
+    }
+
+    pub(crate) fn flush(&self, file: &File) -> io::Result<()> {
+        let began = Instant::now();
+        file.sync_data()?;
+        if began.elapsed() >= self.slowest_flush_lately() {
+            *self.slowest_flush.lock() = (Instant::now(), began.elapsed());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn present(&self) -> Vec<FileId> {
+        self.present.lock().keys().copied().collect()
+    }
+
+    pub(crate) fn remove(&self, id: FileId) {
+        self.present.lock().remove(&id);
+        if let Err(error) = fs::remove_file(self.path(id)) {
+            tracing::warn!(file = %id, %error, "could not remove a file");
+        }
+        self.forget_descriptor(id);
+    }
+
+    pub(crate) fn reader(self: &Arc<Self>, record: &Arc<FileRecord>) -> Arc<dyn FileBytes> {
+        Arc::new(Reader { files: self.clone(), record: record.clone() })
+    }
+
+    fn open_and_cache(&self, id: FileId) -> io::Result<Arc<File>> {
+        // Opened under the lock, so that a descriptor of a file that has just been replaced is never left cached.
+        let mut open = self.open.lock();
+        let file = Arc::new(File::open(self.path(id))?);
+        if open.len() >= MOST_OPEN_FILES
+            && let Some(any) = open.keys().next().copied()
+        {
+            open.remove(&any);
+        }
+        open.insert(id, file.clone());
+        Ok(file)
+    }
+
+    fn forget_descriptor(&self, id: FileId) {
+        // Closing the last descriptor of a removed file frees its blocks, which is too slow to do under the lock.
+        let descriptor = self.open.lock().remove(&id);
+        drop(descriptor);
+        self.damaged.lock().remove(&id);
+    }
+
+    fn note_damage(&self, id: FileId) {
+        if self.present.lock().contains_key(&id) && self.damaged.lock().insert(id) {
+            tracing::warn!(file = %id, "a file is damaged, and will be fetched from another copy");
+        }
+    }
+
+    fn path(&self, id: FileId) -> PathBuf {
+        self.dir.join(id.to_string())
+    }
+}
+
+/// A file being written. It is removed if it is dropped unpublished.
+pub struct Draft {
+    files: Arc<Files>,
+    path: PathBuf,
+    file: File,
+    hasher: crc32fast::Hasher,
+    length: u64,
+    flushed: u64,
+}
+
+impl Draft {
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all(bytes)?;
+        self.hasher.update(bytes);
+        self.length += bytes.len() as u64;
+        if self.length - self.flushed >= FLUSH_EVERY_BYTES {
+            self.files.flush(&self.file)?;
+            self.flushed = self.length;
+        }
+        Ok(())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    pub fn checksum(&self) -> u32 {
+        self.hasher.clone().finalize()
+    }
+
+    /// Gives it its final name, in place of any damaged file that had it.
+    pub fn publish(self, id: FileId) -> io::Result<()> {
+        // Without this, a power cut could leave the name on a file that lacks its bytes.
+        self.files.flush(&self.file)?;
+        fs::rename(&self.path, self.files.path(id))?;
+        // Without this, it could leave a prepared transaction in the log and its file gone.
+        File::open(&self.files.dir)?.sync_all()?;
+        self.files.present.lock().insert(id, self.length);
+        self.files.forget_descriptor(id);
+        Ok(())
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // After `publish` there is nothing to remove. Whatever else is left goes at the next start.
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+struct Reader {
+    files: Arc<Files>,
+    record: Arc<FileRecord>,
+}
+
+impl FileBytes for Reader {
+    fn cache_key(&self) -> u64 {
+        self.record.id.tenure.0 << 32 | u64::from(self.record.id.number)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        if offset.checked_add(buffer.len() as u64).is_none_or(|end| end > self.record.length) {
+            return Err(SqlError::corrupted(format!("read past the end of file {}", self.record.id)));
+        }
+        if let Some(bytes) = &self.record.inline {
+            buffer.copy_from_slice(&bytes[offset as usize..][..buffer.len()]);
+        } else if self.files.read_at(self.record.id, offset, buffer).is_err() {
+            buffer.copy_from_slice(&self.read_other_copy(offset, buffer.len())?);
+        }
+        Ok(())
+    }
+
+    fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes> {
+        let id = self.record.id;
+        self.files.note_damage(id);
+        match (self.files.other_copy)(id, offset, length) {
+            Ok(bytes) if bytes.len() == length => Ok(bytes),
+            _ => Err(SqlError::corrupted(format!("file {id} is damaged, and no other copy could supply it"))
+                .hint("`ledgerline status` shows which processes are down.")),
+        }
+    }
+}

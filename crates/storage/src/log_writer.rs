@@ -1,0 +1,178 @@
+//! The thread that writes the log.
+//!
+//! Whoever changes the state queues a record and carries on, so a heartbeat or a scan never waits for the disk, and
+//! all the transactions that prepare during one flush share the next.
+//!
+//! Invariant: records reach the disk in the order in which they were queued, and [`Progress`] never passes the disk.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use model::{CommitNumber, Result, SqlError};
+use tokio::sync::watch;
+
+use crate::Files;
+use crate::log::{End, Record};
+use crate::recovery::Extent;
+
+/// A record that nobody waits for is held this long, in the hope of sharing a flush.
+const LINGER: Duration = Duration::from_millis(100);
+const RETRY_WHEN_FULL: Duration = Duration::from_millis(200);
+/// The log is rewritten when its tail outgrows both this and the checkpoint, which bounds its size and its replay.
+const SHORT_TAIL_BYTES: u64 = 4 << 20;
+
+pub(crate) enum Work {
+    Append(Record),
+    /// Replaces the whole log.
+    Rewrite(Vec<Record>),
+}
+
+struct Job {
+    work: Work,
+    applied: CommitNumber,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Progress {
+    pub jobs_flushed: u64,
+    pub durable: CommitNumber,
+    pub busy_since: Option<Instant>,
+    pub is_due_for_rewrite: bool,
+    /// A full disk, until it has room again. After any other error the thread has ended.
+    pub error: Option<SqlError>,
+}
+
+pub(crate) struct LogWriter {
+    queue: Option<mpsc::Sender<Job>>,
+    thread: Option<JoinHandle<()>>,
+    pub jobs_queued: u64,
+}
+
+impl LogWriter {
+    /// Carries on the log at `path` from `extent`, or else begins a new one with `checkpoint`.
+    pub fn start(
+        path: &Path,
+        from: Result<Extent, Vec<Record>>,
+        applied: CommitNumber,
+        files: Arc<Files>,
+    ) -> Result<(LogWriter, watch::Receiver<Progress>)> {
+        let mut log = match from {
+            Ok(extent) => OpenLog { path: path.to_owned(), file: OpenOptions::new().write(true).open(path)?, extent },
+            Err(checkpoint) => OpenLog::create(path, &checkpoint, &files)?,
+        };
+        // The last process may have written records without flushing them, and they are about to be called durable.
+        log.cut_to_end()?;
+        files.flush(&log.file)?;
+        let (queue, jobs) = mpsc::channel();
+        let (progress, watcher) = watch::channel(Progress { durable: applied, ..Progress::default() });
+        let thread = std::thread::Builder::new().name("log".into()).spawn(move || log.run(&jobs, &progress, &files))?;
+        Ok((LogWriter { queue: Some(queue), thread: Some(thread), jobs_queued: 0 }, watcher))
+    }
+
+    /// `applied` is how far the chain is durable once this is.
+    pub fn queue(&mut self, work: Work, applied: CommitNumber) {
+        self.jobs_queued += 1;
+        // If the thread has ended, `Progress` tells those who wait.
+        let _ = self.queue.as_ref().map(|queue| queue.send(Job { work, applied }));
+    }
+}
+
+impl Drop for LogWriter {
+    fn drop(&mut self) {
+        self.queue = None;
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+struct OpenLog {
+    path: PathBuf,
+    file: File,
+    extent: Extent,
+}
+
+impl OpenLog {
+    fn create(path: &Path, records: &[Record], files: &Files) -> io::Result<OpenLog> {
+        let draft = path.with_extension("new");
+        let (file, mut end) = (File::create(&draft)?, End::default());
+        write_records(&file, &mut end, records)?;
+        // The old log is the only one until the new one is wholly on the disk.
+        files.flush(&file)?;
+        fs::rename(&draft, path)?;
+        // Otherwise a power cut could bring the old log back, without what is appended to the new.
+        File::open(path.parent().unwrap_or(path))?.sync_all()?;
+        Ok(OpenLog { path: path.to_owned(), file, extent: Extent { checkpoint_bytes: end.offset, end } })
+    }
+
+    fn run(&mut self, jobs: &mpsc::Receiver<Job>, progress: &watch::Sender<Progress>, files: &Files) {
+        while let Some(batch) = next_batch(jobs) {
+            progress.send_modify(|progress| progress.busy_since = Some(Instant::now()));
+            while let Err(error) = self.write(&batch, files) {
+                let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+                progress.send_modify(|progress| progress.error = Some(error.into()));
+                if !is_full || progress.is_closed() {
+                    return;
+                }
+                std::thread::sleep(RETRY_WHEN_FULL);
+            }
+            let Extent { checkpoint_bytes, end } = self.extent;
+            progress.send_modify(|progress| {
+                *progress = Progress {
+                    jobs_flushed: progress.jobs_flushed + batch.len() as u64,
+                    durable: batch.last().map_or(progress.durable, |job| job.applied),
+                    busy_since: None,
+                    is_due_for_rewrite: end.offset - checkpoint_bytes > checkpoint_bytes.max(SHORT_TAIL_BYTES),
+                    error: None,
+                };
+            });
+        }
+    }
+
+    /// May be tried again after a failure: it then writes everything afresh, and trusts nothing that it wrote before.
+    fn write(&mut self, batch: &[Job], files: &Files) -> io::Result<()> {
+        let mut appended = Vec::new();
+        for job in batch {
+            match &job.work {
+                Work::Append(record) => appended.push(record),
+                Work::Rewrite(records) => {
+                    *self = OpenLog::create(&self.path, records, files)?;
+                    appended.clear();
+                }
+            }
+        }
+        let mut end = self.extent.end;
+        // This is the flush that makes a prepared transaction survive a power cut.
+        match write_records(&self.file, &mut end, appended).and_then(|()| files.flush(&self.file)) {
+            Ok(()) => self.extent.end = end,
+            Err(error) => return self.cut_to_end().and(Err(error)),
+        }
+        Ok(())
+    }
+
+    fn cut_to_end(&mut self) -> io::Result<()> {
+        self.file.set_len(self.extent.end.offset)?;
+        self.file.seek(SeekFrom::Start(self.extent.end.offset)).map(drop)
+    }
+}
+
+fn write_records<'a>(file: &File, end: &mut End, records: impl IntoIterator<Item = &'a Record>) -> io::Result<()> {
+    let mut out = BufWriter::with_capacity(64 << 10, file);
+    records.into_iter().try_for_each(|record| end.write(&mut out, record))?;
+    out.flush()
+}
+
+fn next_batch(jobs: &mpsc::Receiver<Job>) -> Option<Vec<Job>> {
+    let mut batch = vec![jobs.recv().ok()?];
+    let deadline = Instant::now() + LINGER;
+    let can_wait = |job: &Job| matches!(job.work, Work::Append(Record::Committed(..) | Record::Dropped { .. }));
+    while batch.last().is_some_and(can_wait)
+        && let Ok(job) = jobs.recv_timeout(deadline.saturating_duration_since(Instant::now()))
+    {
+        batch.push(job);
+    }
+    batch.extend(jobs.try_iter());
+    Some(batch)
+}

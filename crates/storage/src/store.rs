@@ -1,0 +1,382 @@
+//! A copy's state: the manifest, the prepared transactions and the unprepared work.
+//!
+//! The state changes in memory, under one lock that is never held across the disk, and the log follows. Unprepared work
+//! is in no log: it dies with the process, and its transaction is told so when it next names that work.
+//!
+//! Invariant: a file is removed only if the manifest does not name it and its transaction was known to have ended at a
+//! moment when the manifest held every commit, so that nothing can name it later.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, SqlState, StorageId, TxnId};
+use parking_lot::Mutex;
+use protocol::{Ledger, LiveStorages, OpenTransactions};
+use roaring::RoaringBitmap;
+use tokio::sync::watch;
+
+use crate::compaction::{self, Weight};
+use crate::log::Record;
+use crate::log_writer::{LogWriter, Progress, Work};
+use crate::manifest::{Listing, Manifest};
+use crate::statement::StatementWrites;
+use crate::write_set::TableWrites;
+use crate::{FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet};
+
+/// Inline files take this much memory at most. Past it, even the smallest file goes to the disk.
+const INLINE_BUDGET_BYTES: usize = 8 << 20;
+
+pub struct Store {
+    identity: Identity,
+    log_path: PathBuf,
+    files: Arc<Files>,
+    file_numbers: AtomicU32,
+    /// Dropped before `state`, which tells a log thread that is waiting for space to give up.
+    progress: watch::Receiver<Progress>,
+    state: Mutex<State>,
+}
+
+struct State {
+    logged: Recovered,
+    log: LogWriter,
+    tenure: Option<Epoch>,
+    work: BTreeMap<TxnId, Transaction>,
+    /// As last told, at a moment when the manifest held every commit.
+    open: OpenTransactions,
+    sweep: u64,
+    inline_bytes: usize,
+}
+
+/// A transaction's finished statements.
+struct Transaction {
+    began: Instant,
+    finished: RoaringBitmap,
+    statements: BTreeMap<u32, StatementWrites>,
+}
+
+/// Opening, and what the copy knows of itself.
+impl Store {
+    /// Refuses a folder of another cluster or segment, before changing anything in it.
+    pub fn open(folder: &Path, identity: Identity, other_copy: OtherCopy) -> Result<Arc<Store>> {
+        let log_path = folder.join("log");
+        let (logged, from) = match Recovered::read(&log_path, identity)? {
+            Some((logged, extent)) => (logged, Ok(extent)),
+            None => (Recovered::default(), Err(Recovered::default().checkpoint(identity))),
+        };
+        let files = Files::open(folder, other_copy)?;
+        let (log, progress) = LogWriter::start(&log_path, from, logged.applied(), files.clone())?;
+        let open = OpenTransactions::default();
+        let state = State { logged, log, tenure: None, work: BTreeMap::new(), open, sweep: 0, inline_bytes: 0 };
+        let (state, file_numbers) = (Mutex::new(state), AtomicU32::new(0));
+        Ok(Arc::new(Store { identity, log_path, files, file_numbers, progress, state }))
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.identity
+    }
+
+    pub fn files(&self) -> &Arc<Files> {
+        &self.files
+    }
+
+    pub fn applied(&self) -> CommitNumber {
+        self.state.lock().logged.applied()
+    }
+
+    pub fn durable(&self) -> CommitNumber {
+        self.progress.borrow().durable
+    }
+
+    pub fn horizon(&self) -> CommitNumber {
+        self.state.lock().logged.manifest.horizon
+    }
+
+    pub fn sweep(&self) -> u64 {
+        self.state.lock().sweep
+    }
+
+    pub fn disk_stall(&self) -> Duration {
+        self.progress.borrow().busy_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    pub fn oldest_work(&self) -> Option<Duration> {
+        self.state.lock().work.values().map(|transaction| transaction.began.elapsed()).max()
+    }
+
+    /// The files on disk that the manifest names and that pass a test, oldest first within a table.
+    pub fn named_files(&self, is_wanted: impl Fn(&FileRecord) -> bool) -> Vec<Arc<FileRecord>> {
+        let state = self.state.lock();
+        state.logged.manifest.files().filter(|file| file.inline.is_none() && is_wanted(file)).cloned().collect()
+    }
+
+    pub fn missing_files(&self) -> Vec<Arc<FileRecord>> {
+        self.named_files(|file| !self.files.has(file))
+    }
+
+    /// Returns when the log can no longer be written.
+    pub async fn broken(&self) -> SqlError {
+        let mut progress = self.progress.clone();
+        while progress.changed().await.is_ok() {}
+        progress.borrow().error.clone().unwrap_or_else(|| SqlError::internal("the log's thread ended"))
+    }
+}
+
+/// Transactions.
+impl Store {
+    /// Work that was done under one tenure is never used under another, where its statements may have run again.
+    pub fn set_tenure(&self, tenure: Option<Epoch>) {
+        let mut state = self.state.lock();
+        if std::mem::replace(&mut state.tenure, tenure) != tenure {
+            state.work.clear();
+        }
+    }
+
+    /// Gathers a transaction's work and queues it for the log. The caller has applied every commit that could conflict
+    /// with it, and the transaction's table locks keep others away until it ends.
+    pub fn prepare(&self, txn: TxnId, statements: &RoaringBitmap) -> Result<Arc<WriteSet>> {
+        self.check_log()?;
+        let mut state = self.state.lock();
+        if let Some(prepared) = state.logged.prepared.get(&txn).filter(|prepared| prepared.statements == *statements) {
+            return Ok(prepared.clone());
+        }
+        let manifest = &state.logged.manifest;
+        let mut tables = BTreeMap::<_, TableWrites>::new();
+        for statement in state.statements(txn, statements)? {
+            for (storage, writes) in &statement.tables {
+                tables.entry(*storage).or_default().extend(writes);
+            }
+            if let Some(rewrite) = &statement.rewrite {
+                let deleted = rewrite.deletes_since(manifest, &statement.tables[&rewrite.storage].added)?;
+                tables.entry(rewrite.storage).or_default().deleted.extend(deleted);
+            }
+        }
+        for (storage, writes) in &mut tables {
+            writes.drop_emptied_files();
+            check_deletes(manifest, *storage, writes, txn)?;
+        }
+        let writes = Arc::new(WriteSet { txn, statements: statements.clone(), tables });
+        state.record_prepared(writes.clone());
+        Ok(writes)
+    }
+
+    /// Queues for the log a transaction that the primary prepared. Its files must be here already.
+    pub fn accept(&self, writes: Arc<WriteSet>) -> Result<()> {
+        self.check_log()?;
+        if !writes.files().all(|file| self.files.has(file)) {
+            return Err(work_lost());
+        }
+        let mut state = self.state.lock();
+        if state.logged.prepared.get(&writes.txn).is_none_or(|prepared| prepared.statements != writes.statements) {
+            state.record_prepared(writes);
+        }
+        Ok(())
+    }
+
+    /// Returns once everything queued before the call is on the disk.
+    pub async fn flushed(&self) -> Result<()> {
+        let queued = self.state.lock().log.jobs_queued;
+        let mut progress = self.progress.clone();
+        let settled = progress.wait_for(|progress| progress.jobs_flushed >= queued || progress.error.is_some()).await;
+        let settled = settled.map_err(|_| SqlError::internal("the log's thread ended"))?;
+        settled.error.clone().filter(|_| settled.jobs_flushed < queued).map_or(Ok(()), Err)
+    }
+
+    fn check_log(&self) -> Result<()> {
+        self.progress.borrow().error.clone().map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn join_transaction(&self, tenure: Epoch, own: &OwnWrites) -> Result<()> {
+        self.state.lock().transaction(tenure, own).map(drop)
+    }
+
+    pub(crate) fn add_to_transaction(&self, tenure: Epoch, own: &OwnWrites, writes: StatementWrites) -> Result<()> {
+        let mut state = self.state.lock();
+        let transaction = state.transaction(tenure, own)?;
+        transaction.finished.insert(own.current.0);
+        transaction.statements.insert(own.current.0, writes);
+        Ok(())
+    }
+
+    pub(crate) fn earlier_writes(&self, own: &OwnWrites, storage: StorageId) -> Result<Option<TableWrites>> {
+        let state = self.state.lock();
+        let mut earlier = None::<TableWrites>;
+        for writes in state.statements(own.txn, &own.earlier)?.filter_map(|statement| statement.tables.get(&storage)) {
+            earlier.get_or_insert_default().extend(writes);
+        }
+        earlier.iter_mut().for_each(TableWrites::drop_emptied_files);
+        Ok(earlier)
+    }
+
+    pub(crate) fn listing(&self, storage: StorageId, snapshot: CommitNumber) -> Result<Listing> {
+        let manifest = &mut self.state.lock().logged.manifest;
+        if snapshot < manifest.horizon {
+            return Err(SqlError::interrupted("the statement's snapshot has been reclaimed"));
+        }
+        Ok(manifest.listing(storage, snapshot, &self.files))
+    }
+
+    pub(crate) fn next_file_number(&self) -> u32 {
+        self.file_numbers.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub(crate) fn admit_inline(&self, bytes: usize) -> bool {
+        let mut state = self.state.lock();
+        let fits = state.inline_bytes + bytes <= INLINE_BUDGET_BYTES;
+        state.inline_bytes += if fits { bytes } else { 0 };
+        fits
+    }
+}
+
+/// Catching up, and keeping the folder small.
+impl Store {
+    /// Part of the log, for a copy that needs a manifest. Should the log be rewritten between two reads, the hashes of
+    /// the spliced result will not chain.
+    pub fn read_log(&self, offset: u64, most_bytes: usize) -> Result<Bytes> {
+        let mut log = File::open(&self.log_path)?;
+        log.seek(SeekFrom::Start(offset))?;
+        let mut bytes = Vec::new();
+        log.take(most_bytes as u64).read_to_end(&mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    /// Takes another copy's manifest, if it is further along. Files that both name are kept, and the rest are missing.
+    pub fn adopt(&self, other: Recovered) {
+        let mut state = self.state.lock();
+        if other.applied() > state.logged.applied() {
+            let horizon = state.logged.manifest.horizon;
+            state.logged.manifest = other.manifest;
+            state.logged.manifest.reclaim(horizon, &[]);
+            state.sweep = 0;
+            state.rewrite_log(self.identity);
+        }
+    }
+
+    /// `live` may be given only if the manifest stands exactly at the commit from which it was listed.
+    pub fn reclaim(&self, horizon: CommitNumber, live: Option<&LiveStorages>) {
+        let mut state = self.state.lock();
+        let mut dropped = Vec::new();
+        if let Some(LiveStorages { sweep, storages }) = live {
+            let live: HashSet<_> = storages.iter().collect();
+            dropped.extend(state.logged.manifest.storages().filter(|storage| !live.contains(storage)));
+            state.sweep = *sweep;
+        }
+        state.logged.manifest.reclaim(horizon, &dropped);
+        if !dropped.is_empty() {
+            state.append(Record::Dropped { horizon, storages: dropped });
+        }
+    }
+
+    /// Removes garbage files and shortens the log. It uses the disk.
+    pub fn tidy(&self) {
+        let mut garbage = self.files.present();
+        let mut state = self.state.lock();
+        let named: HashSet<_> = state.logged.manifest.files().map(|file| file.id).collect();
+        garbage.retain(|file| !named.contains(file) && state.open.has_ended(file.txn));
+        state.inline_bytes = state.count_inline_bytes();
+        let Progress { is_due_for_rewrite, busy_since, .. } = *self.progress.borrow();
+        if is_due_for_rewrite && busy_since.is_none_or(|since| since.elapsed() < Duration::from_secs(1)) {
+            state.rewrite_log(self.identity);
+        }
+        drop(state);
+        garbage.into_iter().for_each(|file| self.files.remove(file));
+    }
+
+    /// The tables that compaction would improve.
+    pub fn untidy(&self) -> Vec<StorageId> {
+        let manifest = &self.state.lock().logged.manifest;
+        let is_untidy = |storage: &StorageId| {
+            let live = manifest.entries_of(*storage).iter().filter(|entry| entry.removed.is_none());
+            compaction::choose(&live.map(Weight::from).collect::<Vec<_>>(), false).is_some()
+        };
+        manifest.storages().filter(is_untidy).collect()
+    }
+}
+
+impl Ledger for &Store {
+    fn applied(&self) -> CommitNumber {
+        Store::applied(self)
+    }
+
+    fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {
+        let mut state = self.state.lock();
+        let was_prepared = state.logged.commit(commit, txn);
+        if was_prepared {
+            state.work.remove(&txn);
+            // Nobody waits for this record: the coordinators keep the outcome until it is reported durable.
+            state.append(Record::Committed(commit, txn));
+        }
+        was_prepared
+    }
+
+    fn discard_ended(&mut self, open: &OpenTransactions) {
+        let mut state = self.state.lock();
+        state.logged.prepared.retain(|txn, _| !open.has_ended(*txn));
+        state.work.retain(|txn, _| !open.has_ended(*txn));
+        state.open.clone_from(open);
+    }
+}
+
+impl State {
+    fn transaction(&mut self, tenure: Epoch, own: &OwnWrites) -> Result<&mut Transaction> {
+        if self.tenure != Some(tenure) {
+            return Err(work_lost());
+        }
+        let new = || Transaction { began: Instant::now(), finished: RoaringBitmap::new(), statements: BTreeMap::new() };
+        let transaction = self.work.entry(own.txn).or_insert_with(new);
+        if own.earlier.is_subset(&transaction.finished) { Ok(transaction) } else { Err(work_lost()) }
+    }
+
+    fn statements(&self, txn: TxnId, numbers: &RoaringBitmap) -> Result<impl Iterator<Item = &StatementWrites>> {
+        let transaction = self.work.get(&txn).filter(|transaction| numbers.is_subset(&transaction.finished));
+        let statements = &transaction.ok_or_else(work_lost)?.statements;
+        Ok(numbers.iter().map(move |number| &statements[&number]))
+    }
+
+    fn record_prepared(&mut self, writes: Arc<WriteSet>) {
+        self.logged.prepared.insert(writes.txn, writes.clone());
+        self.append(Record::Prepared(writes));
+    }
+
+    fn append(&mut self, record: Record) {
+        self.log.queue(Work::Append(record), self.logged.applied());
+    }
+
+    fn rewrite_log(&mut self, identity: Identity) {
+        self.log.queue(Work::Rewrite(self.logged.checkpoint(identity)), self.logged.applied());
+    }
+
+    fn count_inline_bytes(&self) -> usize {
+        let statements = self.work.values().flat_map(|transaction| transaction.statements.values());
+        let uncommitted = statements.flat_map(|statement| statement.tables.values()).flat_map(|table| &table.added);
+        self.logged.manifest.files().chain(uncommitted).filter_map(|file| file.inline.as_ref()).map(Bytes::len).sum()
+    }
+}
+
+/// Fails if a row that `txn` deletes has been deleted or moved since its snapshot, as can happen in REPEATABLE READ.
+fn check_deletes(manifest: &Manifest, storage: StorageId, writes: &TableWrites, txn: TxnId) -> Result<()> {
+    if writes.deleted.is_empty() {
+        return Ok(());
+    }
+    let entries = manifest.by_id(storage);
+    for (file, rows) in writes.deleted.iter().filter(|(file, _)| file.txn != txn) {
+        let entry = entries.get(file).filter(|entry| entry.removed.is_none()).ok_or_else(concurrent_update)?;
+        if !entry.deletes.iter().all(|(_, deleted)| deleted.is_disjoint(rows)) {
+            return Err(concurrent_update());
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn concurrent_update() -> SqlError {
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+}
+
+fn work_lost() -> SqlError {
+    SqlError::interrupted("a segment lost the transaction's writes when its primary changed")
+}

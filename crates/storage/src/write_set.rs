@@ -1,0 +1,93 @@
+//! What a statement or a transaction did to one segment.
+//!
+//! Invariant: a [`FileId`] names the same bytes for ever and on every copy, so a file can be fetched from whichever
+//! copy has it, however old that copy is.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use columnar::FileSummary;
+use model::{Epoch, StorageId, Term, TxnId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    /// Belongs to one process, which counts its files. That makes the name unique.
+    pub tenure: Epoch,
+    pub number: u32,
+    /// Who wrote it. Once that transaction has ended, a file that the manifest does not name is garbage.
+    pub txn: TxnId,
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}-{}", self.tenure, self.number, self.txn.term, self.txn.sequence)
+    }
+}
+
+impl FileId {
+    pub(crate) fn from_name(name: &str) -> Option<FileId> {
+        let parts: Vec<u64> = name.split('-').map(|part| part.parse().ok()).collect::<Option<_>>()?;
+        let [tenure, number, term, sequence] = parts[..] else { return None };
+        let txn = TxnId { term: Term(term), sequence };
+        Some(FileId { tenure: Epoch(tenure), number: number.try_into().ok()?, txn })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileRecord {
+    pub id: FileId,
+    pub length: u64,
+    /// CRC-32 of all its bytes.
+    pub checksum: u32,
+    pub summary: Arc<FileSummary>,
+    /// A small file lives here, in memory and in the log, so that a small commit costs one flush and no file.
+    pub inline: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TableWrites {
+    pub added: Vec<Arc<FileRecord>>,
+    /// May name files in `added`.
+    pub deleted: BTreeMap<FileId, RoaringBitmap>,
+    /// For compaction: the files whose place in the table's order `added` takes.
+    pub replaced: Vec<FileId>,
+}
+
+impl TableWrites {
+    pub fn extend(&mut self, later: &TableWrites) {
+        self.added.extend_from_slice(&later.added);
+        self.replaced.extend_from_slice(&later.replaced);
+        for (file, rows) in &later.deleted {
+            *self.deleted.entry(*file).or_default() |= rows;
+        }
+    }
+
+    /// Leaves out the files that were both written and emptied.
+    pub fn drop_emptied_files(&mut self) {
+        self.added.retain(|file| {
+            let is_emptied = self.deleted.get(&file.id).is_some_and(|rows| rows.len() == u64::from(file.summary.rows));
+            if is_emptied {
+                self.deleted.remove(&file.id);
+            }
+            !is_emptied
+        });
+    }
+}
+
+/// A prepared transaction.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriteSet {
+    pub txn: TxnId,
+    pub(crate) statements: RoaringBitmap,
+    pub(crate) tables: BTreeMap<StorageId, TableWrites>,
+}
+
+impl WriteSet {
+    pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
+        self.tables.values().flat_map(|table| &table.added)
+    }
+}
