@@ -1,0 +1,154 @@
+//! Unsigned numbers of one width, laid end to end, lowest bit first.
+//!
+//! Any one of them is a load, a shift and a mask away, and eight at a time are not much more. Those loads overshoot,
+//! so whatever is unpacked must be followed by [`SLACK`] bytes, which may hold anything.
+
+pub(crate) const SLACK: usize = 40;
+
+/// The width that holds every number up to `max`. It is never 58 to 63, which one load could not reach.
+pub(super) fn width_of(max: u64) -> usize {
+    match 64 - max.leading_zeros() as usize {
+        58.. => 64,
+        width => width,
+    }
+}
+
+pub(super) fn packed_bytes(count: usize, width: usize) -> usize {
+    (count * width).div_ceil(8)
+}
+
+/// Appends each number less `base`.
+pub(super) fn pack(numbers: &[u64], base: u64, width: usize, out: &mut Vec<u8>) {
+    match width {
+        0 => {}
+        // Joining neighbours first is vectorised, and leaves fewer trips through the serial loop.
+        1..=14 => pack_by::<4>(numbers, base, width, out),
+        15..=28 => pack_by::<2>(numbers, base, width, out),
+        64 => out.extend(numbers.iter().flat_map(|number| (number - base).to_le_bytes())),
+        _ => pack_by::<1>(numbers, base, width, out),
+    }
+}
+
+fn pack_by<const N: usize>(numbers: &[u64], base: u64, width: usize, out: &mut Vec<u8>) {
+    let (start, length) = (out.len(), packed_bytes(numbers.len(), width));
+    out.resize(start + length + 8, 0);
+    let (mut at, mut pending, mut pending_bits) = (start, 0u64, 0);
+    let mut push = |group: &[u64]| {
+        pending |= group.iter().rev().fold(0, |joined, number| joined << width | (number - base)) << pending_bits;
+        pending_bits += group.len() * width;
+        out[at..at + 8].copy_from_slice(&pending.to_le_bytes());
+        at += pending_bits / 8;
+        pending = pending.unbounded_shr(pending_bits as u32 & !7);
+        pending_bits %= 8;
+    };
+    let (groups, rest) = numbers.as_chunks::<N>();
+    groups.iter().for_each(|group| push(group));
+    push(rest);
+    out.truncate(start + length);
+}
+
+#[inline]
+pub(super) fn get(packed: &[u8], width: usize, index: usize) -> u64 {
+    let bit = index * width;
+    let word = u64::from_le_bytes(packed[bit / 8..bit / 8 + 8].try_into().expect("eight bytes"));
+    (word >> (bit % 8)) & !u64::MAX.unbounded_shl(width as u32)
+}
+
+/// Fills `out` with the first numbers, whose width is at most 32.
+#[inline]
+pub(super) fn unpack(packed: &[u8], width: usize, out: &mut [[u32; 8]]) {
+    #[cfg(target_feature = "avx2")]
+    if width <= avx2::MAX_WIDTH {
+        return avx2::unpack(packed, width, out);
+    }
+    for (index, number) in out.as_flattened_mut().iter_mut().enumerate() {
+        *number = get(packed, width, index) as u32;
+    }
+}
+
+#[cfg(target_feature = "avx2")]
+mod avx2 {
+    use std::arch::x86_64::*;
+
+    /// The widest number that lies within four bytes, at whichever bit it starts.
+    pub const MAX_WIDTH: usize = 25;
+
+    /// Eight numbers take exactly `width` bytes. Each half of a register is loaded with the bytes of four of them,
+    /// a shuffle moves the bytes of each into its lane, and a shift and a mask trim them.
+    #[inline]
+    pub fn unpack(packed: &[u8], width: usize, out: &mut [[u32; 8]]) {
+        assert!(packed.len() + width >= out.len() * width + super::SLACK, "packed numbers lack their slack");
+        let upper_half = width / 2;
+        // SAFETY: AVX2 is enabled. The last load ends `upper_half + 16 <= SLACK` bytes past the start of the last
+        // eight numbers, which the assertion puts within `packed`. Each store is of one element of `out`.
+        unsafe {
+            let skipped = 8 * upper_half as i32;
+            let first_bits = _mm256_sub_epi32(
+                _mm256_mullo_epi32(_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_set1_epi32(width as i32)),
+                _mm256_setr_epi32(0, 0, 0, 0, skipped, skipped, skipped, skipped),
+            );
+            let first_bytes = _mm256_mullo_epi32(_mm256_srli_epi32(first_bits, 3), _mm256_set1_epi32(0x0101_0101));
+            let shuffle = _mm256_add_epi32(first_bytes, _mm256_set1_epi32(0x0302_0100));
+            let shifts = _mm256_and_si256(first_bits, _mm256_set1_epi32(7));
+            let mask = _mm256_set1_epi32((1 << width) - 1);
+            for (group, numbers) in out.iter_mut().enumerate() {
+                let from = packed.as_ptr().add(group * width);
+                let bytes = _mm256_loadu2_m128i(from.add(upper_half).cast(), from.cast());
+                let lanes = _mm256_srlv_epi32(_mm256_shuffle_epi8(bytes, shuffle), shifts);
+                _mm256_storeu_si256(numbers.as_mut_ptr().cast(), _mm256_and_si256(lanes, mask));
+            }
+        }
+    }
+}
+
+/// Seven bits in each byte, lowest first.
+pub(super) fn put_varint(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[inline]
+pub(super) fn take_varint(input: &mut &[u8]) -> u64 {
+    let (mut number, mut shift) = (0, 0);
+    loop {
+        let byte = take_bytes(input, 1)[0];
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return number;
+        }
+        shift += 7;
+    }
+}
+
+#[inline]
+pub(super) fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> &'a [u8] {
+    let (taken, rest) = input.split_at(length);
+    *input = rest;
+    taken
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_width_and_count_comes_back() {
+        for (bits, count) in (0..=64).flat_map(|bits| [1usize, 7, 8, 61, 256].map(|count| (bits, count))) {
+            let max = !u64::MAX.unbounded_shl(bits);
+            let numbers: Vec<u64> = (1..=count as u64).map(|i| i.wrapping_mul(0x9e37_79b9_7f4a_7c15) & max).collect();
+            let (width, mut packed) = (width_of(max), Vec::new());
+            pack(&numbers, 0, width, &mut packed);
+            assert_eq!(packed.len(), packed_bytes(count, width));
+            packed.extend([0xff; SLACK]);
+            assert!((0..count).all(|i| get(&packed, width, i) == numbers[i]), "width {width}");
+            if width <= 32 {
+                let mut out = vec![[0; 8]; count.div_ceil(8)];
+                unpack(&packed, width, &mut out);
+                assert!(numbers.iter().zip(out.as_flattened()).all(|(&a, &b)| a == u64::from(b)), "width {width}");
+            }
+        }
+    }
+}

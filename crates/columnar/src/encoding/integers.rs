@@ -1,0 +1,212 @@
+//! A sequence of integers, from which any rows can be read without decoding the rest. Everything else is built on it.
+//!
+//! *Packed*: each value is `min + step * (base + n)`. `step` takes the zeros out of timestamps in whole minutes and
+//! prices in whole dollars. Each frame of [`FRAME_ROWS`] has its own `base` and its own width for `n`, so rows that
+//! are nearly in order stay narrow, and a jump widens only the frame that it falls in.
+//!
+//! *Runs*: a bit for each row that differs from the one before, and the values of those rows, packed.
+
+use arrow::datatypes::ArrowNativeType;
+
+use super::bits::{self, put_varint, take_bytes, take_varint};
+use crate::zone::bounds;
+
+pub(super) const FRAME_ROWS: usize = 256;
+
+const PACKED: u8 = 0;
+const RUNS: u8 = 1;
+
+/// What a sequence can be decoded as.
+pub(super) trait Integer: ArrowNativeType {
+    fn truncate(value: i64) -> Self;
+}
+
+macro_rules! integer {
+    ($($native:ty),*) => {$(
+        impl Integer for $native {
+            #[inline]
+            fn truncate(value: i64) -> Self {
+                value as Self
+            }
+        }
+    )*};
+}
+integer!(u8, i16, i32, u32, i64);
+
+/// `values` must not be empty.
+pub(super) fn encode(values: &[i64], out: &mut Vec<u8>) {
+    let (min, max) = bounds(values);
+    let runs = 1 + values.iter().zip(&values[1..]).filter(|(a, b)| a != b).count();
+    // Runs cost a bit a row and are slower to decode, so they must be long and their values wide.
+    if runs * 3 > values.len() || max.abs_diff(min) < 16 {
+        out.push(PACKED);
+        return encode_packed(values, min, out);
+    }
+    out.push(RUNS);
+    let mut firsts = Vec::with_capacity(runs);
+    for (word, chunk) in values.chunks(64).enumerate() {
+        let differs = |row: usize| row == 0 || values[row] != values[row - 1];
+        let starts = (0..chunk.len()).fold(0u64, |starts, bit| starts | u64::from(differs(word * 64 + bit)) << bit);
+        out.extend(starts.to_le_bytes());
+        firsts.extend(set_bits(starts).map(|bit| chunk[bit]));
+    }
+    encode_packed(&firsts, min, out);
+}
+
+fn encode_packed(values: &[i64], min: i64, out: &mut Vec<u8>) {
+    let mut numbers: Vec<u64> = values.iter().map(|value| value.wrapping_sub(min) as u64).collect();
+    let step = divide_by_common_factor(&mut numbers);
+    put_varint(((min << 1) ^ (min >> 63)) as u64, out);
+    put_varint(step, out);
+    for frame in numbers.chunks(FRAME_ROWS) {
+        let (base, top) = frame.iter().fold((u64::MAX, 0), |(base, top), &n| (base.min(n), top.max(n)));
+        let width = bits::width_of(top - base);
+        put_varint(base, out);
+        out.push(width as u8);
+        bits::pack(frame, base, width, out);
+    }
+}
+
+/// Returns the factor.
+fn divide_by_common_factor(numbers: &mut [u64]) -> u64 {
+    let mut divisor: Option<ExactDivisor> = None;
+    for &number in numbers.iter().filter(|&&number| number != 0) {
+        if divisor.is_none_or(|divisor| !divisor.divides(number)) {
+            let (mut a, mut b) = (number, divisor.map_or(0, |divisor| divisor.value));
+            while b != 0 {
+                (a, b) = (b, a % b);
+            }
+            if a == 1 {
+                return 1;
+            }
+            divisor = Some(ExactDivisor::new(a));
+        }
+    }
+    let Some(divisor) = divisor else { return 1 };
+    numbers.iter_mut().for_each(|number| *number = divisor.divide(*number));
+    divisor.value
+}
+
+/// Divides multiples of a number by multiplying with its inverse modulo 2^64, which is far cheaper than dividing.
+#[derive(Clone, Copy)]
+struct ExactDivisor {
+    value: u64,
+    odd_inverse: u64,
+    max_quotient: u64,
+}
+
+impl ExactDivisor {
+    fn new(value: u64) -> Self {
+        let odd = value >> value.trailing_zeros();
+        // Newton's method: `odd` is its own inverse to three bits, and each round doubles them.
+        let odd_inverse = (0..5).fold(odd, |x, _| x.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(x))));
+        Self { value, odd_inverse, max_quotient: u64::MAX / value }
+    }
+
+    fn divide(self, multiple: u64) -> u64 {
+        multiple.wrapping_mul(self.odd_inverse).rotate_right(self.value.trailing_zeros())
+    }
+
+    fn divides(self, number: u64) -> bool {
+        self.divide(number) <= self.max_quotient
+    }
+}
+
+/// Takes a sequence of `rows` values off the front of `input`. Returns them all, or those at ascending `positions`.
+pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: usize, positions: Option<&[u32]>) -> Vec<T> {
+    if take_bytes(input, 1)[0] == PACKED {
+        return decode_packed(input, rows, positions);
+    }
+    let starts = take_bytes(input, rows.div_ceil(64) * 8).as_chunks::<8>().0;
+    let starts: Vec<u64> = starts.iter().map(|word| u64::from_le_bytes(*word)).collect();
+    let runs = starts.iter().map(|word| word.count_ones() as usize).sum();
+    match positions {
+        Some(positions) if positions.len() * 4 < rows => decode_packed(input, runs, Some(&runs_at(&starts, positions))),
+        Some(positions) => {
+            let values = repeat_runs(&starts, &decode_packed::<T>(input, runs, None), rows);
+            positions.iter().map(|&row| values[row as usize]).collect()
+        }
+        None => repeat_runs(&starts, &decode_packed(input, runs, None), rows),
+    }
+}
+
+fn decode_packed<T: Integer>(input: &mut &[u8], rows: usize, mut positions: Option<&[u32]>) -> Vec<T> {
+    let zigzag = take_varint(input);
+    let min = (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
+    let step = take_varint(input) as i64;
+    let mut out = Vec::with_capacity(positions.map_or(rows, <[u32]>::len));
+    let mut scratch = [[0; 8]; FRAME_ROWS / 8];
+    for start in (0..rows).step_by(FRAME_ROWS) {
+        let length = FRAME_ROWS.min(rows - start);
+        let base = min.wrapping_add(step.wrapping_mul(take_varint(input) as i64));
+        let width = usize::from(take_bytes(input, 1)[0]);
+        let packed = *input;
+        take_bytes(input, bits::packed_bytes(length, width));
+        let value = |number: u64| T::truncate(base.wrapping_add(step.wrapping_mul(number as i64)));
+        let wanted = positions.as_mut().map(|rest| take_below(rest, start + length));
+        let in_frame = |row: &u32| *row as usize % FRAME_ROWS;
+        match wanted {
+            Some(wanted) if width > 32 || wanted.len() < FRAME_ROWS / 8 => {
+                out.extend(wanted.iter().map(|row| value(bits::get(packed, width, in_frame(row)))));
+            }
+            None if width > 32 => out.extend((0..length).map(|row| value(bits::get(packed, width, row)))),
+            _ => {
+                bits::unpack(packed, width, &mut scratch[..length.div_ceil(8)]);
+                let numbers = scratch.as_flattened();
+                let plus_base = |number: u32| T::truncate(base.wrapping_add(number.into()));
+                match (wanted, step) {
+                    (None, 1) => out.extend(numbers[..length].iter().map(|&number| plus_base(number))),
+                    (None, _) => out.extend(numbers[..length].iter().map(|&number| value(number.into()))),
+                    (Some(wanted), 1) => out.extend(wanted.iter().map(|row| plus_base(numbers[in_frame(row)]))),
+                    (Some(wanted), _) => out.extend(wanted.iter().map(|row| value(numbers[in_frame(row)].into()))),
+                }
+            }
+        }
+    }
+    out
+}
+
+/// Takes the positions below `end` off the front of an ascending list.
+pub(super) fn take_below<'a>(positions: &mut &'a [u32], end: usize) -> &'a [u32] {
+    let (below, rest) = positions.split_at(positions.partition_point(|&row| (row as usize) < end));
+    *positions = rest;
+    below
+}
+
+fn repeat_runs<T: Integer>(starts: &[u64], values: &[T], rows: usize) -> Vec<T> {
+    // Whole strides are written, and the next run overwrites the excess. Most runs then take one stride and no branch.
+    const STRIDE: usize = 16;
+    let mut out = vec![T::default(); rows + STRIDE];
+    let mut fill = |mut start: usize, end: usize, value: T| {
+        while start < end {
+            out[start..start + STRIDE].copy_from_slice(&[value; STRIDE]);
+            start += STRIDE;
+        }
+    };
+    let (mut start, mut value, mut run) = (0, T::default(), 0);
+    for (word, &bits) in starts.iter().enumerate() {
+        for bit in set_bits(bits) {
+            fill(start, word * 64 + bit, value);
+            (start, value, run) = (word * 64 + bit, values[run], run + 1);
+        }
+    }
+    fill(start, rows, value);
+    out.truncate(rows);
+    out
+}
+
+/// The run in which each position lies.
+fn runs_at(starts: &[u64], positions: &[u32]) -> Vec<u32> {
+    let before = starts.iter().scan(0, |total, word| Some(std::mem::replace(total, *total + word.count_ones())));
+    let before: Vec<u32> = before.collect();
+    let run = |&row: &u32| before[row as usize / 64] + (starts[row as usize / 64] << (63 - row % 64)).count_ones() - 1;
+    positions.iter().map(run).collect()
+}
+
+fn set_bits(mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let bit = (word != 0).then(|| word.trailing_zeros() as usize);
+        word &= word.wrapping_sub(1);
+        bit
+    })
+}

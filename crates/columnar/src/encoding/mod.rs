@@ -1,0 +1,164 @@
+//! How one column of one block becomes bytes.
+//!
+//! A block that is all NULL, or all one integer, has no bytes: its zone describes it. Any other begins with a bitmap
+//! of the rows that are not NULL, if some are. Then come strings as [`text`] lays them out, or else one to three
+//! *planes* of [`integers`]: a float's bits, the halves of a wide decimal, the fields of an interval.
+//!
+//! Decoding trusts its input, which has passed its checksum.
+
+mod bits;
+mod integers;
+mod text;
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::datatypes::*;
+use model::{Layout, Numeric};
+
+pub(crate) use bits::SLACK;
+pub(crate) use text::{Strings, SymbolTable, TextEncoder};
+
+use crate::footer::ColumnIndex;
+use crate::mask::mask_of;
+use crate::zone::{Zone, keys_are_values, order_keys};
+
+/// Appends a flat array that has this zone.
+pub(crate) fn encode(array: &dyn Array, zone: Zone, text: &mut TextEncoder, out: &mut Vec<u8>) {
+    let layout = Layout::of(array);
+    if !zone.has_values() || (zone.min == zone.max && zone.nulls == 0 && keys_are_values(layout)) {
+        return;
+    }
+    let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
+    if let Some(nulls) = nulls {
+        let words = nulls.inner().bit_chunks().iter_padded();
+        out.extend(words.flat_map(u64::to_le_bytes).take(array.len().div_ceil(8)));
+    }
+    if matches!(layout, Layout::Text | Layout::Bytes) {
+        return text.encode(array, out);
+    }
+    for mut plane in planes(array) {
+        if let Some(nulls) = nulls {
+            fill_nulls(plane.to_mut(), nulls);
+        }
+        integers::encode(&plane, out);
+    }
+}
+
+/// Splits values of a fixed width into 64-bit parts, most of which are small or constant.
+pub(crate) fn planes(array: &dyn Array) -> Vec<Cow<'_, [i64]>> {
+    fn plane<T: ArrowPrimitiveType>(array: &dyn Array, part: impl Fn(T::Native) -> i64) -> Cow<'_, [i64]> {
+        array.as_primitive::<T>().values().iter().map(|&value| part(value)).collect()
+    }
+    match Layout::of(array) {
+        Layout::Bool | Layout::I16 | Layout::I32 | Layout::I64 => vec![order_keys(array)],
+        Layout::F32 => vec![plane::<Float32Type>(array, |value| value.to_bits().into())],
+        Layout::F64 => vec![plane::<Float64Type>(array, |value| value.to_bits() as i64)],
+        Layout::I128 => {
+            vec![plane::<Decimal128Type>(array, |value| value as i64), plane::<Decimal128Type>(array, excess)]
+        }
+        Layout::Numeric => vec![
+            plane::<Decimal256Type>(array, |value| Numeric::unpack(value).mantissa as i64),
+            plane::<Decimal256Type>(array, |value| excess(Numeric::unpack(value).mantissa)),
+            plane::<Decimal256Type>(array, |value| Numeric::unpack(value).scale.into()),
+        ],
+        Layout::Interval => vec![
+            plane::<IntervalMonthDayNanoType>(array, |value| value.months.into()),
+            plane::<IntervalMonthDayNanoType>(array, |value| value.days.into()),
+            plane::<IntervalMonthDayNanoType>(array, |value| value.nanoseconds),
+        ],
+        Layout::Text | Layout::Bytes => unreachable!("strings have no planes"),
+    }
+}
+
+/// What a value has beyond its low half taken as signed: zero for all that fit in 64 bits, negative or not.
+fn excess(value: i128) -> i64 {
+    (value.wrapping_sub((value as i64).into()) >> 64) as i64
+}
+
+fn join_halves(low: i64, excess: i64) -> i128 {
+    (i128::from(excess) << 64).wrapping_add(low.into())
+}
+
+/// Gives each NULL row its neighbour's value. That widens no frame, and makes a column that is mostly NULL into runs.
+fn fill_nulls(values: &mut [i64], nulls: &NullBuffer) {
+    let mut last = nulls.valid_indices().next().map_or(0, |row| values[row]);
+    for (chunk, valid) in values.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+        for (bit, value) in chunk.iter_mut().enumerate() {
+            last = std::hint::select_unpredictable(valid >> bit & 1 == 1, *value, last);
+            *value = last;
+        }
+    }
+}
+
+/// One column of one block, checked and ready to decode.
+pub(crate) struct EncodedBlock<'a> {
+    pub layout: Layout,
+    pub rows: usize,
+    pub zone: Zone,
+    /// Empty if the block has no bytes. Otherwise they are followed by at least [`SLACK`] more.
+    pub bytes: &'a [u8],
+    pub column: &'a ColumnIndex,
+}
+
+impl EncodedBlock<'_> {
+    /// All the rows, or those at ascending `positions`.
+    pub fn decode(&self, positions: Option<&[u32]>) -> ArrayRef {
+        if self.bytes.is_empty() {
+            return self.decode_zone(positions.map_or(self.rows, <[u32]>::len));
+        }
+        let (input, rows) = (&mut { self.bytes }, self.rows);
+        let nulls = (self.zone.nulls > 0).then(|| {
+            let valid = bits::take_bytes(input, rows.div_ceil(8));
+            NullBuffer::new(match positions {
+                Some(positions) => mask_of(positions, |row| valid[row as usize / 8] >> (row % 8) & 1 == 1),
+                None => BooleanBuffer::new(Buffer::from_slice_ref(valid), 0, rows),
+            })
+        });
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        let mut plane = || integers::decode::<i64>(input, rows, positions).into_iter();
+        match self.layout {
+            Layout::Bool => {
+                let values = integers::decode::<u8>(input, rows, positions);
+                Arc::new(BooleanArray::new(mask_of(&values, |value| value != 0), nulls))
+            }
+            Layout::I16 => primitive::<Int16Type>(integers::decode(input, rows, positions), nulls),
+            Layout::I32 => primitive::<Int32Type>(integers::decode(input, rows, positions), nulls),
+            Layout::I64 => primitive::<Int64Type>(integers::decode(input, rows, positions), nulls),
+            Layout::F32 => primitive::<Float32Type>(plane().map(|bits| f32::from_bits(bits as u32)).collect(), nulls),
+            Layout::F64 => primitive::<Float64Type>(plane().map(|bits| f64::from_bits(bits as u64)).collect(), nulls),
+            Layout::I128 => {
+                let values = plane().zip(plane()).map(|(low, excess)| join_halves(low, excess));
+                primitive::<Decimal128Type>(values.collect(), nulls)
+            }
+            Layout::Numeric => {
+                let join = |((low, excess), scale)| Numeric { mantissa: join_halves(low, excess), scale: scale as u8 };
+                let values = plane().zip(plane()).zip(plane()).map(join).map(Numeric::pack);
+                primitive::<Decimal256Type>(values.collect(), nulls)
+            }
+            Layout::Interval => {
+                let join = |((months, days), micros)| IntervalMonthDayNano::new(months as i32, days as i32, micros);
+                primitive::<IntervalMonthDayNanoType>(plane().zip(plane()).zip(plane()).map(join).collect(), nulls)
+            }
+            Layout::Text | Layout::Bytes => text::decode(self, input, positions, nulls),
+        }
+    }
+
+    fn decode_zone(&self, rows: usize) -> ArrayRef {
+        let value = self.zone.min;
+        match self.layout {
+            layout if !self.zone.has_values() => new_null_array(&layout.data_type(), rows),
+            Layout::Bool if value == 0 => Arc::new(BooleanArray::new(BooleanBuffer::new_unset(rows), None)),
+            Layout::Bool => Arc::new(BooleanArray::new(BooleanBuffer::new_set(rows), None)),
+            Layout::I16 => primitive::<Int16Type>(vec![value as i16; rows], None),
+            Layout::I32 => primitive::<Int32Type>(vec![value as i32; rows], None),
+            _ => primitive::<Int64Type>(vec![value; rows], None),
+        }
+    }
+}
+
+fn primitive<T: ArrowPrimitiveType>(values: Vec<T::Native>, nulls: Option<NullBuffer>) -> ArrayRef {
+    Arc::new(PrimitiveArray::<T>::new(values.into(), nulls))
+}

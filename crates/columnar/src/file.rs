@@ -1,0 +1,117 @@
+//! A file as the rest of a segment knows it: a summary in memory, and bytes somewhere else.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use model::{ColumnNumber, Result, SqlError, Type};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::zone::Zone;
+
+/// Where a file's bytes are: on disk, or inline in the log.
+pub trait FileBytes: Send + Sync {
+    /// Unique in this process and never reused for other bytes: the key for caches.
+    fn cache_key(&self) -> u64;
+    /// Fills `buffer`, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()>;
+    /// Called when these bytes could not be read or failed their checksum: fetches the other copy's, blocking.
+    /// The reader checks those too.
+    fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes>;
+}
+
+/// What the log records about a file, and a segment keeps in memory for each: small, and enough to skip the file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileSummary {
+    pub rows: u32,
+    pub bytes: u64,
+    pub(crate) footer: Extent,
+    pub(crate) columns: Box<[ColumnSummary]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ColumnSummary {
+    pub number: ColumnNumber,
+    pub ty: Type,
+    pub zone: Zone,
+}
+
+impl FileSummary {
+    /// The file's columns, in the order in which they were written.
+    pub fn columns(&self) -> Vec<(ColumnNumber, Type)> {
+        self.columns.iter().map(|column| (column.number, column.ty)).collect()
+    }
+
+    /// Where a column is among the file's, unless it was added to the table later.
+    pub(crate) fn position(&self, number: ColumnNumber) -> Option<usize> {
+        self.columns.iter().position(|column| column.number == number)
+    }
+}
+
+/// A file as one snapshot sees it.
+#[derive(Clone)]
+pub struct VisibleFile {
+    pub summary: Arc<FileSummary>,
+    pub bytes: Arc<dyn FileBytes>,
+    pub deleted: Option<Arc<RoaringBitmap>>,
+}
+
+impl VisibleFile {
+    pub fn live_rows(&self) -> u64 {
+        u64::from(self.summary.rows).saturating_sub(self.deleted.as_ref().map_or(0, |deleted| deleted.len()))
+    }
+}
+
+/// A stretch of a file, and the checksum that its bytes must have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    pub offset: u32,
+    pub length: u32,
+    checksum: u32,
+}
+
+impl Extent {
+    pub fn of(offset: usize, bytes: &[u8]) -> Result<Extent> {
+        let offset = Extent::offset_of(offset, bytes.len())?;
+        Ok(Extent { offset, length: bytes.len() as u32, checksum: checksum(bytes) })
+    }
+
+    /// Narrows the offset of some bytes, provided that their end fits too.
+    pub fn offset_of(offset: usize, length: usize) -> Result<u32> {
+        match u32::try_from(offset + length) {
+            Ok(_) => Ok(offset as u32),
+            Err(_) => Err(SqlError::internal("a column file grew past 4 GB")),
+        }
+    }
+
+    pub fn end(self) -> u32 {
+        self.offset + self.length
+    }
+
+    pub fn read(self, file: &dyn FileBytes) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; self.length as usize];
+        // What could not be read fails its checksum, and is then fetched from the other copy.
+        let _ = file.read_at(self.offset.into(), &mut bytes);
+        self.check_or_replace(file, &mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// Leaves `bytes` as they were written, or fails.
+    pub fn check_or_replace(self, file: &dyn FileBytes, bytes: &mut [u8]) -> Result<()> {
+        if checksum(bytes) == self.checksum {
+            return Ok(());
+        }
+        let other = file.read_other_copy(self.offset.into(), bytes.len())?;
+        if other.len() != bytes.len() || checksum(&other) != self.checksum {
+            let message = format!("invalid block at offset {} of a table's file, on both copies", self.offset);
+            return Err(SqlError::corrupted(message));
+        }
+        bytes.copy_from_slice(&other);
+        Ok(())
+    }
+}
+
+fn checksum(bytes: &[u8]) -> u32 {
+    xxh3_64(bytes) as u32
+}

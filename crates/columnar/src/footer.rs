@@ -1,0 +1,139 @@
+//! A file's index of blocks, and the process's cache of those that were used lately.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{Array, ArrayRef, StringArray};
+use foldhash::HashMap;
+use model::{Result, SqlError};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::VisibleFile;
+use crate::encoding::SymbolTable;
+use crate::file::Extent;
+use crate::zone::Zone;
+
+/// The footer's first byte. It covers the whole file.
+const FORMAT_VERSION: u8 = 1;
+/// At 40 bytes for each column of a block, enough for 1.6 billion values.
+const CACHE_BYTES: usize = 16 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Footer {
+    /// The first row of each block, and then the number of rows.
+    pub block_starts: Vec<u32>,
+    /// In the order of the summary's.
+    pub columns: Vec<ColumnIndex>,
+    /// A file of one block has none: its rows are cheaper to keep, and nearly as cheap to read.
+    pub sketch: Option<Extent>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ColumnIndex {
+    pub blocks: Vec<BlockEntry>,
+    /// What the codes in the column's blocks stand for.
+    #[serde(with = "strings")]
+    pub dictionary: Option<ArrayRef>,
+    pub symbols: Option<SymbolTable>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct BlockEntry {
+    pub zone: Zone,
+    /// Empty if the zone says all there is to say.
+    pub extent: Extent,
+}
+
+impl Footer {
+    pub fn blocks(&self) -> usize {
+        self.block_starts.len() - 1
+    }
+
+    pub fn block_rows(&self, block: usize) -> u32 {
+        self.block_starts[block + 1] - self.block_starts[block]
+    }
+
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        postcard::to_extend(self, vec![FORMAT_VERSION]).map_err(|error| SqlError::internal(error.to_string()))
+    }
+
+    pub fn cached(file: &VisibleFile) -> Option<Arc<Footer>> {
+        CACHE.lock().get(file.bytes.cache_key())
+    }
+
+    pub fn load(file: &VisibleFile) -> Result<Arc<Footer>> {
+        if let Some(footer) = Footer::cached(file) {
+            return Ok(footer);
+        }
+        let footer = Arc::new(Footer::read(file)?);
+        CACHE.lock().insert(file.bytes.cache_key(), footer.clone());
+        Ok(footer)
+    }
+
+    fn read(file: &VisibleFile) -> Result<Footer> {
+        match file.summary.footer.read(&*file.bytes)?.split_first() {
+            Some((&FORMAT_VERSION, body)) => postcard::from_bytes(body)
+                .map_err(|error| SqlError::corrupted(format!("invalid footer in a table's file: {error}"))),
+            _ => Err(SqlError::corrupted("a table's file has a format that this version of Ledgerline cannot read")),
+        }
+    }
+
+    fn held_bytes(&self) -> usize {
+        let column = |column: &ColumnIndex| {
+            size_of::<ColumnIndex>()
+                + column.blocks.capacity() * size_of::<BlockEntry>()
+                + column.dictionary.as_ref().map_or(0, |values| values.get_array_memory_size())
+                + column.symbols.as_ref().map_or(0, |_| SymbolTable::HELD_BYTES)
+        };
+        2 * size_of::<Footer>() + size_of_val(&*self.block_starts) + self.columns.iter().map(column).sum::<usize>()
+    }
+}
+
+static CACHE: LazyLock<Mutex<Cache>> = LazyLock::new(Mutex::default);
+
+/// Two generations, each of half the budget. When the young one fills, whatever was not used during its time is dropped.
+#[derive(Default)]
+struct Cache {
+    young: HashMap<u64, Arc<Footer>>,
+    young_bytes: usize,
+    old: HashMap<u64, Arc<Footer>>,
+}
+
+impl Cache {
+    fn get(&mut self, key: u64) -> Option<Arc<Footer>> {
+        if let Some(footer) = self.young.get(&key) {
+            return Some(footer.clone());
+        }
+        let footer = self.old.remove(&key)?;
+        self.insert(key, footer.clone());
+        Some(footer)
+    }
+
+    fn insert(&mut self, key: u64, footer: Arc<Footer>) {
+        let bytes = footer.held_bytes();
+        if self.young_bytes + bytes > CACHE_BYTES / 2 {
+            self.old = std::mem::take(&mut self.young);
+            self.young_bytes = 0;
+        }
+        self.young_bytes += bytes;
+        self.young.insert(key, footer);
+    }
+}
+
+/// Stores a `StringArray` without NULLs as a list of strings.
+mod strings {
+    use arrow::array::AsArray;
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(array: &Option<ArrayRef>, serializer: S) -> Result<S::Ok, S::Error> {
+        let strings = array.as_ref().map(|array| array.as_string::<i32>().iter().flatten().collect::<Vec<_>>());
+        strings.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<ArrayRef>, D::Error> {
+        let strings = Option::<Vec<&str>>::deserialize(deserializer)?;
+        Ok(strings.map(|strings| Arc::new(StringArray::from_iter_values(strings)) as ArrayRef))
+    }
+}

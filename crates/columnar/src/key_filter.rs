@@ -1,0 +1,325 @@
+//! A summary of a join's build keys, with which a scan skips blocks and rows that cannot match.
+//!
+//! It always has the keys' range. Within that it has an exact bitmap if they are dense, a Bloom filter if they are
+//! not, and nothing more if there are too many for either.
+//!
+//! Invariant: it lets through every value that equals a key that was inserted in it or in one merged with it.
+
+use std::borrow::Cow;
+
+use arrow::array::{Array, AsArray};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{Int16Type, Int32Type};
+use model::Layout;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::encoding::Strings;
+use crate::mask::{and_not_null, mask_of};
+use crate::zone::{Verdict, Zone, bounds, order_keys, without_nulls};
+
+/// Up to this many keys are also kept as a list, which prunes blocks better than a Bloom filter can.
+const MAX_LISTED: usize = 512;
+/// A bitmap of this many words is worth having however few keys it holds.
+const SMALL_BITMAP_WORDS: usize = 4096;
+/// The most words of a bitmap that are looked at to judge one zone.
+const MAX_JUDGED_WORDS: usize = 256;
+const BLOOM_BITS_PER_KEY: usize = 16;
+
+/// Gathers a join's build keys. It never holds more than about `max_bytes`, which its owner accounts for.
+pub struct KeyFilterBuilder {
+    filter: KeyFilter,
+    /// Members that are not in the filter yet. If these are all there are, it can be made just large enough.
+    waiting: Vec<i64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyFilter {
+    /// Whether a key's member is its hash, as a string's is, or its order key.
+    hashed: bool,
+    /// A power of two.
+    max_words: usize,
+    /// Of order keys. `min` is above `max` while there are none.
+    min: i64,
+    max: i64,
+    members: Members,
+    /// Every order key, ascending, if there are few.
+    listed: Option<Vec<i64>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Members {
+    None,
+    /// Member `m` is bit `m % 64` of word `m / 64 - first_word`.
+    Bitmap {
+        first_word: i64,
+        words: Vec<u64>,
+    },
+    /// A member sets four bits of one word. The words number a power of two, and the low bits of a hash choose among
+    /// them, so a filter can be halved by folding it and doubled by repeating it.
+    Bloom(Vec<u64>),
+    Any,
+}
+
+impl KeyFilterBuilder {
+    /// A good `max_bytes`.
+    pub const DEFAULT_BYTES: usize = 512 << 10;
+
+    pub fn new(layout: Layout, max_bytes: usize) -> Self {
+        let filter = KeyFilter {
+            hashed: matches!(layout, Layout::Text | Layout::Bytes),
+            max_words: 1 << (max_bytes / 8).max(1).ilog2(),
+            min: i64::MAX,
+            max: i64::MIN,
+            members: Members::None,
+            listed: Some(Vec::new()),
+        };
+        Self { filter, waiting: Vec::new() }
+    }
+
+    /// Takes keys as they are, not `comparable`. NULLs are ignored: a join in which NULLs match must not filter.
+    pub fn insert(&mut self, keys: &dyn Array) {
+        let ordered = without_nulls(order_keys(keys), keys);
+        self.filter.widen(bounds(&ordered), Some(&ordered));
+        if !matches!(self.filter.members, Members::Any) {
+            self.wait(&if self.filter.hashed { without_nulls(hashes(keys), keys) } else { ordered });
+        }
+    }
+
+    pub fn merge(&mut self, other: KeyFilterBuilder) {
+        self.filter.merge(&other.filter);
+        self.wait(&other.waiting);
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.filter.held_bytes() + 8 * self.waiting.capacity()
+    }
+
+    /// `shares` is how many filters like this one will be merged: the number of sites, or 1.
+    pub fn finish(mut self, shares: usize) -> KeyFilter {
+        let all_waiting = matches!(self.filter.members, Members::None);
+        self.filter.add(&self.waiting, all_waiting.then_some(self.waiting.len() * shares));
+        if let Members::Bloom(words) = &mut self.filter.members {
+            // Sixteen bits for each key leave a fifth of them set.
+            while words.len() > 1 && fill(words) * 2.0 * (shares as f64) < 0.2 {
+                let upper = words.split_off(words.len() / 2);
+                words.iter_mut().zip(upper).for_each(|(word, upper)| *word |= upper);
+            }
+            words.shrink_to_fit();
+        }
+        self.filter
+    }
+
+    fn wait(&mut self, members: &[i64]) {
+        self.waiting.extend_from_slice(members);
+        if self.waiting.len() > self.filter.max_words / 4 {
+            self.filter.add(&self.waiting, None);
+            self.waiting.clear();
+        }
+    }
+}
+
+impl KeyFilter {
+    /// Lets through whatever either did.
+    pub fn merge(&mut self, other: &KeyFilter) {
+        self.widen((other.min, other.max), other.listed.as_deref());
+        match (&self.members, &other.members) {
+            (_, Members::None) | (Members::Any, _) => {}
+            (Members::None, _) | (_, Members::Any) => self.members = other.members.clone(),
+            (Members::Bitmap { .. }, Members::Bitmap { .. }) => self.make_room(None),
+            (_, Members::Bloom(theirs)) => self.become_bloom(theirs.len()),
+            (Members::Bloom(_), Members::Bitmap { .. }) => {}
+        }
+        self.members.absorb(&other.members);
+        self.give_up_if_full();
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        let words = match &self.members {
+            Members::Bitmap { words, .. } | Members::Bloom(words) => words.capacity(),
+            Members::None | Members::Any => 0,
+        };
+        8 * (words + self.listed.as_ref().map_or(0, Vec::capacity))
+    }
+
+    /// Takes in the range of some order keys, and the keys themselves if they are known.
+    fn widen(&mut self, (min, max): (i64, i64), keys: Option<&[i64]>) {
+        (self.min, self.max) = (self.min.min(min), self.max.max(max));
+        self.listed = self.listed.take().zip(keys).and_then(|(mut listed, keys)| {
+            for &key in keys {
+                match listed.binary_search(&key) {
+                    Ok(_) => {}
+                    Err(_) if listed.len() == MAX_LISTED => return None,
+                    Err(place) => listed.insert(place, key),
+                }
+            }
+            Some(listed)
+        });
+    }
+
+    /// Adds members that are already within the range. `total` is how many there will be in the end, if that is known.
+    fn add(&mut self, members: &[i64], total: Option<usize>) {
+        if !members.is_empty() {
+            self.make_room(total);
+            self.members.insert(members.iter().copied());
+            self.give_up_if_full();
+        }
+    }
+
+    /// Leaves a set that can take any member within the range.
+    fn make_room(&mut self, total: Option<usize>) {
+        let (first_word, span) = (self.min >> 6, ((self.max >> 6) - (self.min >> 6)) as usize + 1);
+        let worthwhile = total.map_or(self.max_words, |total| (4 * total).max(SMALL_BITMAP_WORDS).min(self.max_words));
+        match &self.members {
+            Members::Bloom(_) | Members::Any => {}
+            Members::Bitmap { first_word: first, words } if (*first, words.len()) == (first_word, span) => {}
+            _ if !self.hashed && span <= worthwhile => {
+                self.replace_members(Members::Bitmap { first_word, words: vec![0; span] });
+            }
+            _ => {
+                let words = total.map_or(self.max_words, |total| (total * BLOOM_BITS_PER_KEY / 64).next_power_of_two());
+                self.become_bloom(words.max(64).min(self.max_words));
+            }
+        }
+    }
+
+    /// Leaves a Bloom filter of at least this size.
+    fn become_bloom(&mut self, words: usize) {
+        match &self.members {
+            Members::Bloom(mine) if mine.len() >= words => {}
+            Members::Any => {}
+            _ => self.replace_members(Members::Bloom(vec![0; words])),
+        }
+    }
+
+    fn replace_members(&mut self, mut members: Members) {
+        members.absorb(&self.members);
+        self.members = members;
+    }
+
+    fn give_up_if_full(&mut self) {
+        if matches!(&self.members, Members::Bloom(words) if fill(words) > 0.65) {
+            self.members = Members::Any;
+        }
+    }
+
+    /// `EveryRow` means only that testing the rows would reject none.
+    pub(crate) fn judge(&self, zone: Zone) -> Verdict {
+        let (low, high) = (zone.min.max(self.min), zone.max.min(self.max));
+        let none_listed =
+            |keys: &Vec<i64>| keys.get(keys.partition_point(|&key| key < low)).is_none_or(|&key| key > high);
+        if low > high || self.listed.as_ref().is_some_and(none_listed) {
+            return Verdict::NoRow;
+        }
+        let within =
+            if (low, high, 0) == (zone.min, zone.max, zone.nulls) { Verdict::EveryRow } else { Verdict::Unknown };
+        match &self.members {
+            Members::Bitmap { first_word, words } if ((high >> 6) - (low >> 6)) < MAX_JUDGED_WORDS as i64 => {
+                let (mut any, mut all) = (false, true);
+                for word in low >> 6..=high >> 6 {
+                    let from_low = if word == low >> 6 { u64::MAX << (low & 63) } else { u64::MAX };
+                    let to_high = if word == high >> 6 { u64::MAX >> (63 - (high & 63)) } else { u64::MAX };
+                    let found = words.get((word - first_word) as usize).map_or(0, |word| word & from_low & to_high);
+                    (any, all) = (any || found != 0, all && found == from_low & to_high);
+                    if any && !all {
+                        return Verdict::Unknown;
+                    }
+                }
+                if any { within } else { Verdict::NoRow }
+            }
+            Members::Any => within,
+            _ => Verdict::Unknown,
+        }
+    }
+
+    /// Whether a test is one look-up in a bitmap, or less.
+    pub(crate) fn is_cheap(&self) -> bool {
+        !self.hashed && !matches!(self.members, Members::Bloom(_))
+    }
+
+    /// The rows that may equal a key.
+    pub fn select(&self, array: &dyn Array) -> BooleanBuffer {
+        let mask = match Layout::of(array) {
+            Layout::I16 => self.select_members(array.as_primitive::<Int16Type>().values()),
+            Layout::I32 => self.select_members(array.as_primitive::<Int32Type>().values()),
+            _ if self.hashed && matches!(self.members, Members::Bloom(_)) => self.select_members(&hashes(array)),
+            _ => self.select_members(&order_keys(array)),
+        };
+        and_not_null(mask, array)
+    }
+
+    fn select_members<T: Copy + Into<i64>>(&self, values: &[T]) -> BooleanBuffer {
+        match &self.members {
+            Members::None => BooleanBuffer::new_unset(values.len()),
+            Members::Any => mask_of(values, |value| (self.min..=self.max).contains(&value.into())),
+            Members::Bitmap { first_word, words } => {
+                let Some(last) = words.len().checked_sub(1) else { return BooleanBuffer::new_unset(values.len()) };
+                mask_of(values, |value| {
+                    let member: i64 = value.into();
+                    let word = ((member >> 6) - first_word) as usize;
+                    (word <= last) & (words[word.min(last)] >> (member & 63) & 1 == 1)
+                })
+            }
+            Members::Bloom(words) => mask_of(values, |value| {
+                let (word, bits) = bloom_bits(value.into(), words.len());
+                words[word] & bits == bits
+            }),
+        }
+    }
+}
+
+impl Members {
+    fn insert(&mut self, members: impl Iterator<Item = i64>) {
+        match self {
+            Members::Bitmap { first_word, words } => {
+                members.for_each(|member| words[((member >> 6) - *first_word) as usize] |= 1 << (member & 63));
+            }
+            Members::Bloom(words) => {
+                let length = words.len();
+                members.map(|member| bloom_bits(member, length)).for_each(|(word, bits)| words[word] |= bits);
+            }
+            Members::Any => {}
+            Members::None => unreachable!("room was made first"),
+        }
+    }
+
+    /// Takes in a set that there is room for.
+    fn absorb(&mut self, other: &Members) {
+        match (self, other) {
+            (_, Members::None) | (Members::Any, _) => {}
+            (Members::Bitmap { first_word, words }, Members::Bitmap { first_word: their_first, words: theirs }) => {
+                let words = &mut words[(their_first - *first_word) as usize..];
+                words.iter_mut().zip(theirs).for_each(|(word, theirs)| *word |= theirs);
+            }
+            (Members::Bloom(words), Members::Bloom(theirs)) => {
+                words.iter_mut().zip(theirs.iter().cycle()).for_each(|(word, theirs)| *word |= theirs);
+            }
+            (bloom @ Members::Bloom(_), Members::Bitmap { first_word, words }) => {
+                let used = words.iter().zip(*first_word..).filter(|(bits, _)| **bits != 0);
+                bloom.insert(used.flat_map(|(bits, word)| {
+                    (0..64).filter(move |bit| bits >> bit & 1 == 1).map(move |bit| word << 6 | bit)
+                }));
+            }
+            _ => unreachable!("room was made first"),
+        }
+    }
+}
+
+fn hashes(strings: &dyn Array) -> Cow<'static, [i64]> {
+    Strings::map(strings, |bytes| xxh3_64(bytes) as i64).into()
+}
+
+/// A member's word, and its bits in that word.
+#[inline]
+fn bloom_bits(member: i64, words: usize) -> (usize, u64) {
+    let product = u128::from(member as u64 ^ 0x2d35_8dcc_aa6c_78a5) * 0x9e37_79b9_7f4a_7c15;
+    let hash = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let bit = |shift: u32| 1u64 << (hash >> shift & 63);
+    ((hash >> 16) as usize & (words - 1), bit(58) | bit(52) | bit(46) | bit(40))
+}
+
+/// The fraction of bits that are set, judged by the first words.
+fn fill(words: &[u64]) -> f64 {
+    let sample = &words[..words.len().min(4096)];
+    f64::from(sample.iter().map(|word| word.count_ones()).sum::<u32>()) / (64 * sample.len()) as f64
+}

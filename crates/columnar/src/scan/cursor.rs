@@ -1,0 +1,227 @@
+//! One worker's part of a scan: takes morsels, and turns each block into the rows that pass.
+//!
+//! Invariant: it holds a read buffer and a decoded block for each column, and less than a batch of finished rows,
+//! all on the query's account.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
+use arrow::compute::take;
+use memory::Reservation;
+use model::batch::{BATCH_ROWS, TextDictionary};
+use model::{Batch, Layout, Result, Value};
+
+use super::filter::FilterState;
+use super::output::Output;
+use super::reader::{Ahead, BlockReader};
+use super::selection::Selection;
+use super::{Morsel, Origin, Scan};
+use crate::zone::Verdict;
+
+/// What the read buffers of all columns may hold together, unless single blocks are larger.
+const READ_BYTES: usize = 192 << 10;
+const MAX_COLUMN_READ_BYTES: usize = 48 << 10;
+/// How many blocks or footers one call looks at, at most.
+const STEPS_PER_CALL: usize = 32;
+
+pub struct ScanCursor {
+    scan: Arc<Scan>,
+    morsel: Option<Morsel>,
+    /// How many of the morsel's blocks are done.
+    done: usize,
+    columns: Vec<ColumnState>,
+    /// In the order in which they are tried.
+    filters: Vec<FilterState>,
+    output: Output,
+    reservation: Reservation,
+}
+
+#[derive(Default)]
+struct ColumnState {
+    reader: BlockReader,
+    /// Every row of the current block, if a filter needed that.
+    whole: Option<ArrayRef>,
+    /// The column's value repeated, where a file does not hold it.
+    constant: Option<ArrayRef>,
+}
+
+/// The block that a cursor is at.
+struct Place<'a> {
+    scan: &'a Scan,
+    morsel: &'a Morsel,
+    block: u32,
+    ahead: Ahead<'a>,
+}
+
+impl ScanCursor {
+    pub(super) fn new(scan: Arc<Scan>) -> Self {
+        Self {
+            morsel: None,
+            done: 0,
+            columns: scan.columns.iter().map(|_| ColumnState::default()).collect(),
+            filters: scan.filters.iter().enumerate().map(|(i, filter)| FilterState::new(i, filter)).collect(),
+            output: Output::default(),
+            reservation: scan.memory.reservation(),
+            scan,
+        }
+    }
+
+    /// Does a bounded amount of work. A batch without rows means "still working", and `None` is the end.
+    #[allow(clippy::should_implement_trait)]
+    pub fn next(&mut self) -> Result<Option<Batch>> {
+        for _ in 0..STEPS_PER_CALL {
+            if self.output.is_ready() {
+                break;
+            }
+            if self.morsel.as_ref().is_some_and(|morsel| self.done < morsel.blocks.len()) {
+                let piece = self.scan_block()?;
+                if let Some(batch) = self.output.push(piece)? {
+                    return Ok(Some(batch));
+                }
+            } else if !self.begin_morsel()? {
+                return self.output.take();
+            }
+        }
+        if self.output.is_ready() {
+            return self.output.take();
+        }
+        let layouts: Vec<Layout> =
+            self.scan.output.iter().map(|&column| self.scan.columns[column].0.layout()).collect();
+        Ok(Some(Batch::empty(&layouts)))
+    }
+
+    fn begin_morsel(&mut self) -> Result<bool> {
+        (self.morsel, self.done) = (self.scan.take_morsel()?, 0);
+        let Some(morsel) = &self.morsel else {
+            self.columns.clear();
+            self.reservation.require(0)?;
+            return Ok(false);
+        };
+        self.columns.iter_mut().for_each(|column| column.reader.forget());
+        let movable = self.scan.filters.iter().take_while(|filter| filter.movable).count();
+        self.filters[..movable].sort_by(|a, b| a.rank().total_cmp(&b.rank()));
+        let needed = self.bytes_needed(morsel);
+        if needed > self.reservation.size() {
+            self.reservation.require(needed)?;
+        }
+        Ok(true)
+    }
+
+    fn read_bytes(&self) -> usize {
+        (READ_BYTES / self.columns.len().max(1)).min(MAX_COLUMN_READ_BYTES)
+    }
+
+    fn bytes_needed(&self, morsel: &Morsel) -> usize {
+        let blocks = || morsel.blocks.iter().map(|&block| block as usize);
+        let rows = blocks().map(|block| morsel.footer.block_rows(block) as usize).max().unwrap_or(0);
+        let column = |(stored, (ty, _)): (&Option<usize>, &(model::Type, _))| {
+            let entries = stored.map(|position| &morsel.footer.columns[position].blocks);
+            let lengths =
+                || entries.into_iter().flat_map(|all| blocks().map(|block| all[block].extent.length as usize));
+            let largest = lengths().max().unwrap_or(0);
+            let buffer = lengths().sum::<usize>().min(self.read_bytes()).max(largest);
+            // Compressed text comes to about a third of its size.
+            buffer + ty.layout().width().map_or(4 * rows + 3 * largest, |width| width * rows)
+        };
+        morsel.stored.iter().zip(&self.scan.columns).map(column).sum()
+    }
+
+    /// The rows of the next block that pass, if any do.
+    fn scan_block(&mut self) -> Result<Option<Batch>> {
+        let (scan, morsel) = (&*self.scan, self.morsel.as_ref().expect("a morsel has begun"));
+        let block = morsel.blocks[self.done];
+        self.done += 1;
+        let ahead = Ahead { blocks: &morsel.blocks[self.done..], bytes: self.read_bytes() };
+        let place = Place { scan, morsel, block, ahead };
+
+        let mut selection =
+            Selection::live(place.first_row(), place.rows(), scan.files[morsel.file].deleted.as_deref());
+        for state in &mut self.filters {
+            let filter = &scan.filters[state.filter];
+            if selection.count() == 0 {
+                break;
+            }
+            if state.rests() || filter.zone_test.judge(&|column| place.zone(column)) == Verdict::EveryRow {
+                continue;
+            }
+            if !filter.prefers_whole_block(selection.share()) {
+                selection.narrow();
+            }
+            let before = selection.count();
+            let input = place.decode(&mut self.columns, &filter.columns, &selection)?;
+            selection.keep(state.select(filter, &input)?);
+            state.record(filter, before, selection.count());
+        }
+        selection.narrow();
+        let piece = (selection.count() > 0).then(|| place.decode(&mut self.columns, &scan.output, &selection));
+        for column in &mut self.columns {
+            column.whole = None;
+            column.reader.pass_over(block);
+        }
+        piece.transpose()
+    }
+}
+
+impl Place<'_> {
+    fn first_row(&self) -> u32 {
+        self.morsel.footer.block_starts[self.block as usize]
+    }
+
+    fn rows(&self) -> u32 {
+        self.morsel.footer.block_rows(self.block as usize)
+    }
+
+    fn zone(&self, column: usize) -> crate::zone::Zone {
+        let file_zone = |position: usize| self.morsel.footer.columns[position].blocks[self.block as usize].zone;
+        self.scan.zone(&self.morsel.stored, column, self.rows(), file_zone)
+    }
+
+    /// Some of the scan's columns, at the selection's positions if it has them and otherwise whole.
+    fn decode(&self, states: &mut [ColumnState], columns: &[usize], selection: &Selection) -> Result<Batch> {
+        let positions = selection.positions();
+        let array = |&column: &usize| {
+            let state = &mut states[column];
+            Ok(match (&state.whole, positions) {
+                (Some(whole), None) => whole.clone(),
+                (Some(whole), Some(positions)) => take(whole, &UInt32Array::new(positions.clone(), None), None)?,
+                (None, Some(positions)) => self.decode_column(state, column, Some(positions))?,
+                (None, None) => {
+                    let whole = self.decode_column(state, column, None)?;
+                    state.whole.insert(whole).clone()
+                }
+            })
+        };
+        let arrays = columns.iter().map(array).collect::<Result<_>>()?;
+        Ok(Batch::new(arrays, positions.map_or(self.rows() as usize, |positions| positions.len())))
+    }
+
+    fn decode_column(&self, state: &mut ColumnState, column: usize, positions: Option<&[u32]>) -> Result<ArrayRef> {
+        let Morsel { file, footer, stored, .. } = self.morsel;
+        Ok(match self.scan.origin(stored, column) {
+            Origin::File(position) => {
+                state.reader.read(&self.scan.files[*file], footer, position, self.block, self.ahead)?.decode(positions)
+            }
+            Origin::Constant(value) => {
+                let rows = positions.map_or(self.rows() as usize, <[u32]>::len);
+                let known = state.constant.take().filter(|known| known.len() >= rows);
+                let constant = known.unwrap_or_else(|| repeat(value, self.scan.columns[column].0.layout(), rows));
+                state.constant.insert(constant).slice(0, rows)
+            }
+            Origin::RowId => {
+                let id = |row: u32| (*file as i64) << 32 | i64::from(self.first_row() + row);
+                Arc::new(match positions {
+                    Some(positions) => Int64Array::from_iter_values(positions.iter().map(|&row| id(row))),
+                    None => Int64Array::from_iter_values((0..self.rows()).map(id)),
+                })
+            }
+        })
+    }
+}
+
+/// At least `rows` of a value.
+fn repeat(value: &Value, layout: Layout, rows: usize) -> ArrayRef {
+    match value {
+        Value::Text(_) => Arc::new(TextDictionary::new(vec![0; BATCH_ROWS].into(), value.repeat(layout, 1))),
+        _ => value.repeat(layout, rows),
+    }
+}

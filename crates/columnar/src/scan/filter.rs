@@ -1,0 +1,226 @@
+//! A scan's conditions as tests of rows, and the order in which a cursor tries them.
+//!
+//! Invariant: a filter that can fail, or is volatile, sees only live rows that passed every filter before it in the
+//! plan. The others are tried first, in whatever order has been rejecting rows most cheaply.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Int16Type, Int32Type, Int64Type, UInt32Type};
+use expr::{Column, ColumnId, Context, Evaluator, Expr};
+use model::batch::TextDictionary;
+use model::{Batch, Layout, Result, SqlError};
+
+use super::prune::{KeyRanges, ZoneTest};
+use crate::KeyFilter;
+use crate::mask::{and_not_null, mask_of};
+
+/// Each range is a pass over the column. Longer lists are left to the evaluator.
+const MAX_RANGES: usize = 6;
+/// A run-time filter is judged after this many rows, and if it let most through it rests for some blocks.
+const TRIAL_ROWS: f32 = 16384.0;
+const RESTING_BLOCKS: u32 = 64;
+
+pub(super) struct Filter {
+    pub zone_test: ZoneTest,
+    /// The scan's columns that it reads, in the order in which `select` wants them.
+    pub columns: Vec<usize>,
+    /// Whether it may be run early, and on rows that were already rejected.
+    pub movable: bool,
+    test: RowTest,
+}
+
+enum RowTest {
+    Ranges(KeyRanges),
+    Keys(Arc<KeyFilter>),
+    Expression(Evaluator),
+}
+
+impl Filter {
+    /// The movable filters come first.
+    pub fn compile(
+        conditions: &[Expr],
+        key_filters: Vec<(ColumnId, Arc<KeyFilter>)>,
+        columns: &[Column],
+        context: &Context,
+    ) -> Result<Vec<Filter>> {
+        let ids: Vec<ColumnId> = columns.iter().map(|column| column.id).collect();
+        let mut filters: Vec<Filter> = Vec::new();
+        for condition in conditions.iter().cloned().flat_map(Expr::into_conjuncts) {
+            match ZoneTest::of(&condition, &ids) {
+                ZoneTest::Within(mut ranges) if is_native(&ranges, columns) => {
+                    // The two ends of a BETWEEN are one test.
+                    let same_column = |filter: &mut Filter| filter.ranges().is_some_and(|r| r.column == ranges.column);
+                    let earlier: Vec<Filter> = filters.extract_if(.., same_column).collect();
+                    earlier.iter().filter_map(Filter::ranges).for_each(|earlier| ranges.intersect(earlier));
+                    let zone_test = ZoneTest::Within(ranges.clone());
+                    filters.push(Filter {
+                        zone_test,
+                        columns: vec![ranges.column],
+                        movable: true,
+                        test: RowTest::Ranges(ranges),
+                    });
+                }
+                zone_test => {
+                    let inputs: Vec<ColumnId> = condition.columns().into_iter().collect();
+                    filters.push(Filter {
+                        zone_test,
+                        columns: inputs.iter().map(|id| position(columns, *id)).collect::<Result<_>>()?,
+                        movable: !condition.can_fail() && !condition.is_volatile(),
+                        test: RowTest::Expression(Evaluator::new(&condition, &inputs, context)?),
+                    });
+                }
+            }
+        }
+        for (id, filter) in key_filters {
+            let column = position(columns, id)?;
+            let zone_test = ZoneTest::Keys { column, filter: filter.clone() };
+            filters.push(Filter { zone_test, columns: vec![column], movable: true, test: RowTest::Keys(filter) });
+        }
+        filters.sort_by_key(|filter| !filter.movable);
+        Ok(filters)
+    }
+
+    fn ranges(&self) -> Option<&KeyRanges> {
+        if let RowTest::Ranges(ranges) = &self.test { Some(ranges) } else { None }
+    }
+
+    /// Roughly the nanoseconds that a row takes, decoding included.
+    fn cost(&self) -> f32 {
+        match &self.test {
+            RowTest::Ranges(ranges) => 0.3 + 0.1 * ranges.ranges.len() as f32,
+            RowTest::Keys(filter) if filter.is_cheap() => 1.0,
+            RowTest::Keys(_) => 2.5,
+            RowTest::Expression(_) => 1.0 + 2.0 * self.columns.len() as f32,
+        }
+    }
+
+    /// Whether testing a whole block beats picking out the rows that are left first, when this share of them is.
+    pub fn prefers_whole_block(&self, share_left: f32) -> bool {
+        self.movable && (1.0 - share_left) * self.cost() < 1.5 * share_left
+    }
+
+    fn select(&self, input: &Batch) -> Result<BooleanBuffer> {
+        Ok(match &self.test {
+            RowTest::Expression(evaluator) => evaluator.select(input)?,
+            RowTest::Keys(filter) => filter.select(input.column(0)),
+            RowTest::Ranges(KeyRanges { ranges, .. }) => match Layout::of(input.column(0)) {
+                Layout::I16 => within::<Int16Type>(input.column(0), ranges, i16::MIN, i16::MAX),
+                Layout::I32 => within::<Int32Type>(input.column(0), ranges, i32::MIN, i32::MAX),
+                _ => within::<Int64Type>(input.column(0), ranges, i64::MIN, i64::MAX),
+            },
+        })
+    }
+}
+
+pub(super) fn position(columns: &[Column], id: ColumnId) -> Result<usize> {
+    let position = columns.iter().position(|column| column.id == id);
+    position.ok_or_else(|| SqlError::internal(format!("a scan does not read column {}", id.0)))
+}
+
+fn is_native(ranges: &KeyRanges, columns: &[Column]) -> bool {
+    let layout = columns[ranges.column].ty.layout();
+    ranges.exact && ranges.ranges.len() <= MAX_RANGES && matches!(layout, Layout::I16 | Layout::I32 | Layout::I64)
+}
+
+/// Compares in the column's own width, whose limits are `min` and `max`.
+fn within<T>(array: &dyn Array, ranges: &[(i64, i64)], min: T::Native, max: T::Native) -> BooleanBuffer
+where
+    T: ArrowPrimitiveType<Native: Into<i64> + TryFrom<i64>>,
+{
+    let values = array.as_primitive::<T>().values();
+    let masks = ranges.iter().filter_map(|&(low, high)| {
+        let low = T::Native::try_from(low.max(min.into())).ok()?;
+        let high = T::Native::try_from(high.min(max.into())).ok()?;
+        Some(mask_of(values, |value| (low <= value) & (value <= high)))
+    });
+    and_not_null(masks.reduce(|a, b| &a | &b).unwrap_or_else(|| BooleanBuffer::new_unset(array.len())), array)
+}
+
+/// What one cursor has learned about one filter.
+pub(super) struct FilterState {
+    /// Its position among the scan's.
+    pub filter: usize,
+    cost: f32,
+    /// Recent counts: both are halved now and then.
+    tested: f32,
+    passed: f32,
+    resting_blocks: u32,
+    verdicts: Option<DictionaryVerdicts>,
+}
+
+/// A filter's answer for each entry of a dictionary, and for NULL.
+struct DictionaryVerdicts {
+    values: ArrayRef,
+    by_code: Vec<bool>,
+    for_null: bool,
+}
+
+impl FilterState {
+    pub fn new(position: usize, filter: &Filter) -> Self {
+        Self { filter: position, cost: filter.cost(), tested: 2.0, passed: 1.0, resting_blocks: 0, verdicts: None }
+    }
+
+    /// What it costs to reject one row.
+    pub fn rank(&self) -> f32 {
+        self.cost / (1.0 - self.passed / self.tested).max(0.001)
+    }
+
+    /// Whether to leave a run-time filter out for this block.
+    pub fn rests(&mut self) -> bool {
+        let rests = self.resting_blocks > 0;
+        self.resting_blocks -= u32::from(rests);
+        rests
+    }
+
+    pub fn select(&mut self, filter: &Filter, input: &Batch) -> Result<BooleanBuffer> {
+        match input.columns() {
+            [column] if filter.movable => match column.as_dictionary_opt::<UInt32Type>() {
+                Some(dictionary) => self.select_by_code(filter, dictionary),
+                None => filter.select(input),
+            },
+            _ => filter.select(input),
+        }
+    }
+
+    pub fn record(&mut self, filter: &Filter, tested: usize, passed: usize) {
+        self.tested += tested as f32;
+        self.passed += passed as f32;
+        if self.tested < TRIAL_ROWS {
+            return;
+        }
+        if let RowTest::Keys(keys) = &filter.test {
+            // The join will test these rows again, so the filter pays only through those that it rejects.
+            let useful_below = if keys.is_cheap() { 0.7 } else { 0.5 };
+            self.resting_blocks = if self.passed > useful_below * self.tested { RESTING_BLOCKS } else { 0 };
+        }
+        (self.tested, self.passed) = (self.tested / 2.0, self.passed / 2.0);
+    }
+
+    fn select_by_code(&mut self, filter: &Filter, dictionary: &TextDictionary) -> Result<BooleanBuffer> {
+        let values = dictionary.values();
+        let verdicts = match self.verdicts.take().filter(|known| Arc::ptr_eq(&known.values, values)) {
+            Some(known) => known,
+            None => DictionaryVerdicts {
+                values: values.clone(),
+                by_code: filter.select(&Batch::new(vec![values.clone()], values.len()))?.iter().collect(),
+                for_null: filter.select(&Batch::new(vec![new_null_array(&DataType::Utf8, 1)], 1))?.value(0),
+            },
+        };
+        let DictionaryVerdicts { by_code, for_null, .. } = self.verdicts.insert(verdicts);
+        self.cost = 0.6;
+        let codes = dictionary.keys().values();
+        let mask = if by_code.len() <= 32 {
+            // A shift is vectorised, where a look-up is not.
+            let bits = by_code.iter().rev().fold(0u32, |bits, &passes| bits << 1 | u32::from(passes));
+            mask_of(codes, |code| bits.wrapping_shr(code) & 1 == 1)
+        } else {
+            mask_of(codes, |code| by_code[code as usize])
+        };
+        Ok(match dictionary.nulls() {
+            Some(nulls) if *for_null => &mask | &!nulls.inner(),
+            _ => and_not_null(mask, dictionary),
+        })
+    }
+}

@@ -1,0 +1,249 @@
+//! Reads the rows of a table's files that pass a plan's filters, touching as little as it can.
+//!
+//! Zones rule out whole files and then blocks ([`prune`]). The blocks that are left are handed to the workers'
+//! cursors a few at a time, in stored order. For each, a [`cursor`] decodes the columns that its [`filter`]s need, and
+//! the other columns only at the rows that pass.
+
+mod cursor;
+mod filter;
+mod output;
+mod prune;
+mod reader;
+mod selection;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use expr::{Column, ColumnId, Context};
+use memory::Account;
+use model::catalog::TableColumn;
+use model::{ColumnNumber, Result, SegmentId, SqlError, Type, Value};
+use parking_lot::Mutex;
+use plan::logical::ScanColumn;
+
+pub use cursor::ScanCursor;
+use filter::Filter;
+pub(crate) use reader::BlockReader;
+
+use crate::footer::Footer;
+use crate::zone::{Verdict, Zone};
+use crate::{KeyFilter, VisibleFile};
+
+const MORSEL_BLOCKS: usize = 8;
+const MORSEL_ROWS: u64 = (MORSEL_BLOCKS * model::batch::BATCH_ROWS) as u64;
+
+/// What a scan reads, and what it outputs.
+pub struct ScanRequest<'a> {
+    pub files: Arc<[VisibleFile]>,
+    pub plan: &'a plan::physical::Scan,
+    /// Any of the plan's columns, in any order.
+    pub output: &'a [ColumnId],
+    pub segment: SegmentId,
+    pub context: &'a Context,
+    /// The run-time filters that are ready, with the scanned column of each. They reject NULLs.
+    pub key_filters: Vec<(ColumnId, Arc<KeyFilter>)>,
+    pub memory: &'a Account,
+}
+
+/// Shared by the workers of a pipeline.
+pub struct Scan {
+    files: Arc<[VisibleFile]>,
+    columns: Vec<(Type, Source)>,
+    /// Positions in `columns`.
+    output: Vec<usize>,
+    filters: Vec<Filter>,
+    memory: Account,
+    queue: Mutex<Queue>,
+}
+
+enum Source {
+    /// With the value that it has in files that lack it.
+    Stored(ColumnNumber, Value),
+    Constant(Value),
+    RowId,
+}
+
+/// Where one of the scan's columns comes from, in one file.
+#[derive(Clone, Copy)]
+enum Origin<'a> {
+    /// Its position among the file's columns.
+    File(usize),
+    Constant(&'a Value),
+    RowId,
+}
+
+#[derive(Default)]
+struct Queue {
+    files: VecDeque<QueuedFile>,
+    rows: u64,
+}
+
+struct QueuedFile {
+    position: usize,
+    /// The blocks that zones did not rule out and no cursor has taken, once the footer has been looked at.
+    blocks: Option<VecDeque<u32>>,
+    rows: u64,
+}
+
+/// Some blocks of one file.
+struct Morsel {
+    file: usize,
+    footer: Arc<Footer>,
+    /// For each of the scan's columns, its position among the file's if it is there.
+    stored: Vec<Option<usize>>,
+    blocks: Vec<u32>,
+}
+
+impl Scan {
+    /// Prunes by what is in memory, and reads nothing.
+    pub fn new(request: ScanRequest<'_>) -> Result<Arc<Scan>> {
+        let columns: Vec<Column> = request.plan.columns.iter().map(|(column, _)| *column).collect();
+        let source = |(column, source): &(Column, ScanColumn)| match source {
+            ScanColumn::Stored(stored) => (column.ty, Source::Stored(stored.number, stored.missing.clone())),
+            ScanColumn::SegmentId => (column.ty, Source::Constant(Value::Int(request.segment.0.into()))),
+            ScanColumn::RowId => (column.ty, Source::RowId),
+        };
+        let scan = Scan {
+            files: request.files,
+            columns: request.plan.columns.iter().map(source).collect(),
+            output: request.output.iter().map(|id| filter::position(&columns, *id)).collect::<Result<_>>()?,
+            filters: Filter::compile(&request.plan.filters, request.key_filters, &columns, request.context)?,
+            memory: request.memory.clone(),
+            queue: Mutex::default(),
+        };
+        scan.start()
+    }
+
+    fn unfiltered(files: Arc<[VisibleFile]>, columns: Vec<(Type, Source)>, memory: &Account) -> Result<Arc<Scan>> {
+        let output = (0..columns.len()).collect();
+        Scan { files, columns, output, filters: Vec::new(), memory: memory.clone(), queue: Mutex::default() }.start()
+    }
+
+    fn start(mut self) -> Result<Arc<Scan>> {
+        let mut queue = Queue::default();
+        for (position, file) in self.files.iter().enumerate().filter(|(_, file)| file.live_rows() > 0) {
+            let stored = self.stored_positions(file)?;
+            let verdict = self.judge(&stored, file.summary.rows, |column| file.summary.columns[column].zone);
+            let mut queued = QueuedFile { position, blocks: None, rows: file.summary.rows.into() };
+            // Knowing early that a look-up needs one block saves starting workers for it.
+            if let Some(footer) = (verdict == Verdict::Unknown).then(|| Footer::cached(file)).flatten() {
+                self.choose_blocks(&mut queued, &footer, &stored);
+            }
+            if verdict != Verdict::NoRow && queued.rows > 0 {
+                queue.rows += queued.rows;
+                queue.files.push_back(queued);
+            }
+        }
+        self.queue = Mutex::new(queue);
+        Ok(Arc::new(self))
+    }
+
+    /// About how many rows, before filters, no cursor has taken yet.
+    pub fn rows_left(&self) -> u64 {
+        self.queue.lock().rows
+    }
+
+    /// About how many more cursors could find work.
+    pub fn morsels_left(&self) -> usize {
+        self.rows_left().div_ceil(MORSEL_ROWS) as usize
+    }
+
+    /// One for each worker. It holds no buffers until its first `next`.
+    pub fn cursor(self: &Arc<Self>) -> ScanCursor {
+        ScanCursor::new(self.clone())
+    }
+
+    /// Reads at most one footer. The morsel is empty if zones ruled out all of that file.
+    fn take_morsel(&self) -> Result<Option<Morsel>> {
+        // Whoever waits for this lock while a footer is read would have had to read the same one.
+        let queue = &mut *self.queue.lock();
+        let Some(queued) = queue.files.front_mut() else { return Ok(None) };
+        let file = &self.files[queued.position];
+        let (footer, stored) = (Footer::load(file)?, self.stored_positions(file)?);
+        queue.rows -= queued.rows;
+        self.choose_blocks(queued, &footer, &stored);
+        let left = queued.blocks.get_or_insert_default();
+        let blocks: Vec<u32> = left.drain(..left.len().min(MORSEL_BLOCKS)).collect();
+        queued.rows -= rows_of(&footer, &blocks);
+        queue.rows += queued.rows;
+        let morsel = Morsel { file: queued.position, footer, stored, blocks };
+        if queued.rows == 0 {
+            queue.files.pop_front();
+        }
+        Ok(Some(morsel))
+    }
+
+    fn choose_blocks(&self, queued: &mut QueuedFile, footer: &Footer, stored: &[Option<usize>]) {
+        if queued.blocks.is_none() {
+            let possible = |&block: &usize| {
+                let zone = |column: usize| footer.columns[column].blocks[block].zone;
+                self.judge(stored, footer.block_rows(block), zone) != Verdict::NoRow
+            };
+            let blocks: Vec<u32> = (0..footer.blocks()).filter(possible).map(|block| block as u32).collect();
+            queued.rows = rows_of(footer, &blocks);
+            queued.blocks = Some(blocks.into());
+        }
+    }
+
+    fn stored_positions(&self, file: &VisibleFile) -> Result<Vec<Option<usize>>> {
+        let position = |(ty, source): &(Type, Source)| {
+            let Source::Stored(number, _) = source else { return Ok(None) };
+            let position = file.summary.position(*number);
+            if position.is_some_and(|position| file.summary.columns[position].ty.layout() != ty.layout()) {
+                return Err(SqlError::internal(format!("a file does not hold column {number} as {ty}")));
+            }
+            Ok(position)
+        };
+        self.columns.iter().map(position).collect()
+    }
+
+    fn origin(&self, stored: &[Option<usize>], column: usize) -> Origin<'_> {
+        match (stored[column], &self.columns[column].1) {
+            (Some(position), _) => Origin::File(position),
+            (None, Source::Stored(_, value) | Source::Constant(value)) => Origin::Constant(value),
+            (None, Source::RowId) => Origin::RowId,
+        }
+    }
+
+    /// Judges all the filters on some rows of a file, given the zone of each of the file's columns over those rows.
+    fn judge(&self, stored: &[Option<usize>], rows: u32, file_zone: impl Fn(usize) -> Zone) -> Verdict {
+        let zone = |column| self.zone(stored, column, rows, &file_zone);
+        let mut verdict = Verdict::EveryRow;
+        for filter in &self.filters {
+            verdict = verdict.min(filter.zone_test.judge(&zone));
+            if verdict == Verdict::NoRow {
+                break;
+            }
+        }
+        verdict
+    }
+
+    fn zone(&self, stored: &[Option<usize>], column: usize, rows: u32, file_zone: impl Fn(usize) -> Zone) -> Zone {
+        match self.origin(stored, column) {
+            Origin::File(position) => file_zone(position),
+            Origin::Constant(value) => Zone::of_constant(value, rows),
+            Origin::RowId => Zone::UNKNOWN,
+        }
+    }
+}
+
+fn rows_of(footer: &Footer, blocks: &[u32]) -> u64 {
+    blocks.iter().map(|&block| u64::from(footer.block_rows(block as usize))).sum()
+}
+
+/// Reads the live rows of some files in order, as batches of `columns`, for a [`crate::FileWriter`] to write anew.
+pub fn live_rows(files: Arc<[VisibleFile]>, columns: &[TableColumn], memory: &Account) -> Result<ScanCursor> {
+    let columns = columns.iter().map(|column| (column.ty, Source::Stored(column.number, column.missing.clone())));
+    Ok(Scan::unfiltered(files, columns.collect(), memory)?.cursor())
+}
+
+/// Like [`live_rows`], for a caller without the catalog: the batches have the [`crate::FileSummary::columns`] of the
+/// files, which must all have the same.
+pub fn live_rows_as_written(files: Arc<[VisibleFile]>, memory: &Account) -> Result<ScanCursor> {
+    let columns = files.first().map(|file| file.summary.columns()).unwrap_or_default();
+    if files.iter().any(|file| file.summary.columns() != columns) {
+        return Err(SqlError::internal("files with different columns cannot be read as they were written"));
+    }
+    let columns = columns.into_iter().map(|(number, ty)| (ty, Source::Stored(number, Value::Null)));
+    Ok(Scan::unfiltered(files, columns.collect(), memory)?.cursor())
+}

@@ -1,0 +1,96 @@
+//! Fetches one column's blocks, several in one read while they are being asked for in order.
+
+use model::Result;
+
+use crate::VisibleFile;
+use crate::encoding::{EncodedBlock, SLACK};
+use crate::footer::Footer;
+
+/// It serves one column of one file, until it is told to [forget](Self::forget).
+#[derive(Default)]
+pub(crate) struct BlockReader {
+    buffer: Vec<u8>,
+    /// The stretch of the file that the buffer holds.
+    start: u32,
+    end: u32,
+    /// The last block that was asked for, which has been checked.
+    last: Option<u32>,
+    /// How many blocks in a row have been asked for. It outlasts `forget`, as a guess at what comes next.
+    streak: usize,
+}
+
+/// The blocks that the scan will come to next, and how many bytes a reader may hold for them.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Ahead<'a> {
+    pub blocks: &'a [u32],
+    pub bytes: usize,
+}
+
+impl BlockReader {
+    pub fn forget(&mut self) {
+        (self.start, self.end, self.last) = (0, 0, None);
+    }
+
+    /// Notes that the scan got through a block without needing this column.
+    pub fn pass_over(&mut self, block: u32) {
+        if self.last != Some(block) {
+            self.streak = 0;
+        }
+    }
+
+    pub fn read_alone<'a>(
+        &'a mut self,
+        file: &VisibleFile,
+        footer: &'a Footer,
+        column: usize,
+        block: u32,
+    ) -> Result<EncodedBlock<'a>> {
+        self.forget();
+        self.read(file, footer, column, block, Ahead::default())
+    }
+
+    pub fn read<'a>(
+        &'a mut self,
+        file: &VisibleFile,
+        footer: &'a Footer,
+        column: usize,
+        block: u32,
+        ahead: Ahead,
+    ) -> Result<EncodedBlock<'a>> {
+        let index = &footer.columns[column];
+        let entry = index.blocks[block as usize];
+        let extent = entry.extent;
+        if extent.length > 0 && self.last != Some(block) {
+            if extent.offset < self.start || extent.end() > self.end {
+                let mut end = extent.end();
+                for next in ahead.blocks.iter().take(self.streak).map(|&next| index.blocks[next as usize].extent) {
+                    if next.offset != end || (next.end() - extent.offset) as usize > ahead.bytes {
+                        break;
+                    }
+                    end = next.end();
+                }
+                self.fetch(file, extent.offset, end);
+            }
+            let bytes = &mut self.buffer[(extent.offset - self.start) as usize..][..extent.length as usize];
+            extent.check_or_replace(&*file.bytes, bytes)?;
+            (self.last, self.streak) = (Some(block), self.streak + 1);
+        }
+        Ok(EncodedBlock {
+            layout: file.summary.columns[column].ty.layout(),
+            rows: footer.block_rows(block as usize) as usize,
+            zone: entry.zone,
+            bytes: if extent.length > 0 { &self.buffer[(extent.offset - self.start) as usize..] } else { &[] },
+            column: index,
+        })
+    }
+
+    fn fetch(&mut self, file: &VisibleFile, start: u32, end: u32) {
+        let length = (end - start) as usize;
+        if self.buffer.len() < length + SLACK {
+            self.buffer = vec![0; length + length / 8 + SLACK];
+        }
+        // What could not be read fails its checksum, and is then fetched from the other copy.
+        let _ = file.bytes.read_at(start.into(), &mut self.buffer[..length]);
+        (self.start, self.end) = (start, end);
+    }
+}

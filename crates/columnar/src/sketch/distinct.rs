@@ -1,0 +1,83 @@
+//! HyperLogLog: counts distinct values to about 1.6% in 4 KB, and merges without loss.
+//!
+//! Its registers are stored in files, so the hash is part of the format and must never change.
+
+use std::borrow::Cow;
+
+use arrow::array::Array;
+use model::Layout;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::encoding::{Strings, planes};
+use crate::zone::without_nulls;
+
+const INDEX_BITS: u32 = 12;
+const REGISTERS: usize = 1 << INDEX_BITS;
+
+/// Each register holds the rarest pattern, counted in leading zeros, among the hashes that fell to it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct DistinctCounter {
+    #[serde(with = "serde_bytes")]
+    registers: Vec<u8>,
+}
+
+impl Default for DistinctCounter {
+    fn default() -> Self {
+        Self { registers: vec![0; REGISTERS] }
+    }
+}
+
+impl DistinctCounter {
+    pub const HELD_BYTES: usize = REGISTERS;
+
+    pub fn observe(&mut self, array: &dyn Array) {
+        let identities = match Layout::of(array) {
+            Layout::Text | Layout::Bytes => Strings::map(array, |bytes| xxh3_64(bytes) as i64).into(),
+            _ => planes(array).into_iter().reduce(combine).unwrap_or_default(),
+        };
+        let registers = &mut self.registers[..REGISTERS];
+        for &identity in without_nulls(identities, array).iter() {
+            let hash = scramble(identity);
+            let rarity = (hash | REGISTERS as u64 >> 1).leading_zeros() as u8 + 1;
+            let register = &mut registers[hash as usize % REGISTERS];
+            if rarity > *register {
+                *register = rarity;
+            }
+        }
+    }
+
+    pub fn merge(&mut self, other: &DistinctCounter) {
+        self.registers.iter_mut().zip(other.registers.iter()).for_each(|(mine, theirs)| *mine = (*mine).max(*theirs));
+    }
+
+    /// Ertl's estimator, which needs no separate rule for small counts.
+    pub fn estimate(&self) -> f64 {
+        let registers = REGISTERS as f64;
+        let mut histogram = [0u32; 256];
+        self.registers.iter().for_each(|&rarity| histogram[usize::from(rarity)] += 1);
+        if histogram[0] as usize == REGISTERS {
+            return 0.0;
+        }
+        let used = histogram[1..=64].iter().rev().fold(0.0, |sum, &count| (sum + f64::from(count)) / 2.0);
+        let mut power = f64::from(histogram[0]) / registers;
+        let mut unused = power;
+        for doubling in 0..32 {
+            power *= power;
+            unused += power * f64::from(1u32 << doubling);
+        }
+        registers * registers / (2.0 * std::f64::consts::LN_2 * (used + registers * unused))
+    }
+}
+
+fn combine<'a>(first: Cow<'a, [i64]>, second: Cow<'a, [i64]>) -> Cow<'a, [i64]> {
+    first.iter().zip(second.iter()).map(|(&first, &second)| scramble(first) as i64 ^ second).collect()
+}
+
+/// SplitMix64's output function.
+pub(super) fn scramble(value: i64) -> u64 {
+    let mut hash = (value as u64).wrapping_add(0x9e37_79b9_7f4a_7c15);
+    hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    hash ^ hash >> 31
+}

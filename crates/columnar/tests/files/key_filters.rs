@@ -1,0 +1,97 @@
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::array::{Int32Array, Int64Array};
+use expr::ColumnId;
+use ledgerline_columnar::{KeyFilter, KeyFilterBuilder};
+use model::{Layout, Numeric, Type, Value};
+use proptest::prelude::{ProptestConfig, any, proptest};
+use rand::prelude::*;
+
+use crate::generate::{self, TYPES};
+use crate::table::*;
+
+fn filter_of(keys: impl IntoIterator<Item = i64>, shares: usize) -> KeyFilter {
+    let mut builder = KeyFilterBuilder::new(Layout::I64, KeyFilterBuilder::DEFAULT_BYTES);
+    Int64Array::from_iter_values(keys)
+        .values()
+        .chunks(4096)
+        .for_each(|keys| builder.insert(&Int64Array::from(keys.to_vec())));
+    builder.finish(shares)
+}
+
+/// As sites do it: each merges its workers' builders, and sends the others what it finished with.
+fn build_on_sites(rng: &mut StdRng, layout: Layout, keys: &[Value]) -> KeyFilter {
+    let max_bytes = *[8, 4096, KeyFilterBuilder::DEFAULT_BYTES].choose(rng).unwrap();
+    let mut builders: Vec<_> = (0..6).map(|_| KeyFilterBuilder::new(layout, max_bytes)).collect();
+    for keys in keys.chunks(rng.random_range(1..3000)) {
+        builders.choose_mut(rng).unwrap().insert(&Value::to_array(layout, keys));
+    }
+    let mut union = KeyFilterBuilder::new(layout, max_bytes).finish(3);
+    while let Some((mut first, second)) = builders.pop().zip(builders.pop()) {
+        first.merge(second);
+        union.merge(&postcard::from_bytes(&postcard::to_stdvec(&first.finish(3)).unwrap()).unwrap());
+    }
+    assert!(union.held_bytes() <= max_bytes + 8192);
+    union
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 200, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    #[test]
+    fn no_row_that_equals_a_key_is_dropped(seed in any::<u64>()) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let ty = *[Type::Int4, Type::Int8, *TYPES.choose(rng).unwrap()].choose(rng).unwrap();
+        let values = generate::values(rng, ty, 15_000);
+        let (start, chance) = (rng.random_range(0..15_000), *[0.0, 0.001, 0.1, 1.0].choose(rng).unwrap());
+        let keys: Vec<Value> = values[start..].iter().filter(|_| rng.random_bool(chance)).cloned().collect();
+        let mut query = Query::of(&[ty]);
+        query.key_filters.push((ColumnId(0), Arc::new(build_on_sites(rng, ty.layout(), &keys))));
+
+        let rows: Vec<Row> = values.into_iter().map(|value| vec![value]).collect();
+        let mut keys: Vec<Value> = keys.into_iter().filter(|key| !key.is_null()).collect();
+        keys.sort_by(|a, b| a.compare(b).unwrap());
+        let matches = |row: &&Row| !row[0].is_null() && keys.binary_search_by(|key| key.compare(&row[0]).unwrap()).is_ok();
+        let scanned = query.rows(&[write(&[ty], &rows).0]).unwrap();
+        assert!(scanned.iter().filter(matches).eq(rows.iter().filter(matches)));
+    }
+}
+
+#[test]
+fn dense_keys_filter_exactly_even_a_narrower_column() {
+    let filter = filter_of((-50_000..50_000).map(|key| key * 3), 1);
+    let passed = filter.select(&Int32Array::from_iter_values(-200_000..200_000));
+    assert!(passed.set_indices().map(|row| row as i64 - 200_000).eq((-50_000..50_000).map(|key| key * 3)));
+}
+
+#[test]
+fn sparse_keys_from_many_sites_let_few_strangers_through() {
+    for keys in [100, 5000, 30_000] {
+        let mut union = filter_of([], 8);
+        (0..8).for_each(|site| union.merge(&filter_of((0..keys).map(|key| (key * 8 + site) * 1_000_000), 8)));
+        let strangers = Int64Array::from_iter_values((0..100_000).map(|row| row * 7000 + 1));
+        assert!(union.select(&strangers).count_set_bits() < 2000, "{keys} keys a site");
+    }
+}
+
+#[test]
+fn values_that_are_equal_but_spelled_differently_pass() {
+    let numeric = |mantissa, scale| Value::Numeric(Numeric { mantissa, scale });
+    let pairs =
+        [(Layout::F64, Value::Float(0.0), Value::Float(-0.0)), (Layout::Numeric, numeric(15, 1), numeric(1500, 3))];
+    for (layout, key, value) in pairs {
+        let mut builder = KeyFilterBuilder::new(layout, 4096);
+        builder.insert(&key.repeat(layout, 1));
+        assert!(builder.finish(1).select(&value.repeat(layout, 1)).value(0));
+    }
+}
+
+#[test]
+fn blocks_between_the_keys_are_not_read() {
+    let (file, bytes) = write(&[Type::Int8], &ints(0..400_000));
+    let mut query = Query::of(&[Type::Int8]);
+    query.key_filters.push((ColumnId(0), Arc::new(filter_of([5, 399_000], 1))));
+    assert!(query.rows(&[file]).unwrap().starts_with(&ints([5])));
+    assert!(bytes.bytes_read.load(Relaxed) < 16_000);
+}

@@ -1,0 +1,8 @@
+//! Column files from the outside: rows are written, and scans are compared with plain loops over the same rows.
+
+mod corruption;
+mod generate;
+mod key_filters;
+mod scans;
+mod statistics;
+mod table;
