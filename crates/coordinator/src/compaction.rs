@@ -1,0 +1,113 @@
+//! Has the primaries rewrite untidy tables, each time as an ordinary transaction.
+//!
+//! The rewriting takes no lock. Only the commit does, the one that UPDATE takes, so that no delete is in flight against
+//! the files being replaced. Old snapshots keep the old files until the horizon passes.
+//!
+//! Invariant: a table has at most one compaction at a time.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use model::catalog::Table;
+use model::{LockMode, ObjectId, OwnWrites, Result, SegmentId, SqlError, StatementNumber, StorageId, TxnId};
+use roaring::RoaringBitmap;
+use segment::Compact;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Changes, Leader, Snapshot};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+const TABLES_AT_ONCE: usize = 4;
+/// A compaction that is stuck behind a long UPDATE gives up, rather than hold its snapshot and its place.
+const LOCK_PATIENCE: Duration = Duration::from_secs(30);
+/// Keeps VACUUM from chasing a table that is being written for ever.
+const MOST_ROUNDS: usize = 64;
+const THE_STATEMENT: StatementNumber = StatementNumber(0);
+
+impl Leader {
+    /// Merges this table's small and mostly deleted files now, rather than when the background job gets to it.
+    pub async fn compact(self: &Arc<Self>, table: &Table) -> Result<()> {
+        let mut segments: BTreeSet<_> = (0..self.segments()).map(SegmentId).collect();
+        for _ in 0..MOST_ROUNDS {
+            if !segments.is_empty() {
+                segments = self.compact_once(table.id, &segments, true).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn compact_untidy_tables(self: &Arc<Self>) {
+        let mut running = HashMap::<StorageId, AbortOnDropHandle<()>>::new();
+        let mut last_started = StorageId::default();
+        loop {
+            tokio::time::sleep(INTERVAL).await;
+            running.retain(|_, task| !task.is_finished());
+            let applied = self.applied();
+            let mut earlier = self.heartbeats.untidy(&applied.state);
+            // Round robin, so that a few busy tables cannot keep the rest waiting.
+            for (storage, segments) in earlier.split_off(&last_started.next()).into_iter().chain(earlier) {
+                let Some(table) = applied.state.catalog().tables().find(|table| table.storage == storage) else {
+                    continue;
+                };
+                if running.len() < TABLES_AT_ONCE && !running.contains_key(&storage) {
+                    let task = tokio::spawn(self.clone().compact_in_background(table.clone(), segments));
+                    running.insert(storage, AbortOnDropHandle::new(task));
+                    last_started = storage;
+                }
+            }
+        }
+    }
+
+    async fn compact_in_background(self: Arc<Self>, table: Arc<Table>, segments: BTreeSet<SegmentId>) {
+        if let Err(error) = self.compact_once(table.id, &segments, false).await {
+            tracing::info!("gave up a compaction of {}: {error}", table.name.name);
+        }
+    }
+
+    /// Returns the segments that rewrote something.
+    async fn compact_once(
+        self: &Arc<Self>,
+        table: ObjectId,
+        segments: &BTreeSet<SegmentId>,
+        thorough: bool,
+    ) -> Result<BTreeSet<SegmentId>> {
+        let transaction = self.begin();
+        self.while_in_office(self.compactions.acquire(transaction.id(), table, LockMode::Exclusive)).await?;
+        let snapshot = self.snapshot().await?;
+        let Some(table) = snapshot.catalog().get(table).and_then(|relation| relation.as_table()) else {
+            return Ok(BTreeSet::new());
+        };
+        let rewrites =
+            segments.iter().map(|segment| self.rewrite(*segment, table, &snapshot, transaction.id(), thorough));
+        let rewritten: BTreeSet<_> = try_join_all(rewrites).await?.into_iter().flatten().collect();
+        if rewritten.is_empty() {
+            return Ok(rewritten);
+        }
+        let patience = if thorough { Duration::MAX } else { LOCK_PATIENCE };
+        let locked = tokio::time::timeout(patience, transaction.lock(table.id, LockMode::Modify)).await;
+        locked.map_err(|_| SqlError::interrupted("the table is being updated"))??;
+        let writes = rewritten.iter().map(|segment| (*segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
+        transaction.commit(Changes { writes, storages: vec![table.storage], catalog: Vec::new() }).await?;
+        Ok(rewritten)
+    }
+
+    /// Returns the segment if it wrote anything.
+    async fn rewrite(
+        &self,
+        segment: SegmentId,
+        table: &Arc<Table>,
+        snapshot: &Snapshot,
+        txn: TxnId,
+        thorough: bool,
+    ) -> Result<Option<SegmentId>> {
+        let route = self.route(segment).await?;
+        let own = OwnWrites { txn, current: THE_STATEMENT, earlier: RoaringBitmap::new() };
+        let call = Compact { table: table.clone(), stamp: snapshot.stamp(segment, &route, Some(own)), thorough };
+        tokio::select! {
+            wrote = self.log.peers.network.call(&route.address, &call) => Ok(wrote?.then_some(segment)),
+            () = self.route_lost(segment, &route) => Err(SqlError::interrupted(format!("segment {segment} lost its primary"))),
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Drives [`protocol::Watch`]: calls every copy of every segment, and proposes what the watch makes of the answers.
+//!
+//! Each copy has a task of its own with one call in flight, so a paused copy delays no other and piles nothing up. The
+//! same call carries outcomes and memberships, and goes out at once when either changes, since reads wait for it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use model::{CommitNumber, Epoch, SegmentId, StorageId};
+use parking_lot::Mutex;
+use protocol::{ClusterState, Command, HEARTBEAT, Member, Place, Watch};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Leader;
+
+/// Longer than any silence that the watch tolerates, so that a slow answer is never thrown away.
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a copy that refuses connections, as one does that is about to start.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
+const DECISION_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a new leader takes to find the copies of a cluster that is starting.
+const SETTLING_TIME: Duration = Duration::from_secs(4);
+
+type CopyId = (SegmentId, Place);
+
+pub struct Heartbeats {
+    took_office: Instant,
+    watch: Mutex<Watch>,
+    contacts: Mutex<HashMap<CopyId, Contact>>,
+}
+
+/// The state of the calls to one copy.
+#[derive(Default)]
+struct Contact {
+    call_now: Arc<Notify>,
+    /// When the latest call that has ended was made.
+    asked_at: Option<Instant>,
+    answered: bool,
+}
+
+impl Heartbeats {
+    pub fn new() -> Heartbeats {
+        Heartbeats { took_office: Instant::now(), watch: Mutex::default(), contacts: Mutex::default() }
+    }
+
+    pub fn has_only_just_begun(&self) -> bool {
+        self.now() < SETTLING_TIME
+    }
+
+    pub fn is_answering(&self, segment: SegmentId, member: Member) -> bool {
+        self.answered_last_call((segment, member.place)) && self.watch.lock().is_answering(self.now(), segment, member)
+    }
+
+    pub fn answered_last_call(&self, copy: CopyId) -> bool {
+        self.contacts.lock().get(&copy).is_some_and(|contact| contact.answered)
+    }
+
+    pub fn has_answered_since(&self, copy: CopyId, since: Instant) -> bool {
+        self.contacts.lock().get(&copy).is_some_and(|contact| contact.answered && contact.asked_at >= Some(since))
+    }
+
+    pub fn has_two_whole_copies(&self, state: &ClusterState, segment: SegmentId) -> bool {
+        self.watch.lock().has_two_whole_copies(self.now(), state, segment)
+    }
+
+    pub fn untidy(&self, state: &ClusterState) -> BTreeMap<StorageId, BTreeSet<SegmentId>> {
+        self.watch.lock().untidy(state)
+    }
+
+    /// Calls every copy now, and waits until each has answered or refused, or for `patience`. Returns when it began.
+    pub async fn call_the_roll(&self, patience: Duration) -> Instant {
+        let began = Instant::now();
+        self.contacts.lock().values().for_each(|contact| contact.call_now.notify_one());
+        let is_complete = || self.contacts.lock().values().all(|contact| contact.asked_at >= Some(began));
+        while !is_complete() && began.elapsed() < patience {
+            sleep(Duration::from_millis(5)).await;
+        }
+        began
+    }
+
+    fn now(&self) -> Duration {
+        self.took_office.elapsed()
+    }
+}
+
+/// The task that calls one copy, and the last news for which it was woken.
+struct Caller {
+    _task: AbortOnDropHandle<()>,
+    call_now: Arc<Notify>,
+    told: (CommitNumber, Epoch),
+}
+
+impl Leader {
+    /// Keeps a caller for each copy in the state, and wakes those whose segment has news.
+    pub(crate) async fn direct_copies(self: &Arc<Self>) {
+        let mut applied = self.log.applied.clone();
+        let mut callers = HashMap::<CopyId, Caller>::new();
+        loop {
+            let state = &applied.borrow_and_update().clone().state;
+            for copy @ (segment, _) in state.copies() {
+                let news = (state.last_commit(segment), state.membership(segment).epoch);
+                let caller = callers.entry(copy).or_insert_with(|| self.start_caller(copy, news));
+                if std::mem::replace(&mut caller.told, news) != news {
+                    caller.call_now.notify_one();
+                }
+            }
+            if self.epoch.send_if_modified(|epoch| std::mem::replace(epoch, state.epoch()) != state.epoch()) {
+                let is_kept = |(segment, place): &CopyId| state.membership(*segment).copies.contains(place);
+                callers.retain(|copy, _| is_kept(copy));
+                self.heartbeats.contacts.lock().retain(|copy, _| is_kept(copy));
+            }
+            if applied.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn start_caller(self: &Arc<Self>, copy: CopyId, told: (CommitNumber, Epoch)) -> Caller {
+        let call_now = self.heartbeats.contacts.lock().entry(copy).or_default().call_now.clone();
+        let task = tokio::spawn(self.clone().keep_calling(copy, call_now.clone()));
+        Caller { _task: AbortOnDropHandle::new(task), call_now, told }
+    }
+
+    async fn keep_calling(self: Arc<Self>, (segment, place): CopyId, call_now: Arc<Notify>) {
+        let (address, heartbeats) = (self.address_of(place), &self.heartbeats);
+        loop {
+            let asked_at = Instant::now();
+            // In this order, a transaction that commits in between is in both, never in neither.
+            let open = self.open.note(self.term());
+            let applied = self.applied();
+            let directive = applied.state.directive(segment, open, heartbeats.watch.lock().last_report(segment, place));
+            drop(applied);
+
+            let report = timeout(CALL_TIMEOUT, self.log.peers.network.call(&address, &directive)).await;
+            let report = report.ok().and_then(Result::ok);
+            let answered = report.is_some();
+            if let Some(report) = report {
+                heartbeats.watch.lock().heard(heartbeats.now(), segment, place, report);
+            }
+            if let Some(contact) = heartbeats.contacts.lock().get_mut(&(segment, place)) {
+                (contact.asked_at, contact.answered) = (Some(asked_at), answered);
+            }
+            let _due = timeout(if answered { HEARTBEAT } else { REDIAL_INTERVAL }, call_now.notified()).await;
+        }
+    }
+
+    /// Returns when the term is over.
+    pub(crate) async fn act_on_reports(&self) {
+        loop {
+            sleep(DECISION_INTERVAL).await;
+            let applied = self.applied();
+            let oldest_snapshot = self.pins.oldest();
+            let commands = self.heartbeats.watch.lock().decide(self.heartbeats.now(), &applied.state, oldest_snapshot);
+            if commands.is_empty() {
+                continue;
+            }
+            for command in commands.iter().filter(|command| !matches!(command, Command::Tidy { .. })) {
+                tracing::info!("proposing {command:?}");
+            }
+            // A rejected command was overtaken by events, which the next decision will see.
+            if self.log.propose(self.term(), commands).await.is_none() {
+                return;
+            }
+        }
+    }
+}

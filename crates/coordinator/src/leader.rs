@@ -1,0 +1,158 @@
+//! One term of office: what the leader keeps in memory, and the tasks that run while it lasts.
+//!
+//! Invariant: nothing here outlives the term. Locks, pins and open transactions start empty with each leader, which is
+//! safe because the log voids a commit from another term, and the copies refuse that term's statements.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use model::{Epoch, Site, SqlError, Term};
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::heartbeats::Heartbeats;
+use crate::locks::LockManager;
+use crate::raft::{Applied, ReplicatedLog, Verdict};
+use crate::snapshot::Pins;
+use crate::transaction::OpenSet;
+
+/// The low bits of a fresh id count, and the high ones are the term.
+const ID_COUNTER_BITS: u32 = 40;
+/// How often an idle leader checks that it still is one.
+const IDLE_CONFIRMATION: Duration = Duration::from_millis(500);
+const CONFIRMATION_RETRY: Duration = Duration::from_millis(50);
+/// By now the others, if they are up, have elected someone else.
+const MAJORITY_PATIENCE: Duration = Duration::from_secs(4);
+
+/// A coordinator's time in office. Once that ends, everything here fails with 40001, or for a commit 08007.
+pub struct Leader {
+    term: Term,
+    pub(crate) log: ReplicatedLog,
+    pub(crate) runtime: Handle,
+    pub(crate) heartbeats: Heartbeats,
+    pub(crate) pins: Pins,
+    pub(crate) open: OpenSet,
+    pub(crate) locks: LockManager,
+    /// Lets one compaction at a time work on a table.
+    pub(crate) compactions: LockManager,
+    /// Follows the state's epoch, for those who need not wake at every commit.
+    pub(crate) epoch: watch::Sender<Epoch>,
+    confirmations: mpsc::UnboundedSender<oneshot::Sender<()>>,
+    has_majority: watch::Sender<bool>,
+    deposed: CancellationToken,
+    ids_given: AtomicU64,
+}
+
+impl Leader {
+    /// Leads until the term is known to be over, or this is dropped. `announce` hears of each change in whether a
+    /// majority is answering.
+    pub(crate) async fn serve_term(log: ReplicatedLog, term: Term, announce: impl Fn(&Arc<Leader>, bool)) {
+        let (confirmations, requests) = mpsc::unbounded_channel();
+        let epoch = watch::Sender::new(log.applied.borrow().state.epoch());
+        let leader = Arc::new(Leader {
+            term,
+            log,
+            runtime: Handle::current(),
+            heartbeats: Heartbeats::new(),
+            pins: Pins::default(),
+            open: OpenSet::default(),
+            locks: LockManager::default(),
+            compactions: LockManager::default(),
+            epoch,
+            confirmations,
+            has_majority: watch::Sender::new(true),
+            deposed: CancellationToken::new(),
+            ids_given: AtomicU64::new(0),
+        });
+        let _depose_when_dropped = leader.deposed.clone().drop_guard();
+        announce(&leader, true);
+        tokio::select! {
+            () = leader.confirm_in_batches(requests, |has_majority| announce(&leader, has_majority)) => {}
+            () = leader.direct_copies() => {}
+            () = leader.act_on_reports() => {}
+            () = leader.compact_untidy_tables() => {}
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// Returns when this term is known to be over.
+    pub async fn deposed(&self) {
+        self.deposed.cancelled().await;
+    }
+
+    pub fn segments(&self) -> u16 {
+        self.log.peers.config.segments()
+    }
+
+    /// A number that the cluster has never used and never will again.
+    pub fn fresh_id(&self) -> u64 {
+        let count = self.ids_given.fetch_add(1, Ordering::Relaxed);
+        assert!(count < 1 << ID_COUNTER_BITS, "term {} has used up its ids", self.term);
+        self.term.0 << ID_COUNTER_BITS | count
+    }
+
+    pub(crate) fn applied(&self) -> Arc<Applied> {
+        self.log.applied.borrow().clone()
+    }
+
+    /// Does some work unless the term ends first, or the majority is lost for so long that it probably has.
+    pub(crate) async fn while_in_office<T>(&self, work: impl Future<Output = model::Result<T>>) -> model::Result<T> {
+        let mut has_majority = self.has_majority.subscribe();
+        tokio::select! {
+            biased;
+            () = self.deposed() => Err(SqlError::interrupted("another coordinator has taken over")),
+            outcome = work => outcome,
+            () = has_majority.wait_for(|has_majority| !has_majority).map(drop) => {
+                Err(SqlError::unavailable(Site::Coordinator).detail("It cannot reach either of the other coordinators."))
+            }
+        }
+    }
+
+    /// Succeeds only if no later leader existed when it was called.
+    pub(crate) async fn confirm(&self) -> model::Result<()> {
+        let (confirmed, confirmation) = oneshot::channel();
+        // The receiver goes only with the term, which the wait below reports.
+        let _ = self.confirmations.send(confirmed);
+        self.while_in_office(async { confirmation.await.map_err(|_| SqlError::interrupted("the term has ended")) })
+            .await
+    }
+
+    /// One round trip confirms everyone who asked before it began. Returns when the term is over.
+    async fn confirm_in_batches(
+        &self,
+        mut requests: mpsc::UnboundedReceiver<oneshot::Sender<()>>,
+        announce: impl Fn(bool),
+    ) {
+        let mut waiting = Vec::new();
+        let mut unanswered_since = None;
+        loop {
+            let pause = if unanswered_since.is_some() { CONFIRMATION_RETRY } else { IDLE_CONFIRMATION };
+            let _idle = tokio::time::timeout(pause, requests.recv_many(&mut waiting, usize::MAX)).await;
+            let asked = Instant::now();
+            match self.log.confirm(self.term).await {
+                Verdict::Ended => return,
+                Verdict::Current => {
+                    unanswered_since = None;
+                    waiting.drain(..).for_each(|waiter| waiter.send(()).unwrap_or_default());
+                }
+                Verdict::Unknown => {
+                    unanswered_since.get_or_insert(asked);
+                    waiting.retain(|waiter| !waiter.is_closed());
+                }
+            }
+            let has_majority = unanswered_since.is_none_or(|since| asked - since < MAJORITY_PATIENCE);
+            if *self.has_majority.borrow() != has_majority {
+                tracing::warn!(has_majority, "contact with the other coordinators has changed");
+                self.has_majority.send_replace(has_majority);
+                announce(has_majority);
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Follows elections, and gives this coordinator a [`Leader`] for each term that it wins.
+//!
+//! Invariant: a term has at most one `Leader`, made only after an entry of that term has been applied. So it starts out
+//! knowing the fate of every transaction of earlier terms.
+
+use std::convert::Infallible;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use interconnect::Network;
+use model::call::Address;
+use model::config::ClusterConfig;
+use model::{CoordinatorId, Term};
+use tokio::sync::{SetOnce, watch};
+
+use crate::raft::{Joining, Peers, ReplicatedLog};
+use crate::{Leader, survey};
+
+/// One of the three coordinators, leading or not.
+pub struct Coordinator {
+    peers: Arc<Peers>,
+    leadership: watch::Sender<Leadership>,
+    failure: SetOnce<String>,
+}
+
+#[derive(Clone)]
+pub enum Leadership {
+    Here(Arc<Leader>),
+    /// The address at which the leader serves SQL.
+    Elsewhere(Address),
+    /// An election is under way, or there is no majority.
+    Unknown,
+}
+
+impl Coordinator {
+    /// Opens the log in `dir`, listens, and joins the others in the background. All of its work stays on this runtime.
+    pub async fn start(config: Arc<ClusterConfig>, me: CoordinatorId, dir: &Path) -> io::Result<Arc<Coordinator>> {
+        let peers = Arc::new(Peers { me, network: Network::new(config.cluster_id), config });
+        let joining = Joining::open(peers.clone(), dir)?;
+        let leadership = watch::Sender::new(Leadership::Unknown);
+        let coordinator = Arc::new(Coordinator { peers: peers.clone(), leadership, failure: SetOnce::new() });
+        survey::serve(&peers.network, &coordinator);
+        peers.network.listen(&peers.config.coordinator_address(me)).await?;
+
+        let (this, dir) = (coordinator.clone(), dir.to_owned());
+        tokio::spawn(async move {
+            let reason = match tokio::spawn(this.clone().run(joining, dir)).await {
+                Ok(Err(error)) => error.to_string(),
+                Err(panic) => panic.to_string(),
+            };
+            this.leadership.send_replace(Leadership::Unknown);
+            this.failure.set(reason)
+        });
+        Ok(coordinator)
+    }
+
+    /// Returns if the log can no longer be kept, as when its disk fails. The process should then exit.
+    pub async fn failure(&self) -> String {
+        self.failure.wait().await.clone()
+    }
+
+    pub fn config(&self) -> &Arc<ClusterConfig> {
+        &self.peers.config
+    }
+
+    pub fn leadership(&self) -> Leadership {
+        self.leadership.borrow().clone()
+    }
+
+    /// Returns at the first change of [`Coordinator::leadership`] after this call, even one before the first poll.
+    pub fn leadership_changed(&self) -> impl Future<Output = ()> + Send + use<> {
+        let mut leadership = self.leadership.subscribe();
+        async move { drop(leadership.changed().await) }
+    }
+
+    /// Waits until this coordinator leads.
+    pub(crate) async fn leader_here(&self) -> Arc<Leader> {
+        loop {
+            let changed = self.leadership_changed();
+            if let Leadership::Here(leader) = self.leadership() {
+                return leader;
+            }
+            changed.await;
+        }
+    }
+
+    async fn run(self: Arc<Self>, joining: Joining, dir: PathBuf) -> io::Result<Infallible> {
+        let log = joining.join().await?;
+        tracing::info!("joined the other coordinators");
+        tokio::spawn(survey::keep_roster_on_disk(log.clone(), dir));
+        let mut elected = None;
+        loop {
+            elected = tokio::select! {
+                next = log.next_election(elected) => next?,
+                never = self.act_on(&log, elected) => match never {},
+            };
+            self.leadership.send_replace(Leadership::Unknown);
+        }
+    }
+
+    /// Runs until the next election drops it.
+    async fn act_on(&self, log: &ReplicatedLog, elected: Option<(Term, CoordinatorId)>) -> Infallible {
+        if let Some((term, winner)) = elected {
+            tracing::info!("coordinator {winner} leads term {term}");
+            if winner == self.peers.me {
+                self.lead(log, term).await;
+            } else {
+                self.leadership.send_replace(Leadership::Elsewhere(self.config().sql_address(winner)));
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn lead(&self, log: &ReplicatedLog, term: Term) {
+        if log.applied.clone().wait_for(|applied| applied.term == term).await.is_err() {
+            return;
+        }
+        // New clients are turned away while there is no majority, so that they try the next address in their DSN.
+        let announce = |leader: &Arc<Leader>, has_majority: bool| {
+            self.leadership.send_replace(if has_majority {
+                Leadership::Here(leader.clone())
+            } else {
+                Leadership::Unknown
+            });
+        };
+        Leader::serve_term(log.clone(), term, announce).await;
+        self.leadership.send_replace(Leadership::Unknown);
+    }
+}

@@ -1,0 +1,61 @@
+//! Asks whether a term has ended, which is what keeps a deposed leader from serving a stale snapshot.
+//!
+//! A later leader needs two votes, and a coordinator raises its term before it votes. So if, after the question is
+//! put, this coordinator and one other are still in the term, then no later leader existed when it was put. No clock
+//! is involved, and no disk: openraft's own check rides on `AppendEntries`, whose reply waits for the follower's flushes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use model::call::{Call, Lane};
+use model::{CoordinatorId, Term};
+use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
+
+use super::store::Store;
+use super::{Peers, Raft, ReplicatedLog, transport};
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct WhichTerm;
+
+impl Call for WhichTerm {
+    type Reply = Term;
+    const NAME: &'static str = "raft.term";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Current,
+    Ended,
+    /// Neither peer answered.
+    Unknown,
+}
+
+/// Like a vote, the answer waits until this coordinator has recovered whatever its disk forgot.
+pub fn serve(peers: &Peers, raft: &Arc<SetOnce<Raft>>, store: &Store) {
+    let store = store.clone();
+    transport::handle(peers, raft, move |_, WhichTerm| std::future::ready(Ok(store.image().term())));
+}
+
+impl ReplicatedLog {
+    pub async fn confirm(&self, term: Term) -> Verdict {
+        let mut answers: FuturesUnordered<_> = self.peers.others().map(|peer| self.term_of(peer)).collect();
+        while let Some(answer) = answers.next().await {
+            if let Some(theirs) = answer {
+                return if theirs.max(self.store.image().term()) > term { Verdict::Ended } else { Verdict::Current };
+            }
+        }
+        Verdict::Unknown
+    }
+
+    /// `None` if the peer is not taking part in Raft.
+    pub async fn term_of(&self, peer: CoordinatorId) -> Option<Term> {
+        self.peers.call(peer, &WhichTerm, TIMEOUT).await.ok()
+    }
+}

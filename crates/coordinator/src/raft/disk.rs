@@ -1,0 +1,183 @@
+//! A coordinator's one file: its vote, its log and the snapshot that the log continues, in redb.
+//!
+//! One thread writes, in the order asked, and covers everything that queued meanwhile with one flush. So a slow disk
+//! holds up acknowledgements, but never the threads that answer heartbeats.
+//!
+//! Invariant: after a crash the file holds a prefix of the [`Change`]s, which includes all reported as flushed.
+
+use std::io;
+use std::path::Path;
+use std::sync::mpsc;
+
+use model::ClusterId;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::store::{Change, Image};
+
+const FILE: &str = "raft.redb";
+const DAMAGED_FILE: &str = "raft.redb.damaged";
+const FORMAT_VERSION: u32 = 1;
+/// Reads are served from the [`Image`], so the cache has only to hold the pages being written.
+const CACHE_BYTES: usize = 4 << 20;
+
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const FIELDS: TableDefinition<&str, &[u8]> = TableDefinition::new("fields");
+
+pub type OnFlush = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+pub struct Disk {
+    queue: mpsc::Sender<(Change, OnFlush)>,
+}
+
+impl Disk {
+    /// A damaged file is set aside, and the coordinator starts as one with an empty disk does.
+    pub fn open(dir: &Path, cluster: ClusterId) -> io::Result<(Disk, Image)> {
+        std::fs::create_dir_all(dir)?;
+        let path = dir.join(FILE);
+        // redb may panic on a page that is not what it wrote.
+        let attempt = std::panic::catch_unwind(|| load(&path, cluster));
+        let (database, image) = match attempt.unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into()))) {
+            Ok(loaded) => loaded,
+            Err(error) if is_damage(&error) => {
+                tracing::error!("setting {} aside: {error}", path.display());
+                std::fs::rename(&path, dir.join(DAMAGED_FILE))?;
+                load(&path, cluster).map_err(io::Error::other)?
+            }
+            Err(error) => return Err(io::Error::other(error)),
+        };
+        // Without this, a power cut could take the file's name, and every flushed entry with it.
+        std::fs::File::open(dir)?.sync_all()?;
+        let (queue, queued) = mpsc::channel();
+        std::thread::Builder::new().name("raft-disk".into()).spawn(move || write_until_closed(&database, &queued))?;
+        Ok((Disk { queue }, image))
+    }
+
+    pub fn was_damaged(dir: &Path) -> bool {
+        dir.join(DAMAGED_FILE).exists()
+    }
+
+    pub fn write(&self, change: Change, on_flush: OnFlush) {
+        if let Err(mpsc::SendError((_, on_flush))) = self.queue.send((change, on_flush)) {
+            on_flush(Err(io::Error::other("an earlier write to the log failed")));
+        }
+    }
+}
+
+fn is_damage(error: &redb::Error) -> bool {
+    match error {
+        redb::Error::Io(error) => matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof),
+        redb::Error::DatabaseAlreadyOpen => false,
+        _ => true,
+    }
+}
+
+fn load(path: &Path, cluster: ClusterId) -> Result<(Database, Image), redb::Error> {
+    let mut database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
+    database.check_integrity()?;
+    claim(&database, cluster)?;
+    let transaction = database.begin_read()?;
+    let fields = transaction.open_table(FIELDS)?;
+    let mut image = Image {
+        vote: field(&fields, "vote")?,
+        purged: field(&fields, "purged")?,
+        snapshot: field(&fields, "snapshot")?,
+        lost: field(&fields, "lost")?,
+        ..Image::default()
+    };
+    for row in transaction.open_table(ENTRIES)?.iter()? {
+        let (index, entry) = row?;
+        image.entries.insert(index.value(), decode(entry.value())?);
+    }
+    Ok((database, image))
+}
+
+/// Marks a new file as this cluster's, and refuses another's.
+fn claim(database: &Database, cluster: ClusterId) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    transaction.open_table(ENTRIES)?;
+    let mut fields = transaction.open_table(FIELDS)?;
+    match field::<(u32, ClusterId)>(&fields, "owner")? {
+        None => set_field(&mut fields, "owner", &Some((FORMAT_VERSION, cluster)))?,
+        Some((FORMAT_VERSION, owner)) if owner == cluster => {}
+        Some((version, owner)) => {
+            let complaint = format!("the log belongs to cluster {owner} and has format {version}");
+            return Err(io::Error::other(format!("{complaint}; expected {cluster} and {FORMAT_VERSION}")).into());
+        }
+    }
+    drop(fields);
+    Ok(transaction.commit()?)
+}
+
+/// Stops at the first failure, since a later write must not land without an earlier one.
+fn write_until_closed(database: &Database, queued: &mpsc::Receiver<(Change, OnFlush)>) {
+    while let Ok(first) = queued.recv() {
+        let (changes, callbacks): (Vec<_>, Vec<_>) = std::iter::once(first).chain(queued.try_iter()).unzip();
+        let outcome = flush(database, &changes).map_err(|error| error.to_string());
+        callbacks.into_iter().for_each(|on_flush| on_flush(outcome.clone().map_err(io::Error::other)));
+        if outcome.is_err() {
+            return;
+        }
+    }
+}
+
+fn flush(database: &Database, changes: &[Change]) -> Result<(), redb::Error> {
+    let transaction = database.begin_write()?;
+    changes.iter().try_for_each(|change| write_change(&transaction, change))?;
+    Ok(transaction.commit()?)
+}
+
+fn write_change(transaction: &WriteTransaction, change: &Change) -> Result<(), redb::Error> {
+    let mut entries = transaction.open_table(ENTRIES)?;
+    let mut fields = transaction.open_table(FIELDS)?;
+    match change {
+        Change::Vote(vote) => set_field(&mut fields, "vote", &Some(vote))?,
+        Change::Append(appended) => {
+            for entry in appended {
+                entries.insert(entry.log_id.index, encode(entry)?.as_slice())?;
+            }
+        }
+        Change::TruncateFrom(index) => entries.retain_in(*index.., |_, _| false)?,
+        Change::PurgeThrough(id) => {
+            entries.retain_in(..=id.index, |_, _| false)?;
+            set_field(&mut fields, "purged", &Some(id))?;
+        }
+        Change::Snapshot(snapshot) => set_field(&mut fields, "snapshot", &Some(snapshot))?,
+        Change::Lost(lost) => set_field(&mut fields, "lost", lost)?,
+        Change::Replace(image) => {
+            entries.retain(|_, _| false)?;
+            for (index, entry) in &image.entries {
+                entries.insert(index, encode(entry)?.as_slice())?;
+            }
+            set_field(&mut fields, "vote", &image.vote)?;
+            set_field(&mut fields, "purged", &image.purged)?;
+            set_field(&mut fields, "snapshot", &image.snapshot)?;
+        }
+    }
+    Ok(())
+}
+
+fn field<T: DeserializeOwned>(
+    fields: &impl ReadableTable<&'static str, &'static [u8]>,
+    name: &str,
+) -> Result<Option<T>, redb::Error> {
+    Ok(fields.get(name)?.map(|bytes| decode(bytes.value())).transpose()?.flatten())
+}
+
+fn set_field<T: Serialize>(
+    fields: &mut redb::Table<&'static str, &'static [u8]>,
+    name: &str,
+    value: &Option<T>,
+) -> Result<(), redb::Error> {
+    fields.insert(name, encode(value)?.as_slice())?;
+    Ok(())
+}
+
+pub fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    postcard::to_stdvec(value).map_err(io::Error::other)
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}

@@ -1,0 +1,131 @@
+//! Applies the log to [`ClusterState`], and publishes each new version of it.
+//!
+//! The state lives in memory. After a restart it is rebuilt from the last snapshot and the entries that follow.
+//!
+//! Invariant: a version is published before any of its entries is answered, so a statement that starts after a commit
+//! was acknowledged finds that commit.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use model::Term;
+use openraft::alias::SnapshotOf;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, StoredMembership, alias};
+use protocol::{ClusterState, Layout};
+use tokio::sync::watch;
+
+use super::disk::{decode, encode};
+use super::store::{Change, Store, StoredSnapshot};
+use super::{LogId, SnapshotMeta, Types};
+
+/// The state as of one entry. Cloning is cheap.
+#[derive(Clone)]
+pub struct Applied {
+    /// That entry's term.
+    pub term: Term,
+    pub state: ClusterState,
+}
+
+pub struct Machine {
+    store: Store,
+    meta: SnapshotMeta,
+    applied: watch::Sender<Arc<Applied>>,
+}
+
+impl Machine {
+    pub fn new(layout: Layout, store: Store) -> io::Result<(Machine, watch::Receiver<Arc<Applied>>)> {
+        let (applied, subscription) =
+            watch::channel(Arc::new(Applied { term: Term(0), state: ClusterState::new(layout) }));
+        let snapshot = store.image().snapshot.clone();
+        let mut machine = Machine { store, meta: SnapshotMeta::default(), applied };
+        snapshot.iter().try_for_each(|snapshot| machine.restore(snapshot))?;
+        Ok((machine, subscription))
+    }
+
+    fn restore(&mut self, snapshot: &StoredSnapshot) -> io::Result<()> {
+        let term = snapshot.meta.last_log_id.map_or(Term(0), term_of);
+        self.applied.send_replace(Arc::new(Applied { term, state: decode(&snapshot.state)? }));
+        self.meta = snapshot.meta.clone();
+        Ok(())
+    }
+}
+
+fn term_of(id: LogId) -> Term {
+    Term(id.leader_id.term)
+}
+
+/// A snapshot that was slow to build must not replace a later one that was installed meanwhile.
+async fn keep(store: &Store, snapshot: StoredSnapshot) -> io::Result<()> {
+    let last = snapshot.meta.last_log_id;
+    store.save_if(|image| image.snapshot_log_id() <= last, Change::Snapshot(snapshot)).await
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, alias::StoredMembershipOf<Types>)> {
+        Ok((self.meta.last_log_id, self.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let mut next = Applied::clone(&self.applied.borrow());
+        let mut answers = Vec::new();
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.meta.last_log_id = Some(entry.log_id);
+            next.term = term_of(entry.log_id);
+            let mut outcomes = Vec::new();
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(proposal) => {
+                    outcomes.extend(proposal.0.iter().map(|command| next.state.apply(next.term, command)))
+                }
+                EntryPayload::Membership(members) => {
+                    self.meta.last_membership = StoredMembership::new(Some(entry.log_id), members);
+                }
+            }
+            answers.extend(responder.map(|responder| (responder, outcomes)));
+        }
+        self.applied.send_replace(Arc::new(next));
+        answers.into_iter().for_each(|(responder, outcomes)| responder.send(outcomes));
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        SnapshotBuilder { store: self.store.clone(), meta: self.meta.clone(), applied: self.applied.borrow().clone() }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, state: Bytes) -> io::Result<()> {
+        let snapshot = StoredSnapshot { meta: meta.clone(), state };
+        self.restore(&snapshot)?;
+        keep(&self.store, snapshot).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Bytes>>> {
+        Ok(self.store.image().snapshot.clone().map(|StoredSnapshot { meta, state }| Snapshot { meta, snapshot: state }))
+    }
+}
+
+pub struct SnapshotBuilder {
+    store: Store,
+    meta: SnapshotMeta,
+    applied: Arc<Applied>,
+}
+
+impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
+        let applied = self.applied.clone();
+        let state = Bytes::from(tokio::task::spawn_blocking(move || encode(&applied.state)).await??);
+        // The entries that it covers are purged as soon as this returns.
+        keep(&self.store, StoredSnapshot { meta: self.meta.clone(), state: state.clone() }).await?;
+        Ok(Snapshot { meta: self.meta.clone(), snapshot: state })
+    }
+}

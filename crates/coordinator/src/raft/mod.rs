@@ -1,0 +1,183 @@
+//! The log that the three coordinators share, on openraft.
+//!
+//! openraft elects and replicates. We give it a `store` on a `disk`, a `transport` and a state `machine`, and add two
+//! things: `rejoin`, because a disk may go back in time, and `confirm`, a check of leadership that waits for no disk.
+//! The members never change; a replaced machine takes the old one's place.
+
+mod confirm;
+mod disk;
+mod machine;
+mod rejoin;
+mod store;
+mod transport;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use interconnect::{CallError, Network};
+use model::call::Call;
+use model::config::ClusterConfig;
+use model::{CommitNumber, CoordinatorId, Term};
+use openraft::{EmptyNode, SnapshotPolicy, alias};
+use protocol::{Command, Rejection};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{SetOnce, watch};
+
+pub use self::confirm::Verdict;
+use self::disk::Disk;
+pub use self::machine::Applied;
+use self::machine::Machine;
+pub use self::rejoin::DeclareLost;
+use self::store::Store;
+
+const HEARTBEAT_MS: u64 = 200;
+/// A follower first waits out the leader's lease, which is the longer of these, so it stands after 2.5 to 3 seconds.
+const ELECTION_TIMEOUT_MS: (u64, u64) = (1000, 1500);
+const ENTRIES_BETWEEN_SNAPSHOTS: u64 = 1000;
+const ENTRIES_KEPT_BEHIND_A_SNAPSHOT: u64 = 200;
+const REPROPOSE_INTERVAL: Duration = Duration::from_millis(20);
+
+openraft::declare_raft_types!(
+    pub Types:
+        D = Proposal,
+        R = Vec<Outcome>,
+        NodeId = CoordinatorId,
+        Node = EmptyNode,
+        // One leader a term, so that a term is enough to fence with.
+        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, CoordinatorId>,
+);
+
+type Raft = openraft::Raft<Types, Machine>;
+type Entry = alias::EntryOf<Types>;
+type LogId = alias::LogIdOf<Types>;
+type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+type Vote = alias::VoteOf<Types>;
+
+pub type Outcome = Result<CommitNumber, Rejection>;
+
+/// One entry of the log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal(Vec<Command>);
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} commands", self.0.len())
+    }
+}
+
+/// This coordinator's way to the others.
+pub struct Peers {
+    pub me: CoordinatorId,
+    pub config: Arc<ClusterConfig>,
+    pub network: Arc<Network>,
+}
+
+impl Peers {
+    pub fn others(&self) -> impl Iterator<Item = CoordinatorId> {
+        self.config.coordinator_ids().filter(|id| *id != self.me)
+    }
+
+    async fn call<C: Call>(&self, peer: CoordinatorId, call: &C, timeout: Duration) -> Result<C::Reply, CallError> {
+        let address = self.config.coordinator_address(peer);
+        let reply = tokio::time::timeout(timeout, self.network.call(&address, call)).await;
+        reply.unwrap_or_else(|_| Err(CallError::Lost(format!("coordinator {peer} did not answer"))))
+    }
+}
+
+/// A coordinator that answers its peers' questions, but takes no part in Raft yet.
+pub struct Joining {
+    peers: Arc<Peers>,
+    store: Store,
+    raft: Arc<SetOnce<Raft>>,
+    may_found_cluster: bool,
+}
+
+impl Joining {
+    pub fn open(peers: Arc<Peers>, dir: &Path) -> io::Result<Joining> {
+        let store = Store::open(dir, peers.config.cluster_id)?;
+        let raft = Arc::new(SetOnce::new());
+        rejoin::serve(&peers, &store);
+        transport::serve(&peers, &raft);
+        confirm::serve(&peers, &raft, &store);
+        Ok(Joining { peers, store, raft, may_found_cluster: !Disk::was_damaged(dir) })
+    }
+
+    /// Waits to hear from both peers.
+    pub async fn join(self) -> io::Result<ReplicatedLog> {
+        let Joining { peers, store, raft: running, may_found_cluster } = self;
+        rejoin::recover_memory(&peers, &store).await?;
+        let is_new_cluster = store.image().last_log_id().is_none();
+        if is_new_cluster && !may_found_cluster {
+            return Err(io::Error::other("no coordinator has an undamaged log; restore one from a backup"));
+        }
+        let (machine, applied) = Machine::new(peers.config.as_ref().into(), store.clone())?;
+        let connector = transport::Connector(peers.clone());
+        let raft = Raft::new(peers.me, Arc::new(settings()), connector, store.clone(), machine).await;
+        let raft = raft.map_err(io::Error::other)?;
+        // Were all three to found the cluster, they would split their first vote.
+        if is_new_cluster && peers.me == CoordinatorId(0) {
+            raft.initialize(peers.config.coordinator_ids().collect::<BTreeSet<_>>()).await.map_err(io::Error::other)?;
+        }
+        running.set(raft.clone()).map_err(|_| io::Error::other("Raft was started twice"))?;
+        Ok(ReplicatedLog { peers, store, raft, applied })
+    }
+}
+
+fn settings() -> openraft::Config {
+    openraft::Config {
+        heartbeat_interval: HEARTBEAT_MS,
+        election_timeout_min: ELECTION_TIMEOUT_MS.0,
+        election_timeout_max: ELECTION_TIMEOUT_MS.1,
+        enable_pre_vote: Some(true),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(ENTRIES_BETWEEN_SNAPSHOTS),
+        max_in_snapshot_log_to_keep: ENTRIES_KEPT_BEHIND_A_SNAPSHOT,
+        install_snapshot_timeout: transport::SNAPSHOT_TIMEOUT.as_millis() as u64,
+        backoff: Some("50ms 100ms ...200ms".to_owned()),
+        // `rejoin` makes this safe. Without it, a leader that saw a follower's log shrink would stop.
+        allow_log_reversion: Some(true),
+        ..openraft::Config::default()
+    }
+}
+
+#[derive(Clone)]
+pub struct ReplicatedLog {
+    pub peers: Arc<Peers>,
+    store: Store,
+    raft: Raft,
+    pub applied: watch::Receiver<Arc<Applied>>,
+}
+
+impl ReplicatedLog {
+    /// Waits until the elected coordinator, as far as this one knows, is other than `known`. Fails if Raft has stopped.
+    pub async fn next_election(
+        &self,
+        known: Option<(Term, CoordinatorId)>,
+    ) -> io::Result<Option<(Term, CoordinatorId)>> {
+        let elected =
+            |metrics: &openraft::RaftMetrics<Types>| Some((Term(metrics.current_term), metrics.current_leader?));
+        let wait = self.raft.wait(None);
+        let metrics =
+            wait.metrics(|metrics| metrics.running_state.is_err() || elected(metrics) != known, "an election");
+        let metrics = metrics.await.map_err(io::Error::other)?;
+        metrics.running_state.clone().map_err(io::Error::other)?;
+        Ok(elected(&metrics))
+    }
+
+    /// Appends one entry, and returns what each of its commands did. `None` means that `term` ended first, and that the
+    /// entry may or may not be applied.
+    pub async fn propose(&self, term: Term, commands: Vec<Command>) -> Option<Vec<Outcome>> {
+        let proposal = Proposal(commands);
+        while self.store.image().term() == term {
+            match self.raft.client_write(proposal.clone()).await {
+                Ok(response) => return Some(response.data),
+                Err(error) if error.fatal().is_some() => break,
+                // Within its term a leader loses no entry, so it declined this one: a majority's acknowledgements are late.
+                Err(_) => tokio::time::sleep(REPROPOSE_INTERVAL).await,
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,187 @@
+//! Lets a coordinator whose disk may have gone back in time take part in Raft again.
+//!
+//! Raft assumes that a member remembers its votes and the entries it acknowledged. A restored backup or a new disk
+//! breaks that, and the process cannot tell. So it never trusts its disk alone: before it votes or acknowledges
+//! anything, it hears from **both** others, and adopts the highest term and the most recent log among the three.
+//!
+//! - Whoever it once voted for is one of the others, and still holds that term or a later one. So it casts no second
+//!   vote in any term.
+//! - Whatever it helped to commit is also on one of the others, so the most recent of the three logs holds it.
+//!
+//! One other would not do: the one left out may be the only other holder of a commit. A peer that is itself waiting
+//! answers from its disk, which is how a wholly stopped cluster starts. The price is that a restart waits while a peer
+//! is dead, until an operator declares that peer lost. The declaration lapses when the peer is next heard from.
+//!
+//! Invariant: if at most one disk has gone back in time, no committed entry is lost and no term has two leaders.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use model::call::{Call, Lane};
+use model::{CoordinatorId, SqlError, SqlState};
+use serde::{Deserialize, Serialize};
+
+use super::store::{Change, Image, Store};
+use super::{LogId, Peers, Vote};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
+const COPY_TIMEOUT: Duration = Duration::from_secs(30);
+/// In attempts.
+const COMPLAINT_INTERVAL: u32 = 400;
+
+#[derive(Serialize, Deserialize)]
+struct Inspect {
+    from: CoordinatorId,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Memory {
+    vote: Option<Vote>,
+    last: Option<LogId>,
+}
+
+impl Memory {
+    fn of(image: &Image) -> Memory {
+        // A crash in the middle of installing a snapshot leaves it ahead of the log.
+        Memory { vote: image.vote, last: image.last_log_id().max(image.snapshot_log_id()) }
+    }
+}
+
+impl Call for Inspect {
+    type Reply = Memory;
+    const NAME: &'static str = "raft.inspect";
+    const LANE: Lane = Lane::Control;
+}
+
+#[derive(Serialize, Deserialize)]
+struct CopyImage;
+
+impl Call for CopyImage {
+    type Reply = Image;
+    const NAME: &'static str = "raft.copy";
+    const LANE: Lane = Lane::Files;
+}
+
+/// An operator's word that this coordinator's process is gone, so that the others may restart without it.
+#[derive(Serialize, Deserialize)]
+pub struct DeclareLost(pub CoordinatorId);
+
+impl Call for DeclareLost {
+    type Reply = ();
+    const NAME: &'static str = "raft.declare_lost";
+    const LANE: Lane = Lane::Control;
+}
+
+/// Answers other coordinators' questions, from now on.
+pub fn serve(peers: &Arc<Peers>, store: &Store) {
+    let inspected = store.clone();
+    peers.network.handle(move |Inspect { from }| {
+        let store = inspected.clone();
+        async move {
+            store.save_if(|image| image.lost == Some(from), Change::Lost(None)).await?;
+            Ok(Memory::of(&store.image()))
+        }
+    });
+    let copied = store.clone();
+    peers.network.handle(move |CopyImage| std::future::ready(Ok(copied.image().clone())));
+    let (told, me) = (store.clone(), peers.me);
+    peers.network.handle(move |DeclareLost(lost)| {
+        let store = told.clone();
+        async move {
+            if lost == me {
+                let message = format!("coordinator {lost} is running, so it is not lost");
+                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+            }
+            Ok(store.save(Change::Lost(Some(lost))).await?)
+        }
+    });
+}
+
+/// Returns once the store holds all that this coordinator may ever have promised.
+pub async fn recover_memory(peers: &Peers, store: &Store) -> io::Result<()> {
+    for attempt in 1u32.. {
+        match try_to_recover(peers, store).await {
+            Ok(change) => return store.save(change).await,
+            Err(silent) if attempt % COMPLAINT_INTERVAL == 0 => tracing::warn!(
+                "waiting to hear from the coordinator on {}; if it is gone for good, run `ledgerline declare-lost`",
+                peers.config.host(peers.config.coordinator_host(silent)).name
+            ),
+            Err(_) => {}
+        }
+        tokio::time::sleep(RETRY_INTERVAL).await;
+    }
+    Err(io::Error::other("gave up waiting for the other coordinators"))
+}
+
+/// What to remember, or the peer that did not answer.
+async fn try_to_recover(peers: &Peers, store: &Store) -> Result<Change, CoordinatorId> {
+    let inspect = Inspect { from: peers.me };
+    let inspect = &inspect;
+    let answers = join_all(peers.others().map(async |peer| (peer, peers.call(peer, inspect, INSPECT_TIMEOUT).await)));
+    let mut heard = Vec::new();
+    for (peer, answer) in answers.await {
+        match answer {
+            Ok(memory) => heard.push((peer, memory)),
+            Err(_) if store.image().lost == Some(peer) => {}
+            Err(_) => return Err(peer),
+        }
+    }
+    let mine = Memory::of(&store.image());
+    let mut votes: Vec<_> = heard.iter().filter_map(|(_, memory)| memory.vote).collect();
+    match heard.iter().max_by_key(|(_, memory)| memory.last).filter(|(_, memory)| memory.last > mine.last) {
+        Some((peer, _)) => {
+            let mut image = peers.call(*peer, &CopyImage, COPY_TIMEOUT).await.map_err(|_| *peer)?;
+            if Memory::of(&image).last < mine.last {
+                // A new leader has just cut the peer's log short.
+                return Err(*peer);
+            }
+            tracing::info!("copying the log of coordinator {peer}, which is more recent than the one on this disk");
+            votes.extend(image.vote);
+            image.vote = Some(safe_vote(peers.me, mine.vote, &votes));
+            Ok(Change::Replace(Box::new(image)))
+        }
+        None => Ok(Change::Vote(safe_vote(peers.me, mine.vote, &votes))),
+    }
+}
+
+/// A vote in the highest term known, which cannot contradict one that this coordinator has forgotten.
+fn safe_vote(me: CoordinatorId, mine: Option<Vote>, others: &[Vote]) -> Vote {
+    let term = others.iter().map(|vote| vote.leader_id.term).max().unwrap_or(0);
+    if let Some(mine) = mine.filter(|mine| mine.leader_id.term >= term) {
+        return mine;
+    }
+    let mut candidates = others.iter().filter(|vote| vote.leader_id.term == term).map(|vote| vote.leader_id.voted_for);
+    match candidates.next() {
+        Some(only) if term > 0 && candidates.all(|other| other == only) => Vote::new(term, only),
+        // It may have voted for either of two. Spending the vote on itself denies it to both.
+        _ => Vote::new(term, me),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ME: CoordinatorId = CoordinatorId(0);
+    const B: CoordinatorId = CoordinatorId(1);
+    const C: CoordinatorId = CoordinatorId(2);
+
+    #[test]
+    fn a_remembered_vote_in_the_highest_term_stands() {
+        assert_eq!(safe_vote(ME, Some(Vote::new(5, B)), &[Vote::new(5, C), Vote::new(5, B)]), Vote::new(5, B));
+    }
+
+    #[test]
+    fn a_forgotten_vote_is_never_cast_for_the_rival() {
+        assert_eq!(safe_vote(ME, Some(Vote::new(2, B)), &[Vote::new(5, B), Vote::new(5, C)]), Vote::new(5, ME));
+        assert_eq!(safe_vote(ME, None, &[Vote::new(4, B), Vote::new(5, C)]), Vote::new(5, C));
+    }
+
+    #[test]
+    fn a_leader_that_forgot_its_term_does_not_resume_it() {
+        assert!(!safe_vote(ME, None, &[Vote::new_committed(5, ME), Vote::new_committed(5, ME)]).committed);
+    }
+}

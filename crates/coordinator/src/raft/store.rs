@@ -1,0 +1,178 @@
+//! What a coordinator remembers of Raft, as openraft's log storage.
+//!
+//! Snapshots keep the log short, so all of it stays in memory as an [`Image`]. Each [`Change`] is made to the image at
+//! once and to the [`Disk`] in the background.
+//!
+//! Invariant: the disk receives the changes in the order in which the image did.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use model::{ClusterId, CoordinatorId, Term};
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+
+use super::disk::{Disk, OnFlush};
+use super::{Entry, LogId, SnapshotMeta, Types, Vote};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Image {
+    pub vote: Option<Vote>,
+    /// The last entry that was dropped because a snapshot covers it.
+    pub purged: Option<LogId>,
+    pub entries: BTreeMap<u64, Entry>,
+    pub snapshot: Option<StoredSnapshot>,
+    /// The peer that an operator has declared lost.
+    pub lost: Option<CoordinatorId>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StoredSnapshot {
+    pub meta: SnapshotMeta,
+    pub state: Bytes,
+}
+
+pub enum Change {
+    Vote(Vote),
+    Append(Vec<Entry>),
+    TruncateFrom(u64),
+    PurgeThrough(LogId),
+    Snapshot(StoredSnapshot),
+    Lost(Option<CoordinatorId>),
+    /// Takes another coordinator's vote, log and snapshot in one step.
+    Replace(Box<Image>),
+}
+
+impl Image {
+    pub fn term(&self) -> Term {
+        Term(self.vote.map_or(0, |vote| vote.leader_id.term))
+    }
+
+    pub fn last_log_id(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
+    }
+
+    pub fn snapshot_log_id(&self) -> Option<LogId> {
+        self.snapshot.as_ref()?.meta.last_log_id
+    }
+
+    fn apply(&mut self, change: &Change) {
+        match change {
+            Change::Vote(vote) => self.vote = Some(*vote),
+            Change::Append(entries) => {
+                self.entries.extend(entries.iter().map(|entry| (entry.log_id.index, entry.clone())))
+            }
+            Change::TruncateFrom(index) => drop(self.entries.split_off(index)),
+            Change::PurgeThrough(id) => {
+                self.entries = self.entries.split_off(&(id.index + 1));
+                self.purged = Some(*id);
+            }
+            Change::Snapshot(snapshot) => self.snapshot = Some(snapshot.clone()),
+            Change::Lost(lost) => self.lost = *lost,
+            Change::Replace(image) => *self = Image { lost: self.lost, ..Image::clone(image) },
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Store {
+    image: Arc<Mutex<Image>>,
+    disk: Arc<Disk>,
+}
+
+impl Store {
+    pub fn open(dir: &Path, cluster: ClusterId) -> io::Result<Store> {
+        let (disk, image) = Disk::open(dir, cluster)?;
+        Ok(Store { image: Arc::new(Mutex::new(image)), disk: Arc::new(disk) })
+    }
+
+    pub fn image(&self) -> MutexGuard<'_, Image> {
+        self.image.lock()
+    }
+
+    /// Returns once the change is flushed.
+    pub async fn save(&self, change: Change) -> io::Result<()> {
+        self.save_if(|_| true, change).await
+    }
+
+    /// Does nothing unless the image, at the moment of the change, meets the condition.
+    pub async fn save_if(&self, condition: impl FnOnce(&Image) -> bool, change: Change) -> io::Result<()> {
+        let (done, flushed) = oneshot::channel();
+        {
+            let mut image = self.image();
+            if !condition(&image) {
+                return Ok(());
+            }
+            self.submit(&mut image, change, Box::new(|outcome| drop(done.send(outcome))));
+        }
+        flushed.await.map_err(io::Error::other)?
+    }
+
+    fn submit(&self, image: &mut Image, change: Change, on_flush: OnFlush) {
+        image.apply(&change);
+        self.disk.write(change, on_flush);
+    }
+
+    /// For a change that nothing waits for. Should it fail, so does the next one that is waited for.
+    fn save_in_background(&self, change: Change) {
+        self.submit(&mut self.image(), change, Box::new(drop));
+    }
+}
+
+impl RaftLogReader<Types> for Store {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        Ok(self.image().entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.image().vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Store {
+    type LogReader = Store;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let image = self.image();
+        Ok(LogState { last_purged_log_id: image.purged, last_log_id: image.last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Store {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        // A vote forgotten in a crash could be cast twice, and elect two leaders in one term.
+        self.save(Change::Vote(*vote)).await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        // The callback is what counts this copy towards a majority, so it waits for the flush.
+        let change = Change::Append(entries.into_iter().collect());
+        self.submit(&mut self.image(), change, Box::new(|outcome| callback.io_completed(outcome)));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_kept: Option<LogId>) -> io::Result<()> {
+        self.save(Change::TruncateFrom(last_kept.next_index())).await
+    }
+
+    async fn purge(&mut self, through: LogId) -> io::Result<()> {
+        self.save_in_background(Change::PurgeThrough(through));
+        Ok(())
+    }
+}

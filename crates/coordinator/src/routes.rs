@@ -1,0 +1,86 @@
+//! Tells a statement where a segment's primary is, and when to stop waiting for it.
+//!
+//! Invariant: a route names only the primary that the log has appointed. With no whole copy up there is none, and the
+//! statement is refused rather than answered from part of the data.
+
+use std::time::Duration;
+
+use model::call::Address;
+use model::{Epoch, Result, SegmentId, Site, SqlError};
+use protocol::Place;
+use tokio::time::Instant;
+
+use crate::Leader;
+
+/// Well past the time that a failover takes.
+pub const FAILOVER_PATIENCE: Duration = Duration::from_secs(15);
+const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Where a segment's primary is.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Route {
+    pub address: Address,
+    /// The epoch since which it has been the primary.
+    pub epoch: Epoch,
+}
+
+impl Leader {
+    /// Waits out a failover. Fails with 57P03, naming the segment, when no whole copy is up.
+    pub async fn route(&self, segment: SegmentId) -> Result<Route> {
+        if let Some(route) = self.route_now(segment)? {
+            return Ok(route);
+        }
+        let deadline = Instant::now() + FAILOVER_PATIENCE;
+        self.while_in_office(async {
+            while Instant::now() < deadline {
+                tokio::time::sleep(RECHECK_INTERVAL).await;
+                if let Some(route) = self.route_now(segment)? {
+                    return Ok(route);
+                }
+            }
+            Err(no_whole_copy(segment))
+        })
+        .await
+    }
+
+    /// Returns when the primary that `route` names has been replaced, restarted or given up on; a new mirror alone
+    /// does not count. A statement races this, so that it never waits for ever on a paused or cut-off process.
+    pub async fn route_lost(&self, segment: SegmentId, route: &Route) {
+        let lost = self.membership_where(|state| !state.membership(segment).still_serves(route.epoch));
+        let _either_way = self.while_in_office(lost).await;
+    }
+
+    pub fn is_up(&self, segment: SegmentId) -> bool {
+        matches!(self.route_now(segment), Ok(Some(_)))
+    }
+
+    /// Waits until the segments' memberships meet a condition.
+    pub(crate) async fn membership_where(&self, condition: impl Fn(&protocol::ClusterState) -> bool) -> Result<()> {
+        let mut epoch = self.epoch.subscribe();
+        while !condition(&self.applied().state) {
+            epoch.changed().await.map_err(|_| SqlError::internal("a leader outlived its own watch on the epoch"))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn address_of(&self, place: Place) -> Address {
+        self.log.peers.config.slot_address(place.host, place.slot)
+    }
+
+    /// `None` while a failover may be under way.
+    fn route_now(&self, segment: SegmentId) -> Result<Option<Route>> {
+        let applied = self.applied();
+        let membership = applied.state.membership(segment);
+        match membership.primary {
+            Some(primary) if self.heartbeats.is_answering(segment, primary) => {
+                Ok(Some(Route { address: self.address_of(primary.place), epoch: membership.tenure }))
+            }
+            None if !self.heartbeats.has_only_just_begun() => Err(no_whole_copy(segment)),
+            _ => Ok(None),
+        }
+    }
+}
+
+pub fn no_whole_copy(segment: SegmentId) -> SqlError {
+    SqlError::unavailable(Site::Segment(segment)).detail("No copy that holds all of its data is up.")
+}

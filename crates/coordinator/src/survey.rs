@@ -1,0 +1,190 @@
+//! Tells host processes what to run, and `ledgerline status` how the cluster is.
+//!
+//! A caller need not know who leads. It asks all three coordinators, and only the leader answers.
+//!
+//! Invariant: an answer is at least as recent as its question, because the leader confirms its term first. A host
+//! deletes folders on the strength of one, so a deposed leader's stale view must never reach it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use interconnect::Network;
+use model::call::{Call, Lane};
+use model::config::ClusterConfig;
+use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot};
+use protocol::{ClusterState, Member, Place};
+use serde::{Deserialize, Serialize};
+
+use crate::raft::ReplicatedLog;
+use crate::{Coordinator, Leader};
+
+const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(700);
+const ROSTER_FILE: &str = "roster";
+const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Waits until the copies that a host should run are other than `known`.
+#[derive(Serialize, Deserialize)]
+pub struct AwaitAssignment {
+    pub host: HostId,
+    pub known: Option<Vec<(SegmentId, Slot)>>,
+}
+
+impl Call for AwaitAssignment {
+    type Reply = Vec<(SegmentId, Slot)>;
+    const NAME: &'static str = "await_assignment";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}
+
+/// Has the leader call every process that it directs, and say who answered.
+#[derive(Serialize, Deserialize)]
+pub struct TakeSurvey;
+
+impl Call for TakeSurvey {
+    type Reply = Survey;
+    const NAME: &'static str = "survey";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub leader: CoordinatorId,
+    pub term: model::Term,
+    /// The others that are taking part in Raft.
+    pub standbys: Vec<CoordinatorId>,
+    pub roster: Roster,
+}
+
+/// Every copy of every segment, in the order of the segments.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Roster {
+    pub epoch: Epoch,
+    pub copies: Vec<CopyStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyStatus {
+    pub segment: SegmentId,
+    pub place: Place,
+    /// For a segment that has no primary, true of the copy that would be preferred.
+    pub is_primary: bool,
+    /// Whether it is the primary when every host is up.
+    pub is_preferred: bool,
+    /// Whether it is the primary, or the mirror that takes the segment's writes. Any other copy is catching up.
+    pub is_member: bool,
+    /// Whether it is answering; a member, as the very process that was appointed.
+    pub is_up: bool,
+    /// Whether it is one of two members that both hold all of the segment.
+    pub is_in_sync: bool,
+}
+
+impl Roster {
+    /// Only who is what: nobody is known to be up.
+    fn of(state: &ClusterState) -> Roster {
+        let copy = |(segment, place)| {
+            let membership = state.membership(segment);
+            CopyStatus {
+                segment,
+                place,
+                is_primary: membership.primary.map_or(membership.rank(place) == 0, |primary| primary.place == place),
+                is_preferred: membership.rank(place) == 0,
+                is_member: member_at(state, segment, place).is_some(),
+                is_up: false,
+                is_in_sync: false,
+            }
+        };
+        Roster { epoch: state.epoch(), copies: state.copies().map(copy).collect() }
+    }
+
+    /// For when there is no leader to ask: the latest that any of these coordinators' folders has.
+    pub fn last_known(config: &ClusterConfig, dirs: impl Iterator<Item = PathBuf>) -> Roster {
+        let latest = dirs.filter_map(|dir| Roster::read(&dir)).max_by_key(|roster| roster.epoch);
+        let fits = |copy: &CopyStatus| usize::from(copy.place.host.0) < config.hosts.len();
+        let latest = latest.filter(|roster| roster.copies.iter().all(fits));
+        latest.unwrap_or_else(|| Roster::of(&ClusterState::new(config.into())))
+    }
+
+    /// Whether every segment has both members up.
+    pub fn takes_writes(&self) -> bool {
+        let mut segments = self.copies.chunk_by(|a, b| a.segment == b.segment);
+        segments.all(|copies| copies.iter().filter(|copy| copy.is_member && copy.is_up).count() == 2)
+    }
+
+    fn read(dir: &Path) -> Option<Roster> {
+        postcard::from_bytes(&std::fs::read(dir.join(ROSTER_FILE)).ok()?).ok()
+    }
+
+    /// Not flushed: it is only ever shown to a person.
+    fn write(&self, dir: &Path) -> std::io::Result<()> {
+        let draft = dir.join(ROSTER_FILE).with_extension("new");
+        std::fs::write(&draft, postcard::to_stdvec(self).map_err(std::io::Error::other)?)?;
+        std::fs::rename(draft, dir.join(ROSTER_FILE))
+    }
+}
+
+fn member_at(state: &ClusterState, segment: SegmentId, place: Place) -> Option<Member> {
+    let membership = state.membership(segment);
+    membership.primary.into_iter().chain(membership.mirror).find(|member| member.place == place)
+}
+
+pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
+    let asked = coordinator.clone();
+    network.handle(move |AwaitAssignment { host, known }| {
+        let coordinator = asked.clone();
+        async move {
+            let leader = coordinator.leader_here().await;
+            leader.while_in_office(leader.membership_where(|state| Some(state.copies_on(host)) != known)).await?;
+            leader.confirm().await?;
+            Ok(leader.applied().state.copies_on(host))
+        }
+    });
+    let asked = coordinator.clone();
+    network.handle(move |TakeSurvey| {
+        let coordinator = asked.clone();
+        async move { coordinator.leader_here().await.survey().await }
+    });
+}
+
+impl Leader {
+    /// The copies as the latest heartbeats found them.
+    pub fn roster(&self) -> Roster {
+        let (applied, heartbeats) = (self.applied(), &self.heartbeats);
+        let mut roster = Roster::of(&applied.state);
+        for copy in &mut roster.copies {
+            copy.is_up = match member_at(&applied.state, copy.segment, copy.place) {
+                Some(member) => heartbeats.is_answering(copy.segment, member),
+                None => heartbeats.answered_last_call((copy.segment, copy.place)),
+            };
+            copy.is_in_sync = copy.is_member && heartbeats.has_two_whole_copies(&applied.state, copy.segment);
+        }
+        roster
+    }
+
+    async fn survey(&self) -> Result<Survey> {
+        self.confirm().await?;
+        let peers = &self.log.peers;
+        let standbys = join_all(peers.others().map(async |peer| self.log.term_of(peer).await.map(|_| peer)));
+        let (standbys, asked) = tokio::join!(standbys, self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE));
+        let mut roster = self.roster();
+        for copy in &mut roster.copies {
+            copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
+        }
+        Ok(Survey { leader: peers.me, term: self.term(), standbys: standbys.into_iter().flatten().collect(), roster })
+    }
+}
+
+/// Leaves `status` something to show when the whole cluster is down.
+pub async fn keep_roster_on_disk(mut log: ReplicatedLog, dir: PathBuf) {
+    let mut written = Roster::read(&dir).map_or(Epoch(0), |roster| roster.epoch);
+    while let Ok(applied) = log.applied.wait_for(|applied| applied.state.epoch() > written).await.map(|at| at.clone()) {
+        written = applied.state.epoch();
+        let dir = dir.clone();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || Roster::of(&applied.state).write(&dir)).await {
+            tracing::warn!("cannot write the roster: {error}");
+        }
+        tokio::time::sleep(ROSTER_INTERVAL).await;
+    }
+}

@@ -1,0 +1,204 @@
+//! A writing transaction, from its first lock to the record that commits it.
+//!
+//! Committing has two steps. Every touched segment *prepares*: both of its members flush the writes. Then one record
+//! goes into the log, and counts only if those members still stand. If a mirror was replaced in between, the segments
+//! prepare again. There is no abort record: the copies are told which transactions are open, and drop the rest.
+//!
+//! Invariant: a transaction stays open, and keeps its locks, for as long as its record might yet be applied.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use interconnect::CallError;
+use model::catalog::CatalogChange;
+use model::{CommitNumber, Epoch, LockMode, ObjectId, Result, SegmentId, Site, SqlError, SqlState};
+use model::{StorageId, Term, TxnId};
+use parking_lot::Mutex;
+use protocol::{ClusterState, Command, CommitRecord, OpenTransactions, Place, Prepare, Rejection, TxnStatus, Vote};
+use roaring::RoaringBitmap;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use crate::Leader;
+use crate::routes::{FAILOVER_PATIENCE, no_whole_copy};
+
+const REPREPARE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The transactions of this term that may yet commit.
+#[derive(Default)]
+pub struct OpenSet(Mutex<Sequences>);
+
+#[derive(Default)]
+struct Sequences {
+    next: u64,
+    open: BTreeSet<u64>,
+}
+
+impl OpenSet {
+    pub fn note(&self, term: Term) -> OpenTransactions {
+        let sequences = self.0.lock();
+        OpenTransactions { term, next: sequences.next, sequences: sequences.open.iter().copied().collect() }
+    }
+}
+
+impl Leader {
+    pub fn begin(self: &Arc<Self>) -> Transaction {
+        let mut sequences = self.open.0.lock();
+        let sequence = sequences.next;
+        sequences.next += 1;
+        sequences.open.insert(sequence);
+        Transaction { leader: self.clone(), id: TxnId { term: self.term(), sequence }, is_in_doubt: false }
+    }
+
+    /// What became of a transaction of any term. `None` if no such transaction has begun yet.
+    pub async fn status(&self, txn: TxnId) -> Result<Option<TxnStatus>> {
+        self.confirm().await?;
+        let open = self.open.note(self.term());
+        let has_begun = txn < TxnId { term: open.term, sequence: open.next };
+        Ok(has_begun.then(|| self.applied().state.status(txn, &open)))
+    }
+}
+
+/// A transaction that may write. Dropping it aborts it, frees its locks and, soon, its files.
+pub struct Transaction {
+    leader: Arc<Leader>,
+    id: TxnId,
+    /// Whether its record has been proposed, and neither applied nor rejected.
+    is_in_doubt: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Changes {
+    /// For each segment, the statements that wrote there and were not rolled back.
+    pub writes: BTreeMap<SegmentId, RoaringBitmap>,
+    /// The tables that those statements wrote.
+    pub storages: Vec<StorageId>,
+    pub catalog: Vec<CatalogChange>,
+}
+
+/// Why a round of prepares did not succeed.
+enum Setback {
+    /// The membership has changed, or is about to.
+    TryAgain,
+    Fatal(SqlError),
+}
+
+impl Transaction {
+    pub fn id(&self) -> TxnId {
+        self.id
+    }
+
+    /// Waits its turn; fails with 40P01 if that would be a deadlock. Dropping the future leaves the queue.
+    pub async fn lock(&self, object: ObjectId, mode: LockMode) -> Result<()> {
+        self.leader.while_in_office(self.leader.locks.acquire(self.id, object, mode)).await
+    }
+
+    /// Returns once the changes are on both copies of every segment touched, and the decision is in the log.
+    /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
+    /// Dropping the future does not stop the commit.
+    pub async fn commit(mut self, changes: Changes) -> Result<CommitNumber> {
+        let (id, (answer, outcome)) = (self.id, oneshot::channel());
+        self.leader.runtime.clone().spawn(async move {
+            let mut answer = Some(answer);
+            let outcome = self.drive_commit(&changes, &mut answer).await;
+            // The client's next statement must find the locks free.
+            drop(self);
+            answer.map(|answer| answer.send(outcome))
+        });
+        outcome.await.unwrap_or_else(|_| Err(outcome_unknown(id)))
+    }
+
+    /// Drops `answer` if the client should stop waiting while the record is still in doubt.
+    async fn drive_commit(
+        &mut self,
+        changes: &Changes,
+        answer: &mut Option<oneshot::Sender<Result<CommitNumber>>>,
+    ) -> Result<CommitNumber> {
+        let leader = self.leader.clone();
+        loop {
+            let record = CommitRecord {
+                txn: self.id,
+                prepared_in: leader.while_in_office(self.prepare(changes)).await?,
+                segments: changes.writes.keys().map(|segment| u32::from(segment.0)).collect(),
+                storages: changes.storages.clone(),
+                catalog: changes.catalog.clone(),
+            };
+            self.is_in_doubt = true;
+            let mut proposal = std::pin::pin!(leader.log.propose(self.id.term, vec![Command::Commit(record)]));
+            let outcomes = match leader.while_in_office(async { Ok(proposal.as_mut().await) }).await {
+                Ok(outcomes) => outcomes,
+                Err(_) => {
+                    answer.take();
+                    proposal.await
+                }
+            };
+            let outcome = outcomes.and_then(|mut outcomes| outcomes.pop()).ok_or_else(|| outcome_unknown(self.id))?;
+            self.is_in_doubt = false;
+            match outcome {
+                Ok(commit) => return Ok(commit),
+                Err(Rejection::Failed(error)) => return Err(error),
+                Err(Rejection::Superseded) => {}
+            }
+        }
+    }
+
+    /// Returns the epoch in which every touched segment has prepared.
+    async fn prepare(&self, changes: &Changes) -> Result<Epoch> {
+        let leader = &self.leader;
+        let mut unmirrored_since = None;
+        loop {
+            let applied = leader.applied();
+            let state = &applied.state;
+            let has_changed = |now: &ClusterState| {
+                changes.writes.keys().any(|segment| now.membership(*segment).epoch > state.epoch())
+            };
+            match state.prepares(self.id, &changes.writes) {
+                Ok(prepares) => {
+                    unmirrored_since = None;
+                    let votes = try_join_all(prepares.into_iter().map(|(place, prepare)| self.ask(place, prepare)));
+                    tokio::select! {
+                        votes = votes => match votes {
+                            Ok(_) => return Ok(state.epoch()),
+                            Err(Setback::Fatal(error)) => return Err(error),
+                            Err(Setback::TryAgain) => {}
+                        },
+                        changed = leader.membership_where(has_changed) => changed?,
+                    }
+                }
+                Err(segment) if state.membership(segment).primary.is_none() => return Err(no_whole_copy(segment)),
+                Err(segment) if unmirrored_since.get_or_insert_with(Instant::now).elapsed() > FAILOVER_PATIENCE => {
+                    return Err(SqlError::unavailable(Site::Segment(segment))
+                        .detail("It has no mirror, and a write is never acknowledged on one copy."));
+                }
+                Err(_) => {}
+            }
+            let _changed_or_due = timeout(REPREPARE_INTERVAL, leader.membership_where(has_changed)).await;
+        }
+    }
+
+    async fn ask(&self, primary: Place, prepare: Prepare) -> Result<(), Setback> {
+        match self.leader.log.peers.network.call(&self.leader.address_of(primary), &prepare).await {
+            Ok(Vote::Prepared) => Ok(()),
+            Ok(Vote::Superseded) | Err(CallError::NotSent(_) | CallError::Lost(_)) => Err(Setback::TryAgain),
+            Err(CallError::Refused(error)) => Err(Setback::Fatal(error)),
+        }
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        self.leader.compactions.release_all(self.id);
+        if !self.is_in_doubt {
+            self.leader.open.0.lock().open.remove(&self.id.sequence);
+            self.leader.locks.release_all(self.id);
+        }
+    }
+}
+
+fn outcome_unknown(txn: TxnId) -> SqlError {
+    SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "the coordinator failed over during COMMIT")
+        .detail(format!("Transaction {txn} may or may not have committed."))
+        .hint("Before running it again, look for its rows, or give pg_xact_status the id from pg_current_xact_id.")
+}
