@@ -1,1 +1,123 @@
-fn main() {}
+//! The `ledgerline` program: every process of a cluster, and the commands that manage one.
+
+mod declare_lost;
+mod down;
+mod folder;
+mod host;
+mod leader;
+mod server;
+mod status;
+mod up;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use model::{CoordinatorId, SegmentId, Slot, SqlError};
+
+#[derive(Parser)]
+#[command(name = "ledgerline", version, about)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make a cluster on this machine, or start those of its hosts that are not running
+    Up {
+        #[command(flatten)]
+        options: up::Options,
+        /// Return once the cluster takes writes, and leave it running
+        #[arg(long)]
+        detach: bool,
+    },
+    /// Show how to connect, and which processes are up
+    Status {
+        /// The folder given to `up` or to `host`
+        #[arg(long)]
+        dir: PathBuf,
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop the hosts that live in a folder, and keep their data
+    Down {
+        /// The folder given to `up` or to `host`
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Run one machine of a real cluster
+    Host {
+        /// The file that all the cluster's machines share
+        #[arg(long)]
+        config: PathBuf,
+        /// This machine's name in that file
+        #[arg(long)]
+        name: String,
+        /// Where this machine keeps all of its state
+        #[arg(long)]
+        dir: PathBuf,
+        /// Start even if the memory caps add up to more than the machine has
+        #[arg(long, hide = true)]
+        overcommit: bool,
+    },
+    /// Let the other coordinators restart without the one on a host that is gone for good
+    DeclareLost {
+        /// The folder given to `up`, or to `host` on any machine that is left
+        #[arg(long)]
+        dir: PathBuf,
+        /// The host that is gone
+        #[arg(long)]
+        host: String,
+    },
+    /// Started by a host process
+    #[command(hide = true)]
+    Coordinator {
+        #[command(flatten)]
+        parent: server::Parent,
+        #[arg(long)]
+        id: u8,
+    },
+    /// Started by a host process
+    #[command(hide = true)]
+    Segment {
+        #[command(flatten)]
+        parent: server::Parent,
+        #[arg(long)]
+        segment: u16,
+        #[arg(long)]
+        slot: u16,
+    },
+}
+
+fn main() -> ExitCode {
+    let Err(error) = run(Arguments::parse().command) else { return ExitCode::SUCCESS };
+    match error.downcast_ref::<SqlError>() {
+        Some(cause) => {
+            let context: String = error.chain().rev().skip(1).rev().map(|context| format!("{context}: ")).collect();
+            eprintln!("error: {context}{}", cause.message);
+            cause.hint.iter().for_each(|hint| eprintln!("hint: {hint}"));
+        }
+        None => eprintln!("error: {error:#}"),
+    }
+    ExitCode::FAILURE
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Up { options, detach: true } => block_on(up::detached(&options)),
+        Command::Up { options, detach: false } => block_on(up::in_foreground(&options)),
+        Command::Status { dir, json } => block_on(status::print(&dir, json)),
+        Command::Down { dir } => block_on(down::down(&dir)),
+        Command::Host { config, name, dir, overcommit } => block_on(host::run(&config, &name, &dir, overcommit)),
+        Command::DeclareLost { dir, host } => block_on(declare_lost::declare_lost(&dir, &host)),
+        Command::Coordinator { parent, id } => server::run_coordinator(&parent, CoordinatorId(id)),
+        Command::Segment { parent, segment, slot } => server::run_segment(&parent, SegmentId(segment), Slot(slot)),
+    }
+}
+
+/// On the main thread alone. A host's children are tied to the life of the thread that started them.
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}

@@ -1,0 +1,244 @@
+//! Where a cluster keeps things on disk, and how the folder itself tells which processes are running.
+//!
+//! ```text
+//! DIR/cluster.toml                 made by `up`; `ledgerline host` is given one of the folders below instead
+//! DIR/h0/host-h0-of-cluster-42     whose folder this is; the name says it all, so damaged contents cannot lie
+//!        cluster.toml              the configuration with which the host last started
+//!        coordinator-0/  segment-3/
+//!        logs/segment-3.log
+//!        run/segment-3.lock
+//! ```
+//!
+//! Invariant: a process holds a POSIX lock on its file in `run/` for as long as it lives. The kernel names the holder,
+//! so a pid read from there is never stale, even after `kill -9` or while the process is paused, and no two
+//! processes ever share a folder.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::{fmt, io};
+
+use anyhow::{Context, Result, bail};
+use model::config::ClusterConfig;
+use model::{CoordinatorId, HostId, SegmentId};
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
+use serde::{Deserialize, Serialize};
+
+pub const CONFIG_FILE: &str = "cluster.toml";
+const TRASH: &str = "trash";
+/// A log of this size is set aside, in place of the one before, when its process next starts.
+const LOG_BYTES: u64 = 16 << 20;
+
+/// One of a host's processes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Process {
+    Host,
+    Coordinator(CoordinatorId),
+    Segment(SegmentId),
+}
+
+impl Process {
+    fn parse(name: &str) -> Option<Process> {
+        match name.split_once('-') {
+            Some(("coordinator", id)) => id.parse().ok().map(|id| Process::Coordinator(CoordinatorId(id))),
+            Some(("segment", id)) => id.parse().ok().map(|id| Process::Segment(SegmentId(id))),
+            _ => (name == "host").then_some(Process::Host),
+        }
+    }
+}
+
+impl fmt::Display for Process {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Process::Host => write!(f, "host"),
+            Process::Coordinator(id) => write!(f, "coordinator-{id}"),
+            Process::Segment(id) => write!(f, "segment-{id}"),
+        }
+    }
+}
+
+/// The folder given to `up`, which holds every host, or to `host`, which holds one.
+pub struct ClusterFolder {
+    pub config: ClusterConfig,
+    pub hosts: Vec<(HostId, HostFolder)>,
+}
+
+impl ClusterFolder {
+    pub fn open(dir: &Path) -> Result<ClusterFolder> {
+        let dir = std::path::absolute(dir)?;
+        if !dir.join(CONFIG_FILE).exists() {
+            bail!("there is no cluster in {}", dir.display());
+        }
+        let config = read_config(&dir.join(CONFIG_FILE))?;
+        let itself = HostFolder(dir.clone());
+        Ok(match config.host_ids().find(|host| itself.belongs_to(&config, *host)) {
+            Some(host) => ClusterFolder { config, hosts: vec![(host, itself)] },
+            None => ClusterFolder::with_every_host(&dir, config),
+        })
+    }
+
+    pub fn with_every_host(dir: &Path, config: ClusterConfig) -> ClusterFolder {
+        let hosts = config.host_ids().map(|host| (host, HostFolder(dir.join(&config.host(host).name)))).collect();
+        ClusterFolder { config, hosts }
+    }
+
+    pub fn host(&self, wanted: HostId) -> Option<&HostFolder> {
+        self.hosts.iter().find(|(host, _)| *host == wanted).map(|(_, folder)| folder)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HostFolder(pub PathBuf);
+
+impl HostFolder {
+    pub fn belongs_to(&self, config: &ClusterConfig, host: HostId) -> bool {
+        self.0.join(marker(config, host)).exists()
+    }
+
+    /// Refuses a folder that is neither empty nor this host's. Changes nothing.
+    pub fn check(&self, config: &ClusterConfig, host: HostId) -> Result<()> {
+        let dir = self.0.display();
+        if self.belongs_to(config, host) {
+            return match read_config(&self.0.join(CONFIG_FILE)) {
+                Ok(earlier) if shape(&earlier) != shape(config) => {
+                    bail!("{dir} was made with other hosts, coordinators or segments_per_host, and these cannot change")
+                }
+                _ => Ok(()),
+            };
+        }
+        let names = names_in(&self.0)?;
+        match names.iter().find_map(|name| name.strip_prefix("host-")?.rsplit_once("-of-cluster-")) {
+            Some((_, cluster)) if cluster != config.cluster_id.to_string() => {
+                bail!("{dir} belongs to another cluster ({cluster}, not {})", config.cluster_id)
+            }
+            Some((other, _)) => bail!("{dir} belongs to host {other}, not to {}", config.host(host).name),
+            None if names.is_empty() => Ok(()),
+            None => bail!("{dir} is not empty, and is not the folder of a Ledgerline host"),
+        }
+    }
+
+    /// Marks the folder as this host's, once [`HostFolder::check`] has passed.
+    pub fn claim(&self, config: &ClusterConfig, host: HostId) -> Result<()> {
+        fs::create_dir_all(&self.0).with_context(|| format!("cannot make {}", self.0.display()))?;
+        File::create(self.0.join(marker(config, host)))?;
+        ["run", "logs"].iter().try_for_each(|name| fs::create_dir_all(self.0.join(name)))?;
+        Ok(File::open(&self.0)?.sync_all()?)
+    }
+
+    pub fn dir_of(&self, process: Process) -> PathBuf {
+        if process == Process::Host { self.0.clone() } else { self.0.join(process.to_string()) }
+    }
+
+    pub fn log_path(&self, process: Process) -> PathBuf {
+        self.0.join(format!("logs/{process}.log"))
+    }
+
+    pub fn open_log(&self, process: Process) -> io::Result<File> {
+        let path = self.log_path(process);
+        if fs::metadata(&path).is_ok_and(|metadata| metadata.len() > LOG_BYTES) {
+            fs::rename(&path, path.with_extension("log.old"))?;
+        }
+        File::options().create(true).append(true).open(path)
+    }
+
+    /// The segments that have a folder here, whether or not they are running.
+    pub fn stored_segments(&self) -> Result<Vec<SegmentId>> {
+        let segment =
+            |name: String| if let Process::Segment(segment) = Process::parse(&name)? { Some(segment) } else { None };
+        Ok(names_in(&self.0)?.into_iter().filter_map(segment).collect())
+    }
+
+    /// Moves a process's folder to the trash in one step, so that no half-deleted copy is ever started.
+    pub fn discard(&self, process: Process) -> io::Result<()> {
+        let trash = self.0.join(TRASH);
+        fs::create_dir_all(&trash)?;
+        fs::rename(self.dir_of(process), trash.join(format!("{process}-{}", rand::random::<u32>())))
+    }
+
+    /// Whatever cannot be deleted now is tried again next time.
+    pub fn empty_trash(&self) {
+        let trash = self.0.join(TRASH);
+        names_in(&trash).iter().flatten().for_each(|name| drop(fs::remove_dir_all(trash.join(name))));
+    }
+
+    /// Makes the caller this process until it exits.
+    pub fn occupy(&self, process: Process) -> Result<()> {
+        let file = File::create(self.lock_path(process))?;
+        if fcntl(&file, FcntlArg::F_SETLK(&whole_file())).is_err() {
+            bail!("the {process} process of {} is already running", self.0.display());
+        }
+        // Closing any descriptor of the file would drop the lock, which is why `pid_of` is not for oneself.
+        std::mem::forget(file);
+        Ok(())
+    }
+
+    /// Never to be asked about the calling process.
+    pub fn pid_of(&self, process: Process) -> Option<u32> {
+        let file = File::open(self.lock_path(process)).ok()?;
+        let mut lock = whole_file();
+        fcntl(&file, FcntlArg::F_GETLK(&mut lock)).ok()?;
+        u32::try_from(lock.l_pid).ok().filter(|pid| *pid > 0 && i32::from(lock.l_type) != libc::F_UNLCK)
+    }
+
+    /// The running coordinators and segment copies.
+    pub fn children(&self) -> Vec<(Process, u32)> {
+        let names = names_in(&self.0.join("run")).unwrap_or_default();
+        let processes = names.iter().filter_map(|name| Process::parse(name.strip_suffix(".lock")?));
+        let children = processes.filter(|process| *process != Process::Host);
+        children.filter_map(|process| Some((process, self.pid_of(process)?))).collect()
+    }
+
+    /// Everything that is running, as seen from outside the host.
+    pub fn running(&self) -> Vec<(Process, u32)> {
+        self.pid_of(Process::Host).map(|pid| (Process::Host, pid)).into_iter().chain(self.children()).collect()
+    }
+
+    fn lock_path(&self, process: Process) -> PathBuf {
+        self.0.join(format!("run/{process}.lock"))
+    }
+}
+
+fn marker(config: &ClusterConfig, host: HostId) -> String {
+    format!("host-{}-of-cluster-{}", config.host(host).name, config.cluster_id)
+}
+
+/// What the placement of the data depends on. Addresses, ports and memory may change between starts.
+fn shape(config: &ClusterConfig) -> (u16, &[String], Vec<&String>) {
+    (config.segments_per_host, &config.coordinators, config.hosts.iter().map(|host| &host.name).collect())
+}
+
+fn whole_file() -> libc::flock {
+    libc::flock { l_type: libc::F_WRLCK as _, l_whence: libc::SEEK_SET as _, l_start: 0, l_len: 0, l_pid: 0 }
+}
+
+/// A missing folder is empty, and so is the root of a new file system.
+pub fn names_in(dir: &Path) -> Result<Vec<String>> {
+    let entries = match fs::read_dir(dir) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        listing => listing.with_context(|| format!("cannot read {}", dir.display()))?,
+    };
+    let mut names =
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect::<Result<Vec<_>>>()?;
+    names.retain(|name| name != "lost+found");
+    Ok(names)
+}
+
+pub fn read_config(path: &Path) -> Result<ClusterConfig> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    ClusterConfig::from_toml(&text).with_context(|| path.display().to_string())
+}
+
+/// A crash leaves either the old file or the new one.
+pub fn write_config(dir: &Path, config: &ClusterConfig) -> Result<()> {
+    let (path, text) = (dir.join(CONFIG_FILE), config.to_toml()?);
+    if fs::read_to_string(&path).is_ok_and(|present| present == text) {
+        return Ok(());
+    }
+    let draft = path.with_extension("toml.new");
+    let mut file = File::create(&draft).with_context(|| format!("cannot write in {}", dir.display()))?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    Ok(File::open(dir)?.sync_all()?)
+}

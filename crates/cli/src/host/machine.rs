@@ -1,0 +1,56 @@
+//! What a host needs of the machine under it: memory, ports and file descriptors.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use model::config::{ByteSize, ClusterConfig};
+use model::{HostId, Slot};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tokio::time::Instant;
+
+/// A process that was killed a moment ago may not have closed its sockets yet.
+const PORT_PATIENCE: Duration = Duration::from_secs(2);
+
+/// What to say if the caps of these hosts add up to more than the machine has.
+pub fn memory_shortage(config: &ClusterConfig, hosts: impl Iterator<Item = HostId>) -> Option<String> {
+    let needed = ByteSize(hosts.fold(0, |sum, host| config.memory_needed(host).0.saturating_add(sum)));
+    let present = memory()?;
+    let in_whole_mib = ByteSize(present >> 20 << 20);
+    (needed.0 > present).then(|| format!("the memory caps add up to {needed}, but this machine has {in_whole_mib}"))
+}
+
+/// The machine's, or less if this is a container with a limit.
+fn memory() -> Option<u64> {
+    let meminfo = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let total = meminfo.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
+    let total = total.trim().parse::<ByteSize>().ok()?.0;
+    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|text| text.trim().parse().ok());
+    Some(total.min(limit.unwrap_or(u64::MAX)))
+}
+
+/// Checks every port that the host may come to need, so that a tail mirror does not find its own taken in a crisis.
+pub async fn check_ports(config: &ClusterConfig, host: HostId) -> Result<()> {
+    let mut addresses = Vec::new();
+    for id in config.coordinators_on(host) {
+        addresses.extend([config.sql_address(id), config.coordinator_address(id)]);
+        addresses.extend([config.motion_address(id), config.console_address(id)]);
+    }
+    addresses.push(config.host_process_address(host));
+    addresses.extend((0..config.slots_per_host()).map(|slot| config.slot_address(host, Slot(slot))));
+    let deadline = Instant::now() + PORT_PATIENCE;
+    for address in addresses {
+        while TcpListener::bind(&address).is_err() && Instant::now() < deadline {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        TcpListener::bind(&address)
+            .with_context(|| format!("host {} cannot listen on {address}", config.host(host).name))?;
+    }
+    Ok(())
+}
+
+/// A segment has sockets to every other, and the usual limit of 1,024 is too few. Children inherit the new one.
+pub fn raise_open_file_limit() -> Result<()> {
+    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, most, most)?)
+}

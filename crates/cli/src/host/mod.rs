@@ -1,0 +1,131 @@
+//! The host process: starts, restarts and stops the processes of one machine.
+//!
+//! It decides nothing. The configuration says whether it has a coordinator, and the leader says which segment copies it
+//! has. While there is no leader, it keeps running what it was last told to.
+//!
+//! Invariant: a segment's folder is deleted only when a leader, asked after everything else that this host has acted
+//! on, leaves it out. The log drops a copy only while the segment has two other whole ones.
+
+mod child;
+pub mod machine;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use coordinator::AwaitAssignment;
+use futures::future::join_all;
+use interconnect::Network;
+use model::call::{Call, Lane};
+use model::config::ClusterConfig;
+use model::{HostId, SegmentId, Slot};
+use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::child::Child;
+use crate::folder::{HostFolder, Process, read_config, write_config};
+use crate::{leader, server};
+
+/// A question to the leader is put afresh this often, in case its connection has silently died.
+const ASSIGNMENT_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Lets `status` on one machine show the processes of another.
+#[derive(Serialize, Deserialize)]
+pub struct ListProcesses;
+
+impl Call for ListProcesses {
+    type Reply = (HostFolder, Vec<(Process, u32)>);
+    const NAME: &'static str = "list_processes";
+    const LANE: Lane = Lane::Control;
+}
+
+/// Runs until it is told to stop.
+pub async fn run(config_file: &Path, name: &str, dir: &Path, overcommit: bool) -> Result<()> {
+    let config = read_config(config_file)?;
+    let host = config.host_named(name)?;
+    let folder = HostFolder(std::path::absolute(dir)?);
+    folder.check(&config, host)?;
+    if let Some(pid) = folder.pid_of(Process::Host) {
+        bail!("host {name} is already running (pid {pid})");
+    }
+    if let Some(shortage) = machine::memory_shortage(&config, [host].into_iter()).filter(|_| !overcommit) {
+        bail!("{shortage}; lower segment_memory or segments_per_host");
+    }
+    machine::check_ports(&config, host).await?;
+    machine::raise_open_file_limit()?;
+
+    folder.claim(&config, host)?;
+    folder.occupy(Process::Host)?;
+    write_config(&folder.0, &config)?;
+    server::log_to(folder.open_log(Process::Host)?);
+    tracing::info!("host {name} of cluster {} is starting", config.cluster_id);
+
+    let network = Network::new(config.cluster_id);
+    let listed = folder.clone();
+    network.handle(move |ListProcesses| {
+        let processes = [(Process::Host, std::process::id())].into_iter().chain(listed.children()).collect();
+        std::future::ready(Ok((listed.clone(), processes)))
+    });
+    let address = config.host_process_address(host);
+    network.listen(&address).await.with_context(|| format!("host {name} cannot listen on {address}"))?;
+
+    let start = |id| Child::start(&folder, Process::Coordinator(id), vec!["coordinator".into(), format!("--id={id}")]);
+    let coordinators: Vec<_> = config.coordinators_on(host).map(start).collect();
+    let mut copies = Copies { folder, running: BTreeMap::new() };
+    tokio::select! {
+        () = copies.follow_the_leader(&network, &config, host) => {}
+        signalled = told_to_stop() => signalled?,
+    }
+    tracing::info!("stopping");
+    let children = coordinators.into_iter().chain(copies.running.into_values());
+    join_all(children.map(Child::stop)).await;
+    Ok(())
+}
+
+pub async fn told_to_stop() -> std::io::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
+}
+
+/// The segment copies on this host.
+struct Copies {
+    folder: HostFolder,
+    running: BTreeMap<(SegmentId, Slot), Child>,
+}
+
+impl Copies {
+    async fn follow_the_leader(&mut self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) {
+        let mut question = AwaitAssignment { host, known: None };
+        loop {
+            if let Some(assigned) = leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await {
+                self.conform_to(&assigned).await;
+                question.known = Some(assigned);
+            }
+        }
+    }
+
+    async fn conform_to(&mut self, assigned: &[(SegmentId, Slot)]) {
+        // First, since a new copy may be given the slot of one that has gone.
+        join_all(self.running.extract_if(.., |copy, _| !assigned.contains(copy)).map(|(_, child)| child.stop())).await;
+        for &(segment, slot) in assigned {
+            let arguments = vec!["segment".into(), format!("--segment={segment}"), format!("--slot={slot}")];
+            let start = || Child::start(&self.folder, Process::Segment(segment), arguments);
+            self.running.entry((segment, slot)).or_insert_with(start);
+        }
+        for segment in self.folder.stored_segments().unwrap_or_default() {
+            if assigned.iter().all(|(kept, _)| *kept != segment) {
+                tracing::info!("deleting segment {segment}, which has two whole copies elsewhere");
+                if let Err(error) = self.folder.discard(Process::Segment(segment)) {
+                    tracing::error!("cannot delete segment {segment}: {error}");
+                }
+            }
+        }
+        let folder = self.folder.clone();
+        tokio::task::spawn_blocking(move || folder.empty_trash());
+    }
+}

@@ -1,0 +1,117 @@
+//! The two kinds of process that a host starts: a coordinator, and a copy of a segment.
+//!
+//! Each exits when it can go on no longer, and relies on its host to start it afresh.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use coordinator::Coordinator;
+use interconnect::Network;
+use memory::Broker;
+use model::config::ClusterConfig;
+use model::{CoordinatorId, HostId, SegmentId, Slot};
+use nix::sys::signal::Signal;
+use tokio::net::TcpSocket;
+use tokio::runtime::{Builder, Runtime};
+use tracing_subscriber::EnvFilter;
+
+use crate::folder::{ClusterFolder, HostFolder, Process};
+
+/// For Raft, heartbeats and commits.
+const CONTROL_THREADS: usize = 2;
+/// For a segment's sockets. Queries run on the executor's own threads.
+const SEGMENT_IO_THREADS: usize = 2;
+const MOST_SESSION_THREADS: usize = 8;
+/// Parsing, planning and decoding a plan recurse as deeply as the SQL nests. Only the pages that are touched are resident.
+const STACK_BYTES: usize = 64 << 20;
+const SQL_BACKLOG: u32 = 4096;
+
+/// The host process that started this one.
+#[derive(clap::Args)]
+pub struct Parent {
+    /// The host's folder
+    #[arg(long)]
+    dir: PathBuf,
+    /// The host's pid
+    #[arg(long)]
+    parent: u32,
+}
+
+impl Parent {
+    /// Ties this process's life to its host's, and takes its place in the host's folder.
+    fn enrol(&self, process: Process) -> Result<(Arc<ClusterConfig>, HostId, HostFolder)> {
+        nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
+        ensure!(std::os::unix::process::parent_id() == self.parent, "the host process has already gone");
+        nix::sys::prctl::set_name(c"ledgerline")?;
+        let ClusterFolder { config, mut hosts } = ClusterFolder::open(&self.dir)?;
+        let (Some((host, folder)), None) = (hosts.pop(), hosts.pop()) else {
+            bail!("{} is not a host's folder", self.dir.display());
+        };
+        folder.occupy(process)?;
+        log_to(folder.open_log(process)?);
+        Ok((Arc::new(config), host, folder))
+    }
+}
+
+/// `RUST_LOG` says how much.
+pub fn log_to(file: File) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
+    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).log_internal_errors(false);
+    subscriber.with_writer(Arc::new(file)).init();
+}
+
+pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()> {
+    let process = Process::Segment(segment);
+    let (config, host, folder) = parent.enrol(process)?;
+    let runtime = runtime("io", SEGMENT_IO_THREADS).build()?;
+    let Err(error) =
+        runtime.block_on(segment::run(segment::Settings { config, segment, host, slot, dir: folder.dir_of(process) }));
+    abandon(runtime);
+    Err(error.into())
+}
+
+pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
+    let process = Process::Coordinator(id);
+    let (config, _, folder) = parent.enrol(process)?;
+    let dir = folder.dir_of(process);
+    // Two runtimes, so that no number of busy sessions can hold up a heartbeat.
+    let control = runtime("control", CONTROL_THREADS).build()?;
+    let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
+    let sessions = runtime("session", threads).build()?;
+
+    let outcome = sessions.block_on(async {
+        let (sql, motions) = (config.sql_address(id), config.motion_address(id));
+        let listener = listen_for_clients(&sql).await.with_context(|| format!("cannot listen on {sql}"))?;
+        let network = Network::new(config.cluster_id);
+        network.listen(&motions).await.with_context(|| format!("cannot listen on {motions}"))?;
+        let broker = Broker::new(config.coordinator_memory.bytes(), dir.join("spill"))?;
+        let shared = config.clone();
+        let coordinator = control.spawn(async move { Coordinator::start(shared, id, &dir).await }).await??;
+        let _not_yet_served = (listener, network, broker, config, motions);
+        bail!("the coordinator cannot go on: {}", coordinator.failure().await)
+    });
+    [control, sessions].into_iter().for_each(abandon);
+    outcome
+}
+
+/// With room for every client to reconnect at once after a failover.
+async fn listen_for_clients(address: &str) -> Result<tokio::net::TcpListener> {
+    let address = tokio::net::lookup_host(address).await?.next().context("the name has no address")?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket.listen(SQL_BACKLOG)?)
+}
+
+fn runtime(name: &str, threads: usize) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder.enable_all().thread_name(name).worker_threads(threads).thread_stack_size(STACK_BYTES);
+    builder
+}
+
+/// Dropping a runtime would wait for its threads, which may be stuck on the very disk that failed.
+fn abandon(runtime: Runtime) {
+    runtime.shutdown_background();
+}

@@ -1,0 +1,185 @@
+//! Shows a cluster's processes.
+//!
+//! Two sources are joined, and either may be missing. The leader knows each process's role and whether it is working.
+//! Each host's folder, or on another machine its host process, knows the pids.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use coordinator::{CopyStatus, Roster, Survey, TakeSurvey};
+use futures::future::join_all;
+use interconnect::Network;
+use model::config::ClusterConfig;
+use model::{HostId, SegmentId};
+use serde::Serialize;
+
+use crate::folder::{ClusterFolder, HostFolder, Process};
+use crate::host::ListProcesses;
+use crate::leader;
+
+const LEADER_PATIENCE: Duration = Duration::from_secs(2);
+const HOST_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Serialize)]
+pub struct Status {
+    pub dsn: String,
+    pub console: Option<String>,
+    /// Every process is up, and every segment has two whole copies and no third that is still standing in.
+    pub healthy: bool,
+    pub takes_writes: bool,
+    /// Rises with each election. `None` if there is no leader.
+    pub term: Option<u64>,
+    /// Rises with each change to a segment's copies.
+    pub epoch: u64,
+    pub processes: Vec<ProcessStatus>,
+}
+
+#[derive(Serialize)]
+pub struct ProcessStatus {
+    pub role: &'static str,
+    pub host: String,
+    pub segment: Option<SegmentId>,
+    pub pid: Option<u32>,
+    /// `None` for a host on another machine that does not answer.
+    pub dir: Option<PathBuf>,
+    pub memory_cap_bytes: u64,
+    pub state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Up,
+    /// It answers, but is not yet one of two whole copies.
+    Syncing,
+    /// It is running, but the leader, if there is one, does not hear from it.
+    Silent,
+    Down,
+}
+
+/// What is running on one host.
+struct Census {
+    folder: Option<HostFolder>,
+    running: Vec<(Process, u32)>,
+}
+
+impl Census {
+    async fn take(cluster: &ClusterFolder, network: &Arc<Network>, host: HostId) -> Census {
+        if let Some(folder) = cluster.host(host) {
+            return Census { folder: Some(folder.clone()), running: folder.running() };
+        }
+        let address = cluster.config.host_process_address(host);
+        match tokio::time::timeout(HOST_PATIENCE, network.call(&address, &ListProcesses)).await {
+            Ok(Ok((folder, running))) => Census { folder: Some(folder), running },
+            _ => Census { folder: None, running: Vec::new() },
+        }
+    }
+}
+
+impl Status {
+    pub async fn of(cluster: &ClusterFolder, network: &Arc<Network>) -> Status {
+        let config = &cluster.config;
+        let could_have_leader = config.coordinator_ids().any(|id| {
+            cluster
+                .host(config.coordinator_host(id))
+                .is_none_or(|folder| folder.pid_of(Process::Coordinator(id)).is_some())
+        });
+        let survey =
+            if could_have_leader { leader::ask(network, config, &TakeSurvey, LEADER_PATIENCE).await } else { None };
+        let roster = survey.as_ref().map_or_else(|| last_known_roster(cluster), |survey| survey.roster.clone());
+        let hosts = config.host_ids().map(async |host| {
+            processes_of(config, host, &Census::take(cluster, network, host).await, survey.as_ref(), &roster)
+        });
+        let processes: Vec<_> = join_all(hosts).await.into_iter().flatten().collect();
+        Status {
+            dsn: config.dsn(),
+            console: None,
+            healthy: processes.iter().all(|process| process.state == State::Up),
+            takes_writes: roster.takes_writes(),
+            term: survey.map(|survey| survey.term.0),
+            epoch: roster.epoch.0,
+            processes,
+        }
+    }
+}
+
+fn last_known_roster(cluster: &ClusterFolder) -> Roster {
+    let config = &cluster.config;
+    let dir_of = |id| Some(cluster.host(config.coordinator_host(id))?.dir_of(Process::Coordinator(id)));
+    Roster::last_known(config, config.coordinator_ids().filter_map(dir_of))
+}
+
+fn processes_of(
+    config: &ClusterConfig,
+    host: HostId,
+    census: &Census,
+    survey: Option<&Survey>,
+    roster: &Roster,
+) -> Vec<ProcessStatus> {
+    let describe = |process: Process, role: &'static str, state_if_running: State| {
+        let pid = census.running.iter().find(|(running, _)| *running == process).map(|(_, pid)| *pid);
+        let cap = if let Process::Coordinator(_) = process { config.coordinator_memory } else { config.segment_memory };
+        ProcessStatus {
+            role,
+            host: config.host(host).name.clone(),
+            segment: if let Process::Segment(segment) = process { Some(segment) } else { None },
+            pid,
+            dir: census.folder.as_ref().map(|folder| folder.dir_of(process)),
+            memory_cap_bytes: cap.0,
+            state: pid.map_or(State::Down, |_| state_if_running),
+        }
+    };
+    let coordinators = config.coordinators_on(host).map(|id| match survey {
+        Some(survey) if survey.leader == id => describe(Process::Coordinator(id), "coordinator", State::Up),
+        Some(survey) if survey.standbys.contains(&id) => describe(Process::Coordinator(id), "standby", State::Up),
+        _ => describe(Process::Coordinator(id), "standby", State::Silent),
+    });
+    let copies = roster.copies.iter().filter(|copy| copy.place.host == host).map(|copy| {
+        describe(Process::Segment(copy.segment), if copy.is_primary { "primary" } else { "mirror" }, state_of(copy))
+    });
+    std::iter::once(describe(Process::Host, "host", State::Up)).chain(coordinators).chain(copies).collect()
+}
+
+fn state_of(copy: &CopyStatus) -> State {
+    match (copy.is_up, copy.is_in_sync) {
+        (true, true) => State::Up,
+        (true, false) => State::Syncing,
+        (false, _) => State::Silent,
+    }
+}
+
+pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
+    let cluster = ClusterFolder::open(dir)?;
+    let status = Status::of(&cluster, &Network::new(cluster.config.cluster_id)).await;
+    let text = if as_json { serde_json::to_string_pretty(&status)? + "\n" } else { as_table(&status) };
+    Ok(std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes())?)
+}
+
+fn as_table(status: &Status) -> String {
+    let summary = match status {
+        Status { healthy: true, .. } => "healthy",
+        Status { takes_writes: true, .. } => "degraded, but taking reads and writes",
+        Status { term: Some(_), .. } => "degraded: some segments cannot take writes",
+        _ if status.processes.iter().all(|process| process.pid.is_none()) => "stopped",
+        _ => "without a leader",
+    };
+    let width = status.processes.iter().map(|process| process.host.len()).fold("HOST".len(), usize::max);
+    let row = |cells: [&str; 5]| {
+        format!("{:width$}  {:11}  {:>7}  {:>8}  {}\n", cells[0], cells[1], cells[2], cells[3], cells[4])
+    };
+    let mut table = row(["HOST", "ROLE", "SEGMENT", "PID", "STATE"]);
+    for process in &status.processes {
+        let segment = process.segment.map(|segment| segment.to_string()).unwrap_or_default();
+        let pid = process.pid.map(|pid| pid.to_string()).unwrap_or_default();
+        let state = match process.state {
+            State::Up => "up",
+            State::Syncing => "syncing",
+            State::Silent => "silent",
+            State::Down => "down",
+        };
+        table += &row([&process.host, process.role, &segment, &pid, state]);
+    }
+    format!("{table}\nThe cluster is {summary}.\nConnect with: psql \"{}\"\n", status.dsn)
+}

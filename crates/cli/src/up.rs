@@ -1,0 +1,198 @@
+//! Plays a whole cluster on one machine: makes it if it is new, and starts whichever of its hosts are not running.
+//!
+//! Each host is an ordinary `ledgerline host` process with its own folder and ports, and owes nothing to this one.
+//!
+//! Invariant: everything that can be checked is checked before anything is written or started.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use interconnect::Network;
+use model::config::{ByteSize, ClusterConfig};
+use model::{ClusterId, HostId};
+use tokio::time::{Instant, sleep};
+
+use crate::down::down;
+use crate::folder::{CONFIG_FILE, ClusterFolder, HostFolder, Process, names_in, write_config};
+use crate::host::{machine, told_to_stop};
+use crate::status::{State, Status};
+
+const TIME_LIMIT: Duration = Duration::from_secs(120);
+/// Once the cluster takes writes, how much longer to wait for the processes that it can do without.
+const STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// For a cluster that exists, a flag that is left out means "as before".
+#[derive(Clone, Default, clap::Args)]
+pub struct Options {
+    /// Where the cluster keeps everything
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// How many machines to play [default: 4]
+    #[arg(long)]
+    pub hosts: Option<u16>,
+    /// Primaries on each; it holds as many mirrors [default: 2]
+    #[arg(long)]
+    pub segments_per_host: Option<u16>,
+    /// The cap on each primary, mirror and host process [default: 256MiB]
+    #[arg(long, value_parser = parse_size)]
+    pub segment_memory: Option<ByteSize>,
+    /// The first coordinator's SQL port; the cluster's other ports follow it [default: 5432]
+    #[arg(long)]
+    pub port: Option<u16>,
+}
+
+fn parse_size(text: &str) -> Result<ByteSize, String> {
+    text.parse().map_err(|error: model::SqlError| error.message.clone())
+}
+
+pub async fn detached(options: &Options) -> Result<()> {
+    announce(&up(options).await?, &options.dir);
+    Ok(())
+}
+
+/// Stops the cluster on Ctrl-C, and returns when it has stopped for any reason.
+pub async fn in_foreground(options: &Options) -> Result<()> {
+    let run = async {
+        announce(&up(options).await?, &options.dir);
+        println!("Ctrl-C stops it too.");
+        let cluster = ClusterFolder::open(&options.dir)?;
+        while cluster.hosts.iter().any(|(_, folder)| folder.pid_of(Process::Host).is_some()) {
+            sleep(Duration::from_millis(500)).await;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        signalled = told_to_stop() => signalled?,
+        stopped = run => return stopped,
+    }
+    down(&options.dir).await
+}
+
+fn announce(status: &Status, dir: &Path) {
+    println!("Ledgerline is up. Connect with:\n\n    psql \"{}\"\n", status.dsn);
+    println!("`ledgerline down --dir {}` stops it.", dir.display());
+}
+
+/// Returns once the cluster takes writes, and leaves it running.
+pub async fn up(options: &Options) -> Result<Status> {
+    let dir = std::path::absolute(&options.dir)?;
+    let is_new = !dir.join(CONFIG_FILE).exists();
+    let cluster = if is_new { plan_new(&dir, options)? } else { open_existing(&dir, options)? };
+    for (host, folder) in &cluster.hosts {
+        folder.check(&cluster.config, *host)?;
+        if folder.pid_of(Process::Host).is_none() {
+            machine::check_ports(&cluster.config, *host).await?;
+        }
+    }
+    if let Some(shortage) = machine::memory_shortage(&cluster.config, cluster.config.host_ids()) {
+        eprintln!("warning: {shortage}");
+    }
+
+    fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    let only_one_up = File::open(&dir)?;
+    if only_one_up.try_lock().is_err() || is_new == dir.join(CONFIG_FILE).exists() {
+        bail!("another `ledgerline up` is at work in {}", dir.display());
+    }
+    if is_new {
+        write_config(&dir, &cluster.config)?;
+    }
+    let mut started = BTreeMap::new();
+    let outcome = start_and_wait(&dir, &cluster, &mut started).await;
+    if outcome.is_err() && is_new {
+        down(&dir).await?;
+    }
+    // So that a host that is killed while this process lives does not linger as a zombie.
+    started.into_values().for_each(|mut host| drop(std::thread::spawn(move || host.wait())));
+    outcome
+}
+
+fn plan_new(dir: &Path, options: &Options) -> Result<ClusterFolder> {
+    // TOML's integers are signed.
+    let id = ClusterId(rand::random::<u64>() >> 1);
+    let (hosts, segments_per_host) = (options.hosts.unwrap_or(4), options.segments_per_host.unwrap_or(2));
+    let mut config = ClusterConfig::loopback(id, hosts, segments_per_host, options.port.unwrap_or(5432))?;
+    config.segment_memory = options.segment_memory.unwrap_or(config.segment_memory);
+    config.validate()?;
+    if !names_in(dir)?.is_empty() {
+        bail!("{} is not empty, and holds no Ledgerline cluster", dir.display());
+    }
+    if hosts == 2 {
+        eprintln!("warning: with two hosts, losing either stops writes, and losing h0 stops everything");
+    }
+    Ok(ClusterFolder::with_every_host(dir, config))
+}
+
+fn open_existing(dir: &Path, options: &Options) -> Result<ClusterFolder> {
+    let cluster = ClusterFolder::open(dir)?;
+    let config = &cluster.config;
+    if let [(host, _)] = cluster.hosts[..] {
+        bail!("{} belongs to host {} of a cluster; `ledgerline host` starts it", dir.display(), config.host(host).name);
+    }
+    agree(dir, "--hosts", options.hosts, config.hosts.len() as u16)?;
+    agree(dir, "--segments-per-host", options.segments_per_host, config.segments_per_host)?;
+    agree(dir, "--segment-memory", options.segment_memory, config.segment_memory)?;
+    agree(dir, "--port", options.port, config.hosts[0].port)?;
+    Ok(cluster)
+}
+
+fn agree<T: PartialEq + std::fmt::Display>(dir: &Path, flag: &str, given: Option<T>, actual: T) -> Result<()> {
+    match given.filter(|given| *given != actual) {
+        Some(given) => bail!("the cluster in {} has {flag} {actual}, not {given}; leave the flag out", dir.display()),
+        None => Ok(()),
+    }
+}
+
+async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTreeMap<HostId, Child>) -> Result<Status> {
+    let network = Network::new(cluster.config.cluster_id);
+    let (began, mut writable_since) = (Instant::now(), None);
+    loop {
+        // Looked at every time round, since a host that was killed a moment ago may have still seemed alive.
+        for (host, folder) in &cluster.hosts {
+            let name = &cluster.config.host(*host).name;
+            if let Some(child) = started.get_mut(host) {
+                check_alive(name, child)?;
+            } else if folder.pid_of(Process::Host).is_none() {
+                started.insert(*host, start_host(dir, name, folder)?);
+            }
+        }
+        sleep(POLL_INTERVAL).await;
+        let status = Status::of(cluster, &network).await;
+        let has_stragglers =
+            status.processes.iter().any(|process| matches!(process.state, State::Silent | State::Down));
+        if status.takes_writes
+            && (!has_stragglers || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_PATIENCE)
+        {
+            return Ok(status);
+        }
+        if began.elapsed() > TIME_LIMIT {
+            let dir = dir.display();
+            bail!("the cluster does not take writes; see `ledgerline status --dir {dir}` and the logs in {dir}/*/logs");
+        }
+    }
+}
+
+fn start_host(dir: &Path, name: &str, folder: &HostFolder) -> Result<Child> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["host", "--overcommit", "--name", name]).arg("--config").arg(dir.join(CONFIG_FILE));
+    command.arg("--dir").arg(&folder.0).current_dir("/");
+    // It holds none of our caller's pipes, and only says on its own why it could not start.
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
+    // SAFETY: `setsid` is async-signal-safe. It keeps a closing terminal from taking the host with it.
+    unsafe { command.pre_exec(|| Ok(nix::unistd::setsid().map(drop)?)) };
+    command.spawn().with_context(|| format!("cannot start host {name}"))
+}
+
+fn check_alive(name: &str, host: &mut Child) -> Result<()> {
+    let Some(status) = host.try_wait()? else { return Ok(()) };
+    let mut complaint = String::new();
+    host.stderr.take().map(|mut stderr| stderr.read_to_string(&mut complaint)).transpose()?;
+    bail!("host {name} stopped ({status}): {}", complaint.trim().trim_start_matches("error: "))
+}
