@@ -1,1 +1,25 @@
-//! A client's statements and transactions: plan, admit, dispatch, reply.
+//! A client's statements and transactions, on the leading coordinator.
+//!
+//! A statement reads top to bottom through `session` (parse, bind, lock), `statements` (what each kind does),
+//! `dispatch` (plan, admit, send to the segments, run again if one is lost) and `rows` (reply).
+
+mod admission;
+mod copy_in;
+mod dispatch;
+mod environment;
+mod interrupt;
+mod rows;
+mod session;
+mod settings;
+mod statements;
+mod statistics;
+mod temporary;
+mod transaction;
+mod warehouse;
+
+pub use copy_in::CopySource;
+pub use interrupt::Handle;
+pub use rows::{Fields, Rows};
+pub use session::{Prepared, Session, Status};
+pub use statements::{Outcome, Tag};
+pub use warehouse::Warehouse;

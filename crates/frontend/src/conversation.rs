@@ -1,0 +1,252 @@
+//! The simple and the extended query protocol.
+//!
+//! After an error in the extended protocol, everything up to the next Sync is skipped; that is how a client can
+//! send many statements without waiting. A commit is always made before the message that tells of it.
+
+use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use expr::{Format, ValueReader};
+use futures::FutureExt;
+use model::{Result, SqlError, SqlState, Type, Value};
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{Bind, BindComplete, CloseComplete, ParseComplete, PortalSuspended};
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::ParameterStatus;
+use session::{Fields, Outcome, Prepared, Rows, Session, Status, Tag};
+
+use crate::oids;
+use crate::results::{copy_out, description, formats, send_rows};
+use crate::wire::{Wire, protocol_violation};
+
+pub struct Conversation {
+    session: Session,
+    wire: Wire,
+    portals: HashMap<String, Portal>,
+    /// What the client was last told of each reported setting.
+    reported: HashMap<&'static str, String>,
+    is_skipping_to_sync: bool,
+}
+
+struct Portal {
+    prepared: Arc<Prepared>,
+    parameters: Vec<(Value, Type)>,
+    formats: Vec<Format>,
+    progress: Progress,
+    /// A portal ends with the transaction in which it was bound.
+    transactions_ended: u64,
+}
+
+enum Progress {
+    NotStarted,
+    Reading(Rows, Tag),
+    Done,
+}
+
+impl Conversation {
+    pub fn new(session: Session, wire: Wire) -> Self {
+        Self { session, wire, portals: HashMap::new(), reported: HashMap::new(), is_skipping_to_sync: false }
+    }
+
+    pub async fn run(mut self) {
+        if let Err(error) = self.converse().await {
+            self.wire.outgoing.error("FATAL", &error);
+            let _ = self.wire.outgoing.flush().await;
+        }
+        drop((self.portals, self.wire));
+        self.session.close().await;
+    }
+
+    /// Returns an error only if it ends the session.
+    async fn converse(&mut self) -> Result<()> {
+        self.ready().await?;
+        while let Some(received) = self.wire.incoming.next().await {
+            let ends_exchange = matches!(received.kind, b'Q' | b'S' | b'F');
+            if self.is_skipping_to_sync && received.kind != b'S' {
+                continue;
+            }
+            let outcome = AssertUnwindSafe(async { self.answer(received.request?).await }).catch_unwind().await;
+            match outcome.unwrap_or_else(|_| Err(SqlError::internal("the statement met a bug in Ledgerline"))) {
+                Ok(()) => {}
+                Err(error) if error.state == SqlState::ADMIN_SHUTDOWN => return Err(error),
+                Err(error) => {
+                    self.session.fail();
+                    self.send_notices();
+                    self.wire.outgoing.error("ERROR", &error);
+                    self.is_skipping_to_sync = !ends_exchange;
+                    self.wire.outgoing.flush().await?;
+                }
+            }
+            let transactions_ended = self.session.transactions_ended();
+            self.portals.retain(|_, portal| portal.transactions_ended == transactions_ended);
+            if ends_exchange {
+                self.is_skipping_to_sync = false;
+                self.ready().await?;
+            }
+            self.wire.outgoing.flush_if_full().await?;
+        }
+        Ok(())
+    }
+
+    async fn answer(&mut self, request: Request) -> Result<()> {
+        match request {
+            Request::Query(query) => self.simple_query(&query.query).await?,
+            Request::Parse(parse) => {
+                let types = parse.type_oids.iter().map(|&oid| oids::parameter_type(oid)).collect::<Result<Vec<_>>>()?;
+                self.session.prepare(&parse.name.unwrap_or_default(), &parse.query, &types).await?;
+                self.wire.outgoing.send(ParseComplete::new());
+            }
+            Request::Bind(bind) => self.bind(bind)?,
+            Request::Describe(describe) => self.describe(describe.target_type, &describe.name.unwrap_or_default())?,
+            Request::Execute(execute) => {
+                let name = execute.name.unwrap_or_default();
+                let mut portal = self.portals.remove(&name).ok_or_else(|| no_such_portal(&name))?;
+                self.execute(&mut portal, if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX }).await?;
+                self.portals.insert(name, portal);
+            }
+            Request::Close(close) => {
+                let name = close.name.unwrap_or_default();
+                if close.target_type == b'S' { self.session.deallocate(&name) } else { drop(self.portals.remove(&name)) }
+                self.wire.outgoing.send(CloseComplete::new());
+            }
+            Request::Flush(_) => self.wire.outgoing.flush().await?,
+            Request::Sync(_) => self.session.sync().await?,
+            // The rest of a COPY that has already failed.
+            Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => {}
+            _ => return Err(protocol_violation("unexpected message")),
+        }
+        Ok(())
+    }
+
+    async fn simple_query(&mut self, sql: &str) -> Result<()> {
+        let (statements, _memory) = self.session.parse(sql)?;
+        if statements.is_empty() {
+            self.wire.outgoing.send(EmptyQueryResponse::new());
+        }
+        for (position, statement) in statements.iter().enumerate() {
+            let outcome = self.session.execute(statement, &[], &mut self.wire).await?;
+            self.send_notices();
+            let out = &mut self.wire.outgoing;
+            let tag = match outcome {
+                Outcome::Done(tag) => tag,
+                Outcome::CopyOut(mut rows, options) => Tag::Counted("COPY").spell(copy_out(&self.session, &mut rows, &options, out).await?),
+                Outcome::Rows(mut rows, tag) => {
+                    let formats = formats(&[], rows.fields.len())?;
+                    out.send(description(&rows.fields, &formats));
+                    tag.spell(send_rows(&self.session, &mut rows, &formats, u64::MAX, out).await?)
+                }
+            };
+            if position + 1 == statements.len() {
+                self.session.sync().await?;
+            }
+            self.wire.outgoing.send(CommandComplete::new(tag));
+        }
+        Ok(())
+    }
+
+    fn bind(&mut self, bind: Bind) -> Result<()> {
+        let name = bind.portal_name.unwrap_or_default();
+        if !name.is_empty() && self.portals.contains_key(&name) {
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        }
+        let prepared = self.session.prepared(&bind.statement_name.unwrap_or_default())?;
+        let (given, needed) = (bind.parameters.len(), prepared.parameter_types.len());
+        if given != needed {
+            return Err(protocol_violation(format!("bind message supplies {given} parameters, but prepared statement requires {needed}")));
+        }
+        let (mut parameters, context) = (Vec::new(), &self.session.next_context());
+        for ((bytes, &ty), format) in bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?) {
+            let mut reader = ValueReader::new(ty, format, context)?;
+            reader.push(bytes.as_deref())?;
+            parameters.push((Value::from_array(&reader.finish(), 0), ty));
+        }
+        let formats = prepared.fields.as_ref().map_or(Ok(Vec::new()), |fields| formats(&bind.result_column_format_codes, fields.len()))?;
+        let transactions_ended = self.session.transactions_ended();
+        self.portals.insert(name, Portal { prepared, parameters, formats, progress: Progress::NotStarted, transactions_ended });
+        self.wire.outgoing.send(BindComplete::new());
+        Ok(())
+    }
+
+    fn describe(&mut self, target: u8, name: &str) -> Result<()> {
+        let (prepared, formats) = if target == b'S' {
+            let prepared = self.session.prepared(name)?;
+            self.wire.outgoing.send(ParameterDescription::new(prepared.parameter_types.iter().copied().map(oids::oid).collect()));
+            let formats = formats(&[], prepared.fields.as_ref().map_or(0, Vec::len))?;
+            (prepared, formats)
+        } else if let Some(portal) = self.portals.get(name) {
+            (portal.prepared.clone(), portal.formats.clone())
+        } else {
+            // A cursor is a portal too, and drivers describe one before they fetch from it.
+            let fields = self.session.cursor_fields(name).ok_or_else(|| no_such_portal(name))?;
+            self.wire.outgoing.send(description(&fields, &formats(&[], fields.len())?));
+            return Ok(());
+        };
+        match &prepared.fields {
+            Some(fields) => self.wire.outgoing.send(description(fields, &formats)),
+            None => self.wire.outgoing.send(NoData::new()),
+        }
+        Ok(())
+    }
+
+    async fn execute(&mut self, portal: &mut Portal, limit: u64) -> Result<()> {
+        let Some(statement) = &portal.prepared.statement else {
+            self.wire.outgoing.send(EmptyQueryResponse::new());
+            return Ok(());
+        };
+        let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
+            Progress::NotStarted => self.session.execute(statement, &portal.parameters, &mut self.wire).await?,
+            Progress::Reading(rows, tag) if self.session.status() != Status::Failed => {
+                self.session.arm();
+                Outcome::Rows(rows, tag)
+            }
+            _ => return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")),
+        };
+        self.send_notices();
+        let out = &mut self.wire.outgoing;
+        let tag = match outcome {
+            Outcome::Done(tag) => tag,
+            Outcome::CopyOut(mut rows, options) => Tag::Counted("COPY").spell(copy_out(&self.session, &mut rows, &options, out).await?),
+            Outcome::Rows(mut rows, tag) => {
+                // The client will decode these bytes by the description that it was given.
+                let oids = |fields: &Fields| fields.iter().map(|(_, ty)| oids::oid(*ty)).collect::<Vec<_>>();
+                if portal.prepared.fields.as_ref().map(oids) != Some(oids(&rows.fields)) {
+                    return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
+                }
+                let sent = send_rows(&self.session, &mut rows, &portal.formats, limit, out).await?;
+                portal.progress = Progress::Reading(rows, tag);
+                if sent == limit {
+                    out.send(PortalSuspended::new());
+                    return Ok(());
+                }
+                tag.spell(sent)
+            }
+        };
+        out.send(CommandComplete::new(tag));
+        Ok(())
+    }
+
+    fn send_notices(&mut self) {
+        self.session.take_notices().iter().for_each(|notice| self.wire.outgoing.notice(notice));
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        for (name, value) in self.session.reported_settings() {
+            if self.reported.get(name).is_none_or(|reported| reported != value) {
+                self.reported.insert(name, value.to_owned());
+                self.wire.outgoing.send(ParameterStatus::new(name.to_owned(), value.to_owned()));
+            }
+        }
+        self.wire.outgoing.send(ReadyForQuery::new(match self.session.status() {
+            Status::Idle => TransactionStatus::Idle,
+            Status::InTransaction => TransactionStatus::Transaction,
+            Status::Failed => TransactionStatus::Error,
+        }));
+        self.wire.outgoing.flush().await
+    }
+}
+
+fn no_such_portal(name: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("portal \"{name}\" does not exist"))
+}

@@ -1,0 +1,81 @@
+//! Spells rows for the client, as DataRow or CopyData messages.
+
+use bytes::BufMut;
+use expr::{Format, ValueWriter};
+use model::{Batch, Result, SqlError, SqlState};
+use pgwire::messages::copy::{CopyDone, CopyOutResponse};
+use pgwire::messages::data::RowDescription;
+use plan::{CopyFormat, CopyOptions};
+use session::{Fields, Rows, Session};
+
+use crate::wire::{Outgoing, protocol_violation};
+
+/// The format of each of `count` values, from the protocol's shorthand: none for all text, or one for all alike.
+pub fn formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
+    let format = |code: &i16| match code {
+        0 => Ok(Format::Text),
+        1 => Ok(Format::Binary),
+        _ => Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unsupported format code: {code}"))),
+    };
+    match codes {
+        [] => Ok(vec![Format::Text; count]),
+        [code] => Ok(vec![format(code)?; count]),
+        _ if codes.len() == count => codes.iter().map(format).collect(),
+        _ => Err(protocol_violation(format!("bind message has {} formats for {count} values", codes.len()))),
+    }
+}
+
+pub fn description(fields: &Fields, formats: &[Format]) -> RowDescription {
+    RowDescription::new(fields.iter().zip(formats).map(|((name, ty), &format)| crate::oids::describe(name, *ty, format)).collect())
+}
+
+/// Sends up to `limit` rows, and returns how many there were.
+pub async fn send_rows(session: &Session, rows: &mut Rows, formats: &[Format], limit: u64, out: &mut Outgoing) -> Result<u64> {
+    let mut sent = 0;
+    while sent < limit
+        && let Some(batch) = session.fetch(rows, (limit - sent) as usize).await?
+    {
+        write_rows(&batch, &rows.fields, formats, session.context(), out)?;
+        sent += batch.rows() as u64;
+        out.flush_if_full().await?;
+    }
+    Ok(sent)
+}
+
+fn write_rows(batch: &Batch, fields: &Fields, formats: &[Format], context: &expr::Context, out: &mut Outgoing) -> Result<()> {
+    let columns = batch.columns().iter().zip(fields).zip(formats);
+    let writers = columns.map(|((array, (_, ty)), &format)| ValueWriter::new(array, *ty, format, context));
+    let writers = writers.collect::<Result<Vec<_>>>()?;
+    for row in 0..batch.rows() {
+        out.send_with(b'D', |body| {
+            body.put_u16(writers.len() as u16);
+            for writer in &writers {
+                let start = body.len();
+                body.put_i32(-1);
+                if writer.write(row, body) {
+                    let length = (body.len() - start - 4) as u32;
+                    body[start..start + 4].copy_from_slice(&length.to_be_bytes());
+                }
+            }
+        });
+    }
+    Ok(())
+}
+
+/// COPY TO STDOUT. Returns the number of rows.
+pub async fn copy_out(session: &Session, rows: &mut Rows, options: &CopyOptions, out: &mut Outgoing) -> Result<u64> {
+    let (binary, columns) = (options.format == CopyFormat::Binary, rows.fields.len());
+    let writer = copy::RowWriter::new(options, &rows.fields, session.context());
+    let emit = |out: &mut Outgoing, bytes: &[u8]| out.send_with(b'd', |body| body.extend_from_slice(bytes));
+    out.send(CopyOutResponse::new(binary.into(), columns as i16, vec![binary.into(); columns]));
+    writer.header().inspect(|header| emit(out, header));
+    let mut sent = 0;
+    while let Some(batch) = session.fetch(rows, usize::MAX).await? {
+        writer.write(&batch, &mut |row| emit(out, row))?;
+        sent += batch.rows() as u64;
+        out.flush_if_full().await?;
+    }
+    writer.trailer().inspect(|trailer| emit(out, trailer));
+    out.send(CopyDone::new());
+    Ok(sent)
+}

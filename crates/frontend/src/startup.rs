@@ -1,0 +1,133 @@
+//! The first messages of a connection: encryption, cancel requests, and the parameters that open a session.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, BytesMut};
+use model::{Result, SqlError, SqlState};
+use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
+use session::{Session, Warehouse};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::conversation::Conversation;
+use crate::wire::{Incoming, Outgoing, Wire, protocol_violation};
+
+const CANCEL_REQUEST: u32 = 80877102;
+const SSL_REQUEST: u32 = 80877103;
+const GSS_REQUEST: u32 = 80877104;
+const MAX_PACKET_BYTES: usize = 10_000;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Without a warehouse, the client is told why not.
+pub async fn greet(mut client: TcpStream, warehouse: Result<Arc<Warehouse>>) -> io::Result<()> {
+    let (code, mut packet) = tokio::time::timeout(TIMEOUT, first_packet(&mut client)).await??;
+    if code == CANCEL_REQUEST {
+        let (pid, secret) = (packet.try_get_i32()?, packet.try_get_i32()?);
+        let session = warehouse.ok().and_then(|warehouse| warehouse.session(pid));
+        session.filter(|session| session.secret == secret).inspect(|session| session.cancel());
+        return Ok(());
+    }
+    let (reader, writer) = client.into_split();
+    let mut outgoing = Outgoing::new(writer);
+    match open(code, &packet, &warehouse, &mut outgoing).await {
+        Ok((session, account)) => {
+            let incoming = Incoming::start(reader, session.handle().clone(), account);
+            Conversation::new(session, Wire { incoming, outgoing }).run().await;
+        }
+        Err(error) => {
+            outgoing.error("FATAL", &error);
+            let _ = outgoing.flush().await;
+        }
+    }
+    Ok(())
+}
+
+async fn first_packet(client: &mut TcpStream) -> io::Result<(u32, BytesMut)> {
+    loop {
+        let length = client.read_u32().await? as usize;
+        if !(8..=MAX_PACKET_BYTES).contains(&length) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let mut packet = BytesMut::new();
+        packet.put_bytes(0, length - 4);
+        client.read_exact(&mut packet).await?;
+        match packet.get_u32() {
+            SSL_REQUEST | GSS_REQUEST => client.write_all(b"N").await?,
+            code => return Ok((code, packet)),
+        }
+    }
+}
+
+async fn open(
+    version: u32,
+    packet: &[u8],
+    warehouse: &Result<Arc<Warehouse>>,
+    outgoing: &mut Outgoing,
+) -> Result<(Session, memory::Account)> {
+    let (major, minor) = (version >> 16, version & 0xffff);
+    if major != 3 {
+        return Err(SqlError::unsupported(format_args!("frontend protocol {major}.{minor}")));
+    }
+    let text = std::str::from_utf8(packet).map_err(|_| protocol_violation("invalid startup packet"))?;
+    let words: Vec<_> = text.split('\0').collect();
+    let (mut user, mut database, mut settings, mut extensions) = (None, None, Vec::new(), Vec::new());
+    for &[name, value] in words.as_chunks().0.iter().take_while(|[name, _]| !name.is_empty()) {
+        match name {
+            "user" => user = Some(value.to_owned()),
+            "database" => database = Some(value.to_owned()),
+            "options" => settings.extend(parse_options(value)?),
+            "replication" => return Err(SqlError::unsupported("a replication connection")),
+            _ if name.starts_with("_pq_.") => extensions.push(name.to_owned()),
+            _ => settings.push((name.to_owned(), value.to_owned())),
+        }
+    }
+    if minor > 0 || !extensions.is_empty() {
+        outgoing.send(NegotiateProtocolVersion::new(3 << 16, extensions));
+    }
+    let user = user.ok_or_else(|| protocol_violation("no PostgreSQL user name specified in startup packet"))?;
+    let warehouse = warehouse.clone()?;
+    let session = Session::open(warehouse.clone(), user.clone(), database.unwrap_or(user), &settings).await?;
+    outgoing.send(Authentication::Ok);
+    outgoing.send(BackendKeyData::new(session.handle().pid, SecretKey::I32(session.handle().secret)));
+    Ok((session, warehouse.account()))
+}
+
+/// libpq's `options`: `-c name=value` or `--name=value`, separated by spaces that no backslash escapes.
+fn parse_options(options: &str) -> Result<Vec<(String, String)>> {
+    let (mut words, mut characters) = (vec![String::new()], options.chars());
+    while let Some(character) = characters.next() {
+        let word = words.last_mut().expect("there is always a word");
+        match character {
+            '\\' => word.extend(characters.next()),
+            _ if character.is_whitespace() => words.push(String::new()),
+            _ => word.push(character),
+        }
+    }
+    let (mut words, mut settings) = (words.iter().filter(|word| !word.is_empty()), Vec::new());
+    while let Some(word) = words.next() {
+        let assignment = match word.as_str() {
+            "-c" => words.next().map(String::as_str),
+            _ => word.strip_prefix("--").or(word.strip_prefix("-c")),
+        };
+        let (name, value) = assignment.and_then(|assignment| assignment.split_once('=')).ok_or_else(|| {
+            SqlError::new(SqlState::SYNTAX_ERROR, format!("invalid command-line argument for server process: {word}"))
+        })?;
+        settings.push((name.replace('-', "_"), value.to_owned()));
+    }
+    Ok(settings)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn options_are_read_in_each_of_their_spellings() {
+        let settings = parse_options(r"-c a=1  -cb=x\ y --lock-timeout=2s").unwrap();
+        let settings: Vec<_> = settings.iter().map(|(name, value)| format!("{name}:{value}")).collect();
+        assert_eq!(settings, ["a:1", "b:x y", "lock_timeout:2s"]);
+        assert!(parse_options("-x").is_err());
+    }
+}

@@ -1,0 +1,55 @@
+//! COPY FROM STDIN. The coordinator only cuts the client's bytes at the ends of rows; the segments parse them.
+
+use bytes::Bytes;
+use model::{Batch, Result};
+use plan::CopyOptions;
+use tokio::sync::mpsc;
+
+use crate::dispatch::{Delivery, Dispatch, Finished};
+
+/// The client's side of a COPY.
+pub trait CopySource: Send {
+    /// Tells the client to start sending.
+    fn begin(&mut self, options: &CopyOptions, columns: usize) -> impl Future<Output = Result<()>> + Send;
+    /// `None` only when the client says that it is done. A client that vanishes is an error.
+    fn next(&mut self) -> impl Future<Output = Result<Option<Bytes>>> + Send;
+}
+
+pub(crate) async fn load(
+    dispatch: &Dispatch,
+    options: &CopyOptions,
+    columns: usize,
+    client: &mut impl CopySource,
+) -> Result<Finished> {
+    client.begin(options, columns).await?;
+    let mut splitter = copy::Splitter::new(options);
+    // The load is admitted only once it has data, so a client that dawdles before its first piece holds nothing.
+    let mut first = None;
+    while first.is_none() {
+        match client.next().await? {
+            Some(bytes) => first = splitter.push(&bytes)?,
+            None => break,
+        }
+    }
+    let (pieces, receiver) = mpsc::channel(4);
+    // Closing the channel tells the plan that the data is complete, so it must outlive any error here.
+    let mut pieces = Some(pieces);
+    let feed = async {
+        let send = async |piece: Option<Batch>| {
+            if let (Some(piece), Some(pieces)) = (piece, &pieces) {
+                // If the plan has stopped listening, it has an error of its own to report.
+                let _ = pieces.send(Ok(piece)).await;
+            }
+        };
+        if first.is_some() {
+            send(first).await;
+            while let Some(bytes) = client.next().await? {
+                send(splitter.push(&bytes)?).await;
+            }
+        }
+        send(splitter.finish()?).await;
+        pieces = None;
+        Ok(())
+    };
+    Ok(tokio::try_join!(dispatch.run(&Delivery::Keep, Some(receiver)), feed)?.0)
+}

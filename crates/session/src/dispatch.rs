@@ -1,0 +1,210 @@
+//! Takes a bound query through planning and admission to the segments, and again if one is lost on the way.
+//!
+//! Invariant: an attempt succeeds only if the root of its plan ran to its end, which takes the counted end of every
+//! stream beneath it. Whatever else happens is an error, so a result is never short.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use executor::{Job, JobReport, Role, RunJob, Tuning};
+use futures::future::{select_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, TryStreamExt};
+use model::catalog::Table;
+use model::{Batch, Result, SegmentId, Site, SqlError, SqlState, StatementNumber};
+use plan::logical::{Logical, Query};
+use planner::Planned;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use crate::Warehouse;
+use crate::admission::Ticket;
+use crate::rows::{Fields, Outlet, Rows, Spool, deliver};
+use crate::transaction::View;
+
+/// Failover is promised within a minute.
+const RETRY_FOR: Duration = Duration::from_secs(60);
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A query that holds more than this on a segment does not keep it for the sake of a slow client.
+const SMALL_HOLDING_BYTES: usize = 16 << 20;
+
+/// A query with all that it needs in order to run, apart from its session.
+pub(crate) struct Dispatch {
+    pub warehouse: Arc<Warehouse>,
+    pub view: View,
+    pub query: Query,
+    pub context: expr::Context,
+    pub options: planner::Options,
+    pub tuning: Tuning,
+}
+
+pub(crate) enum Delivery<'a> {
+    /// Rows go to the client as they come. Nobody waits for the segments' reports.
+    Stream(&'a Outlet),
+    /// All rows are kept, and every segment reports.
+    Keep,
+    /// Likewise, but the rows are thrown away.
+    Discard,
+}
+
+/// An attempt that succeeded.
+pub(crate) struct Finished {
+    pub planned: Planned,
+    pub statement: StatementNumber,
+    pub reports: Vec<(Site, JobReport)>,
+    pub spool: Spool,
+}
+
+pub(crate) fn fields(query: &Query) -> Fields {
+    query.outputs.iter().map(|(name, column)| (name.clone(), column.ty)).collect()
+}
+
+impl Dispatch {
+    /// Starts the query in the background.
+    pub(crate) fn stream(self) -> Rows {
+        Rows::running(fields(&self.query), |outlet| async move {
+            let spool = self.run(&Delivery::Stream(&outlet), None).await?.spool;
+            // The snapshot is let go before the wait for the client.
+            drop(self);
+            outlet.drain(spool).await;
+            Ok(())
+        })
+    }
+
+    pub(crate) async fn run(
+        &self,
+        delivery: &Delivery<'_>,
+        mut client_data: Option<mpsc::Receiver<Result<Batch>>>,
+    ) -> Result<Finished> {
+        // A client's data cannot be asked for twice, and a lost primary takes a transaction's earlier writes with it.
+        let is_repeatable = client_data.is_none() && self.view.work.statements.is_empty();
+        let (mut give_up_at, mut pause) = (None, FIRST_PAUSE);
+        loop {
+            let error = tokio::select! {
+                attempt = self.attempt(delivery, client_data.take()) => match attempt {
+                    Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => error,
+                    outcome => return outcome,
+                },
+                () = self.view.leader.deposed() => return Err(SqlError::interrupted("another coordinator took over")),
+            };
+            let is_unseen = !matches!(delivery, Delivery::Stream(outlet) if outlet.is_used());
+            if !is_repeatable || !is_unseen || Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR) {
+                return Err(error);
+            }
+            tracing::info!(%error, "running a statement again");
+            tokio::time::sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+
+    pub(crate) async fn plan(&self) -> Result<Planned> {
+        let mut tables = HashMap::new();
+        scanned_tables(&self.query.root, &mut tables);
+        let describe = async |table: &Table| Some((table.storage, self.warehouse.statistics.of(table, &self.view).await?));
+        let described: Vec<_> = tables.into_values().map(describe).collect();
+        let statistics = futures::future::join_all(described).await.into_iter().flatten().collect();
+
+        let (leader, segments) = (&self.view.leader, self.view.leader.segments());
+        let first = rand::random_range(0..segments);
+        let any_segment = (first..segments).chain(0..first).map(SegmentId).find(|&segment| leader.is_up(segment));
+        let environment = planner::Environment {
+            segments,
+            any_segment: any_segment.unwrap_or(SegmentId(first)),
+            statistics: &statistics,
+            context: &self.context,
+            options: self.options,
+        };
+        planner::plan(self.query.clone(), &environment)
+    }
+
+    async fn admit(&self, planned: &Planned, segments: usize) -> Result<Option<Ticket>> {
+        if segments == 0 {
+            return Ok(None);
+        }
+        let work = Duration::from_nanos((planned.plan.cost / segments as f64) as u64);
+        self.warehouse.admission.admit(executor::memory_need(&planned.plan, &self.tuning), work).await.map(Some)
+    }
+
+    async fn attempt(&self, delivery: &Delivery<'_>, client_data: Option<mpsc::Receiver<Result<Batch>>>) -> Result<Finished> {
+        let Dispatch { warehouse, view, .. } = self;
+        let planned = self.plan().await?;
+        let segments: Vec<_> = planned.plan.participants().into_iter().collect();
+        let find_routes = || try_join_all(segments.iter().map(|&segment| view.leader.route(segment)));
+        // A query waits out a failover before it queues, so as not to keep the others from the segments that are up.
+        find_routes().await?;
+        let _ticket = self.admit(&planned, segments.len()).await?;
+        let routes = find_routes().await?;
+
+        let addresses = segments.iter().zip(&routes).map(|(&segment, route)| (Site::Segment(segment), route.address.clone()));
+        let job = Job {
+            query: warehouse.next_query(view.leader.term()),
+            plan: Arc::new(planned.plan.clone()),
+            routes: addresses.chain([(Site::Coordinator, warehouse.address.clone())]).collect(),
+            context: self.context.clone(),
+            tuning: self.tuning,
+        };
+        let statement = view.next_statement();
+        let (mut calls, mut losses) = (FuturesUnordered::new(), vec![std::future::pending().boxed()]);
+        for (&segment, route) in segments.iter().zip(&routes) {
+            let call = RunJob { job: job.clone(), stamp: view.stamp(segment, route, statement) };
+            calls.push(async move {
+                let report = warehouse.network.call(&route.address, &call).await?;
+                Ok::<_, SqlError>((Site::Segment(segment), report))
+            });
+            losses.push(view.leader.route_lost(segment, route).map(move |()| segment).boxed());
+        }
+
+        let mut spool = Spool::new(warehouse.account());
+        let mut here = self.run_here(job, delivery, client_data, &mut spool).boxed().fuse();
+        let mut lost = select_all(losses);
+        let (mut reports, mut is_root_done) = (Vec::new(), false);
+        while !is_root_done || !calls.is_empty() && !matches!(delivery, Delivery::Stream(_)) {
+            tokio::select! {
+                biased;
+                report = calls.try_next(), if !calls.is_empty() => reports.extend(report?),
+                report = &mut here => {
+                    reports.push((Site::Coordinator, report?));
+                    is_root_done = true;
+                }
+                (segment, ..) = &mut lost, if !calls.is_empty() => {
+                    return Err(SqlError::interrupted(format!("segment {segment} lost its primary")));
+                }
+            }
+        }
+        drop(here);
+        Ok(Finished { planned, statement, reports, spool })
+    }
+
+    /// The coordinator's share of the plan, and the delivery of its rows.
+    async fn run_here(
+        &self,
+        job: Job,
+        delivery: &Delivery<'_>,
+        client_data: Option<mpsc::Receiver<Result<Batch>>>,
+        spool: &mut Spool,
+    ) -> Result<JobReport> {
+        let is_large = executor::memory_need(&job.plan, &self.tuning).wanted > SMALL_HOLDING_BYTES;
+        let holds_others_up = || is_large || self.warehouse.admission.has_waiters();
+        let (results, mut batches) = mpsc::channel(1);
+        let delivered = async {
+            match delivery {
+                Delivery::Stream(outlet) => deliver(batches, spool, Some(outlet), holds_others_up).await,
+                Delivery::Keep => deliver(batches, spool, None, holds_others_up).await,
+                Delivery::Discard => {
+                    while batches.recv().await.is_some() {}
+                    Ok(())
+                }
+            }
+        };
+        Ok(tokio::try_join!(self.warehouse.executor.run(job, Role::Coordinator { results, client_data }), delivered)?.0)
+    }
+}
+
+fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::StorageId, &'a Table>) {
+    if let Logical::Scan(scan) = plan {
+        tables.insert(scan.table.storage, &scan.table);
+    }
+    plan.inputs().into_iter().for_each(|input| scanned_tables(input, tables));
+}

@@ -1,0 +1,59 @@
+//! What the binder may ask of a session.
+
+use model::catalog::{Catalog, QualifiedName};
+use model::{Result, Type, Value};
+
+use crate::Session;
+use crate::settings::SERVER_VERSION;
+use crate::transaction::{Transaction, View};
+
+pub(crate) struct Environment<'a> {
+    pub session: &'a Session,
+    pub transaction: &'a Transaction,
+    pub view: &'a View,
+}
+
+impl sql::Environment for Environment<'_> {
+    fn catalog(&self) -> &Catalog {
+        &self.view.catalog
+    }
+
+    fn context(&self) -> &expr::Context {
+        self.session.context()
+    }
+
+    fn search_path(&self) -> Vec<String> {
+        self.session.settings.search_path(&self.session.user)
+    }
+
+    fn temp_schema(&self) -> String {
+        self.session.temp_schema.clone()
+    }
+
+    fn fresh_id(&self) -> u64 {
+        self.transaction.leader.fresh_id()
+    }
+
+    fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
+        let text = |text: Option<String>| (text.map_or(Value::Null, Value::Text), Type::Text);
+        let session = self.session;
+        Some(Ok(match (name, args) {
+            ("version", []) => text(Some(format!("PostgreSQL {SERVER_VERSION} (Ledgerline {})", env!("CARGO_PKG_VERSION")))),
+            ("current_user" | "session_user" | "current_role" | "user", []) => text(Some(session.user.clone())),
+            ("current_database" | "current_catalog", []) => text(Some(session.database.clone())),
+            ("current_schema", []) => text(self.search_path().into_iter().find(|schema| self.catalog().has_schema(schema))),
+            ("pg_backend_pid", []) => (Value::Int(session.handle().pid.into()), Type::Int4),
+            ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),
+            ("current_setting", [(Value::Text(name), _), (Value::Bool(true), _)]) => text(session.show(&name.to_lowercase()).ok()),
+            ("current_setting", [(Value::Text(name), _)] | [(Value::Text(name), _), _]) => {
+                return Some(session.show(&name.to_lowercase()).map(|value| text(Some(value))));
+            }
+            ("current_setting", [(Value::Null, _), ..]) => text(None),
+            _ => return None,
+        }))
+    }
+
+    fn system_relation(&self, _name: &QualifiedName) -> Option<sql::SystemRelation> {
+        None
+    }
+}

@@ -1,0 +1,65 @@
+//! The ways in which a running statement is stopped from outside: cancel, time-out and a client that has gone.
+//!
+//! Stopping a statement is dropping its future. So a session guards each wait that is safe to abandon, and leaves
+//! unguarded the one that is not: a commit, whose outcome the client must hear.
+
+use std::time::Duration;
+
+use model::{Result, SqlError, SqlState};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+/// A session, as other tasks can reach it.
+pub struct Handle {
+    pub pid: i32,
+    /// What a cancel request must show.
+    pub secret: i32,
+    interruption: watch::Sender<Option<SqlError>>,
+}
+
+impl Handle {
+    pub(crate) fn new(pid: i32) -> Self {
+        Self { pid, secret: rand::random(), interruption: watch::Sender::new(None) }
+    }
+
+    /// Cancels the statement that is running, if there is one.
+    pub fn cancel(&self) {
+        let error = SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to user request");
+        self.interruption.send_modify(|interruption| _ = interruption.get_or_insert(error));
+    }
+
+    /// Fails the statement that is running, and every later one.
+    pub fn terminate(&self, reason: &str) {
+        self.interruption.send_replace(Some(SqlError::new(SqlState::ADMIN_SHUTDOWN, reason)));
+    }
+
+    /// Begins a statement. A cancel that came between statements was meant for the last one.
+    pub(crate) fn arm(&self, timeout: Option<Duration>) -> Guard {
+        self.interruption.send_if_modified(|error| error.take_if(|e| e.state == SqlState::QUERY_CANCELED).is_some());
+        Guard { interruption: self.interruption.subscribe(), deadline: timeout.map(|timeout| Instant::now() + timeout) }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Guard {
+    interruption: watch::Receiver<Option<SqlError>>,
+    deadline: Option<Instant>,
+}
+
+impl Guard {
+    pub(crate) async fn run<T>(mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let timed_out = async {
+            match self.deadline {
+                Some(deadline) => tokio::time::sleep_until(deadline).await,
+                None => std::future::pending().await,
+            }
+        };
+        let interrupted = async { self.interruption.wait_for(Option::is_some).await.ok()?.clone() };
+        tokio::select! {
+            biased;
+            Some(error) = interrupted => Err(error),
+            () = timed_out => Err(SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to statement timeout")),
+            outcome = work => outcome,
+        }
+    }
+}

@@ -1,0 +1,396 @@
+//! One client's state, and the path from a parsed statement to one that is bound, locked and has its snapshot.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use memory::Reservation;
+use model::catalog::{CatalogChange, changed_meanwhile};
+use model::{Batch, LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
+use sql::{Bound, Isolation, Parameters, Parsed, Statement};
+
+use crate::environment::Environment;
+use crate::interrupt::{Guard, Handle};
+use crate::rows::{Fields, Rows};
+use crate::settings::Settings;
+use crate::transaction::{Transaction, View};
+use crate::{CopySource, Outcome, Warehouse};
+
+/// What a token costs at its worst, as syntax tree, bound plan and physical plan together.
+const BYTES_PER_TOKEN: usize = 512;
+
+pub struct Session {
+    pub(crate) warehouse: Arc<Warehouse>,
+    pub(crate) user: String,
+    pub(crate) database: String,
+    pub(crate) temp_schema: String,
+    pub(crate) settings: Settings,
+    pub(crate) transaction: Option<Transaction>,
+    /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
+    pub(crate) prepared: HashMap<String, Arc<Prepared>>,
+    pub(crate) cursors: HashMap<String, Cursor>,
+    pub(crate) notices: Vec<SqlError>,
+    /// Rises as each transaction ends.
+    transactions_ended: u64,
+    may_have_temp_tables: bool,
+    context: expr::Context,
+    handle: Arc<Handle>,
+    guard: Guard,
+}
+
+pub(crate) struct Cursor {
+    pub rows: Rows,
+    /// For one declared WITH HOLD, the transaction that must commit for it to outlive that transaction.
+    pub held_since: Option<u64>,
+}
+
+pub struct Prepared {
+    /// `None` for an empty query string.
+    pub statement: Option<Parsed>,
+    pub parameter_types: Vec<Type>,
+    /// `None` if it returns no rows.
+    pub fields: Option<Fields>,
+    _memory: Option<Reservation>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Status {
+    Idle,
+    InTransaction,
+    Failed,
+}
+
+impl Session {
+    pub async fn open(warehouse: Arc<Warehouse>, user: String, database: String, settings: &[(String, String)]) -> Result<Self> {
+        let (settings, leader) = (Settings::at_startup(settings)?, warehouse.leader().await?);
+        warehouse.tidy_once_a_term(&leader);
+        let handle = warehouse.register()?;
+        Ok(Session {
+            temp_schema: crate::temporary::schema_name(handle.pid),
+            guard: handle.arm(None),
+            warehouse,
+            user,
+            database,
+            settings,
+            handle,
+            transaction: None,
+            prepared: HashMap::new(),
+            cursors: HashMap::new(),
+            notices: Vec::new(),
+            transactions_ended: 0,
+            may_have_temp_tables: false,
+            context: expr::Context::default(),
+        })
+    }
+
+    pub fn handle(&self) -> &Arc<Handle> {
+        &self.handle
+    }
+
+    /// The time zone and clock of the statement that is running.
+    pub fn context(&self) -> &expr::Context {
+        &self.context
+    }
+
+    /// The same for a statement that would start now.
+    pub fn next_context(&self) -> expr::Context {
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
+        let transaction_start = self.transaction.as_ref().map_or(now, |transaction| transaction.started);
+        expr::Context { time_zone: self.settings.text("timezone").to_owned(), transaction_start, statement_start: now }
+    }
+
+    pub fn status(&self) -> Status {
+        match &self.transaction {
+            Some(transaction) if transaction.has_failed => Status::Failed,
+            Some(transaction) if transaction.is_explicit => Status::InTransaction,
+            _ => Status::Idle,
+        }
+    }
+
+    /// A portal lasts only as long as this stays the same.
+    pub fn transactions_ended(&self) -> u64 {
+        self.transactions_ended
+    }
+
+    pub fn take_notices(&mut self) -> Vec<SqlError> {
+        std::mem::take(&mut self.notices)
+    }
+
+    /// The settings of which the client is told unasked.
+    pub fn reported_settings(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        self.settings.reported().chain([("session_authorization", self.user.as_str())])
+    }
+
+    /// The statements of a query string, and the memory to hold while they are in use.
+    pub fn parse(&self, sql: &str) -> Result<(Vec<Parsed>, Reservation)> {
+        let mut memory = self.warehouse.account().reservation();
+        memory.require(4 * sql.len() + count_tokens(sql) * BYTES_PER_TOKEN).map_err(|_| {
+            SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+                .detail(format!("A statement of {} KiB is too large to parse now.", sql.len() >> 10))
+                .hint("Send bulk data with COPY, and join to a table in place of a very long list.")
+        })?;
+        Ok((sql::parse(sql)?, memory))
+    }
+
+    /// The protocol's Parse. The unnamed statement is replaced without complaint.
+    pub async fn prepare(&mut self, name: &str, sql: &str, types: &[Type]) -> Result<()> {
+        self.prepared.remove("");
+        let (mut statements, memory) = self.parse(sql)?;
+        if statements.len() > 1 {
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement"));
+        }
+        self.arm();
+        self.guard().run(self.prepare_parsed(name, statements.pop(), types, Some(memory))).await
+    }
+
+    pub(crate) async fn prepare_parsed(
+        &mut self,
+        name: &str,
+        statement: Option<Parsed>,
+        types: &[Type],
+        memory: Option<Reservation>,
+    ) -> Result<()> {
+        if self.prepared.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+        }
+        let (parameter_types, fields) = match statement.as_ref().map(|parsed| (parsed, parsed.as_session_statement())) {
+            None => (types.to_vec(), None),
+            Some((_, Some(statement))) => (types.to_vec(), self.fields_of(&statement)),
+            Some((parsed, None)) => {
+                self.begin_statement(None).await?;
+                let view = self.open_transaction().view().await?;
+                let bound = self.bind(parsed, &view, Parameters::Types(types))?;
+                (bound.parameter_types, self.fields_of(&bound.statement))
+            }
+        };
+        self.prepared.insert(name.to_owned(), Arc::new(Prepared { statement, parameter_types, fields, _memory: memory }));
+        Ok(())
+    }
+
+    pub fn prepared(&self, name: &str) -> Result<Arc<Prepared>> {
+        self.prepared.get(name).cloned().ok_or_else(|| {
+            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, format!("prepared statement \"{name}\" does not exist"))
+        })
+    }
+
+    pub fn cursor_fields(&self, name: &str) -> Option<Fields> {
+        Some(self.cursors.get(name)?.rows.fields.clone())
+    }
+
+    pub fn deallocate(&mut self, name: &str) {
+        self.prepared.remove(name);
+    }
+
+    /// Starts the clock of `statement_timeout`, and begins to listen for a cancel.
+    pub fn arm(&mut self) {
+        self.guard = self.handle.arm(self.settings.timeout("statement_timeout"));
+    }
+
+    pub(crate) fn guard(&self) -> Guard {
+        self.guard.clone()
+    }
+
+    /// Runs a statement, in a transaction of its own if none is open; [`Session::sync`] then commits that.
+    /// After an error from this or any other method, the caller calls [`Session::fail`].
+    pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)], client: &mut impl CopySource) -> Result<Outcome> {
+        self.arm();
+        match parsed.as_session_statement() {
+            Some(Statement::Commit) => self.commit_block().await,
+            _ => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
+        }
+    }
+
+    async fn execute_unguarded(&mut self, parsed: &Parsed, parameters: &[(Value, Type)], client: &mut impl CopySource) -> Result<Outcome> {
+        let (mut statement, mut view) = self.resolve(parsed, parameters).await?;
+        if let Statement::Execute { name, arguments } = statement {
+            let prepared = self.prepared(&name)?;
+            let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
+            let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
+            (statement, view) = self.resolve(parsed, &arguments).await?;
+        }
+        match view {
+            Some(view) => self.run_on_tables(statement, view, client).await,
+            None => self.run_on_session(statement).await,
+        }
+    }
+
+    /// The next rows of a result: at least one and at most `limit`, or `None` at its end.
+    pub async fn fetch(&self, rows: &mut Rows, limit: usize) -> Result<Option<Batch>> {
+        self.guard().run(rows.next(limit)).await
+    }
+
+    async fn begin_statement(&mut self, statement: Option<&Statement>) -> Result<()> {
+        self.context = self.next_context();
+        if self.transaction.is_none() {
+            let leader = self.warehouse.leader().await?;
+            self.transaction = Some(Transaction::begin(leader, &self.settings, self.context.transaction_start));
+        }
+        if self.open_transaction().has_failed && !matches!(statement, Some(Statement::Rollback | Statement::RollbackTo(_))) {
+            let message = "current transaction is aborted, commands ignored until end of transaction block";
+            return Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn open_transaction(&mut self) -> &mut Transaction {
+        self.transaction.as_mut().expect("a statement has begun")
+    }
+
+    fn bind(&self, parsed: &Parsed, view: &View, parameters: Parameters) -> Result<Bound> {
+        let transaction = self.transaction.as_ref().expect("a statement has begun");
+        sql::bind(parsed, &Environment { session: self, transaction, view }, parameters)
+    }
+
+    /// Binds a statement and takes its locks. The snapshot that it runs on is taken once it holds them, so an
+    /// UPDATE that had to wait sees the work of the one that it waited for.
+    async fn resolve(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<(Statement, Option<View>)> {
+        let session_statement = parsed.as_session_statement();
+        self.begin_statement(session_statement.as_ref()).await?;
+        if let Some(statement) = session_statement {
+            return Ok((statement, None));
+        }
+        let mut view = self.open_transaction().view().await?;
+        loop {
+            let bound = self.bind(parsed, &view, Parameters::Values(parameters))?;
+            if self.check_writable(&bound.statement)? || !bound.locks.is_empty() {
+                self.lock(&bound.locks, &view).await?;
+                let bound_in = std::mem::replace(&mut view, self.open_transaction().view().await?).catalog;
+                if bound_in != view.catalog {
+                    continue;
+                }
+            }
+            self.notices.extend(bound.notices);
+            return Ok((bound.statement, Some(view)));
+        }
+    }
+
+    /// Whether the statement writes, having checked that it may.
+    fn check_writable(&mut self, statement: &Statement) -> Result<bool> {
+        let verb = match statement {
+            Statement::Write(write) => crate::statements::verb_name(&write.verb),
+            Statement::Define { tag, .. } => tag,
+            Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement),
+            _ => return Ok(false),
+        };
+        if self.open_transaction().read_only {
+            let message = format!("cannot execute {verb} in a read-only transaction");
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        Ok(true)
+    }
+
+    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &View) -> Result<()> {
+        let patience = self.settings.timeout("lock_timeout").unwrap_or(std::time::Duration::MAX);
+        let transaction = &*self.open_transaction();
+        let writer = transaction.writer();
+        for &(object, mode) in locks {
+            let timed_out = |_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+            tokio::time::timeout(patience, writer.lock(object, mode)).await.map_err(timed_out)??;
+        }
+        // An old snapshot may show a definition that is gone, and rows written to it would break the new one's rules.
+        if transaction.isolation == Isolation::RepeatableRead {
+            let (then, now) = (view.snapshot.catalog(), transaction.leader.snapshot().await?);
+            if locks.iter().any(|&(object, _)| then.get(object) != now.catalog().get(object)) {
+                return Err(changed_meanwhile());
+            }
+        }
+        Ok(())
+    }
+
+    fn coerce_arguments(&self, name: &str, types: &[Type], arguments: Vec<(Value, Type)>) -> Result<Vec<(Value, Type)>> {
+        if types.len() != arguments.len() {
+            let message = format!("wrong number of parameters for prepared statement \"{name}\"");
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+        }
+        let coerce = |((value, from), &to)| {
+            let coerced = expr::coerce(expr::Expr::Literal(value, from), to, expr::Coercion::Assignment)?;
+            Ok((expr::evaluate_constant(&coerced, &self.context)?, coerced.ty()))
+        };
+        arguments.into_iter().zip(types).map(coerce).collect()
+    }
+
+    /// Ends a query string, or a run of protocol messages: commits its transaction unless BEGIN claimed it.
+    pub async fn sync(&mut self) -> Result<()> {
+        if self.transaction.as_ref().is_some_and(|transaction| !transaction.is_explicit) { self.commit().await } else { Ok(()) }
+    }
+
+    /// A statement has failed.
+    pub fn fail(&mut self) {
+        match &mut self.transaction {
+            Some(transaction) if transaction.is_explicit => transaction.fail(),
+            _ => self.roll_back(),
+        }
+    }
+
+    async fn commit_block(&mut self) -> Result<Outcome> {
+        match self.status() {
+            Status::Failed => {
+                self.roll_back();
+                return Ok(Outcome::Done("ROLLBACK".to_owned()));
+            }
+            Status::Idle => self.warn_no_transaction(),
+            Status::InTransaction => {}
+        }
+        self.commit().await.map(|()| Outcome::Done("COMMIT".to_owned()))
+    }
+
+    async fn commit(&mut self) -> Result<()> {
+        let Some(mut transaction) = self.transaction.take() else { return Ok(()) };
+        let is_temp_schema = |change: &CatalogChange| matches!(change, CatalogChange::CreateSchema { name, .. } if *name == self.temp_schema);
+        self.may_have_temp_tables |= transaction.work.catalog.iter().any(is_temp_schema);
+        let settings_before = transaction.settings_before.take();
+        let outcome = transaction.commit(&self.warehouse).await;
+        self.end_transaction(outcome.is_ok(), settings_before);
+        outcome
+    }
+
+    pub(crate) fn roll_back(&mut self) {
+        if let Some(transaction) = self.transaction.take() {
+            self.end_transaction(false, transaction.settings_before);
+        }
+    }
+
+    fn end_transaction(&mut self, committed: bool, settings_before: Option<Settings>) {
+        if let Some(settings) = settings_before.filter(|_| !committed) {
+            self.settings = settings;
+        }
+        self.settings.end_transaction();
+        let this = self.transactions_ended;
+        self.cursors.retain(|_, cursor| cursor.held_since.is_some_and(|since| committed || since < this));
+        self.transactions_ended += 1;
+    }
+
+    pub(crate) fn warn_no_transaction(&mut self) {
+        self.notices.push(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
+    }
+
+    pub(crate) async fn drop_temp_tables(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.may_have_temp_tables) {
+            crate::temporary::drop_schemas(&self.warehouse.leader().await?, |schema| schema == self.temp_schema).await?;
+        }
+        Ok(())
+    }
+
+    /// Rolls back whatever is open, and drops the session's temporary tables.
+    pub async fn close(mut self) {
+        self.roll_back();
+        if let Err(error) = self.drop_temp_tables().await {
+            tracing::info!(%error, "temporary tables are left for the next leader to drop");
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.warehouse.unregister(self.handle.pid);
+    }
+}
+
+/// At least the number of tokens in ordinary SQL, without the cost of making them. A string counts as one.
+fn count_tokens(sql: &str) -> usize {
+    // With any of these about, an apostrophe may not be what it seems, so none is trusted.
+    let quotes_are_plain = !["--", "/*", "$$", "\\'"].iter().any(|mark| sql.contains(mark));
+    let marks = |text: &str| 1 + text.bytes().filter(|byte| !byte.is_ascii_alphanumeric()).count() * 2;
+    if quotes_are_plain { sql.split('\'').step_by(2).map(marks).sum() } else { marks(sql) }
+}

@@ -1,0 +1,249 @@
+//! SET and SHOW.
+//!
+//! A setting that would change an answer is either obeyed or refused. Only hints to PostgreSQL's own planner and
+//! memory management, which tools set out of habit, are accepted and ignored.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use model::{Result, SqlError, SqlState};
+
+pub(crate) const SERVER_VERSION: &str = "15.0";
+
+enum Kind {
+    ReadOnly,
+    Text,
+    Bool,
+    Integer(i64, i64),
+    Milliseconds,
+    TimeZone,
+    /// Any of these spellings, whatever their case and punctuation, means the default. Nothing else is supported.
+    Only(&'static [&'static str]),
+    Isolation,
+}
+
+struct Definition {
+    name: &'static str,
+    default: &'static str,
+    kind: Kind,
+    /// Whether the client is told of its value unasked.
+    reported: bool,
+}
+
+const fn setting(name: &'static str, default: &'static str, kind: Kind) -> Definition {
+    Definition { name, default, kind, reported: false }
+}
+
+const fn reported(name: &'static str, default: &'static str, kind: Kind) -> Definition {
+    Definition { name, default, kind, reported: true }
+}
+
+const DEFINITIONS: &[Definition] = &[
+    reported("application_name", "", Kind::Text),
+    setting("bytea_output", "hex", Kind::Only(&["hex"])),
+    reported("client_encoding", "UTF8", Kind::Only(&["utf8", "unicode", "sqlascii"])),
+    setting("client_min_messages", "notice", Kind::Text),
+    reported("DateStyle", "ISO, MDY", Kind::Only(&["iso", "isomdy", "mdy", "isous", "us"])),
+    setting("default_transaction_isolation", "read committed", Kind::Isolation),
+    reported("default_transaction_read_only", "off", Kind::Bool),
+    // Any value above zero asks for the shortest text that reads back exactly.
+    setting("extra_float_digits", "1", Kind::Integer(1, 3)),
+    reported("in_hot_standby", "off", Kind::ReadOnly),
+    reported("integer_datetimes", "on", Kind::ReadOnly),
+    reported("IntervalStyle", "postgres", Kind::Only(&["postgres"])),
+    reported("is_superuser", "on", Kind::ReadOnly),
+    setting("lc_collate", "C", Kind::ReadOnly),
+    setting("lc_ctype", "C", Kind::ReadOnly),
+    setting("lock_timeout", "0", Kind::Milliseconds),
+    setting("max_identifier_length", "63", Kind::ReadOnly),
+    setting("search_path", "\"$user\", public", Kind::Text),
+    reported("server_encoding", "UTF8", Kind::ReadOnly),
+    reported("server_version", SERVER_VERSION, Kind::ReadOnly),
+    setting("server_version_num", "150000", Kind::ReadOnly),
+    reported("standard_conforming_strings", "on", Kind::Only(&["on", "true"])),
+    setting("statement_timeout", "0", Kind::Milliseconds),
+    reported("TimeZone", "UTC", Kind::TimeZone),
+    // Switches for tests and experiments. None changes an answer.
+    setting("ledgerline.broadcast", "on", Kind::Bool),
+    setting("ledgerline.early_aggregation", "on", Kind::Bool),
+    setting("ledgerline.force_motions", "off", Kind::Bool),
+    setting("ledgerline.force_spill", "off", Kind::Bool),
+    setting("ledgerline.hot_keys", "on", Kind::Bool),
+    setting("ledgerline.motion_buffer_bytes", "1048576", Kind::Integer(1, 4 << 20)),
+    setting("ledgerline.runtime_filters", "on", Kind::Bool),
+];
+
+fn is_ignored_hint(name: &str) -> bool {
+    const HINTS: [&str; 8] = ["enable_", "jit", "work_mem", "statement_mem", "optimizer", "max_parallel_", "synchronous_commit", "maintenance_work_mem"];
+    HINTS.iter().any(|hint| name.starts_with(hint))
+}
+
+fn definition(name: &str) -> Option<&'static Definition> {
+    DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
+}
+
+/// Three layers, by lower-case name. A transaction keeps a clone, to go back to if it is rolled back.
+#[derive(Clone, Default)]
+pub(crate) struct Settings {
+    startup: BTreeMap<String, String>,
+    session: BTreeMap<String, String>,
+    /// SET LOCAL, until the transaction ends.
+    local: BTreeMap<String, String>,
+}
+
+impl Settings {
+    pub(crate) fn at_startup(given: &[(String, String)]) -> Result<Self> {
+        let check = |(name, value): &(String, String)| Ok((name.to_lowercase(), canonical(&name.to_lowercase(), value)?));
+        Ok(Self { startup: given.iter().map(check).collect::<Result<_>>()?, ..Self::default() })
+    }
+
+    pub(crate) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let default = self.startup.get(name).map(String::as_str).or(definition(name).map(|d| d.default));
+        let value = canonical(name, value.or(default).unwrap_or_default())?;
+        self.local.remove(name);
+        if local { &mut self.local } else { &mut self.session }.insert(name.to_owned(), value);
+        Ok(())
+    }
+
+    pub(crate) fn reset_all(&mut self) {
+        self.session.clear();
+        self.local.clear();
+    }
+
+    pub(crate) fn end_transaction(&mut self) {
+        self.local.clear();
+    }
+
+    pub(crate) fn get(&self, name: &str) -> Result<&str> {
+        let set = [&self.local, &self.session, &self.startup].into_iter().find_map(|layer| layer.get(name));
+        set.map(String::as_str).or_else(|| Some(definition(name)?.default)).ok_or_else(|| unrecognized(name))
+    }
+
+    pub(crate) fn proper_name(name: &str) -> &str {
+        definition(name).map_or(name, |definition| definition.name)
+    }
+
+    pub(crate) fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        DEFINITIONS.iter().map(|definition| (definition.name, self.text(&definition.name.to_lowercase())))
+    }
+
+    pub(crate) fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let reported = DEFINITIONS.iter().filter(|definition| definition.reported);
+        reported.map(|definition| (definition.name, self.text(&definition.name.to_lowercase())))
+    }
+
+    pub(crate) fn text(&self, name: &str) -> &str {
+        self.get(name).expect("the setting is defined")
+    }
+
+    pub(crate) fn is_on(&self, name: &str) -> bool {
+        self.text(name) == "on"
+    }
+
+    /// `None` for zero, which means no limit.
+    pub(crate) fn timeout(&self, name: &str) -> Option<Duration> {
+        milliseconds(self.text(name)).filter(|&ms| ms > 0).map(Duration::from_millis)
+    }
+
+    pub(crate) fn search_path(&self, user: &str) -> Vec<String> {
+        let schema = |item: &str| match item.trim().strip_prefix('"').and_then(|quoted| quoted.strip_suffix('"')) {
+            Some(quoted) => quoted.replace("\"\"", "\""),
+            None => item.trim().to_lowercase(),
+        };
+        let schemas = self.text("search_path").split(',').map(schema).filter(|schema| !schema.is_empty());
+        schemas.map(|schema| if schema == "$user" { user.to_owned() } else { schema }).collect()
+    }
+
+    pub(crate) fn planner_options(&self) -> planner::Options {
+        planner::Options {
+            broadcast: self.is_on("ledgerline.broadcast"),
+            early_aggregation: self.is_on("ledgerline.early_aggregation"),
+            runtime_filters: self.is_on("ledgerline.runtime_filters"),
+            hot_keys: self.is_on("ledgerline.hot_keys"),
+            force_motions: self.is_on("ledgerline.force_motions"),
+        }
+    }
+
+    pub(crate) fn tuning(&self) -> executor::Tuning {
+        executor::Tuning {
+            force_spill: self.is_on("ledgerline.force_spill"),
+            motion_buffer_bytes: self.text("ledgerline.motion_buffer_bytes").parse().expect("it was checked when set"),
+        }
+    }
+}
+
+/// Checks a value, and spells it as SHOW will.
+fn canonical(name: &str, value: &str) -> Result<String> {
+    let Some(definition) = definition(name) else {
+        let is_users_own = name.contains('.') && !name.starts_with("ledgerline.");
+        return if is_users_own || is_ignored_hint(name) { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
+    };
+    let invalid = || SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid value for parameter \"{name}\": \"{value}\""));
+    let unsupported = || SqlError::unsupported(format_args!("setting {} to \"{value}\"", definition.name));
+    let letters: String = value.chars().filter(char::is_ascii_alphanumeric).map(|c| c.to_ascii_lowercase()).collect();
+    match definition.kind {
+        Kind::ReadOnly => Err(SqlError::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, format!("parameter \"{name}\" cannot be changed"))),
+        Kind::Text => Ok(value.to_owned()),
+        Kind::Bool => match letters.as_str() {
+            "on" | "true" | "t" | "yes" | "y" | "1" => Ok("on".to_owned()),
+            "off" | "false" | "f" | "no" | "n" | "0" => Ok("off".to_owned()),
+            _ => Err(invalid()),
+        },
+        Kind::Integer(least, most) => match value.trim().parse::<i64>().map_err(|_| invalid())? {
+            number if (least..=most).contains(&number) => Ok(number.to_string()),
+            _ => Err(unsupported().hint(format!("Use a value from {least} to {most}."))),
+        },
+        Kind::Milliseconds => milliseconds(value).map(spell_milliseconds).ok_or_else(invalid),
+        Kind::TimeZone => expr::check_time_zone(value),
+        Kind::Only(spellings) => spellings.contains(&letters.as_str()).then(|| definition.default.to_owned()).ok_or_else(unsupported),
+        Kind::Isolation => match letters.as_str() {
+            "readcommitted" | "readuncommitted" => Ok("read committed".to_owned()),
+            "repeatableread" => Ok("repeatable read".to_owned()),
+            "serializable" => Err(unsupported()),
+            _ => Err(invalid()),
+        },
+    }
+}
+
+const TIME_UNITS: [(&str, u64); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+fn milliseconds(text: &str) -> Option<u64> {
+    let (number, unit) = text.trim().split_at(text.trim().find(char::is_alphabetic).unwrap_or(text.trim().len()));
+    let factor = if unit.is_empty() { 1 } else { TIME_UNITS.iter().find(|(name, _)| *name == unit)?.1 };
+    let milliseconds = (number.trim().parse::<f64>().ok()? * factor as f64).round();
+    (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then_some(milliseconds as u64)
+}
+
+fn spell_milliseconds(milliseconds: u64) -> String {
+    let unit = TIME_UNITS.iter().find(|(_, factor)| milliseconds > 0 && milliseconds.is_multiple_of(*factor));
+    unit.map_or("0".to_owned(), |(name, factor)| format!("{}{name}", milliseconds / factor))
+}
+
+fn unrecognized(name: &str) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timeout_is_shown_in_its_largest_whole_unit() {
+        assert_eq!(canonical("statement_timeout", "900s").unwrap(), "15min");
+        assert_eq!(canonical("statement_timeout", "1.5 s").unwrap(), "1500ms");
+        assert!(canonical("statement_timeout", "soon").is_err());
+    }
+
+    #[test]
+    fn a_setting_that_would_change_answers_is_refused_rather_than_ignored() {
+        assert_eq!(canonical("datestyle", "German").unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
+    }
+
+    #[test]
+    fn reset_goes_back_to_the_value_given_at_startup() {
+        let mut settings = Settings::at_startup(&[("statement_timeout".into(), "5s".into())]).unwrap();
+        settings.set("statement_timeout", Some("1s"), false).unwrap();
+        settings.set("statement_timeout", None, false).unwrap();
+        assert_eq!(settings.timeout("statement_timeout"), Some(Duration::from_secs(5)));
+    }
+}

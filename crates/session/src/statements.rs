@@ -1,0 +1,322 @@
+//! What each kind of statement does, once it is bound.
+
+use std::time::Instant;
+
+use model::{Result, Site, SqlError, SqlState, Type};
+use plan::CopyOptions;
+use plan::logical::Query;
+use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
+
+use crate::dispatch::{Delivery, Dispatch, Finished, fields};
+use crate::rows::{Fields, Rows, Spool};
+use crate::session::Cursor;
+use crate::settings::Settings;
+use crate::transaction::{Savepoint, View};
+use crate::{CopySource, Session, Status};
+
+pub enum Outcome {
+    /// With its command tag.
+    Done(String),
+    Rows(Rows, Tag),
+    CopyOut(Rows, CopyOptions),
+}
+
+/// The command tag that follows a result's rows.
+#[derive(Clone, Copy)]
+pub enum Tag {
+    Plain(&'static str),
+    /// Followed by the number of rows.
+    Counted(&'static str),
+}
+
+impl Tag {
+    pub fn spell(self, rows: u64) -> String {
+        match self {
+            Tag::Plain(tag) => tag.to_owned(),
+            // The zero is where PostgreSQL once put an oid.
+            Tag::Counted("INSERT") => format!("INSERT 0 {rows}"),
+            Tag::Counted(tag) => format!("{tag} {rows}"),
+        }
+    }
+}
+
+pub(crate) fn verb_name(verb: &WriteVerb) -> &'static str {
+    match verb {
+        WriteVerb::Insert => "INSERT",
+        WriteVerb::Update => "UPDATE",
+        WriteVerb::Delete => "DELETE",
+        WriteVerb::CreateTableAs => "SELECT",
+        WriteVerb::CopyIn { .. } => "COPY",
+    }
+}
+
+fn done(tag: &str) -> Result<Outcome> {
+    Ok(Outcome::Done(tag.to_owned()))
+}
+
+fn text_fields(names: &[&str]) -> Fields {
+    names.iter().map(|&name| (name.to_owned(), Type::Text)).collect()
+}
+
+impl Session {
+    /// The columns that a statement returns, if it returns rows.
+    pub(crate) fn fields_of(&self, statement: &Statement) -> Option<Fields> {
+        match statement {
+            Statement::Query(query) | Statement::Write(Write { query, returning: true, .. }) => Some(fields(query)),
+            Statement::Explain { .. } => Some(text_fields(&["QUERY PLAN"])),
+            Statement::Show(Some(name)) => Some(text_fields(&[Settings::proper_name(name)])),
+            Statement::Show(None) => Some(text_fields(&["name", "setting"])),
+            Statement::Fetch(Fetch { cursor, skip: false, .. }) => self.cursor_fields(cursor),
+            Statement::Execute { name, .. } => self.prepared.get(name)?.fields.clone(),
+            _ => None,
+        }
+    }
+
+    fn dispatch(&self, query: Query, view: View) -> Dispatch {
+        let (options, tuning) = (self.settings.planner_options(), self.settings.tuning());
+        Dispatch { warehouse: self.warehouse.clone(), view, query, context: self.context().clone(), options, tuning }
+    }
+
+    pub(crate) async fn run_on_tables(&mut self, statement: Statement, view: View, client: &mut impl CopySource) -> Result<Outcome> {
+        match statement {
+            Statement::Query(query) => Ok(Outcome::Rows(self.dispatch(query, view).stream(), Tag::Counted("SELECT"))),
+            Statement::CopyOut { query, options } => Ok(Outcome::CopyOut(self.dispatch(query, view).stream(), options)),
+            Statement::Write(write) => Ok(self.write(write, view, client).await?.0),
+            Statement::Define { tag, changes } => {
+                self.open_transaction().change_catalog(&view, changes)?;
+                done(tag)
+            }
+            Statement::Explain { statement, analyze, costs } => self.explain(*statement, analyze, costs, view, client).await,
+            Statement::Analyze(tables) => {
+                for table in tables {
+                    self.warehouse.statistics.forget(table.storage);
+                    self.warehouse.statistics.of(&table, &view).await;
+                }
+                done("ANALYZE")
+            }
+            Statement::Vacuum(tables) => {
+                self.refuse_in_block("VACUUM")?;
+                for table in tables {
+                    view.leader.compact(&table).await?;
+                }
+                done("VACUUM")
+            }
+            Statement::Lock => self.require_block("LOCK TABLE").and(done("LOCK TABLE")),
+            Statement::Declare { cursor, query, hold } => self.declare(cursor, query, hold, view).await,
+            other => self.run_on_session(other).await,
+        }
+    }
+
+    async fn write(&mut self, write: Write, view: View, client: &mut impl CopySource) -> Result<(Outcome, Finished)> {
+        let Write { verb, table, changes, query, returning } = write;
+        self.open_transaction().change_catalog(&view, changes)?;
+        let dispatch = self.dispatch(query, view);
+        let mut finished = match &verb {
+            WriteVerb::CopyIn { options, columns } => crate::copy_in::load(&dispatch, options, *columns, client).await?,
+            _ => dispatch.run(&Delivery::Keep, None).await?,
+        };
+        let spool = std::mem::replace(&mut finished.spool, Spool::new(self.warehouse.account()));
+        let (tag, returned_rows) = (Tag::Counted(verb_name(&verb)), spool.rows_pushed());
+        let mut rows = Rows::finished(fields(&dispatch.query), spool);
+        let (outcome, count) = if returning {
+            (Outcome::Rows(rows, tag), returned_rows)
+        } else {
+            let count = rows.next(1).await?.and_then(|batch| batch.row(0)[0].as_int()).unwrap_or(0) as u64;
+            (Outcome::Done(tag.spell(count)), count)
+        };
+        let writers = finished.reports.iter().filter(|(_, report)| report.wrote);
+        let segments: Vec<_> = writers.filter_map(|(site, _)| if let Site::Segment(id) = site { Some(*id) } else { None }).collect();
+        // The view shares the transaction's work, which would otherwise be copied in order to change it.
+        drop(dispatch);
+        self.open_transaction().record_write(finished.statement, &segments, table.storage, count);
+        Ok((outcome, finished))
+    }
+
+    async fn explain(&mut self, statement: Statement, analyze: bool, costs: bool, view: View, client: &mut impl CopySource) -> Result<Outcome> {
+        let started = Instant::now();
+        let finished = match statement {
+            Statement::Query(query) | Statement::Write(Write { query, .. }) if !analyze => {
+                return Ok(explanation(planner::explain(&self.dispatch(query, view).plan().await?, costs, None)));
+            }
+            Statement::Query(query) => self.dispatch(query, view).run(&Delivery::Discard, None).await?,
+            Statement::Write(write) => self.write(write, view, client).await?.1,
+            _ => return Err(SqlError::unsupported("EXPLAIN of this kind of statement")),
+        };
+        let elapsed = format!("Execution Time: {:.3} ms", started.elapsed().as_secs_f64() * 1e3);
+        let actuals: Vec<_> = finished.reports.into_iter().map(|(site, report)| (site, report.metrics)).collect();
+        Ok(explanation([planner::explain(&finished.planned, costs, Some(&actuals)), vec![elapsed]].concat()))
+    }
+
+    async fn declare(&mut self, name: String, query: Query, hold: bool, view: View) -> Result<Outcome> {
+        if self.cursors.contains_key(&name) {
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        }
+        let dispatch = self.dispatch(query, view);
+        let rows = if hold {
+            // It will outlive its transaction, and with it the segments' record of that transaction's own writes.
+            Rows::finished(fields(&dispatch.query), dispatch.run(&Delivery::Keep, None).await?.spool)
+        } else {
+            self.require_block("DECLARE CURSOR")?;
+            dispatch.stream()
+        };
+        self.cursors.insert(name, Cursor { rows, held_since: hold.then_some(self.transactions_ended()) });
+        done("DECLARE CURSOR")
+    }
+
+    /// The statements that need no snapshot. COMMIT is not among them, because it may not be interrupted.
+    pub(crate) async fn run_on_session(&mut self, statement: Statement) -> Result<Outcome> {
+        let fields = self.fields_of(&statement).unwrap_or_default();
+        match statement {
+            Statement::Begin(mode) => {
+                if std::mem::replace(&mut self.open_transaction().is_explicit, true) {
+                    let message = "there is already a transaction in progress";
+                    self.notices.push(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+                }
+                self.open_transaction().set_mode(mode).and(done("BEGIN"))
+            }
+            Statement::SetTransaction(mode) => self.open_transaction().set_mode(mode).and(done("SET")),
+            Statement::Rollback => {
+                if self.status() == Status::Idle {
+                    self.warn_no_transaction();
+                }
+                self.roll_back();
+                done("ROLLBACK")
+            }
+            Statement::Savepoint(name) => {
+                self.require_block("SAVEPOINT")?;
+                let (settings, transaction) = (self.settings.clone(), self.open_transaction());
+                transaction.savepoints.push(Savepoint { name, work: transaction.work.clone(), settings });
+                done("SAVEPOINT")
+            }
+            Statement::Release(name) => {
+                let position = self.find_savepoint("RELEASE SAVEPOINT", &name)?;
+                self.open_transaction().savepoints.truncate(position);
+                done("RELEASE")
+            }
+            Statement::RollbackTo(name) => {
+                let position = self.find_savepoint("ROLLBACK TO SAVEPOINT", &name)?;
+                let transaction = self.open_transaction();
+                transaction.savepoints.truncate(position + 1);
+                (transaction.work, transaction.has_failed) = (transaction.savepoints[position].work.clone(), false);
+                self.settings = transaction.savepoints[position].settings.clone();
+                done("ROLLBACK")
+            }
+            Statement::Set { name, value, local } => self.set(&name, value.as_deref(), local).and(done("SET")),
+            Statement::ResetAll => {
+                self.settings_to_change().reset_all();
+                done("RESET")
+            }
+            Statement::Show(name) => {
+                let rows = match name {
+                    Some(name) => vec![vec![self.show(&name)?]],
+                    None => self.settings.all().map(|(name, value)| vec![name.to_owned(), value.to_owned()]).collect(),
+                };
+                Ok(Outcome::Rows(Rows::of_text(fields, rows), Tag::Plain("SHOW")))
+            }
+            Statement::DiscardAll => {
+                self.refuse_in_block("DISCARD ALL")?;
+                self.settings.reset_all();
+                self.prepared.clear();
+                self.cursors.clear();
+                self.drop_temp_tables().await.and(done("DISCARD ALL"))
+            }
+            Statement::Fetch(fetch) => self.fetch_from_cursor(fetch).await,
+            Statement::Close(Some(name)) => self.cursors.remove(&name).ok_or_else(|| no_such_cursor(&name)).and(done("CLOSE CURSOR")),
+            Statement::Close(None) => {
+                self.cursors.clear();
+                done("CLOSE CURSOR ALL")
+            }
+            Statement::Prepare { name, statement, parameter_types } => {
+                self.prepare_parsed(&name, Some(statement), &parameter_types, None).await.and(done("PREPARE"))
+            }
+            Statement::Deallocate(Some(name)) => {
+                self.prepared(&name)?;
+                self.deallocate(&name);
+                done("DEALLOCATE")
+            }
+            Statement::Deallocate(None) => {
+                self.prepared.clear();
+                done("DEALLOCATE ALL")
+            }
+            _ => Err(SqlError::unsupported("this statement, in this place,")),
+        }
+    }
+
+    async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
+        let source = &mut self.cursors.get_mut(&cursor).ok_or_else(|| no_such_cursor(&cursor))?.rows;
+        let (wanted, mut count, mut spool) = (rows.unwrap_or(u64::MAX), 0, Spool::new(self.warehouse.account()));
+        while count < wanted
+            && let Some(batch) = source.next((wanted - count) as usize).await?
+        {
+            count += batch.rows() as u64;
+            if !skip {
+                spool.push(batch)?;
+            }
+        }
+        Ok(match skip {
+            true => Outcome::Done(Tag::Counted("MOVE").spell(count)),
+            false => Outcome::Rows(Rows::finished(source.fields.clone(), spool), Tag::Counted("FETCH")),
+        })
+    }
+
+    fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        if !matches!(name, "transaction_isolation" | "transaction_read_only") {
+            return self.settings_to_change().set(name, value, local);
+        }
+        // These two are the transaction's mode, and take the same values as their defaults do.
+        let (mut scratch, default_name) = (self.settings.clone(), format!("default_{name}"));
+        scratch.set(&default_name, value, false)?;
+        let mode = match scratch.text(&default_name) {
+            "repeatable read" => TransactionMode { isolation: Some(Isolation::RepeatableRead), read_only: None },
+            "read committed" => TransactionMode { isolation: Some(Isolation::ReadCommitted), read_only: None },
+            switch => TransactionMode { isolation: None, read_only: Some(switch == "on") },
+        };
+        self.open_transaction().set_mode(mode)
+    }
+
+    pub(crate) fn show(&self, name: &str) -> Result<String> {
+        let value = match (name, &self.transaction) {
+            ("transaction_isolation", Some(transaction)) => match transaction.isolation {
+                Isolation::ReadCommitted => "read committed",
+                Isolation::RepeatableRead => "repeatable read",
+            },
+            ("transaction_read_only", Some(transaction)) if transaction.read_only => "on",
+            ("transaction_read_only", _) => "off",
+            ("session_authorization", _) => &self.user,
+            _ => self.settings.get(name)?,
+        };
+        Ok(value.to_owned())
+    }
+
+    fn settings_to_change(&mut self) -> &mut Settings {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.settings_before.get_or_insert_with(|| self.settings.clone());
+        }
+        &mut self.settings
+    }
+
+    fn find_savepoint(&mut self, verb: &str, name: &str) -> Result<usize> {
+        self.require_block(verb)?;
+        let position = self.open_transaction().savepoints.iter().rposition(|savepoint| savepoint.name == name);
+        position.ok_or_else(|| SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, format!("savepoint \"{name}\" does not exist")))
+    }
+
+    fn require_block(&self, verb: &str) -> Result<()> {
+        let message = format!("{verb} can only be used in transaction blocks");
+        if self.status() == Status::Idle { Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message)) } else { Ok(()) }
+    }
+
+    fn refuse_in_block(&self, verb: &str) -> Result<()> {
+        let message = format!("{verb} cannot run inside a transaction block");
+        if self.status() == Status::Idle { Ok(()) } else { Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message)) }
+    }
+}
+
+fn explanation(lines: Vec<String>) -> Outcome {
+    let rows = lines.into_iter().map(|line| vec![line]).collect();
+    Outcome::Rows(Rows::of_text(text_fields(&["QUERY PLAN"]), rows), Tag::Plain("EXPLAIN"))
+}
+
+fn no_such_cursor(name: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("cursor \"{name}\" does not exist"))
+}

@@ -1,0 +1,105 @@
+//! The planner's statistics, gathered from the segments when they are missing or stale.
+//!
+//! Every file carries its own sketch, so gathering reads no rows, and nobody has to remember ANALYZE.
+//! Statistics only steer plans: if a segment is down or slow, the others stand in for it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use columnar::Sketch;
+use futures::StreamExt;
+use interconnect::Network;
+use model::catalog::{Catalog, Distribution, Table};
+use model::statistics::TableStatistics;
+use model::{SegmentId, StorageId};
+use parking_lot::Mutex;
+
+use crate::transaction::View;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Bounds the sketches in the coordinator's memory at once.
+const CONCURRENT_CALLS: usize = 32;
+
+pub(crate) struct Statistics {
+    network: Arc<Network>,
+    tables: Mutex<HashMap<StorageId, Arc<Entry>>>,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// Locked while gathering, so that forty queries on a new table gather once.
+    known: tokio::sync::Mutex<Option<Arc<TableStatistics>>>,
+    /// Rows written by commits since then.
+    changed: AtomicU64,
+}
+
+fn is_stale(statistics: &TableStatistics, changed_rows: u64) -> bool {
+    changed_rows as f64 > statistics.rows / 10.0
+}
+
+impl Statistics {
+    pub(crate) fn new(network: Arc<Network>) -> Self {
+        Self { network, tables: Mutex::default() }
+    }
+
+    fn entry(&self, storage: StorageId) -> Arc<Entry> {
+        self.tables.lock().entry(storage).or_default().clone()
+    }
+
+    pub(crate) fn note_commit(&self, storage: StorageId, changed_rows: u64) {
+        self.entry(storage).changed.fetch_add(changed_rows, Relaxed);
+    }
+
+    pub(crate) fn forget(&self, storage: StorageId) {
+        self.tables.lock().remove(&storage);
+    }
+
+    pub(crate) fn forget_all_but(&self, catalog: &Catalog) {
+        let live: std::collections::HashSet<_> = catalog.tables().map(|table| table.storage).collect();
+        self.tables.lock().retain(|storage, _| live.contains(storage));
+    }
+
+    pub(crate) async fn of(&self, table: &Table, view: &View) -> Option<Arc<TableStatistics>> {
+        let entry = self.entry(table.storage);
+        let own_rows = view.work.changed_rows.get(&table.storage).copied().unwrap_or(0);
+        let mut known = entry.known.lock().await;
+        let changed = entry.changed.load(Relaxed);
+        if known.as_ref().is_some_and(|known| !is_stale(known, changed + own_rows)) {
+            return known.clone();
+        }
+        let gathered = self.gather(table, view).await;
+        // What an open transaction sees, or an old snapshot, is not for others.
+        if gathered.is_some() && own_rows == 0 && view.is_fresh {
+            known.clone_from(&gathered);
+            entry.changed.fetch_sub(changed, Relaxed);
+        }
+        gathered.or_else(|| known.clone())
+    }
+
+    async fn gather(&self, table: &Table, view: &View) -> Option<Arc<TableStatistics>> {
+        let slices = if table.distribution == Distribution::Replicated { 1 } else { view.leader.segments() };
+        let up = (0..view.leader.segments()).map(SegmentId).filter(|&segment| view.leader.is_up(segment));
+        let segments: Vec<_> = up.take(slices.into()).collect();
+        let ask = |segment| async move {
+            let route = view.leader.route(segment).await.ok()?;
+            let describe = segment::Describe { storage: table.storage, stamp: view.stamp(segment, &route, view.next_statement()) };
+            self.network.call(&route.address, &describe).await.ok()
+        };
+        let sketches = futures::stream::iter(segments).map(ask).buffer_unordered(CONCURRENT_CALLS);
+        let mut sketches = std::pin::pin!(sketches.take_until(tokio::time::sleep(PATIENCE)));
+        let (mut merged, mut answered) = (Sketch::default(), 0);
+        while let Some(sketch) = sketches.next().await {
+            if let Some(sketch) = sketch {
+                merged.merge(&sketch);
+                answered += 1;
+            }
+        }
+        (answered > 0).then(|| {
+            let mut statistics = merged.statistics();
+            statistics.rows *= f64::from(slices) / f64::from(answered);
+            Arc::new(statistics)
+        })
+    }
+}

@@ -1,0 +1,168 @@
+//! A transaction, as its session knows it.
+//!
+//! The segments hold a transaction's writes by statement number, and show or commit only the statements that they
+//! are told to. So undoing a statement, or everything since a savepoint, is forgetting some numbers here.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use coordinator::{Changes, Leader, Route, Snapshot};
+use model::catalog::{Catalog, CatalogChange};
+use model::{OwnWrites, Result, SegmentId, SegmentStamp, SqlError, SqlState, StatementNumber, StorageId, TxnId};
+use roaring::RoaringBitmap;
+use sql::{Isolation, TransactionMode};
+
+use crate::Warehouse;
+use crate::settings::Settings;
+
+/// What would be committed now.
+#[derive(Clone, Default)]
+pub(crate) struct Work {
+    pub statements: BTreeMap<SegmentId, RoaringBitmap>,
+    pub changed_rows: BTreeMap<StorageId, u64>,
+    pub catalog: Vec<CatalogChange>,
+}
+
+pub(crate) struct Savepoint {
+    pub name: String,
+    pub work: Arc<Work>,
+    pub settings: Settings,
+}
+
+pub(crate) struct Transaction {
+    pub leader: Arc<Leader>,
+    /// Begun by BEGIN. Otherwise it ends with its query string, or at the next Sync.
+    pub is_explicit: bool,
+    pub has_failed: bool,
+    pub isolation: Isolation,
+    pub read_only: bool,
+    /// Microseconds since 1970.
+    pub started: i64,
+    pub work: Arc<Work>,
+    pub savepoints: Vec<Savepoint>,
+    /// The settings to go back to on a rollback, kept at the first SET.
+    pub settings_before: Option<Settings>,
+    /// Under REPEATABLE READ, the first statement's snapshot.
+    snapshot: Option<Snapshot>,
+    has_read: bool,
+    /// Begun at the first lock or write; a transaction that only reads is unknown to the cluster.
+    writer: OnceLock<coordinator::Transaction>,
+    statements: Arc<AtomicU32>,
+}
+
+impl Transaction {
+    pub(crate) fn begin(leader: Arc<Leader>, settings: &Settings, started: i64) -> Self {
+        let repeatable = settings.text("default_transaction_isolation") == "repeatable read";
+        Self {
+            leader,
+            is_explicit: false,
+            has_failed: false,
+            isolation: if repeatable { Isolation::RepeatableRead } else { Isolation::ReadCommitted },
+            read_only: settings.is_on("default_transaction_read_only"),
+            started,
+            work: Arc::default(),
+            savepoints: Vec::new(),
+            settings_before: None,
+            snapshot: None,
+            has_read: false,
+            writer: OnceLock::new(),
+            statements: Arc::default(),
+        }
+    }
+
+    pub(crate) fn set_mode(&mut self, mode: TransactionMode) -> Result<()> {
+        if self.has_read && mode.isolation.is_some_and(|isolation| isolation != self.isolation) {
+            let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.isolation = mode.isolation.unwrap_or(self.isolation);
+        self.read_only = mode.read_only.unwrap_or(self.read_only);
+        Ok(())
+    }
+
+    pub(crate) fn writer(&self) -> &coordinator::Transaction {
+        self.writer.get_or_init(|| self.leader.begin())
+    }
+
+    /// What a statement that starts now must see.
+    pub(crate) async fn view(&mut self) -> Result<View> {
+        let is_fresh = self.snapshot.is_none();
+        let snapshot = match &self.snapshot {
+            Some(snapshot) => snapshot.clone(),
+            None => self.leader.snapshot().await?,
+        };
+        self.has_read = true;
+        if self.isolation == Isolation::RepeatableRead {
+            self.snapshot = Some(snapshot.clone());
+        }
+        // Another transaction may have taken a name that this one has used, and then this one can never commit.
+        let catalog = snapshot.catalog().with(&self.work.catalog)?;
+        let txn = self.writer.get().map(coordinator::Transaction::id);
+        let (leader, work, statements) = (self.leader.clone(), self.work.clone(), self.statements.clone());
+        Ok(View { leader, snapshot, is_fresh, catalog, work, txn, statements })
+    }
+
+    pub(crate) fn change_catalog(&mut self, view: &View, changes: Vec<CatalogChange>) -> Result<()> {
+        view.catalog.with(&changes)?;
+        Arc::make_mut(&mut self.work).catalog.extend(changes);
+        Ok(())
+    }
+
+    pub(crate) fn record_write(&mut self, statement: StatementNumber, segments: &[SegmentId], storage: StorageId, rows: u64) {
+        if !segments.is_empty() {
+            let work = Arc::make_mut(&mut self.work);
+            segments.iter().for_each(|&segment| _ = work.statements.entry(segment).or_default().insert(statement.0));
+            *work.changed_rows.entry(storage).or_default() += rows;
+        }
+    }
+
+    /// Nothing of a failed transaction can commit unless it has a savepoint, so its locks need not wait for ROLLBACK.
+    pub(crate) fn fail(&mut self) {
+        self.has_failed = true;
+        if self.savepoints.is_empty() {
+            self.writer.take();
+            self.snapshot = None;
+        }
+    }
+
+    pub(crate) async fn commit(mut self, warehouse: &Warehouse) -> Result<()> {
+        if self.writer.get().is_none() && self.work.catalog.is_empty() {
+            return Ok(());
+        }
+        let writer = self.writer.take().unwrap_or_else(|| self.leader.begin());
+        let Work { statements, changed_rows, catalog } = Arc::unwrap_or_clone(self.work);
+        let changes_catalog = !catalog.is_empty();
+        writer.commit(Changes { writes: statements, storages: changed_rows.keys().copied().collect(), catalog }).await?;
+        changed_rows.into_iter().for_each(|(storage, rows)| warehouse.statistics.note_commit(storage, rows));
+        if changes_catalog && let Ok(snapshot) = self.leader.snapshot().await {
+            warehouse.statistics.forget_all_but(snapshot.catalog());
+        }
+        Ok(())
+    }
+}
+
+/// What one statement sees: a snapshot, with its transaction's earlier work laid over it.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub leader: Arc<Leader>,
+    pub snapshot: Snapshot,
+    /// Whether the snapshot was taken for this statement.
+    pub is_fresh: bool,
+    pub catalog: Catalog,
+    pub work: Arc<Work>,
+    txn: Option<TxnId>,
+    statements: Arc<AtomicU32>,
+}
+
+impl View {
+    /// Each attempt at a statement has its own number, so whatever a failed attempt wrote is never seen.
+    pub(crate) fn next_statement(&self) -> StatementNumber {
+        StatementNumber(self.statements.fetch_add(1, Relaxed) + 1)
+    }
+
+    pub(crate) fn stamp(&self, segment: SegmentId, route: &Route, current: StatementNumber) -> SegmentStamp {
+        let earlier = self.work.statements.get(&segment).cloned().unwrap_or_default();
+        self.snapshot.stamp(segment, route, self.txn.map(|txn| OwnWrites { txn, current, earlier }))
+    }
+}

@@ -1,0 +1,131 @@
+//! What the sessions of one coordinator share.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use coordinator::{Coordinator, Leader, Leadership};
+use executor::Executor;
+use interconnect::Network;
+use memory::Broker;
+use model::call::Address;
+use model::catalog::Catalog;
+use model::config::ClusterConfig;
+use model::{QueryId, Result, Site, SqlError, SqlState, Term};
+use parking_lot::Mutex;
+
+use crate::admission::Admission;
+use crate::interrupt::Handle;
+use crate::statistics::Statistics;
+use crate::temporary;
+
+const MAX_SESSIONS: usize = 2000;
+/// The coordinator only merges, so it needs few workers.
+const MAX_WORKER_THREADS: usize = 4;
+/// Longer than an election takes.
+const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
+
+pub struct Warehouse {
+    coordinator: Arc<Coordinator>,
+    pub(crate) network: Arc<Network>,
+    pub(crate) broker: Arc<Broker>,
+    pub(crate) executor: Arc<Executor>,
+    /// Where segments send this coordinator their rows.
+    pub(crate) address: Address,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) statistics: Statistics,
+    sessions: Mutex<HashMap<i32, Arc<Handle>>>,
+    sequence: AtomicU64,
+    tidied_term: AtomicU64,
+}
+
+impl Warehouse {
+    pub fn new(
+        coordinator: Arc<Coordinator>,
+        network: Arc<Network>,
+        broker: Arc<Broker>,
+        config: Arc<ClusterConfig>,
+        address: Address,
+    ) -> Arc<Warehouse> {
+        let threads = std::thread::available_parallelism().map_or(2, usize::from).min(MAX_WORKER_THREADS);
+        Arc::new(Warehouse {
+            coordinator,
+            executor: Executor::new(threads, broker.clone(), network.clone()),
+            admission: Admission::new(memory::lendable_bytes(config.segment_memory.bytes())),
+            statistics: Statistics::new(network.clone()),
+            network,
+            broker,
+            address,
+            sessions: Mutex::default(),
+            sequence: AtomicU64::new(1),
+            tidied_term: AtomicU64::new(0),
+        })
+    }
+
+    pub fn coordinator(&self) -> &Coordinator {
+        &self.coordinator
+    }
+
+    /// An account for memory that a client makes this process hold outside any query.
+    pub fn account(&self) -> memory::Account {
+        self.broker.account(0, false)
+    }
+
+    /// Who leads, once any election is over. Never [`Leadership::Unknown`].
+    pub async fn settled_leadership(&self) -> Result<Leadership> {
+        let deadline = tokio::time::Instant::now() + ELECTION_PATIENCE;
+        loop {
+            match self.coordinator.leadership() {
+                Leadership::Unknown if tokio::time::Instant::now() < deadline => {
+                    let _ = tokio::time::timeout(Duration::from_millis(100), self.coordinator.leadership_changed()).await;
+                }
+                Leadership::Unknown => return Err(SqlError::unavailable(Site::Coordinator)),
+                known => return Ok(known),
+            }
+        }
+    }
+
+    pub(crate) async fn leader(&self) -> Result<Arc<Leader>> {
+        match self.settled_leadership().await? {
+            Leadership::Here(leader) => Ok(leader),
+            _ => Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, "terminating connection because another coordinator took over")
+                .hint("Connect again.")),
+        }
+    }
+
+    /// Other coordinators may have led since this one did: drops their sessions' temporary tables, and the
+    /// statistics that their commits made stale.
+    pub(crate) fn tidy_once_a_term(self: &Arc<Self>, leader: &Arc<Leader>) {
+        if self.tidied_term.fetch_max(leader.term().0, Relaxed) < leader.term().0 {
+            self.statistics.forget_all_but(&Catalog::default());
+            let (warehouse, leader) = (self.clone(), leader.clone());
+            let is_orphan = move |schema: &str| temporary::owner(schema).is_some_and(|pid| warehouse.session(pid).is_none());
+            tokio::spawn(async move { temporary::drop_schemas(&leader, is_orphan).await });
+        }
+    }
+
+    /// A term has one leader, so a counter of its own makes the id unique in the cluster.
+    pub(crate) fn next_query(&self, term: Term) -> QueryId {
+        QueryId { term, sequence: self.sequence.fetch_add(1, Relaxed) }
+    }
+
+    pub(crate) fn register(&self) -> Result<Arc<Handle>> {
+        let mut sessions = self.sessions.lock();
+        if sessions.len() >= MAX_SESSIONS {
+            return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already"));
+        }
+        // At random, so that a late cancel, or a temporary schema of another coordinator's session, matches nobody.
+        let mut pids = std::iter::repeat_with(|| rand::random_range(1..i32::MAX));
+        let pid = pids.find(|pid| !sessions.contains_key(pid)).expect("the pids never run out");
+        Ok(sessions.entry(pid).or_insert(Arc::new(Handle::new(pid))).clone())
+    }
+
+    pub(crate) fn unregister(&self, pid: i32) {
+        self.sessions.lock().remove(&pid);
+    }
+
+    pub fn session(&self, pid: i32) -> Option<Arc<Handle>> {
+        self.sessions.lock().get(&pid).cloned()
+    }
+}
