@@ -103,12 +103,17 @@ impl Conversation {
             Request::Execute(execute) => {
                 let name = execute.name.unwrap_or_default();
                 let mut portal = self.portals.remove(&name).ok_or_else(|| no_such_portal(&name))?;
-                self.execute(&mut portal, if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX }).await?;
+                self.execute(&mut portal, if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX })
+                    .await?;
                 self.portals.insert(name, portal);
             }
             Request::Close(close) => {
                 let name = close.name.unwrap_or_default();
-                if close.target_type == b'S' { self.session.deallocate(&name) } else { drop(self.portals.remove(&name)) }
+                if close.target_type == b'S' {
+                    self.session.deallocate(&name)
+                } else {
+                    drop(self.portals.remove(&name))
+                }
                 self.wire.outgoing.send(CloseComplete::new());
             }
             Request::Flush(_) => self.wire.outgoing.flush().await?,
@@ -131,7 +136,9 @@ impl Conversation {
             let out = &mut self.wire.outgoing;
             let tag = match outcome {
                 Outcome::Done(tag) => tag,
-                Outcome::CopyOut(mut rows, options) => Tag::Counted("COPY").spell(copy_out(&self.session, &mut rows, &options, out).await?),
+                Outcome::CopyOut(mut rows, options) => {
+                    Tag::Counted("COPY").spell(copy_out(&self.session, &mut rows, &options, out).await?)
+                }
                 Outcome::Rows(mut rows, tag) => {
                     let formats = formats(&[], rows.fields.len())?;
                     out.send(description(&rows.fields, &formats));
@@ -154,17 +161,25 @@ impl Conversation {
         let prepared = self.session.prepared(&bind.statement_name.unwrap_or_default())?;
         let (given, needed) = (bind.parameters.len(), prepared.parameter_types.len());
         if given != needed {
-            return Err(protocol_violation(format!("bind message supplies {given} parameters, but prepared statement requires {needed}")));
+            return Err(protocol_violation(format!(
+                "bind message supplies {given} parameters, but prepared statement requires {needed}"
+            )));
         }
         let (mut parameters, context) = (Vec::new(), &self.session.next_context());
-        for ((bytes, &ty), format) in bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?) {
+        for ((bytes, &ty), format) in
+            bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?)
+        {
             let mut reader = ValueReader::new(ty, format, context)?;
             reader.push(bytes.as_deref())?;
             parameters.push((Value::from_array(&reader.finish(), 0), ty));
         }
-        let formats = prepared.fields.as_ref().map_or(Ok(Vec::new()), |fields| formats(&bind.result_column_format_codes, fields.len()))?;
+        let formats = prepared
+            .fields
+            .as_ref()
+            .map_or(Ok(Vec::new()), |fields| formats(&bind.result_column_format_codes, fields.len()))?;
         let transactions_ended = self.session.transactions_ended();
-        self.portals.insert(name, Portal { prepared, parameters, formats, progress: Progress::NotStarted, transactions_ended });
+        self.portals
+            .insert(name, Portal { prepared, parameters, formats, progress: Progress::NotStarted, transactions_ended });
         self.wire.outgoing.send(BindComplete::new());
         Ok(())
     }
@@ -172,7 +187,9 @@ impl Conversation {
     fn describe(&mut self, target: u8, name: &str) -> Result<()> {
         let (prepared, formats) = if target == b'S' {
             let prepared = self.session.prepared(name)?;
-            self.wire.outgoing.send(ParameterDescription::new(prepared.parameter_types.iter().copied().map(oids::oid).collect()));
+            self.wire
+                .outgoing
+                .send(ParameterDescription::new(prepared.parameter_types.iter().copied().map(oids::oid).collect()));
             let formats = formats(&[], prepared.fields.as_ref().map_or(0, Vec::len))?;
             (prepared, formats)
         } else if let Some(portal) = self.portals.get(name) {
@@ -207,12 +224,17 @@ impl Conversation {
         let out = &mut self.wire.outgoing;
         let tag = match outcome {
             Outcome::Done(tag) => tag,
-            Outcome::CopyOut(mut rows, options) => Tag::Counted("COPY").spell(copy_out(&self.session, &mut rows, &options, out).await?),
+            Outcome::CopyOut(mut rows, options) => {
+                Tag::Counted("COPY").spell(copy_out(&self.session, &mut rows, &options, out).await?)
+            }
             Outcome::Rows(mut rows, tag) => {
                 // The client will decode these bytes by the description that it was given.
                 let oids = |fields: &Fields| fields.iter().map(|(_, ty)| oids::oid(*ty)).collect::<Vec<_>>();
                 if portal.prepared.fields.as_ref().map(oids) != Some(oids(&rows.fields)) {
-                    return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
+                    return Err(SqlError::new(
+                        SqlState::FEATURE_NOT_SUPPORTED,
+                        "cached plan must not change result type",
+                    ));
                 }
                 let sent = send_rows(&self.session, &mut rows, &portal.formats, limit, out).await?;
                 portal.progress = Progress::Reading(rows, tag);

@@ -33,7 +33,8 @@ pub async fn serve(listener: TcpListener, warehouse: Arc<Warehouse>) {
 async fn welcome(client: TcpStream, warehouse: Arc<Warehouse>) -> std::io::Result<()> {
     client.set_nodelay(true)?;
     // A client whose machine has vanished must not hold its locks for ever.
-    let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
+    let keepalive =
+        socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
     socket2::SockRef::from(&client).set_tcp_keepalive(&keepalive)?;
     match warehouse.settled_leadership().await {
         Ok(Leadership::Elsewhere(leader)) => forward::to_leader(client, &leader, warehouse.coordinator()).await,

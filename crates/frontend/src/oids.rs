@@ -38,7 +38,9 @@ pub fn oid(ty: Type) -> u32 {
 /// Zero asks the server to infer the type.
 pub fn parameter_type(oid: u32) -> Result<Type> {
     let listed = OIDS.iter().find(|(listed, _)| *listed == oid).map(|(_, ty)| *ty);
-    listed.or((oid == 0).then_some(Type::Unknown)).ok_or_else(|| SqlError::unsupported(format_args!("a parameter of the type with oid {oid}")))
+    listed
+        .or((oid == 0).then_some(Type::Unknown))
+        .ok_or_else(|| SqlError::unsupported(format_args!("a parameter of the type with oid {oid}")))
 }
 
 pub fn describe(name: &str, ty: Type, format: expr::Format) -> FieldDescription {

@@ -26,11 +26,19 @@ pub fn formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
 }
 
 pub fn description(fields: &Fields, formats: &[Format]) -> RowDescription {
-    RowDescription::new(fields.iter().zip(formats).map(|((name, ty), &format)| crate::oids::describe(name, *ty, format)).collect())
+    RowDescription::new(
+        fields.iter().zip(formats).map(|((name, ty), &format)| crate::oids::describe(name, *ty, format)).collect(),
+    )
 }
 
 /// Sends up to `limit` rows, and returns how many there were.
-pub async fn send_rows(session: &Session, rows: &mut Rows, formats: &[Format], limit: u64, out: &mut Outgoing) -> Result<u64> {
+pub async fn send_rows(
+    session: &Session,
+    rows: &mut Rows,
+    formats: &[Format],
+    limit: u64,
+    out: &mut Outgoing,
+) -> Result<u64> {
     let mut sent = 0;
     while sent < limit
         && let Some(batch) = session.fetch(rows, (limit - sent) as usize).await?
@@ -42,7 +50,13 @@ pub async fn send_rows(session: &Session, rows: &mut Rows, formats: &[Format], l
     Ok(sent)
 }
 
-fn write_rows(batch: &Batch, fields: &Fields, formats: &[Format], context: &expr::Context, out: &mut Outgoing) -> Result<()> {
+fn write_rows(
+    batch: &Batch,
+    fields: &Fields,
+    formats: &[Format],
+    context: &expr::Context,
+    out: &mut Outgoing,
+) -> Result<()> {
     let columns = batch.columns().iter().zip(fields).zip(formats);
     let writers = columns.map(|((array, (_, ty)), &format)| ValueWriter::new(array, *ty, format, context));
     let writers = writers.collect::<Result<Vec<_>>>()?;

@@ -55,7 +55,11 @@ impl Incoming {
     }
 }
 
-async fn read_messages(mut socket: BufReader<OwnedReadHalf>, out: &mpsc::Sender<Received>, account: &Account) -> Result<()> {
+async fn read_messages(
+    mut socket: BufReader<OwnedReadHalf>,
+    out: &mpsc::Sender<Received>,
+    account: &Account,
+) -> Result<()> {
     loop {
         let kind = socket.read_u8().await?;
         let mut left = (socket.read_u32().await? as usize).checked_sub(4).ok_or_else(connection_lost)?;
@@ -76,11 +80,17 @@ async fn read_messages(mut socket: BufReader<OwnedReadHalf>, out: &mpsc::Sender<
     }
 }
 
-async fn read_body(socket: &mut BufReader<OwnedReadHalf>, kind: u8, length: usize, account: &Account) -> Result<Received> {
+async fn read_body(
+    socket: &mut BufReader<OwnedReadHalf>,
+    kind: u8,
+    length: usize,
+    account: &Account,
+) -> Result<Received> {
     let mut memory = (length > COPY_PIECE_BYTES).then(|| account.reservation());
     let room = match &mut memory {
         Some(_) if length > MAX_MESSAGE_BYTES => {
-            let message = format!("a message of {} MiB is too long; the limit is {}", length >> 20, MAX_MESSAGE_BYTES >> 20);
+            let message =
+                format!("a message of {} MiB is too long; the limit is {}", length >> 20, MAX_MESSAGE_BYTES >> 20);
             Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Send bulk data with COPY."))
         }
         // Decoding copies it.
@@ -111,7 +121,10 @@ fn decode(mut frame: BytesMut) -> Result<Request> {
         _ => 0,
     };
     if frame[5..].split(|&byte| byte == 0).take(strings).any(|text| std::str::from_utf8(text).is_err()) {
-        return Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\""));
+        return Err(SqlError::new(
+            SqlState::CHARACTER_NOT_IN_REPERTOIRE,
+            "invalid byte sequence for encoding \"UTF8\"",
+        ));
     }
     let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
     (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
@@ -189,7 +202,10 @@ impl CopySource for Wire {
                 Request::CopyData(data) => return Ok(Some(data.data)),
                 Request::CopyDone(_) => return Ok(None),
                 Request::CopyFail(fail) => {
-                    return Err(SqlError::new(SqlState::QUERY_CANCELED, format!("COPY from stdin failed: {}", fail.message)));
+                    return Err(SqlError::new(
+                        SqlState::QUERY_CANCELED,
+                        format!("COPY from stdin failed: {}", fail.message),
+                    ));
                 }
                 // Drivers send these before they know that the statement is a COPY.
                 Request::Flush(_) | Request::Sync(_) => {}

@@ -53,7 +53,8 @@ impl<T> Queue<T> {
     }
 
     fn join(&mut self, need: MemoryNeed, work: Duration, now: Instant, waiter: T) -> Place {
-        let lane = if work < SHORT_WORK && need.wanted.max(need.minimum) <= self.pool / 8 { Lane::Short } else { Lane::Long };
+        let lane =
+            if work < SHORT_WORK && need.wanted.max(need.minimum) <= self.pool / 8 { Lane::Short } else { Lane::Long };
         // A query that wants more than this will spill however long it waits.
         let wanted = need.wanted.min(self.pool * 2 / 5).max(need.minimum);
         self.serial += 1;
@@ -70,7 +71,8 @@ impl<T> Queue<T> {
     /// Starts the first query of a lane, if one fits. None passes the first of its lane, or a large one could starve.
     fn start_next(&mut self) -> Option<T> {
         let first = |lane| self.waiting.iter().find(|(place, _)| place.0 == lane);
-        let (&place, _) = [Lane::Short, Lane::Long].into_iter().filter_map(first).find(|(_, (demand, _))| self.fits(demand))?;
+        let (&place, _) =
+            [Lane::Short, Lane::Long].into_iter().filter_map(first).find(|(_, (demand, _))| self.fits(demand))?;
         let (demand, waiter) = self.waiting.remove(&place)?;
         self.running.insert(place, demand);
         Some(waiter)
@@ -113,7 +115,9 @@ impl Admission {
             if need.minimum > queue.long_pool() {
                 let (needs, has) = (need.minimum >> 20, queue.long_pool() >> 20);
                 return Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-                    .detail(format!("Even if it spills, the query needs {needs} MiB on each segment, and may have {has}."))
+                    .detail(format!(
+                        "Even if it spills, the query needs {needs} MiB on each segment, and may have {has}."
+                    ))
                     .hint("Split it into steps, with temporary tables between them."));
             }
             Ok(queue.join(need, work, Instant::now(), admit))

@@ -102,7 +102,8 @@ impl Dispatch {
     pub(crate) async fn plan(&self) -> Result<Planned> {
         let mut tables = HashMap::new();
         scanned_tables(&self.query.root, &mut tables);
-        let describe = async |table: &Table| Some((table.storage, self.warehouse.statistics.of(table, &self.view).await?));
+        let describe =
+            async |table: &Table| Some((table.storage, self.warehouse.statistics.of(table, &self.view).await?));
         let described: Vec<_> = tables.into_values().map(describe).collect();
         let statistics = futures::future::join_all(described).await.into_iter().flatten().collect();
 
@@ -127,7 +128,11 @@ impl Dispatch {
         self.warehouse.admission.admit(executor::memory_need(&planned.plan, &self.tuning), work).await.map(Some)
     }
 
-    async fn attempt(&self, delivery: &Delivery<'_>, client_data: Option<mpsc::Receiver<Result<Batch>>>) -> Result<Finished> {
+    async fn attempt(
+        &self,
+        delivery: &Delivery<'_>,
+        client_data: Option<mpsc::Receiver<Result<Batch>>>,
+    ) -> Result<Finished> {
         let Dispatch { warehouse, view, .. } = self;
         let planned = self.plan().await?;
         let segments: Vec<_> = planned.plan.participants().into_iter().collect();
@@ -137,7 +142,8 @@ impl Dispatch {
         let _ticket = self.admit(&planned, segments.len()).await?;
         let routes = find_routes().await?;
 
-        let addresses = segments.iter().zip(&routes).map(|(&segment, route)| (Site::Segment(segment), route.address.clone()));
+        let addresses =
+            segments.iter().zip(&routes).map(|(&segment, route)| (Site::Segment(segment), route.address.clone()));
         let job = Job {
             query: warehouse.next_query(view.leader.term()),
             plan: Arc::new(planned.plan.clone()),

@@ -38,13 +38,19 @@ impl sql::Environment for Environment<'_> {
         let text = |text: Option<String>| (text.map_or(Value::Null, Value::Text), Type::Text);
         let session = self.session;
         Some(Ok(match (name, args) {
-            ("version", []) => text(Some(format!("PostgreSQL {SERVER_VERSION} (Ledgerline {})", env!("CARGO_PKG_VERSION")))),
+            ("version", []) => {
+                text(Some(format!("PostgreSQL {SERVER_VERSION} (Ledgerline {})", env!("CARGO_PKG_VERSION"))))
+            }
             ("current_user" | "session_user" | "current_role" | "user", []) => text(Some(session.user.clone())),
             ("current_database" | "current_catalog", []) => text(Some(session.database.clone())),
-            ("current_schema", []) => text(self.search_path().into_iter().find(|schema| self.catalog().has_schema(schema))),
+            ("current_schema", []) => {
+                text(self.search_path().into_iter().find(|schema| self.catalog().has_schema(schema)))
+            }
             ("pg_backend_pid", []) => (Value::Int(session.handle().pid.into()), Type::Int4),
             ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),
-            ("current_setting", [(Value::Text(name), _), (Value::Bool(true), _)]) => text(session.show(&name.to_lowercase()).ok()),
+            ("current_setting", [(Value::Text(name), _), (Value::Bool(true), _)]) => {
+                text(session.show(&name.to_lowercase()).ok())
+            }
             ("current_setting", [(Value::Text(name), _)] | [(Value::Text(name), _), _]) => {
                 return Some(session.show(&name.to_lowercase()).map(|value| text(Some(value))));
             }

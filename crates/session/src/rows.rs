@@ -193,7 +193,8 @@ impl Rows {
                     return Ok(Some(piece));
                 }
                 // Only the query's own word ends a result. A closed channel might be a panic.
-                let outcome = query.await.unwrap_or_else(|error| Err(SqlError::internal(format!("the query failed: {error}"))));
+                let outcome =
+                    query.await.unwrap_or_else(|error| Err(SqlError::internal(format!("the query failed: {error}"))));
                 self.source = Source::Ended(outcome.clone());
                 outcome.map(|()| None)
             }

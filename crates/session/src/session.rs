@@ -61,7 +61,12 @@ pub enum Status {
 }
 
 impl Session {
-    pub async fn open(warehouse: Arc<Warehouse>, user: String, database: String, settings: &[(String, String)]) -> Result<Self> {
+    pub async fn open(
+        warehouse: Arc<Warehouse>,
+        user: String,
+        database: String,
+        settings: &[(String, String)],
+    ) -> Result<Self> {
         let (settings, leader) = (Settings::at_startup(settings)?, warehouse.leader().await?);
         warehouse.tidy_once_a_term(&leader);
         let handle = warehouse.register()?;
@@ -137,7 +142,10 @@ impl Session {
         self.prepared.remove("");
         let (mut statements, memory) = self.parse(sql)?;
         if statements.len() > 1 {
-            return Err(SqlError::new(SqlState::SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement"));
+            return Err(SqlError::new(
+                SqlState::SYNTAX_ERROR,
+                "cannot insert multiple commands into a prepared statement",
+            ));
         }
         self.arm();
         self.guard().run(self.prepare_parsed(name, statements.pop(), types, Some(memory))).await
@@ -164,7 +172,8 @@ impl Session {
                 (bound.parameter_types, self.fields_of(&bound.statement))
             }
         };
-        self.prepared.insert(name.to_owned(), Arc::new(Prepared { statement, parameter_types, fields, _memory: memory }));
+        self.prepared
+            .insert(name.to_owned(), Arc::new(Prepared { statement, parameter_types, fields, _memory: memory }));
         Ok(())
     }
 
@@ -193,7 +202,12 @@ impl Session {
 
     /// Runs a statement, in a transaction of its own if none is open; [`Session::sync`] then commits that.
     /// After an error from this or any other method, the caller calls [`Session::fail`].
-    pub async fn execute(&mut self, parsed: &Parsed, parameters: &[(Value, Type)], client: &mut impl CopySource) -> Result<Outcome> {
+    pub async fn execute(
+        &mut self,
+        parsed: &Parsed,
+        parameters: &[(Value, Type)],
+        client: &mut impl CopySource,
+    ) -> Result<Outcome> {
         self.arm();
         match parsed.as_session_statement() {
             Some(Statement::Commit) => self.commit_block().await,
@@ -201,7 +215,12 @@ impl Session {
         }
     }
 
-    async fn execute_unguarded(&mut self, parsed: &Parsed, parameters: &[(Value, Type)], client: &mut impl CopySource) -> Result<Outcome> {
+    async fn execute_unguarded(
+        &mut self,
+        parsed: &Parsed,
+        parameters: &[(Value, Type)],
+        client: &mut impl CopySource,
+    ) -> Result<Outcome> {
         let (mut statement, mut view) = self.resolve(parsed, parameters).await?;
         if let Statement::Execute { name, arguments } = statement {
             let prepared = self.prepared(&name)?;
@@ -226,7 +245,9 @@ impl Session {
             let leader = self.warehouse.leader().await?;
             self.transaction = Some(Transaction::begin(leader, &self.settings, self.context.transaction_start));
         }
-        if self.open_transaction().has_failed && !matches!(statement, Some(Statement::Rollback | Statement::RollbackTo(_))) {
+        if self.open_transaction().has_failed
+            && !matches!(statement, Some(Statement::Rollback | Statement::RollbackTo(_)))
+        {
             let message = "current transaction is aborted, commands ignored until end of transaction block";
             return Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message));
         }
@@ -298,7 +319,12 @@ impl Session {
         Ok(())
     }
 
-    fn coerce_arguments(&self, name: &str, types: &[Type], arguments: Vec<(Value, Type)>) -> Result<Vec<(Value, Type)>> {
+    fn coerce_arguments(
+        &self,
+        name: &str,
+        types: &[Type],
+        arguments: Vec<(Value, Type)>,
+    ) -> Result<Vec<(Value, Type)>> {
         if types.len() != arguments.len() {
             let message = format!("wrong number of parameters for prepared statement \"{name}\"");
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
@@ -312,7 +338,11 @@ impl Session {
 
     /// Ends a query string, or a run of protocol messages: commits its transaction unless BEGIN claimed it.
     pub async fn sync(&mut self) -> Result<()> {
-        if self.transaction.as_ref().is_some_and(|transaction| !transaction.is_explicit) { self.commit().await } else { Ok(()) }
+        if self.transaction.as_ref().is_some_and(|transaction| !transaction.is_explicit) {
+            self.commit().await
+        } else {
+            Ok(())
+        }
     }
 
     /// A statement has failed.
@@ -367,7 +397,8 @@ impl Session {
 
     pub(crate) async fn drop_temp_tables(&mut self) -> Result<()> {
         if std::mem::take(&mut self.may_have_temp_tables) {
-            crate::temporary::drop_schemas(&self.warehouse.leader().await?, |schema| schema == self.temp_schema).await?;
+            crate::temporary::drop_schemas(&self.warehouse.leader().await?, |schema| schema == self.temp_schema)
+                .await?;
         }
         Ok(())
     }

@@ -74,7 +74,16 @@ const DEFINITIONS: &[Definition] = &[
 ];
 
 fn is_ignored_hint(name: &str) -> bool {
-    const HINTS: [&str; 8] = ["enable_", "jit", "work_mem", "statement_mem", "optimizer", "max_parallel_", "synchronous_commit", "maintenance_work_mem"];
+    const HINTS: [&str; 8] = [
+        "enable_",
+        "jit",
+        "work_mem",
+        "statement_mem",
+        "optimizer",
+        "max_parallel_",
+        "synchronous_commit",
+        "maintenance_work_mem",
+    ];
     HINTS.iter().any(|hint| name.starts_with(hint))
 }
 
@@ -93,7 +102,8 @@ pub(crate) struct Settings {
 
 impl Settings {
     pub(crate) fn at_startup(given: &[(String, String)]) -> Result<Self> {
-        let check = |(name, value): &(String, String)| Ok((name.to_lowercase(), canonical(&name.to_lowercase(), value)?));
+        let check =
+            |(name, value): &(String, String)| Ok((name.to_lowercase(), canonical(&name.to_lowercase(), value)?));
         Ok(Self { startup: given.iter().map(check).collect::<Result<_>>()?, ..Self::default() })
     }
 
@@ -178,11 +188,15 @@ fn canonical(name: &str, value: &str) -> Result<String> {
         let is_users_own = name.contains('.') && !name.starts_with("ledgerline.");
         return if is_users_own || is_ignored_hint(name) { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
     };
-    let invalid = || SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid value for parameter \"{name}\": \"{value}\""));
+    let invalid = || {
+        SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid value for parameter \"{name}\": \"{value}\""))
+    };
     let unsupported = || SqlError::unsupported(format_args!("setting {} to \"{value}\"", definition.name));
     let letters: String = value.chars().filter(char::is_ascii_alphanumeric).map(|c| c.to_ascii_lowercase()).collect();
     match definition.kind {
-        Kind::ReadOnly => Err(SqlError::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, format!("parameter \"{name}\" cannot be changed"))),
+        Kind::ReadOnly => {
+            Err(SqlError::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, format!("parameter \"{name}\" cannot be changed")))
+        }
         Kind::Text => Ok(value.to_owned()),
         Kind::Bool => match letters.as_str() {
             "on" | "true" | "t" | "yes" | "y" | "1" => Ok("on".to_owned()),
@@ -195,7 +209,9 @@ fn canonical(name: &str, value: &str) -> Result<String> {
         },
         Kind::Milliseconds => milliseconds(value).map(spell_milliseconds).ok_or_else(invalid),
         Kind::TimeZone => expr::check_time_zone(value),
-        Kind::Only(spellings) => spellings.contains(&letters.as_str()).then(|| definition.default.to_owned()).ok_or_else(unsupported),
+        Kind::Only(spellings) => {
+            spellings.contains(&letters.as_str()).then(|| definition.default.to_owned()).ok_or_else(unsupported)
+        }
         Kind::Isolation => match letters.as_str() {
             "readcommitted" | "readuncommitted" => Ok("read committed".to_owned()),
             "repeatableread" => Ok("repeatable read".to_owned()),

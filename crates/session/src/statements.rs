@@ -77,7 +77,12 @@ impl Session {
         Dispatch { warehouse: self.warehouse.clone(), view, query, context: self.context().clone(), options, tuning }
     }
 
-    pub(crate) async fn run_on_tables(&mut self, statement: Statement, view: View, client: &mut impl CopySource) -> Result<Outcome> {
+    pub(crate) async fn run_on_tables(
+        &mut self,
+        statement: Statement,
+        view: View,
+        client: &mut impl CopySource,
+    ) -> Result<Outcome> {
         match statement {
             Statement::Query(query) => Ok(Outcome::Rows(self.dispatch(query, view).stream(), Tag::Counted("SELECT"))),
             Statement::CopyOut { query, options } => Ok(Outcome::CopyOut(self.dispatch(query, view).stream(), options)),
@@ -86,7 +91,9 @@ impl Session {
                 self.open_transaction().change_catalog(&view, changes)?;
                 done(tag)
             }
-            Statement::Explain { statement, analyze, costs } => self.explain(*statement, analyze, costs, view, client).await,
+            Statement::Explain { statement, analyze, costs } => {
+                self.explain(*statement, analyze, costs, view, client).await
+            }
             Statement::Analyze(tables) => {
                 for table in tables {
                     self.warehouse.statistics.forget(table.storage);
@@ -112,7 +119,9 @@ impl Session {
         self.open_transaction().change_catalog(&view, changes)?;
         let dispatch = self.dispatch(query, view);
         let mut finished = match &verb {
-            WriteVerb::CopyIn { options, columns } => crate::copy_in::load(&dispatch, options, *columns, client).await?,
+            WriteVerb::CopyIn { options, columns } => {
+                crate::copy_in::load(&dispatch, options, *columns, client).await?
+            }
             _ => dispatch.run(&Delivery::Keep, None).await?,
         };
         let spool = std::mem::replace(&mut finished.spool, Spool::new(self.warehouse.account()));
@@ -125,14 +134,22 @@ impl Session {
             (Outcome::Done(tag.spell(count)), count)
         };
         let writers = finished.reports.iter().filter(|(_, report)| report.wrote);
-        let segments: Vec<_> = writers.filter_map(|(site, _)| if let Site::Segment(id) = site { Some(*id) } else { None }).collect();
+        let segments: Vec<_> =
+            writers.filter_map(|(site, _)| if let Site::Segment(id) = site { Some(*id) } else { None }).collect();
         // The view shares the transaction's work, which would otherwise be copied in order to change it.
         drop(dispatch);
         self.open_transaction().record_write(finished.statement, &segments, table.storage, count);
         Ok((outcome, finished))
     }
 
-    async fn explain(&mut self, statement: Statement, analyze: bool, costs: bool, view: View, client: &mut impl CopySource) -> Result<Outcome> {
+    async fn explain(
+        &mut self,
+        statement: Statement,
+        analyze: bool,
+        costs: bool,
+        view: View,
+        client: &mut impl CopySource,
+    ) -> Result<Outcome> {
         let started = Instant::now();
         let finished = match statement {
             Statement::Query(query) | Statement::Write(Write { query, .. }) if !analyze => {
@@ -221,7 +238,9 @@ impl Session {
                 self.drop_temp_tables().await.and(done("DISCARD ALL"))
             }
             Statement::Fetch(fetch) => self.fetch_from_cursor(fetch).await,
-            Statement::Close(Some(name)) => self.cursors.remove(&name).ok_or_else(|| no_such_cursor(&name)).and(done("CLOSE CURSOR")),
+            Statement::Close(Some(name)) => {
+                self.cursors.remove(&name).ok_or_else(|| no_such_cursor(&name)).and(done("CLOSE CURSOR"))
+            }
             Statement::Close(None) => {
                 self.cursors.clear();
                 done("CLOSE CURSOR ALL")
@@ -298,17 +317,27 @@ impl Session {
     fn find_savepoint(&mut self, verb: &str, name: &str) -> Result<usize> {
         self.require_block(verb)?;
         let position = self.open_transaction().savepoints.iter().rposition(|savepoint| savepoint.name == name);
-        position.ok_or_else(|| SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, format!("savepoint \"{name}\" does not exist")))
+        position.ok_or_else(|| {
+            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, format!("savepoint \"{name}\" does not exist"))
+        })
     }
 
     fn require_block(&self, verb: &str) -> Result<()> {
         let message = format!("{verb} can only be used in transaction blocks");
-        if self.status() == Status::Idle { Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message)) } else { Ok(()) }
+        if self.status() == Status::Idle {
+            Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message))
+        } else {
+            Ok(())
+        }
     }
 
     fn refuse_in_block(&self, verb: &str) -> Result<()> {
         let message = format!("{verb} cannot run inside a transaction block");
-        if self.status() == Status::Idle { Ok(()) } else { Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message)) }
+        if self.status() == Status::Idle {
+            Ok(())
+        } else {
+            Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))
+        }
     }
 }
 

@@ -84,7 +84,8 @@ impl Statistics {
         let segments: Vec<_> = up.take(slices.into()).collect();
         let ask = |segment| async move {
             let route = view.leader.route(segment).await.ok()?;
-            let describe = segment::Describe { storage: table.storage, stamp: view.stamp(segment, &route, view.next_statement()) };
+            let describe =
+                segment::Describe { storage: table.storage, stamp: view.stamp(segment, &route, view.next_statement()) };
             self.network.call(&route.address, &describe).await.ok()
         };
         let sketches = futures::stream::iter(segments).map(ask).buffer_unordered(CONCURRENT_CALLS);

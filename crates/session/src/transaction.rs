@@ -109,7 +109,13 @@ impl Transaction {
         Ok(())
     }
 
-    pub(crate) fn record_write(&mut self, statement: StatementNumber, segments: &[SegmentId], storage: StorageId, rows: u64) {
+    pub(crate) fn record_write(
+        &mut self,
+        statement: StatementNumber,
+        segments: &[SegmentId],
+        storage: StorageId,
+        rows: u64,
+    ) {
         if !segments.is_empty() {
             let work = Arc::make_mut(&mut self.work);
             segments.iter().for_each(|&segment| _ = work.statements.entry(segment).or_default().insert(statement.0));
@@ -133,7 +139,9 @@ impl Transaction {
         let writer = self.writer.take().unwrap_or_else(|| self.leader.begin());
         let Work { statements, changed_rows, catalog } = Arc::unwrap_or_clone(self.work);
         let changes_catalog = !catalog.is_empty();
-        writer.commit(Changes { writes: statements, storages: changed_rows.keys().copied().collect(), catalog }).await?;
+        writer
+            .commit(Changes { writes: statements, storages: changed_rows.keys().copied().collect(), catalog })
+            .await?;
         changed_rows.into_iter().for_each(|(storage, rows)| warehouse.statistics.note_commit(storage, rows));
         if changes_catalog && let Ok(snapshot) = self.leader.snapshot().await {
             warehouse.statistics.forget_all_but(snapshot.catalog());

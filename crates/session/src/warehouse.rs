@@ -78,7 +78,8 @@ impl Warehouse {
         loop {
             match self.coordinator.leadership() {
                 Leadership::Unknown if tokio::time::Instant::now() < deadline => {
-                    let _ = tokio::time::timeout(Duration::from_millis(100), self.coordinator.leadership_changed()).await;
+                    let _ =
+                        tokio::time::timeout(Duration::from_millis(100), self.coordinator.leadership_changed()).await;
                 }
                 Leadership::Unknown => return Err(SqlError::unavailable(Site::Coordinator)),
                 known => return Ok(known),
@@ -89,8 +90,11 @@ impl Warehouse {
     pub(crate) async fn leader(&self) -> Result<Arc<Leader>> {
         match self.settled_leadership().await? {
             Leadership::Here(leader) => Ok(leader),
-            _ => Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, "terminating connection because another coordinator took over")
-                .hint("Connect again.")),
+            _ => Err(SqlError::new(
+                SqlState::ADMIN_SHUTDOWN,
+                "terminating connection because another coordinator took over",
+            )
+            .hint("Connect again.")),
         }
     }
 
@@ -100,7 +104,8 @@ impl Warehouse {
         if self.tidied_term.fetch_max(leader.term().0, Relaxed) < leader.term().0 {
             self.statistics.forget_all_but(&Catalog::default());
             let (warehouse, leader) = (self.clone(), leader.clone());
-            let is_orphan = move |schema: &str| temporary::owner(schema).is_some_and(|pid| warehouse.session(pid).is_none());
+            let is_orphan =
+                move |schema: &str| temporary::owner(schema).is_some_and(|pid| warehouse.session(pid).is_none());
             tokio::spawn(async move { temporary::drop_schemas(&leader, is_orphan).await });
         }
     }
