@@ -26,6 +26,7 @@ mod run;
 mod scatter;
 mod scheduler;
 mod series;
+mod rowset;
 pub mod sort;
 mod spool;
 mod stream;

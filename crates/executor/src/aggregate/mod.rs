@@ -1,20 +1,151 @@
 //! Grouping and aggregation.
+//!
+//! Most aggregates are [folds](fold). For those, a [`table`] first finds every row's group ([`groups`]), and then
+//! runs one tight loop for each aggregate ([`accumulator`]). A [`partial`] aggregation is a table that empties
+//! itself downstream, and a complete one ([`hashed`]) combines what partial ones output.
+//!
+//! DISTINCT, `string_agg`, percentiles and `mode` need a group's values together, and one group may be larger
+//! than memory. An operator with any of these sorts instead ([`sorted`]).
+
+mod accumulator;
+mod coder;
+pub(crate) mod fold;
+mod groups;
+mod hashed;
+mod holistic;
+mod partial;
+mod sorted;
+mod sum;
+mod table;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
-use model::Result;
-use plan::physical::Node;
+use expr::{Aggregate, Column, Expr};
+use model::{Batch, Result, SqlError};
+use plan::physical::{Node, Operator};
 
+pub(crate) use self::accumulator::counted_rows;
+use self::fold::Signature;
+use self::hashed::Hashed;
+pub(crate) use self::holistic::Concatenation;
+use self::partial::Partial;
+use self::sorted::SortedAggregation;
+pub(crate) use self::table::true_rows;
+use self::table::{Call, LEAST_TABLE_BYTES, Shape};
 use crate::operator::{Breaker, Setup, Transform};
+use crate::rowset::buckets::LEAST_GATHERED;
+use crate::rowset::projection::Projection;
 
-pub fn partial(_node: &Node, _setup: &Setup) -> Result<Box<dyn Transform>> {
-    todo!()
+/// One worker's partial aggregation.
+pub fn partial(node: &Node, setup: &Setup) -> Result<Box<dyn Transform>> {
+    let aggregation = Arc::new(Aggregation::new(node, setup)?);
+    Ok(Box::new(PartialNode { outputs: aggregation.outputs.clone(), partial: Partial::new(aggregation, setup)? }))
 }
 
-pub fn complete(_node: &Node, _setup: &Setup) -> Result<Arc<dyn Breaker>> {
-    todo!()
+pub fn complete(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
+    let (_, aggregates) = parts(node)?;
+    if aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable()) {
+        Ok(Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?))
+    } else {
+        Ok(Arc::new(SortedAggregation::new(node, setup)?))
+    }
 }
 
-pub fn minimum_memory(_node: &Node) -> usize {
-    1 << 20
+/// What it needs in order to finish by spilling.
+pub fn minimum_memory(node: &Node) -> usize {
+    let Ok((keys, aggregates)) = parts(node) else { return 0 };
+    match aggregates.iter().filter(|(_, aggregate)| !aggregate.is_decomposable()).count() {
+        0 if keys.is_empty() => 64 << 10,
+        0 if matches!(node.operator, Operator::Aggregate { partial: true, .. }) => 2 * LEAST_TABLE_BYTES,
+        0 => 2 * (LEAST_TABLE_BYTES + 2 * LEAST_GATHERED),
+        sorts => sorts * sorted::LEAST_BYTES_PER_SORT,
+    }
+}
+
+type Aggregates = [(Column, Aggregate)];
+
+fn parts(node: &Node) -> Result<(&[Column], &Aggregates)> {
+    match &node.operator {
+        Operator::Aggregate { keys, aggregates, .. } => Ok((keys, aggregates)),
+        _ => Err(SqlError::internal("not an aggregation")),
+    }
+}
+
+/// Where each of the node's columns is among its keys followed by its aggregates.
+fn output_positions(node: &Node) -> Result<Vec<usize>> {
+    let (keys, aggregates) = parts(node)?;
+    let all = keys.iter().chain(aggregates.iter().map(|(column, _)| column));
+    let position = |column: &Column| all.clone().position(|other| other.id == column.id);
+    let positions: Option<_> = node.columns.iter().map(position).collect();
+    positions.ok_or_else(|| SqlError::internal("an aggregation is to output a column that it does not have"))
+}
+
+/// An argument that is NULL, and is not evaluated, for the rows that an aggregate's FILTER refuses.
+fn filtered(argument: &Expr, filter: Option<&Expr>) -> Expr {
+    filter.map_or_else(
+        || argument.clone(),
+        |filter| Expr::Case {
+            branches: vec![(filter.clone(), argument.clone())],
+            otherwise: Box::new(Expr::null(argument.ty())),
+        },
+    )
+}
+
+/// The same, but only if evaluating it for those rows could do harm. The filter must still be applied.
+pub(crate) fn guarded(argument: &Expr, filter: Option<&Expr>) -> Expr {
+    filtered(argument, filter.filter(|_| argument.can_fail()))
+}
+
+impl Call {
+    fn new(aggregate: &Aggregate, projection: &mut Projection) -> Result<Self> {
+        let filter = aggregate.filter.as_ref();
+        Ok(Self {
+            signature: Signature::of(aggregate),
+            argument: aggregate.args.first().map(|argument| projection.add(&guarded(argument, filter))).transpose()?,
+            filter: filter.map(|filter| projection.add(filter)).transpose()?,
+        })
+    }
+}
+
+/// A node whose aggregates are all folds, made ready to run.
+struct Aggregation {
+    /// Makes the keys, and then the arguments and filters.
+    projection: Projection,
+    shape: Shape,
+    outputs: Vec<usize>,
+}
+
+impl Aggregation {
+    fn new(node: &Node, setup: &Setup) -> Result<Self> {
+        let (keys, aggregates) = parts(node)?;
+        let mut projection = Projection::of_columns(keys, node.inputs[0].column_ids(), &setup.context)?;
+        let calls = aggregates.iter().map(|(_, aggregate)| Call::new(aggregate, &mut projection));
+        let shape = Shape { keys: keys.iter().map(|key| key.ty.layout()).collect(), calls: calls.collect::<Result<_>>()? };
+        Ok(Self { projection, shape, outputs: output_positions(node)? })
+    }
+
+    fn inputs(&self, batch: &Batch) -> Result<Batch> {
+        self.projection.apply(batch)
+    }
+}
+
+struct PartialNode {
+    partial: Partial,
+    outputs: Vec<usize>,
+}
+
+impl Transform for PartialNode {
+    fn push(&mut self, batch: Batch) -> Result<()> {
+        self.partial.push(batch)
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        self.partial.finish()
+    }
+
+    fn pull(&mut self) -> Result<Option<Batch>> {
+        Ok(self.partial.pull()?.map(|groups| groups.project(&self.outputs)))
+    }
 }

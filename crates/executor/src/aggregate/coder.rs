@@ -1,0 +1,197 @@
+//! Turns a grouping key's values into integers, and back.
+//!
+//! A string becomes its number in an [`Interner`]. Most text arrives as positions in a dictionary, a file's or a
+//! join's, so each position is looked up once and remembered. Any other value becomes its lanes, and one more
+//! that says whether it is NULL.
+
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::compute;
+use arrow::datatypes::*;
+use memory::{Account, Reservation};
+use model::batch::TextDictionary;
+use model::{Layout, Result};
+
+use super::fold::strings_as;
+use crate::rowset::interner::Interner;
+use crate::rowset::key::{as_bytes, fill_nulls, first_valid, lane_count, lanes, nulls_of};
+use crate::rowset::may_hold;
+
+/// An interner this small is kept when the groups are flushed, and with it what is known of the dictionary.
+const KEPT_INTERNER_BYTES: usize = 32 << 10;
+const LEAST_MEMO_BYTES: usize = 16 << 10;
+
+/// One integer for each row, no wider than it came.
+pub enum Codes {
+    Zeros,
+    Short(ScalarBuffer<i16>),
+    Narrow(ScalarBuffer<i32>),
+    Wide(ScalarBuffer<i64>),
+}
+
+pub enum Coder {
+    Fixed {
+        layout: Layout,
+        /// What each lane holds for a NULL: some real value, so as not to widen its range.
+        fillers: Vec<i64>,
+    },
+    Strings(Box<StringCoder>),
+}
+
+/// Whether a key can be rebuilt from its codes. `1.0` and `1.00` have the same.
+pub fn is_reversible(layout: Layout) -> bool {
+    matches!(layout, Layout::Bool | Layout::I16 | Layout::I32 | Layout::I64 | Layout::Text | Layout::Bytes)
+}
+
+impl Coder {
+    pub fn new(layout: Layout, memory: &Account) -> Self {
+        match layout {
+            Layout::Text | Layout::Bytes => {
+                let (interner, memo, reservation) = (Interner::default(), Memo::default(), memory.reservation());
+                Self::Strings(Box::new(StringCoder { layout, interner, memo, reservation }))
+            }
+            _ => Self::Fixed { layout, fillers: Vec::new() },
+        }
+    }
+
+    /// For each of its columns of codes, whether that counts up from zero.
+    pub fn counts_from_zero(&self) -> Vec<bool> {
+        match self {
+            Self::Fixed { layout, .. } => std::iter::repeat_n(false, lane_count(*layout)).chain([true]).collect(),
+            Self::Strings(_) => vec![true],
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        if let Self::Strings(strings) = self { strings.interner.held_bytes() } else { 0 }
+    }
+
+    pub fn encode(&mut self, array: &ArrayRef, codes: &mut Vec<Codes>) -> Result<()> {
+        let (layout, fillers) = match self {
+            Self::Fixed { layout, fillers } => (*layout, fillers),
+            Self::Strings(strings) => return strings.encode(array).map(|coded| codes.push(coded)),
+        };
+        let nulls = nulls_of(array);
+        match (layout, nulls) {
+            (Layout::I16, None) => codes.push(Codes::Short(array.as_primitive::<Int16Type>().values().clone())),
+            (Layout::I32, None) => codes.push(Codes::Narrow(array.as_primitive::<Int32Type>().values().clone())),
+            (_, None) => codes.extend(lanes(array).into_iter().map(Codes::Wide)),
+            (_, Some(_)) => {
+                let lanes = lanes(array);
+                if fillers.is_empty() {
+                    fillers.extend(lanes.iter().map(|lane| first_valid(lane, nulls)));
+                }
+                let filled = lanes.iter().zip(&*fillers).map(|(lane, &filler)| fill_nulls(lane, nulls, filler));
+                codes.extend(filled.map(Codes::Wide));
+            }
+        }
+        let flags = |nulls: &NullBuffer| Codes::Short(nulls.iter().map(|is_valid| i16::from(!is_valid)).collect());
+        codes.push(nulls.map_or(Codes::Zeros, flags));
+        Ok(())
+    }
+
+    /// Gives the key for each group if it [`is_reversible`]. `codes(n)` is the groups' `n`th column of codes.
+    /// Afterwards the same value may get other codes.
+    pub fn decode(&mut self, codes: impl Fn(usize) -> Vec<i64>) -> Result<Option<ArrayRef>> {
+        let layout = match self {
+            Self::Strings(strings) => return strings.decode(&codes(0)).map(Some),
+            Self::Fixed { layout, fillers } => {
+                fillers.clear();
+                *layout
+            }
+        };
+        if !is_reversible(layout) {
+            return Ok(None);
+        }
+        let (values, flags) = (codes(0), codes(1));
+        let nulls = nulls_where(flags.len(), |group| flags[group] == 1);
+        Ok(Some(match layout {
+            Layout::Bool => Arc::new(BooleanArray::new(values.iter().map(|&value| value == 1).collect(), nulls)),
+            Layout::I16 => Arc::new(Int16Array::new(values.iter().map(|&value| value as i16).collect(), nulls)),
+            Layout::I32 => Arc::new(Int32Array::new(values.iter().map(|&value| value as i32).collect(), nulls)),
+            _ => Arc::new(Int64Array::new(values.into(), nulls)),
+        }))
+    }
+}
+
+fn nulls_where(rows: usize, is_null: impl Fn(usize) -> bool) -> Option<NullBuffer> {
+    Some(NullBuffer::new(BooleanBuffer::collect_bool(rows, |row| !is_null(row)))).filter(|nulls| nulls.null_count() > 0)
+}
+
+pub struct StringCoder {
+    layout: Layout,
+    interner: Interner,
+    memo: Memo,
+    reservation: Reservation,
+}
+
+/// What is known of the last dictionary.
+#[derive(Default)]
+struct Memo {
+    /// Held, so that no other dictionary can come to have its address.
+    values: Option<BinaryArray>,
+    rows_seen: usize,
+    /// The code for each position, or 0 if that is not known or does not fit. Empty until it is worth making.
+    codes: Vec<u16>,
+}
+
+impl StringCoder {
+    fn encode(&mut self, array: &ArrayRef) -> Result<Codes> {
+        let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() else {
+            return Ok(Codes::Wide(self.interner.intern_all(&as_bytes(array)).into()));
+        };
+        let values = as_bytes(dictionary.values());
+        self.recall(&values, array.len())?;
+        let (keys, nulls, known) = (dictionary.keys().values(), nulls_of(array), &mut self.memo.codes[..]);
+        let mut codes: Vec<i32> = keys.iter().map(|&key| known.get(key as usize).map_or(0, |&code| code.into())).collect();
+        if nulls.is_some() || codes.contains(&0) {
+            for (row, (code, &key)) in codes.iter_mut().zip(keys).enumerate() {
+                if nulls.is_some_and(|nulls| nulls.is_null(row)) {
+                    *code = 0;
+                } else if *code == 0 {
+                    let mut unremembered = 0;
+                    let remembered = known.get_mut(key as usize).unwrap_or(&mut unremembered);
+                    *code = match *remembered {
+                        0 => self.interner.intern(&values, key as usize) as i32,
+                        remembered => remembered.into(),
+                    };
+                    *remembered = u16::try_from(*code).unwrap_or(0);
+                }
+            }
+        }
+        Ok(Codes::Narrow(codes.into()))
+    }
+
+    fn recall(&mut self, values: &BinaryArray, rows: usize) -> Result<()> {
+        let is_same = |last: &BinaryArray| {
+            std::ptr::eq(last.value_offsets(), values.value_offsets()) && last.values().ptr_eq(values.values())
+        };
+        if !self.memo.values.as_ref().is_some_and(is_same) {
+            self.memo = Memo { values: Some(values.clone()), ..Memo::default() };
+        }
+        self.memo.rows_seen += rows;
+        let is_worth_it = self.memo.codes.is_empty() && self.memo.rows_seen >= values.len() / 16;
+        if is_worth_it && may_hold(&mut self.reservation, 2 * values.len(), LEAST_MEMO_BYTES)? {
+            self.memo.codes = vec![0; values.len()];
+        }
+        Ok(())
+    }
+
+    fn decode(&mut self, codes: &[i64]) -> Result<ArrayRef> {
+        let interner = if self.interner.held_bytes() <= KEPT_INTERNER_BYTES {
+            self.interner.clone()
+        } else {
+            self.memo = Memo::default();
+            std::mem::take(&mut self.interner)
+        };
+        let nulls = nulls_where(codes.len(), |group| codes[group] == 0);
+        let keys = UInt32Array::new(codes.iter().map(|&code| code as u32).collect(), nulls);
+        let values = strings_as(self.layout, interner.into_values())?;
+        Ok(match self.layout {
+            Layout::Text => Arc::new(TextDictionary::try_new(keys, values)?),
+            _ => compute::take(&values, &keys, None)?,
+        })
+    }
+}

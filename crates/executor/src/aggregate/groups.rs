@@ -1,0 +1,275 @@
+//! Gives each distinct combination of keys a number: 0, 1, 2 ... in the order in which they appear.
+//!
+//! Every key is first [coded](super::coder) as integers. Each of those gets a *field*, just wide enough for the
+//! range seen so far, and the fields are packed into as few 64-bit words as will hold them, nearly always one.
+//! If that word is short it indexes an array, and nothing is hashed or compared. Otherwise it goes through an
+//! open-addressed table. A value outside its field widens the field, and the groups are packed again; since
+//! ranges at least double, that is rare.
+//!
+//! Invariant: two rows have the same words exactly when their keys are not distinct.
+
+use arrow::array::ArrayRef;
+use memory::Account;
+use model::{Layout, Result};
+
+use super::coder::{Coder, Codes};
+use crate::rowset::key::{bits_for, range_of};
+use crate::rowset::mix;
+
+/// An array of this many slots is used however few of them are filled.
+const DIRECT_SLOTS: usize = 1 << 16;
+const VACANT: u32 = u32::MAX;
+/// Packing no more groups than this again is cheap enough to keep fields as narrow as they can be.
+const FEW_GROUPS: usize = 2048;
+
+#[derive(Clone, Copy, Default)]
+struct Field {
+    counts_from_zero: bool,
+    /// The code that is held as 0. Distances from it wrap around.
+    origin: i64,
+    bits: u32,
+    word: usize,
+    shift: u32,
+}
+
+impl Field {
+    fn mask(self) -> u64 {
+        u64::MAX.checked_shr(u64::BITS - self.bits).unwrap_or(0)
+    }
+
+    /// Adds the codes to the words, and says whether they all fitted.
+    fn pack<T: Copy + Into<i64>>(self, codes: &[T], words: &mut [u64]) -> bool {
+        let mut all_bits = 0;
+        for (word, &code) in words.iter_mut().zip(codes) {
+            let distance = code.into().wrapping_sub(self.origin) as u64;
+            all_bits |= distance;
+            *word |= distance << self.shift;
+        }
+        all_bits <= self.mask()
+    }
+
+    fn unpack(self, words: &[Vec<u64>]) -> Vec<i64> {
+        let mask = self.mask();
+        words[self.word].iter().map(|word| self.origin.wrapping_add((word >> self.shift & mask) as i64)).collect()
+    }
+
+    fn widen(&mut self, (least, greatest): (i64, i64), groups: usize) {
+        if self.counts_from_zero {
+            self.bits = bits_for(greatest as u64);
+            return;
+        }
+        let span = greatest.abs_diff(least);
+        // A field stays as wide as the groups that were flushed made it, for the next will be much like them.
+        let least_bits = if groups > FEW_GROUPS { self.bits + 2 } else { self.bits };
+        self.bits = bits_for(span).max(least_bits).min(u64::BITS);
+        self.origin = least.wrapping_sub(((self.mask() - span) / 2) as i64);
+    }
+}
+
+pub struct Groups {
+    coders: Vec<Coder>,
+    fields: Vec<Field>,
+    /// For each word, its value in each group.
+    words: Vec<Vec<u64>>,
+    /// A group's number, or [`VACANT`]. Their count is a power of two.
+    slots: Vec<u32>,
+    /// Whether a group's slot is its one word, and not a hash.
+    is_direct: bool,
+    /// For each word, its value in each row of the current batch.
+    packed: Vec<Vec<u64>>,
+}
+
+impl Groups {
+    pub fn new(keys: &[Layout], memory: &Account) -> Self {
+        let coders: Vec<_> = keys.iter().map(|&layout| Coder::new(layout, memory)).collect();
+        let field = |counts_from_zero| Field { counts_from_zero, ..Field::default() };
+        let fields = coders.iter().flat_map(Coder::counts_from_zero).map(field).collect();
+        Self { coders, fields, words: vec![Vec::new()], slots: Vec::new(), is_direct: true, packed: Vec::new() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.words[0].len()
+    }
+
+    /// What it holds, with room for its vectors to double.
+    pub fn held_bytes(&self) -> usize {
+        let slots = 4 * self.slots.len().max(4 * self.count());
+        slots + 16 * self.words.len() * self.count() + self.coders.iter().map(Coder::heap_bytes).sum::<usize>() * 3 / 2
+    }
+
+    /// Sets `ids` to the group of each of the rows, of which there is at least one.
+    pub fn assign(&mut self, keys: &[ArrayRef], ids: &mut Vec<u32>) -> Result<()> {
+        let mut codes = Vec::with_capacity(self.fields.len());
+        self.coders.iter_mut().zip(keys).try_for_each(|(coder, key)| coder.encode(key, &mut codes))?;
+        let rows = keys[0].len();
+        let misfits = self.pack(&codes, rows);
+        if !misfits.is_empty() {
+            self.widen(&misfits, &codes);
+            let misfits = self.pack(&codes, rows);
+            assert!(misfits.is_empty(), "a widened field holds the codes that it was widened for");
+        }
+        if self.slots.is_empty() || !self.is_direct && 2 * (self.count() + rows) > self.slots.len() {
+            self.index(rows);
+        }
+        ids.clear();
+        match self.words.len() {
+            1 if self.is_direct => self.find_directly(ids),
+            1 => self.find_by_one_word(ids),
+            _ => self.find_by_many_words(ids),
+        }
+        Ok(())
+    }
+
+    /// Returns each key of each group, if it [can](super::coder::is_reversible), and forgets the groups.
+    pub fn finish(&mut self) -> Result<Vec<Option<ArrayRef>>> {
+        self.slots = Vec::new();
+        let mut fields = &self.fields[..];
+        let decode = |coder: &mut Coder| {
+            let own = fields.split_off(..coder.counts_from_zero().len()).expect("each coder has its fields");
+            coder.decode(|field| own[field].unpack(&self.words))
+        };
+        let keys = self.coders.iter_mut().map(decode).collect();
+        self.words.fill(Vec::new());
+        keys
+    }
+
+    /// Returns the fields that some code does not fit.
+    fn pack(&mut self, codes: &[Codes], rows: usize) -> Vec<usize> {
+        self.packed.resize(self.words.len(), Vec::new());
+        for words in &mut self.packed {
+            words.clear();
+            words.resize(rows, 0);
+        }
+        let fits = |&index: &usize, packed: &mut [Vec<u64>]| {
+            let field: Field = self.fields[index];
+            match &codes[index] {
+                Codes::Zeros => true,
+                Codes::Short(codes) => field.pack(codes, &mut packed[field.word]),
+                Codes::Narrow(codes) => field.pack(codes, &mut packed[field.word]),
+                Codes::Wide(codes) => field.pack(codes, &mut packed[field.word]),
+            }
+        };
+        (0..codes.len()).filter(|index| !fits(index, &mut self.packed)).collect()
+    }
+
+    fn widen(&mut self, misfits: &[usize], codes: &[Codes]) {
+        let (before, groups) = (self.fields.clone(), self.count());
+        for &index in misfits {
+            let new = match &codes[index] {
+                Codes::Zeros => (0, 0),
+                Codes::Short(codes) => range_of(codes),
+                Codes::Narrow(codes) => range_of(codes),
+                Codes::Wide(codes) => range_of(codes),
+            };
+            let old = range_of(&before[index].unpack(&self.words));
+            self.fields[index].widen((old.0.min(new.0), old.1.max(new.1)), groups);
+        }
+        let mut used_bits = vec![0];
+        for field in &mut self.fields {
+            field.word = used_bits.iter().position(|used| used + field.bits <= u64::BITS).unwrap_or_else(|| {
+                used_bits.push(0);
+                used_bits.len() - 1
+            });
+            field.shift = used_bits[field.word] % u64::BITS;
+            used_bits[field.word] += field.bits;
+        }
+        self.slots = Vec::new();
+        let mut words = vec![vec![0; groups]; used_bits.len()];
+        for (old, new) in before.iter().zip(&self.fields).filter(|(_, new)| new.bits > 0) {
+            new.pack(&old.unpack(&self.words), &mut words[new.word]);
+        }
+        self.words = words;
+    }
+
+    /// Makes slots for the groups that there are, and for so many more.
+    fn index(&mut self, more: usize) {
+        let hashed_slots = (2 * (self.count() + more)).next_power_of_two();
+        let bits: u32 = self.fields.iter().map(|field| field.bits).sum();
+        self.is_direct = bits <= DIRECT_SLOTS.max(hashed_slots).ilog2();
+        self.slots = Vec::new();
+        self.slots = vec![VACANT; if self.is_direct { 1 << bits } else { hashed_slots }];
+        let mask = self.slots.len() - 1;
+        for group in 0..self.count() {
+            let mut slot = if self.is_direct { self.words[0][group] as usize } else { hash(&self.words, group) & mask };
+            while self.slots[slot] != VACANT {
+                slot = (slot + 1) & mask;
+            }
+            self.slots[slot] = group as u32;
+        }
+    }
+
+    fn find_directly(&mut self, ids: &mut Vec<u32>) {
+        let (packed, slots, words) = (&self.packed[0], &mut self.slots[..], &mut self.words[0]);
+        ids.extend(packed.iter().map(|&word| slots[word as usize]));
+        if !ids.contains(&VACANT) {
+            return;
+        }
+        for (id, &word) in ids.iter_mut().zip(packed).filter(|(id, _)| **id == VACANT) {
+            let slot = &mut slots[word as usize];
+            if *slot == VACANT {
+                *slot = words.len() as u32;
+                words.push(word);
+            }
+            *id = *slot;
+        }
+    }
+
+    /// The first pass only loads each row's first slot. It has no branch, so its cache misses overlap.
+    fn find_by_one_word(&mut self, ids: &mut Vec<u32>) {
+        let (packed, slots, words) = (&self.packed[0], &mut self.slots[..], &mut self.words[0]);
+        let mask = slots.len() - 1;
+        ids.extend(packed.iter().map(|&word| slots[spread(word) & mask]));
+        let mut last_sought = (!packed[0], VACANT);
+        for (id, &word) in ids.iter_mut().zip(packed) {
+            if words.get(*id as usize) == Some(&word) {
+                continue;
+            }
+            // Input is often clustered, so that a new group's rows come together.
+            if word != last_sought.0 {
+                let mut slot = spread(word) & mask;
+                while slots[slot] != VACANT && words[slots[slot] as usize] != word {
+                    slot = (slot + 1) & mask;
+                }
+                if slots[slot] == VACANT {
+                    slots[slot] = words.len() as u32;
+                    words.push(word);
+                }
+                last_sought = (word, slots[slot]);
+            }
+            *id = last_sought.1;
+        }
+    }
+
+    fn find_by_many_words(&mut self, ids: &mut Vec<u32>) {
+        let (packed, slots, words) = (&self.packed[..], &mut self.slots[..], &mut self.words[..]);
+        let mask = slots.len() - 1;
+        let first_slots: Vec<u32> = (0..packed[0].len()).map(|row| (hash(packed, row) & mask) as u32).collect();
+        ids.extend(first_slots.iter().map(|&slot| slots[slot as usize]));
+        for (row, (id, slot)) in ids.iter_mut().zip(first_slots).enumerate() {
+            let mut slot = slot as usize;
+            let is_row = |id: u32| words.iter().zip(packed).all(|(groups, rows)| groups[id as usize] == rows[row]);
+            if *id == VACANT {
+                *id = slots[slot];
+            }
+            while *id != VACANT && !is_row(*id) {
+                slot = (slot + 1) & mask;
+                *id = slots[slot];
+            }
+            if *id == VACANT {
+                *id = words[0].len() as u32;
+                slots[slot] = *id;
+                words.iter_mut().zip(packed).for_each(|(groups, rows)| groups.push(rows[row]));
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn spread(word: u64) -> usize {
+    mix(word) as usize
+}
+
+#[inline(always)]
+fn hash(words: &[Vec<u64>], index: usize) -> usize {
+    words.iter().fold(0, |hash, words| spread(hash as u64 ^ words[index]))
+}

@@ -1,0 +1,82 @@
+//! Aggregates as much as is cheap to, and passes the rest on.
+//!
+//! The table starts small enough to stay in cache. It grows beyond that only while rows keep coming for groups
+//! that it already has; otherwise it is emptied downstream, and starts again. If even that hardly reduced the
+//! rows, they bypass the table for a while, and then it is tried again, because input changes as a scan goes on.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use model::{Batch, Result};
+
+use super::Aggregation;
+use super::table::Table;
+use crate::operator::{Setup, Transform};
+
+/// With fewer groups than this, a table is in the second cache.
+const CACHED_GROUPS: usize = 16 << 10;
+/// To grow further, one row in this many must find an older group. Then there are at most about half a million.
+const RAREST_HIT: usize = 32;
+/// After a table that did not reduce, this many times its rows bypass it.
+const BYPASS_FACTOR: usize = 16;
+
+/// Its output has the keys and then every aggregate.
+pub struct Partial {
+    aggregation: Arc<Aggregation>,
+    table: Table,
+    sharers: usize,
+    input: VecDeque<Batch>,
+    output: VecDeque<Batch>,
+    rows_in_table: usize,
+    rows_to_bypass: usize,
+}
+
+impl Partial {
+    pub fn new(aggregation: Arc<Aggregation>, setup: &Setup) -> Result<Self> {
+        let table = Table::new(&aggregation.shape, &setup.memory)?;
+        let (input, output, sharers) = (VecDeque::new(), VecDeque::new(), 2 * setup.workers.max(1));
+        Ok(Self { aggregation, table, sharers, input, output, rows_in_table: 0, rows_to_bypass: 0 })
+    }
+
+    fn aggregate(&mut self, batch: &Batch) -> Result<()> {
+        if self.rows_to_bypass > 0 {
+            self.rows_to_bypass = self.rows_to_bypass.saturating_sub(batch.rows());
+            self.output.push_back(self.table.bypass(batch)?);
+            return self.table.must_keep();
+        }
+        let before = self.table.groups();
+        self.table.update(batch)?;
+        self.rows_in_table += batch.rows();
+        let is_stale = before >= CACHED_GROUPS && self.table.rows_in_first(before) * RAREST_HIT < batch.rows();
+        if is_stale || !self.table.may_keep(self.sharers)? {
+            let rows = std::mem::take(&mut self.rows_in_table);
+            if self.table.groups() > rows - rows / 8 {
+                self.rows_to_bypass = BYPASS_FACTOR * rows;
+            }
+            self.output = self.table.drain()?;
+        }
+        Ok(())
+    }
+}
+
+impl Transform for Partial {
+    fn push(&mut self, batch: Batch) -> Result<()> {
+        if batch.rows() > 0 {
+            self.input.extend(self.table.pieces(&self.aggregation.inputs(&batch)?));
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        self.output.append(&mut self.table.drain()?);
+        Ok(())
+    }
+
+    fn pull(&mut self) -> Result<Option<Batch>> {
+        while self.output.is_empty() {
+            let Some(batch) = self.input.pop_front() else { break };
+            self.aggregate(&batch)?;
+        }
+        Ok(self.output.pop_front())
+    }
+}

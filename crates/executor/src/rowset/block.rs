@@ -1,0 +1,106 @@
+//! Cuts rows into pieces of bounded size. A count of rows bounds nothing, because one string may be megabytes.
+
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
+use arrow::compute;
+use arrow::datatypes::UInt32Type;
+use model::batch::{BATCH_ROWS, flat_bytes};
+use model::{Batch, Result};
+
+/// The size of what is written to be read back beside many others, as a merge reads its runs.
+pub const BLOCK_BYTES: usize = 64 << 10;
+
+/// Tells what each row of some columns takes when it is flat.
+pub struct Widths<'a> {
+    fixed: usize,
+    /// For each column of strings, its offsets; and, for a dictionary, its keys.
+    variable: Vec<(&'a [i32], Option<&'a UInt32Array>)>,
+}
+
+impl<'a> Widths<'a> {
+    pub fn of(columns: &'a [ArrayRef]) -> Self {
+        let fixed = columns.iter().map(|column| column.data_type().primitive_width().unwrap_or(4)).sum();
+        let variable = columns.iter().filter_map(|column| match column.as_dictionary_opt::<UInt32Type>() {
+            Some(dictionary) => Some((offsets(dictionary.values())?, Some(dictionary.keys()))),
+            None => Some((offsets(column)?, None)),
+        });
+        Self { fixed, variable: variable.collect() }
+    }
+
+    pub fn row(&self, row: usize) -> usize {
+        let length = |&(offsets, keys): &(&[i32], Option<&UInt32Array>)| match keys {
+            Some(keys) if keys.is_null(row) => 0,
+            _ => {
+                let at = keys.map_or(row, |keys| keys.value(row) as usize);
+                (offsets[at + 1] - offsets[at]) as usize
+            }
+        };
+        self.fixed + self.variable.iter().map(length).sum::<usize>()
+    }
+
+    /// How many of the first of these rows make a piece of at most `bytes`: at least one, at most a batch.
+    pub fn fitting(&self, rows: impl ExactSizeIterator<Item = usize>, bytes: usize) -> usize {
+        if self.variable.is_empty() {
+            return (bytes / self.fixed.max(1)).clamp(1, BATCH_ROWS).min(rows.len());
+        }
+        let mut total = 0;
+        let fits = |&row: &usize| {
+            let is_first = total == 0;
+            total += self.row(row);
+            is_first || total <= bytes
+        };
+        rows.take(BATCH_ROWS).take_while(fits).count()
+    }
+}
+
+pub fn offsets(array: &dyn Array) -> Option<&[i32]> {
+    let text = array.as_string_opt::<i32>().map(|text| text.value_offsets());
+    text.or_else(|| array.as_binary_opt::<i32>().map(|bytes| bytes.value_offsets()))
+}
+
+/// Slices of a batch, none empty, and none over `bytes` unless it is a single row.
+pub fn pieces(batch: &Batch, bytes: usize) -> Vec<Batch> {
+    if (1..=BATCH_ROWS).contains(&batch.rows()) && batch.flat_bytes() <= bytes {
+        return vec![batch.clone()];
+    }
+    let widths = Widths::of(batch.columns());
+    let mut rest: Range<usize> = 0..batch.rows();
+    let mut pieces = Vec::new();
+    while !rest.is_empty() {
+        let rows = widths.fitting(rest.clone(), bytes);
+        pieces.push(batch.slice(rest.start, rows));
+        rest.start += rows;
+    }
+    pieces
+}
+
+/// The same rows, flat, and keeping alive little more than themselves.
+pub fn owned(batch: &Batch) -> Result<Batch> {
+    let own = |column: &ArrayRef| {
+        if column.get_buffer_memory_size() <= flat_bytes(column) * 5 / 4 + 256 {
+            return Ok(column.clone());
+        }
+        Ok(compute::take(column, &UInt32Array::from_iter_values(0..column.len() as u32), None)?)
+    };
+    Ok(Batch::new(batch.flatten()?.columns().iter().map(own).collect::<Result<_>>()?, batch.rows()))
+}
+
+/// Joins one or more flat batches end to end, freeing each column's parts before it copies the next.
+pub fn concat(mut batches: Vec<Batch>) -> Result<Batch> {
+    if batches.len() == 1 {
+        return Ok(batches.remove(0));
+    }
+    let (width, rows) = (batches[0].columns().len(), batches.iter().map(Batch::rows).sum());
+    let mut sources: Vec<_> = batches.into_iter().map(|batch| batch.into_columns().into_iter()).collect();
+    let next_column = |_| {
+        let parts: Vec<ArrayRef> = sources.iter_mut().filter_map(Iterator::next).collect();
+        Ok(compute::concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+    };
+    Ok(Batch::new((0..width).map(next_column).collect::<Result<_>>()?, rows))
+}
+
+/// What an operator outputs to say that it is still working.
+pub fn no_rows() -> Batch {
+    Batch::new(Vec::new(), 0)
+}

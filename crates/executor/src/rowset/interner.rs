@@ -1,0 +1,96 @@
+//! Numbers distinct strings 1, 2, 3 ... in the order in which they appear. The number 0 stands for NULL.
+//!
+//! Each string has a 64-bit *tag*. Up to seven bytes, the tag is the string itself with its length, so the codes
+//! and flags that most text keys are cost one load and one comparison. A longer string's tag is its hash.
+
+use arrow::array::{Array, BinaryArray};
+use arrow::buffer::{Buffer, OffsetBuffer};
+
+use super::key::hash_bytes;
+use super::mix;
+
+const LONG: u64 = 0xff << 56;
+
+#[derive(Clone)]
+pub struct Interner {
+    /// Open addressing, at most half full; 0 is an empty slot.
+    slots: Vec<u32>,
+    tags: Vec<u64>,
+    offsets: Vec<i32>,
+    bytes: Vec<u8>,
+}
+
+impl Default for Interner {
+    fn default() -> Self {
+        Self { slots: vec![0; 256], tags: vec![0], offsets: vec![0, 0], bytes: Vec::new() }
+    }
+}
+
+impl Interner {
+    /// One more than the greatest code.
+    pub fn codes(&self) -> usize {
+        self.tags.len()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        4 * self.slots.len() + 8 * self.tags.capacity() + 4 * self.offsets.capacity() + self.bytes.capacity()
+    }
+
+    #[inline]
+    pub fn value(&self, code: u32) -> &[u8] {
+        &self.bytes[self.offsets[code as usize] as usize..self.offsets[code as usize + 1] as usize]
+    }
+
+    /// The strings, each at its code.
+    pub fn into_values(self) -> BinaryArray {
+        BinaryArray::new(OffsetBuffer::new(self.offsets.into()), Buffer::from_vec(self.bytes), None)
+    }
+
+    pub fn intern_all(&mut self, strings: &BinaryArray) -> Vec<i64> {
+        let code = |row| if strings.is_null(row) { 0 } else { i64::from(self.intern(strings, row)) };
+        (0..strings.len()).map(code).collect()
+    }
+
+    #[inline(always)]
+    pub fn intern(&mut self, strings: &BinaryArray, row: usize) -> u32 {
+        let offsets = strings.value_offsets();
+        let (start, end) = (offsets[row] as usize, offsets[row + 1] as usize);
+        let onward = &strings.value_data()[start..];
+        let value = &onward[..end - start];
+        let tag = match (value.len(), onward.first_chunk::<8>()) {
+            (8.., _) => hash_bytes(value) | LONG,
+            (length, Some(&word)) => u64::from_le_bytes(word) & ((1 << (8 * length)) - 1) | (length as u64) << 56,
+            (length, None) => value.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)) | (length as u64) << 56,
+        };
+        let mask = self.slots.len() - 1;
+        let mut slot = mix(tag) as usize & mask;
+        loop {
+            match self.slots[slot] {
+                0 => return self.insert(slot, tag, value),
+                code if self.tags[code as usize] == tag && (tag < LONG || self.value(code) == value) => return code,
+                _ => slot = (slot + 1) & mask,
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn insert(&mut self, slot: usize, tag: u64, value: &[u8]) -> u32 {
+        let code = self.tags.len() as u32;
+        self.slots[slot] = code;
+        self.tags.push(tag);
+        self.bytes.extend_from_slice(value);
+        self.offsets.push(self.bytes.len() as i32);
+        if self.tags.len() * 2 > self.slots.len() {
+            self.slots = vec![0; self.slots.len() * 2];
+            let mask = self.slots.len() - 1;
+            for (code, &tag) in self.tags.iter().enumerate().skip(1) {
+                let mut slot = mix(tag) as usize & mask;
+                while self.slots[slot] != 0 {
+                    slot = (slot + 1) & mask;
+                }
+                self.slots[slot] = code as u32;
+            }
+        }
+        code
+    }
+}

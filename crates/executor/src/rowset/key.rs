@@ -1,0 +1,205 @@
+//! Reduces the eleven layouts to two, for whatever hashes, equates or orders.
+//!
+//! A value of fixed width becomes one to four *lanes*: signed 64-bit numbers that, compared one after another,
+//! order as SQL orders the values. Strings stay bytes. Under a NULL, a lane or a string holds anything.
+
+use std::cmp::Ordering;
+use std::hash::BuildHasher;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::datatypes::*;
+use expr::SortKey;
+use model::batch::{comparable, flatten};
+use model::{Batch, Layout, Result};
+
+use super::mix;
+use super::projection::Projection;
+
+pub type Lane = ScalarBuffer<i64>;
+
+/// A column of a batch to sort by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Order {
+    pub column: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl Order {
+    pub fn ascending(column: usize) -> Self {
+        Self { column, descending: false, nulls_first: false }
+    }
+
+    pub fn of_keys(keys: &[SortKey], projection: &mut Projection) -> Result<Vec<Order>> {
+        let order = |&SortKey { ref expr, descending, nulls_first }| {
+            Ok(Order { column: projection.add(expr)?, descending, nulls_first })
+        };
+        keys.iter().map(order).collect()
+    }
+}
+
+#[derive(Clone)]
+pub struct Key {
+    pub values: KeyValues,
+    /// Present only if some value is NULL.
+    pub nulls: Option<NullBuffer>,
+}
+
+#[derive(Clone)]
+pub enum KeyValues {
+    Lanes(Vec<Lane>),
+    Bytes(BinaryArray),
+}
+
+impl Key {
+    pub fn new(array: &ArrayRef) -> Result<Self> {
+        let values = match Layout::of(array) {
+            Layout::Text | Layout::Bytes => KeyValues::Bytes(as_bytes(&flatten(array)?)),
+            _ => KeyValues::Lanes(lanes(array)),
+        };
+        Ok(Self { values, nulls: nulls_of(array).cloned() })
+    }
+
+    pub fn of_batch(batch: &Batch, order: &[Order]) -> Result<Vec<Key>> {
+        order.iter().map(|order| Key::new(batch.column(order.column))).collect()
+    }
+
+    #[inline]
+    pub fn is_null(&self, row: usize) -> bool {
+        self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
+    }
+
+    #[inline]
+    pub fn compare(&self, row: usize, other: &Key, other_row: usize, order: Order) -> Ordering {
+        let (is_null, other_is_null) = (self.is_null(row), other.is_null(other_row));
+        if is_null || other_is_null {
+            return if order.nulls_first { other_is_null.cmp(&is_null) } else { is_null.cmp(&other_is_null) };
+        }
+        let ascending = match (&self.values, &other.values) {
+            (KeyValues::Lanes(left), KeyValues::Lanes(right)) => {
+                let mut lanes = left.iter().zip(right).map(|(left, right)| left[row].cmp(&right[other_row]));
+                lanes.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+            }
+            (KeyValues::Bytes(left), KeyValues::Bytes(right)) => left.value(row).cmp(right.value(other_row)),
+            _ => unreachable!("only keys of one layout are compared"),
+        };
+        if order.descending { ascending.reverse() } else { ascending }
+    }
+
+    /// For each row but the first, whether it differs from the row before it. NULL does not differ from NULL.
+    pub fn changes(&self, rows: usize) -> BooleanBuffer {
+        let pairs = rows - 1;
+        let differs = match &self.values {
+            KeyValues::Lanes(lanes) => {
+                let changes = |lane: &Lane| {
+                    let (before, after) = (&lane[..pairs], &lane[1..=pairs]);
+                    BooleanBuffer::collect_bool(pairs, |row| before[row] != after[row])
+                };
+                lanes[1..].iter().fold(changes(&lanes[0]), |differs, lane| &differs | &changes(lane))
+            }
+            KeyValues::Bytes(bytes) => {
+                BooleanBuffer::collect_bool(pairs, |row| bytes.value(row) != bytes.value(row + 1))
+            }
+        };
+        let Some(nulls) = &self.nulls else { return differs };
+        let (before, after) = (nulls.inner().slice(0, pairs), nulls.inner().slice(1, pairs));
+        &(&before ^ &after) | &(&differs & &after)
+    }
+
+    /// Mixes each row's value into its hash.
+    pub fn hash_into(&self, hashes: &mut [u64]) {
+        match &self.values {
+            KeyValues::Lanes(lanes) => {
+                for lane in lanes {
+                    let lane = fill_nulls(lane, self.nulls.as_ref(), 0);
+                    hashes.iter_mut().zip(lane.iter()).for_each(|(hash, &value)| *hash = mix(*hash ^ value as u64));
+                }
+                if let Some(nulls) = &self.nulls {
+                    (!nulls.inner()).set_indices().for_each(|row| hashes[row] = mix(hashes[row]));
+                }
+            }
+            KeyValues::Bytes(bytes) => {
+                for (hash, value) in hashes.iter_mut().zip(bytes) {
+                    *hash = mix(*hash ^ value.map_or(0, hash_bytes));
+                }
+            }
+        }
+    }
+}
+
+pub fn compare_rows(left: &[Key], left_row: usize, right: &[Key], right_row: usize, order: &[Order]) -> Ordering {
+    let keys = left.iter().zip(right).zip(order);
+    let mut orderings = keys.map(|((left, right), &order)| left.compare(left_row, right, right_row, order));
+    orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+}
+
+#[inline]
+pub fn hash_bytes(bytes: &[u8]) -> u64 {
+    foldhash::fast::FixedState::default().hash_one(bytes)
+}
+
+pub fn nulls_of(array: &ArrayRef) -> Option<&NullBuffer> {
+    array.nulls().filter(|nulls| nulls.null_count() > 0)
+}
+
+/// Flat text or bytes, as bytes.
+pub fn as_bytes(array: &ArrayRef) -> BinaryArray {
+    array.as_string_opt::<i32>().map_or_else(|| array.as_binary().clone(), |text| text.clone().into())
+}
+
+pub fn fill_nulls(lane: &Lane, nulls: Option<&NullBuffer>, filler: i64) -> Lane {
+    let Some(nulls) = nulls else { return lane.clone() };
+    let mut filled = lane.to_vec();
+    (!nulls.inner()).set_indices().for_each(|row| filled[row] = filler);
+    filled.into()
+}
+
+/// A filler that does not widen the lane's range.
+pub fn first_valid(lane: &Lane, nulls: Option<&NullBuffer>) -> i64 {
+    nulls.map_or(Some(0), |nulls| nulls.valid_indices().next()).map_or(0, |row| lane[row])
+}
+
+pub fn lane_count(layout: Layout) -> usize {
+    layout.width().map_or(1, |width| width.div_ceil(8))
+}
+
+pub fn lanes(array: &ArrayRef) -> Vec<Lane> {
+    fn lane<T: ArrowPrimitiveType>(array: &ArrayRef, convert: impl Fn(T::Native) -> i64) -> Lane {
+        array.as_primitive::<T>().values().iter().map(|&value| convert(value)).collect::<Vec<_>>().into()
+    }
+    // A negative float's bits run backwards.
+    let float = |value: f64| value.to_bits() as i64 ^ (value.to_bits() as i64 >> 63 & i64::MAX);
+    let unsigned = |bits: u64| bits as i64 ^ i64::MIN;
+    let array = &comparable(array);
+    match Layout::of(array) {
+        Layout::Bool => vec![array.as_boolean().values().iter().map(i64::from).collect()],
+        Layout::I16 => vec![lane::<Int16Type>(array, i64::from)],
+        Layout::I32 => vec![lane::<Int32Type>(array, i64::from)],
+        Layout::I64 => vec![array.as_primitive::<Int64Type>().values().clone()],
+        Layout::F32 => vec![lane::<Float32Type>(array, |value| float(value.into()))],
+        Layout::F64 => vec![lane::<Float64Type>(array, float)],
+        // Split so that the first lane is zero for every value that fits in the second, negative or not.
+        Layout::I128 => vec![
+            lane::<Decimal128Type>(array, |value| (value.saturating_add(1 << 63) >> 64) as i64),
+            lane::<Decimal128Type>(array, |value| value as i64),
+        ],
+        Layout::Numeric => vec![
+            lane::<Decimal256Type>(array, |value| (value.to_parts().1 >> 64) as i64),
+            lane::<Decimal256Type>(array, |value| unsigned(value.to_parts().1 as u64)),
+            lane::<Decimal256Type>(array, |value| unsigned((value.to_parts().0 >> 64) as u64)),
+            lane::<Decimal256Type>(array, |value| unsigned(value.to_parts().0 as u64)),
+        ],
+        layout @ (Layout::Interval | Layout::Text | Layout::Bytes) => unreachable!("{layout:?} has no lanes"),
+    }
+}
+
+/// The least and the greatest.
+pub fn range_of<T: Copy + Into<i64>>(values: &[T]) -> (i64, i64) {
+    let values = values.iter().map(|&value| value.into());
+    values.fold((i64::MAX, i64::MIN), |(least, greatest), value| (least.min(value), greatest.max(value)))
+}
+
+pub fn bits_for(span: u64) -> u32 {
+    u64::BITS - span.leading_zeros()
+}

@@ -1,0 +1,29 @@
+//! What aggregation, sorting and windows share: ways to compare rows, and to hold more of them than memory can.
+
+pub mod block;
+pub mod buckets;
+pub mod interner;
+pub mod key;
+pub mod projection;
+#[cfg(test)]
+pub mod samples;
+pub mod tape;
+
+use memory::Reservation;
+use model::Result;
+
+/// Asks to hold `bytes`. Up to `floor`, which an operator needs to make progress, the answer is yes or an error.
+pub fn may_hold(reservation: &mut Reservation, bytes: usize, floor: usize) -> Result<bool> {
+    if bytes <= floor {
+        reservation.require(bytes)?;
+        return Ok(true);
+    }
+    Ok(reservation.try_resize(bytes) && !reservation.should_yield())
+}
+
+/// Multiplies, and folds the halves of the product together, so that every bit depends on every bit of `value`.
+#[inline(always)]
+pub fn mix(value: u64) -> u64 {
+    let product = u128::from(value ^ 0x2d35_8dcc_aa6c_78a5) * 0x9e37_79b9_7f4a_7c15;
+    (product >> 64) as u64 ^ product as u64
+}

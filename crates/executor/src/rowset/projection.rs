@@ -1,0 +1,52 @@
+//! Gives each expression that an operator needs a position in a batch, so that the rest knows only positions.
+
+use expr::{Column, ColumnId, Context, Evaluator, Expr};
+use model::{Batch, Result};
+
+/// Computes each distinct expression once.
+pub struct Projection {
+    input: Vec<ColumnId>,
+    context: Context,
+    outputs: Vec<(Expr, Source)>,
+}
+
+enum Source {
+    Input(usize),
+    Computed(Evaluator),
+}
+
+impl Projection {
+    pub fn new(input: Vec<ColumnId>, context: &Context) -> Self {
+        Self { input, context: context.clone(), outputs: Vec::new() }
+    }
+
+    /// One whose output starts with these columns, even if some are there twice.
+    pub fn of_columns(columns: &[Column], input: Vec<ColumnId>, context: &Context) -> Result<Self> {
+        let mut projection = Self::new(input, context);
+        columns.iter().try_for_each(|&column| projection.append(&column.into()).map(drop))?;
+        Ok(projection)
+    }
+
+    /// Returns where the expression will be in the output.
+    pub fn add(&mut self, expr: &Expr) -> Result<usize> {
+        let known = self.outputs.iter().position(|(other, _)| other == expr);
+        known.filter(|_| expr.as_column().is_some() || !expr.is_volatile()).map_or_else(|| self.append(expr), Ok)
+    }
+
+    fn append(&mut self, expr: &Expr) -> Result<usize> {
+        let source = match expr.as_column().and_then(|column| self.input.iter().position(|&id| id == column.id)) {
+            Some(position) => Source::Input(position),
+            None => Source::Computed(Evaluator::new(expr, &self.input, &self.context)?),
+        };
+        self.outputs.push((expr.clone(), source));
+        Ok(self.outputs.len() - 1)
+    }
+
+    pub fn apply(&self, batch: &Batch) -> Result<Batch> {
+        let columns = self.outputs.iter().map(|(_, source)| match source {
+            Source::Input(position) => Ok(batch.column(*position).clone()),
+            Source::Computed(evaluator) => evaluator.evaluate(batch),
+        });
+        Ok(Batch::new(columns.collect::<Result<_>>()?, batch.rows()))
+    }
+}

@@ -1,0 +1,160 @@
+//! Finds the order of rows in memory, without ever comparing two rows.
+//!
+//! Each key becomes a number of as few bits as its range here needs: a lane less its least value, or a string's
+//! rank among the distinct strings. Those bits are laid end to end, and cut into *digits* that leave room in a
+//! 64-bit word for the row's position. The words are sorted by the first digit. Only rows that tie go on to the
+//! next, so most sorts end after one digit and never look at their later keys.
+//!
+//! Invariant: rows with equal keys keep their order, because their positions are the words' lowest bits.
+
+use std::ops::Range;
+
+use arrow::array::{Array, BinaryArray, UInt32Array};
+use model::{Batch, Layout, Result};
+
+use super::radix;
+use crate::rowset::interner::Interner;
+use crate::rowset::key::{Key, KeyValues, Order, bits_for, fill_nulls, first_valid, range_of};
+
+/// The memory that [`sorted_positions`] needs for a batch, besides the batch.
+pub fn scratch_bytes(batch: &Batch, order: &[Order]) -> usize {
+    let for_key = |order: &Order| {
+        let column = batch.column(order.column);
+        match Layout::of(column) {
+            Layout::I64 if column.null_count() == 0 => 0,
+            Layout::Text | Layout::Bytes => model::batch::flat_bytes(column) + 40 * batch.rows(),
+            layout => (2 * layout.width().unwrap_or(0)).max(8) * batch.rows(),
+        }
+    };
+    24 * batch.rows() + order.iter().map(for_key).max().unwrap_or(0)
+}
+
+/// The positions of the rows in order, or `None` if they already are.
+pub fn sorted_positions(batch: &Batch, order: &[Order]) -> Result<Option<UInt32Array>> {
+    if batch.rows() < 2 {
+        return Ok(None);
+    }
+    let mut sort = DigitSort::new(batch.rows());
+    for order in order {
+        if sort.ties.is_empty() {
+            break;
+        }
+        let Key { values, nulls } = Key::new(batch.column(order.column))?;
+        if let Some(nulls) = &nulls {
+            sort.append(&nulls.iter().map(i64::from).collect::<Vec<_>>(), !order.nulls_first);
+        }
+        match values {
+            KeyValues::Lanes(lanes) => lanes.iter().for_each(|lane| {
+                sort.append(&fill_nulls(lane, nulls.as_ref(), first_valid(lane, nulls.as_ref())), order.descending);
+            }),
+            KeyValues::Bytes(strings) => sort.append(&ranks(&strings), order.descending),
+        }
+    }
+    Ok(sort.finish())
+}
+
+struct DigitSort {
+    /// In the order so far: a row's last digit, above its position.
+    words: Vec<u64>,
+    /// The stretches of `words` whose rows are equal in every digit so far.
+    ties: Vec<Range<u32>>,
+    /// Each row's next digit, by position.
+    digits: Vec<u64>,
+    digit_bits: u32,
+    position_bits: u32,
+}
+
+impl DigitSort {
+    fn new(rows: usize) -> Self {
+        let (words, ties) = (Vec::new(), std::iter::once(0..rows as u32).collect());
+        Self { words, ties, digits: vec![0; rows], digit_bits: 0, position_bits: bits_for(rows as u64 - 1) }
+    }
+
+    fn append(&mut self, lane: &[i64], descending: bool) {
+        let (least, greatest) = range_of(lane);
+        let mut bits_left = bits_for(greatest.abs_diff(least));
+        // For a descending key, `!value - !greatest` is `greatest - value`.
+        let (flip, origin) = if descending { (!0, !greatest) } else { (0, least) };
+        while bits_left > 0 && !self.ties.is_empty() {
+            let bits = bits_left.min(u64::BITS - self.position_bits - self.digit_bits);
+            bits_left -= bits;
+            let mask = (1 << bits) - 1;
+            for (digit, &value) in self.digits.iter_mut().zip(lane) {
+                *digit = *digit << bits | ((value ^ flip).wrapping_sub(origin) as u64 >> bits_left) & mask;
+            }
+            self.digit_bits += bits;
+            if self.digit_bits + self.position_bits == u64::BITS {
+                self.sort_ties();
+                self.find_ties();
+                self.digits.clear();
+                self.digits.resize(if self.ties.is_empty() { 0 } else { self.words.len() }, 0);
+            }
+        }
+    }
+
+    fn sort_ties(&mut self) {
+        let (shift, mut scratch) = (self.position_bits, Vec::new());
+        self.digit_bits = 0;
+        if self.words.is_empty() {
+            self.words = std::mem::take(&mut self.digits);
+            self.words.iter_mut().zip(0..).for_each(|(word, position)| *word = *word << shift | position);
+            return radix::sort(&mut self.words, &mut scratch);
+        }
+        for tie in &self.ties {
+            let words = &mut self.words[tie.start as usize..tie.end as usize];
+            for word in words.iter_mut() {
+                let position = *word & ((1 << shift) - 1);
+                *word = self.digits[position as usize] << shift | position;
+            }
+            radix::sort(words, &mut scratch);
+        }
+    }
+
+    fn find_ties(&mut self) {
+        let mut ties = Vec::new();
+        for &Range { mut start, end } in &self.ties {
+            for run in self.words[start as usize..end as usize].chunk_by(|a, b| (a ^ b) >> self.position_bits == 0) {
+                if run.len() > 1 {
+                    ties.push(start..start + run.len() as u32);
+                }
+                start += run.len() as u32;
+            }
+        }
+        self.ties = ties;
+    }
+
+    fn finish(mut self) -> Option<UInt32Array> {
+        if self.digit_bits > 0 {
+            self.sort_ties();
+        }
+        let mask = (1 << self.position_bits) - 1;
+        let positions: Vec<u32> = self.words.iter().map(|word| (word & mask) as u32).collect();
+        (!positions.is_sorted()).then(|| positions.into())
+    }
+}
+
+/// Each string's place among the distinct strings.
+fn ranks(strings: &BinaryArray) -> Vec<i64> {
+    let mut interner = Interner::default();
+    let mut codes = interner.intern_all(strings);
+    let distinct = 1..interner.codes() as u32;
+    // Names and addresses often all start alike, and the eight bytes that are compared first should differ.
+    let shared = distinct.clone().map(|code| interner.value(code)).reduce(|prefix, value| {
+        &prefix[..prefix.iter().zip(value).take_while(|(a, b)| a == b).count()]
+    });
+    let shared = shared.map_or(0, <[u8]>::len);
+    let head = |code| {
+        let mut head = [0; 8];
+        head.iter_mut().zip(&interner.value(code)[shared..]).for_each(|(to, from)| *to = *from);
+        u64::from_be_bytes(head)
+    };
+    let mut sorted: Vec<(u64, u32)> = distinct.map(|code| (head(code), code)).collect();
+    sorted.sort_unstable_by_key(|&(head, _)| head);
+    for tie in sorted.chunk_by_mut(|a, b| a.0 == b.0) {
+        tie.sort_unstable_by_key(|&(_, code)| interner.value(code));
+    }
+    let mut rank_of = vec![0u32; interner.codes()];
+    sorted.iter().zip(0..).for_each(|(&(_, code), rank)| rank_of[code as usize] = rank);
+    codes.iter_mut().for_each(|code| *code = rank_of[*code as usize].into());
+    codes
+}
