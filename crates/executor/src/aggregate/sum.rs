@@ -121,15 +121,14 @@ impl NumericSum {
         *state = (sum.unwrap_or(i256::MIN), state.1.max(scale));
     }
 
-    fn narrow((mut mantissa, mut scale): (i256, u8)) -> Result<i256> {
-        let ten = i256::from_i128(10);
-        loop {
-            match mantissa.to_i128().filter(|mantissa| mantissa.unsigned_abs() < TOO_LARGE) {
-                Some(mantissa) => return Ok(Numeric { mantissa, scale }.pack()),
-                None if scale > 0 && mantissa % ten == i256::ZERO => (mantissa, scale) = (mantissa / ten, scale - 1),
-                None => return Err(out_of_range("numeric field overflow")),
-            }
-        }
+    fn narrow((sum, scale): (i256, u8)) -> Result<i256> {
+        let without = |places: u8| {
+            let unit = i256::from_i128(10i128.pow(places.into()));
+            let rounded = if places == 0 { sum } else { sum.checked_add((unit >> 1u8) * sum.signum())? / unit };
+            let mantissa = rounded.to_i128().filter(|mantissa| mantissa.unsigned_abs() < TOO_LARGE)?;
+            Some(Numeric { mantissa, scale: scale - places }.pack())
+        };
+        (0..=scale).find_map(without).ok_or_else(|| out_of_range("numeric field overflow"))
     }
 }
 

@@ -35,6 +35,7 @@ pub struct Tape {
     block_starts: Vec<usize>,
     blocks: Blocks,
     layouts: Vec<Layout>,
+    longest_string: usize,
     _reservation: Reservation,
 }
 
@@ -46,6 +47,10 @@ enum Blocks {
 impl Tape {
     pub fn rows(&self) -> usize {
         self.partitions[self.partitions.len() - 1]
+    }
+
+    pub fn longest_string(&self) -> usize {
+        self.longest_string
     }
 
     /// Where each partition starts, and then where the last one ends.
@@ -229,14 +234,15 @@ struct Recording {
     /// Of each block in the file: its first row, and its place.
     written: Vec<(usize, u64)>,
     largest_block: usize,
+    longest_string: usize,
     reservation: Reservation,
 }
 
 impl Recording {
     fn new(memory: &Account) -> Self {
-        let (partitions, layouts, batches, written) = Default::default();
+        let (partitions, layouts, batches, written, largest_block, longest_string) = Default::default();
         let reservation = memory.reservation();
-        Self { rows: 0, partitions, layouts, batches, file: None, written, largest_block: 0, reservation }
+        Self { rows: 0, partitions, layouts, batches, file: None, written, largest_block, longest_string, reservation }
     }
 
     fn append(&mut self, batch: Batch, memory: &Account) -> Result<()> {
@@ -247,6 +253,10 @@ impl Recording {
             self.layouts = batch.columns().iter().map(|column| Layout::of(column)).collect();
         }
         self.rows += batch.rows();
+        for offsets in batch.columns().iter().filter_map(|column| block::offsets(column)) {
+            let longest = offsets.iter().zip(&offsets[1..]).map(|(start, end)| end - start).max().unwrap_or(0);
+            self.longest_string = self.longest_string.max(longest as usize);
+        }
         let bytes = self.reservation.size() + batch.flat_bytes();
         self.batches.push(batch);
         // The end of one batch and the start of the next are in memory anyway.
@@ -286,7 +296,7 @@ impl Recording {
         };
         block_starts.push(self.rows);
         self.partitions.push(self.rows);
-        let Self { partitions, layouts, reservation, .. } = self;
-        Ok(Tape { partitions, block_starts, blocks, layouts, _reservation: reservation })
+        let Self { partitions, layouts, longest_string, reservation, .. } = self;
+        Ok(Tape { partitions, block_starts, blocks, layouts, longest_string, _reservation: reservation })
     }
 }
