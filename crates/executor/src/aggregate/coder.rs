@@ -145,7 +145,8 @@ impl StringCoder {
         let values = as_bytes(dictionary.values());
         self.recall(&values, array.len())?;
         let (keys, nulls, known) = (dictionary.keys().values(), nulls_of(array), &mut self.memo.codes[..]);
-        let mut codes: Vec<i32> = keys.iter().map(|&key| known.get(key as usize).map_or(0, |&code| code.into())).collect();
+        let mut codes: Vec<i32> =
+            keys.iter().map(|&key| known.get(key as usize).map_or(0, |&code| code.into())).collect();
         if nulls.is_some() || codes.contains(&0) {
             for (row, (code, &key)) in codes.iter_mut().zip(keys).enumerate() {
                 if nulls.is_some_and(|nulls| nulls.is_null(row)) {

@@ -37,7 +37,10 @@ impl Hashed {
     }
 
     fn new_writer(&self) -> Result<HashedWriter> {
-        Ok(HashedWriter { partial: Partial::new(self.aggregation.clone(), &self.setup)?, scatter: self.buckets.scatter() })
+        Ok(HashedWriter {
+            partial: Partial::new(self.aggregation.clone(), &self.setup)?,
+            scatter: self.buckets.scatter(),
+        })
     }
 }
 

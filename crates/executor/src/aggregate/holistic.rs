@@ -25,11 +25,25 @@ const LONGEST_STRING: usize = 1 << 30;
 /// An aggregate, and where its inputs are in a block.
 #[derive(Clone, Copy)]
 pub enum Summary {
-    Fold { call: Call, distinct: bool },
-    Concatenation { value: usize, delimiter: usize, distinct: bool, layout: Layout },
+    Fold {
+        call: Call,
+        distinct: bool,
+    },
+    Concatenation {
+        value: usize,
+        delimiter: usize,
+        distinct: bool,
+        layout: Layout,
+    },
     /// NULLs are sorted last.
-    Percentile { value: usize, fraction: usize, interpolates: bool },
-    Mode { value: usize },
+    Percentile {
+        value: usize,
+        fraction: usize,
+        interpolates: bool,
+    },
+    Mode {
+        value: usize,
+    },
 }
 
 pub trait Summarise: Send {
@@ -204,7 +218,8 @@ impl Summarise for Percentile {
         let starts = &tape.partitions()[..self.counts.len()];
         let fractions = tape.gather(self.fraction, starts)?;
         let (mut below, mut above, mut weights) = (Vec::new(), Vec::new(), Vec::new());
-        for ((&start, &count), fraction) in starts.iter().zip(&self.counts).zip(fractions.as_primitive::<Float64Type>()) {
+        for ((&start, &count), fraction) in starts.iter().zip(&self.counts).zip(fractions.as_primitive::<Float64Type>())
+        {
             let place = match fraction {
                 Some(fraction) if !(0.0..=1.0).contains(&fraction) => {
                     return Err(out_of_range(&format!("percentile value {fraction} is not between 0 and 1")));
@@ -224,7 +239,9 @@ impl Summarise for Percentile {
 
 fn interpolate(below: &ArrayRef, above: &ArrayRef, weights: &[f64]) -> Result<ArrayRef> {
     let nulls = below.nulls().cloned();
-    if let (Some(below), Some(above)) = (below.as_primitive_opt::<Float64Type>(), above.as_primitive_opt::<Float64Type>()) {
+    if let (Some(below), Some(above)) =
+        (below.as_primitive_opt::<Float64Type>(), above.as_primitive_opt::<Float64Type>())
+    {
         let between = |(group, &weight): (usize, &f64)| {
             let (below, above) = (below.value(group), above.value(group));
             if weight == 0.0 { below } else { below + weight * (above - below) }

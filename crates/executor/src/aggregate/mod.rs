@@ -122,7 +122,8 @@ impl Aggregation {
         let (keys, aggregates) = parts(node)?;
         let mut projection = Projection::of_columns(keys, node.inputs[0].column_ids(), &setup.context)?;
         let calls = aggregates.iter().map(|(_, aggregate)| Call::new(aggregate, &mut projection));
-        let shape = Shape { keys: keys.iter().map(|key| key.ty.layout()).collect(), calls: calls.collect::<Result<_>>()? };
+        let shape =
+            Shape { keys: keys.iter().map(|key| key.ty.layout()).collect(), calls: calls.collect::<Result<_>>()? };
         Ok(Self { projection, shape, outputs: output_positions(node)? })
     }
 

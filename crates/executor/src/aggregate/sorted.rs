@@ -60,9 +60,12 @@ impl Stream {
         };
         let ordered_value = || self.partitioning.peers[0].column;
         self.summaries.push(match aggregate.function {
-            StringAgg => {
-                Summary::Concatenation { value: argument(0)?, delimiter: argument(1)?, distinct, layout: signature.result }
-            }
+            StringAgg => Summary::Concatenation {
+                value: argument(0)?,
+                delimiter: argument(1)?,
+                distinct,
+                layout: signature.result,
+            },
             PercentileCont | PercentileDisc => Summary::Percentile {
                 value: ordered_value(),
                 fraction: self.projection.add(&aggregate.args[0])?,
@@ -256,11 +259,13 @@ impl Reader for SortedReader {
             return Ok(if has_more { Some(no_rows()) } else { self.row_for_nothing.take() });
         }
         self.row_for_nothing = None;
-        let column = |&(stream, position): &(usize, usize)| self.readings[stream].results.column(position).slice(0, groups);
+        let column =
+            |&(stream, position): &(usize, usize)| self.readings[stream].results.column(position).slice(0, groups);
         self.output = block::pieces(&Batch::new(outputs.iter().map(column).collect(), groups), BATCH_BYTES);
         self.output.reverse();
         for Reading { results, .. } in &mut self.readings {
-            *results = if results.rows() == groups { no_rows() } else { results.slice(groups, results.rows() - groups) };
+            *results =
+                if results.rows() == groups { no_rows() } else { results.slice(groups, results.rows() - groups) };
         }
         Ok(self.output.pop())
     }

@@ -99,7 +99,8 @@ impl Tape {
             let rows = self.block_rows(block);
             let count = positions.iter().take_while(|&at| rows.contains(at) || *at == NOWHERE).count();
             let (here, later) = positions.split_at(count);
-            let offsets: Vec<u32> = here.iter().map(|&at| if at == NOWHERE { 0 } else { (at - rows.start) as u32 }).collect();
+            let offsets: Vec<u32> =
+                here.iter().map(|&at| if at == NOWHERE { 0 } else { (at - rows.start) as u32 }).collect();
             let valid = BooleanBuffer::collect_bool(count, |row| here[row] != NOWHERE);
             let offsets = UInt32Array::new(offsets.into(), (valid.count_set_bits() < count).then(|| valid.into()));
             parts.push(compute::take(self.block(block)?.column(column), &offsets, None)?);

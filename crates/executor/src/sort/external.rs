@@ -121,7 +121,8 @@ impl Sorter {
 
     fn gather(&mut self, batch: Batch) -> Result<()> {
         self.hold(batch);
-        let is_worth_cutting = |sorter: &Self, least: usize| sorter.limit.is_some_and(|k| sorter.rows / 2 >= k.max(least));
+        let is_worth_cutting =
+            |sorter: &Self, least: usize| sorter.limit.is_some_and(|k| sorter.rows / 2 >= k.max(least));
         if is_worth_cutting(self, BATCH_ROWS / 4) {
             self.cut_to_limit()?;
         }
@@ -140,7 +141,8 @@ impl Sorter {
     }
 
     fn may_hold_gathered(&mut self) -> Result<bool> {
-        let fits = self.bytes <= LEAST_RUN_BYTES || self.bytes <= MOST_RUN_BYTES.min(self.memory.share() / self.sharers);
+        let fits =
+            self.bytes <= LEAST_RUN_BYTES || self.bytes <= MOST_RUN_BYTES.min(self.memory.share() / self.sharers);
         Ok(fits && may_hold(&mut self.reservation, self.bytes, LEAST_RUN_BYTES)?)
     }
 
@@ -222,7 +224,8 @@ impl RunWriter {
     }
 
     fn start_run(&mut self) {
-        self.extents.push(Extent { position: self.file.as_ref().map_or(0, SpillWriter::position), ..Extent::default() });
+        self.extents
+            .push(Extent { position: self.file.as_ref().map_or(0, SpillWriter::position), ..Extent::default() });
     }
 
     fn write(&mut self, block: &Batch, memory: &Account) -> Result<()> {
@@ -330,7 +333,10 @@ impl Sorted {
         while let Some(Run { file, extent }) = self.runs.front() {
             bytes += extent.largest_block * 3 / 2;
             let floor = if readers.len() < 2 { bytes } else { LEAST_MERGE_BYTES };
-            if readers.len() == MOST_FAN_IN || bytes > room.max(floor) || !may_hold(&mut self.reservation, bytes, floor)? {
+            if readers.len() == MOST_FAN_IN
+                || bytes > room.max(floor)
+                || !may_hold(&mut self.reservation, bytes, floor)?
+            {
                 break;
             }
             readers.push(file.reader_at(extent.position).take(extent.blocks));

@@ -139,9 +139,10 @@ fn ranks(strings: &BinaryArray) -> Vec<i64> {
     let mut codes = interner.intern_all(strings);
     let distinct = 1..interner.codes() as u32;
     // Names and addresses often all start alike, and the eight bytes that are compared first should differ.
-    let shared = distinct.clone().map(|code| interner.value(code)).reduce(|prefix, value| {
-        &prefix[..prefix.iter().zip(value).take_while(|(a, b)| a == b).count()]
-    });
+    let shared = distinct
+        .clone()
+        .map(|code| interner.value(code))
+        .reduce(|prefix, value| &prefix[..prefix.iter().zip(value).take_while(|(a, b)| a == b).count()]);
     let shared = shared.map_or(0, <[u8]>::len);
     let head = |code| {
         let mut head = [0; 8];

@@ -78,7 +78,8 @@ impl PeerTracker {
             (starts[row], dense_ranks[row]) = (start, dense_rank);
         }
         let last = stretch.positions.end - 1;
-        let mut end = if last < self.peers.end { self.peers.end } else { next_peers(&mut self.cursor, stretch.tape, last)? };
+        let mut end =
+            if last < self.peers.end { self.peers.end } else { next_peers(&mut self.cursor, stretch.tape, last)? };
         (self.peers, self.dense_rank) = (start..end, dense_rank);
         for (row, position) in stretch.positions.clone().enumerate().rev() {
             ends[row] = end;
@@ -110,7 +111,10 @@ enum Edge {
     Rows(i64),
     Groups(i64),
     /// Where the sort key passes the value in column `bound`.
-    Value { key: Order, bound: usize },
+    Value {
+        key: Order,
+        bound: usize,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -122,11 +126,7 @@ pub struct FrameRule {
 
 impl FrameRule {
     /// `key` adds the window's one sort key to the tape, if the frame turns out to need it.
-    pub fn new(
-        frame: &Frame,
-        tape: &mut Projection,
-        key: impl Fn(&mut Projection) -> Result<Order>,
-    ) -> Result<Self> {
+    pub fn new(frame: &Frame, tape: &mut Projection, key: impl Fn(&mut Projection) -> Result<Order>) -> Result<Self> {
         let mut edge = |bound: &FrameBound| -> Result<Edge> {
             Ok(match (bound, frame.units) {
                 (FrameBound::Unbounded, _) => Edge::Partition,
@@ -165,7 +165,8 @@ pub struct FrameFinder {
 impl FrameFinder {
     /// Each row's frame, as up to three pieces in order: an exclusion cuts a hole in it.
     pub fn find(&mut self, stretch: &Stretch) -> Result<Vec<Spans>> {
-        let frames = Spans { starts: self.start.find(self.rule.start, stretch)?, ends: self.end.find(self.rule.end, stretch)? };
+        let frames =
+            Spans { starts: self.start.find(self.rule.start, stretch)?, ends: self.end.find(self.rule.end, stretch)? };
         if self.rule.exclusion == FrameExclusion::NoOthers {
             return Ok(vec![frames]);
         }
@@ -203,7 +204,9 @@ impl EdgeFinder {
             Edge::Rows(offset) => {
                 let offset = offset.saturating_add(self.is_end.into()) as isize;
                 let rows = stretch.positions.clone().zip(stretch.partitions.iter());
-                Ok(rows.map(|(row, Range { start, end })| row.saturating_add_signed(offset).max(start).min(end)).collect())
+                Ok(rows
+                    .map(|(row, Range { start, end })| row.saturating_add_signed(offset).max(start).min(end))
+                    .collect())
             }
             Edge::Groups(offset) => self.find_by_groups(offset.saturating_add(self.is_end.into()), stretch),
             Edge::Value { key, bound } => self.find_by_value(key, &Key::new(stretch.rows.column(bound))?, stretch),
@@ -231,7 +234,8 @@ impl EdgeFinder {
         for (row, partition) in stretch.partitions.iter().enumerate() {
             self.position = self.position.max(partition.start);
             while self.position < partition.end {
-                let (keys, rows) = self.keys.seek(stretch.tape, self.position, |block| Key::new(block.column(order.column)))?;
+                let (keys, rows) =
+                    self.keys.seek(stretch.tape, self.position, |block| Key::new(block.column(order.column)))?;
                 let ordering = keys.compare(self.position - rows.start, bounds, row, order);
                 if ordering.is_gt() || ordering.is_eq() && !self.is_end {
                     break;

@@ -38,11 +38,25 @@ enum Function {
     CumeDist,
     Ntile(Count),
     /// `default` is `None` for NULL.
-    Neighbour { value: usize, direction: isize, offset: Count, default: Option<usize> },
-    Nth { value: usize, n: Count },
-    Last { value: usize },
+    Neighbour {
+        value: usize,
+        direction: isize,
+        offset: Count,
+        default: Option<usize>,
+    },
+    Nth {
+        value: usize,
+        n: Count,
+    },
+    Last {
+        value: usize,
+    },
     Fold(Signature, Inputs),
-    Concatenation { inputs: Inputs, value: usize, delimiter: usize },
+    Concatenation {
+        inputs: Inputs,
+        value: usize,
+        delimiter: usize,
+    },
 }
 
 /// An `integer` argument. It is nearly always a constant, which need not be on the tape.
@@ -109,7 +123,8 @@ impl Call {
             let key = Order::of_keys(order_by, tape)?.first().copied();
             key.ok_or_else(|| SqlError::internal("a RANGE frame with an offset has no sort key"))
         };
-        let has_frame = matches!(call.function, Sql::FirstValue(_) | Sql::NthValue(..) | Sql::LastValue(_) | Sql::Aggregate(_));
+        let has_frame =
+            matches!(call.function, Sql::FirstValue(_) | Sql::NthValue(..) | Sql::LastValue(_) | Sql::Aggregate(_));
         let frame = has_frame.then(|| FrameRule::new(&call.frame, tape, sort_key)).transpose()?;
         Ok(Self { function, frame, result })
     }
@@ -165,9 +180,13 @@ impl Evaluation {
         let both = || peers.iter().zip(partitions.iter());
         match self.call.function {
             Function::RowNumber => Ok(self.integers(positions.clone().zip(&partitions.starts).map(place).collect())),
-            Function::Rank => Ok(self.integers(peers.starts.iter().copied().zip(&partitions.starts).map(place).collect())),
+            Function::Rank => {
+                Ok(self.integers(peers.starts.iter().copied().zip(&partitions.starts).map(place).collect()))
+            }
             Function::DenseRank => Ok(self.integers(stretch.dense_ranks.clone())),
-            Function::PercentRank => Ok(floats(both().map(|(peers, all)| fraction(peers.start - all.start, all.len() - 1)))),
+            Function::PercentRank => {
+                Ok(floats(both().map(|(peers, all)| fraction(peers.start - all.start, all.len() - 1))))
+            }
             Function::CumeDist => Ok(floats(both().map(|(peers, all)| fraction(peers.end - all.start, all.len())))),
             Function::Ntile(tiles) => ntile(tiles, stretch),
             Function::Neighbour { value, direction, offset, default } => {
@@ -214,7 +233,13 @@ fn ntile(tiles: Count, stretch: &Stretch) -> Result<ArrayRef> {
     Ok(Arc::new(Int32Array::new(values, tiles.nulls().cloned())))
 }
 
-fn neighbour(value: usize, direction: isize, offsets: &Int32Array, default: Option<usize>, stretch: &Stretch) -> Result<ArrayRef> {
+fn neighbour(
+    value: usize,
+    direction: isize,
+    offsets: &Int32Array,
+    default: Option<usize>,
+    stretch: &Stretch,
+) -> Result<ArrayRef> {
     let target = |((position, partition), &offset): ((usize, Range<usize>), &i32)| {
         let target = position.wrapping_add_signed(direction * offset as isize);
         if target.wrapping_sub(partition.start) < partition.len() { target } else { NOWHERE }

@@ -135,7 +135,8 @@ impl WindowReader {
             Bucket::Sorting(mut rows, mut sorter) => match rows.next().transpose()? {
                 Some(batch) => sorter.push(&batch).map(|()| (Some(Bucket::Sorting(rows, sorter)), None)),
                 None => {
-                    let splitter = Splitter::new(partitioning.clone(), calls.iter().map(Call::cursors).sum(), &setup.memory);
+                    let splitter =
+                        Splitter::new(partitioning.clone(), calls.iter().map(Call::cursors).sum(), &setup.memory);
                     Ok((Some(Bucket::Splitting(sorter.finish()?, splitter)), None))
                 }
             },
@@ -156,7 +157,8 @@ impl Reader for WindowReader {
         let window = &*self.window;
         if self.pass.is_none() {
             let Some(bucket) = self.bucket.take() else {
-                let sorter = Sorter::new(window.partitioning.order(), None, &window.setup.memory, window.setup.workers + 1);
+                let sorter =
+                    Sorter::new(window.partitioning.order(), None, &window.setup.memory, window.setup.workers + 1);
                 self.bucket = window.buckets.claim()?.map(|rows| Bucket::Sorting(rows, sorter));
                 return Ok(self.bucket.is_some().then(no_rows));
             };

@@ -109,7 +109,9 @@ impl<F: Fold> FrameAggregate for Sliders<F> {
             has_value.append(state.is_some());
             states.push(state.unwrap_or_else(|| self.source.fold.empty()));
         }
-        self.source.fold.finish(states, Some(NullBuffer::new(has_value.finish())).filter(|nulls| nulls.null_count() > 0))
+        self.source
+            .fold
+            .finish(states, Some(NullBuffer::new(has_value.finish())).filter(|nulls| nulls.null_count() > 0))
     }
 }
 
@@ -128,7 +130,15 @@ struct Slider<F: Fold> {
 impl<F: Fold> Slider<F> {
     fn new() -> Self {
         let (back_cursor, front_cursor) = Default::default();
-        Self { back_rows: 0..0, back: None, front_end: 0, front: Vec::new(), later: Vec::new(), back_cursor, front_cursor }
+        Self {
+            back_rows: 0..0,
+            back: None,
+            front_end: 0,
+            front: Vec::new(),
+            later: Vec::new(),
+            back_cursor,
+            front_cursor,
+        }
     }
 
     /// Moves to the frame, and merges its state into `result`.
