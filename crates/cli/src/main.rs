@@ -1,6 +1,7 @@
 //! The `ledgerline` program: every process of a cluster, and the commands that manage one.
 
 mod declare_lost;
+mod demo;
 mod down;
 mod folder;
 mod host;
@@ -62,6 +63,8 @@ enum Command {
         #[arg(long, hide = true)]
         overcommit: bool,
     },
+    /// Run a month-end close on a throwaway cluster, and kill a host in the middle of it
+    Demo(demo::Options),
     /// Let the other coordinators restart without the one on a host that is gone for good
     DeclareLost {
         /// The folder given to `up`, or to `host` on any machine that is left
@@ -111,6 +114,7 @@ fn run(command: Command) -> Result<()> {
         Command::Status { dir, json } => block_on(status::print(&dir, json)),
         Command::Down { dir } => block_on(down::down(&dir)),
         Command::Host { config, name, dir, overcommit } => block_on(host::run(&config, &name, &dir, overcommit)),
+        Command::Demo(options) => block_on(demo::run(&options)),
         Command::DeclareLost { dir, host } => block_on(declare_lost::declare_lost(&dir, &host)),
         Command::Coordinator { parent, id } => server::run_coordinator(&parent, CoordinatorId(id)),
         Command::Segment { parent, segment, slot } => server::run_segment(&parent, SegmentId(segment), Slot(slot)),
