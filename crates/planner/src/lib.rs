@@ -1,15 +1,39 @@
-//! Rewrites, join order, loci and motions.
+//! Turns what a statement computes into how and where.
+//!
+//! A plan goes through these steps, in the order in which to read them:
+//!
+//! 1. [`decorrelate`] removes the dependence of subqueries on the rows around them.
+//! 2. [`rewrite`] makes the changes that are always good, such as sinking predicates.
+//! 3. [`place`] finds, from the leaves up, the cheapest [`path`]s for each node, each with the [`locus`] of its
+//!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
+//!    Both go by [`estimate`] and [`cost`].
+//! 4. [`finish`] turns the best path into a physical plan, and [`runtime_filter`] wires joins to scans.
+
+mod cost;
+mod dataflow;
+mod decorrelate;
+mod estimate;
+mod explain;
+mod finish;
+mod join;
+mod locus;
+mod path;
+mod place;
+mod rewrite;
+mod runtime_filter;
+mod scalar;
+mod validate;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::statistics::TableStatistics;
-use model::{Result, SegmentId, Site, StorageId};
+use model::{Result, SegmentId, StorageId};
 use plan::Columns;
 use plan::logical::Query;
-use plan::physical::{NodeMetrics, Plan};
+use plan::physical::Plan;
 
-// ---- The agreed interface. Move each item to the module that implements it. ----
+pub use explain::explain;
 
 pub struct Environment<'a> {
     pub segments: u16,
@@ -45,11 +69,15 @@ pub struct Planned {
     pub columns: Columns,
 }
 
-pub fn plan(_query: Query, _environment: &Environment) -> Result<Planned> {
-    todo!()
-}
-
-/// EXPLAIN's lines; EXPLAIN ANALYZE's if there are `actuals`.
-pub fn explain(_planned: &Planned, _costs: bool, _actuals: Option<&[(Site, Vec<NodeMetrics>)]>) -> Vec<String> {
-    todo!()
+pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
+    let Query { root, outputs, mut columns } = query;
+    let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
+    let root = decorrelate::decorrelate(root, &mut columns)?;
+    let root = rewrite::rewrite(root, &scalar::ids(&outputs), &mut columns, environment.context);
+    let path = place::place(root, &outputs, &mut columns, environment)?;
+    let plan = finish::finish(&path, outputs, environment)?;
+    if cfg!(debug_assertions) {
+        validate::validate(&plan)?;
+    }
+    Ok(Planned { plan, columns })
 }

@@ -1,0 +1,120 @@
+//! What operators cost, in nanoseconds on the busiest site.
+//!
+//! Counting the busiest site, and not the sum, makes one formula serve every cluster size: work that is spread is
+//! divided by the number of segments, while work that is gathered or repeated on every segment is not.
+
+/// The rows that one site handles.
+#[derive(Clone, Copy, Debug)]
+pub struct Flow {
+    pub rows: f64,
+    /// Bytes a row.
+    pub width: f64,
+}
+
+/// What one operator can count on holding while other queries run. Beyond it, it spills.
+const MEMORY_BYTES: f64 = 32e6;
+/// A partial aggregate that would outgrow this starts again, and so hardly reduces.
+const PARTIAL_BYTES: f64 = 12e6;
+/// A table that is no larger is read without waiting for memory.
+const CACHE_BYTES: f64 = 256e3;
+/// What a hash table adds to each row.
+const ENTRY_BYTES: f64 = 12.0;
+/// Memory that one query holds is memory that makes another spill or wait.
+const HOLD_PER_BYTE: f64 = 0.3;
+const SPILL_PER_BYTE: f64 = 1.5;
+const MOTION_START: f64 = 200e3;
+const STREAM_START: f64 = 15e3;
+
+impl Flow {
+    fn bytes(self) -> f64 {
+        self.rows * self.width
+    }
+
+    fn table_bytes(self) -> f64 {
+        self.rows * (self.width + ENTRY_BYTES)
+    }
+
+    #[must_use]
+    pub fn times(self, factor: f64) -> Flow {
+        Flow { rows: self.rows * factor, ..self }
+    }
+}
+
+/// The wait for one random access to a table of this size.
+fn cache_miss(bytes: f64) -> f64 {
+    (1.5 * (bytes / CACHE_BYTES).max(1.0).log2()).min(15.0)
+}
+
+/// The fraction of a table of this size that does not stay in memory.
+fn spilled(bytes: f64) -> f64 {
+    (1.0 - MEMORY_BYTES / bytes.max(1.0)).max(0.0)
+}
+
+pub fn scan(read: Flow) -> f64 {
+    20e3 + read.rows * (0.2 + 0.15 * read.width)
+}
+
+/// Evaluating expressions with so many nodes in all.
+pub fn evaluate(rows: f64, nodes: usize) -> f64 {
+    rows * 0.5 * nodes as f64
+}
+
+/// Copying the chosen rows of a batch.
+pub fn copy(rows: Flow) -> f64 {
+    0.2 * rows.bytes()
+}
+
+/// `streams` is the number of peers that the busiest site talks to.
+pub fn motion(sent: Flow, received: Flow, streams: f64) -> f64 {
+    MOTION_START
+        + STREAM_START * streams
+        + sent.rows * (8.0 + 0.6 * sent.width)
+        + received.rows * (1.0 + 0.5 * received.width)
+}
+
+/// Building a hash table and looking rows up in it.
+pub fn hash_join(build: Flow, probe: Flow) -> f64 {
+    let bytes = build.table_bytes();
+    let miss = cache_miss(bytes);
+    let spill = spilled(bytes) * (SPILL_PER_BYTE * (build.bytes() + probe.bytes()) + 8.0 * (build.rows + probe.rows));
+    build.rows * (8.0 + miss) + (HOLD_PER_BYTE + 0.2) * bytes + probe.rows * (2.0 + miss) + spill
+}
+
+/// Fetching the build side's columns for so many matches.
+pub fn matches(pairs: f64, build: Flow) -> f64 {
+    pairs * (1.0 + 0.2 * build.width + 0.5 * cache_miss(build.bytes()))
+}
+
+/// Testing rows against a run-time filter.
+pub fn runtime_filter(rows: f64) -> f64 {
+    1.5 * rows
+}
+
+pub fn aggregate(input: Flow, groups: Flow) -> f64 {
+    let bytes = groups.table_bytes();
+    let spill = spilled(bytes) * SPILL_PER_BYTE * input.table_bytes();
+    input.rows * (2.0 + 0.15 * input.width + 1.5 * cache_miss(bytes))
+        + groups.rows * 10.0
+        + HOLD_PER_BYTE * bytes
+        + spill
+}
+
+pub fn fits_partial_aggregate(groups: Flow) -> bool {
+    groups.table_bytes() <= PARTIAL_BYTES
+}
+
+pub fn sort(input: Flow) -> f64 {
+    input.rows * (2.0 * input.rows.max(2.0).log2() + 0.5 * input.width) + keep(input)
+}
+
+/// Holding rows until they are read again.
+pub fn keep(rows: Flow) -> f64 {
+    rows.bytes() * (HOLD_PER_BYTE + SPILL_PER_BYTE * spilled(rows.bytes()))
+}
+
+pub fn write(rows: Flow) -> f64 {
+    rows.rows * (10.0 + 3.0 * rows.width)
+}
+
+/// Roughly what each row of a result will still cost, for comparing plans that yield different numbers of them.
+pub const ROW_AHEAD: f64 = 15.0;

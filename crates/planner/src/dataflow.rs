@@ -1,0 +1,80 @@
+//! Which columns each physical operator has to offer, and which it reads from its inputs.
+
+use expr::{Column, Expr};
+use plan::physical::{JoinKind, Operator, Routing};
+
+use crate::scalar::{ColumnSet, columns_of};
+
+/// `ClientData` is missing here: its two columns are whichever its node lists.
+pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
+    fn firsts<T>(pairs: &[(Column, T)]) -> Vec<Column> {
+        pairs.iter().map(|(column, _)| *column).collect()
+    }
+    let extended = |added: Vec<Column>| [inputs[0], &added].concat();
+    match operator {
+        Operator::Scan(scan) => firsts(&scan.columns),
+        Operator::ClientData => Vec::new(),
+        Operator::ParseCopy(copy) => firsts(&copy.columns),
+        Operator::CteScan { columns, .. } => firsts(columns),
+        Operator::Values { columns, .. } | Operator::UnionAll { columns } | Operator::Recursive { columns, .. } => {
+            columns.clone()
+        }
+        Operator::Aggregate { keys, aggregates, .. } => [keys.clone(), firsts(aggregates)].concat(),
+        Operator::Series { series, .. } => extended(vec![series.column]),
+        Operator::Project(exprs) => extended(firsts(exprs)),
+        Operator::Window(window) => extended(firsts(&window.calls)),
+        Operator::Join(join) => match join.kind {
+            JoinKind::LeftSemi | JoinKind::LeftAnti => inputs[0].to_vec(),
+            JoinKind::RightSemi | JoinKind::RightAnti => inputs[1].to_vec(),
+            JoinKind::Mark(mark) => extended(vec![mark]),
+            _ => inputs.concat(),
+        },
+        Operator::With { .. } => inputs[1].to_vec(),
+        Operator::Filter(_)
+        | Operator::Sort { .. }
+        | Operator::Limit { .. }
+        | Operator::Motion(_)
+        | Operator::OnlyOn(_)
+        | Operator::Delete { .. }
+        | Operator::Insert { .. } => inputs[0].to_vec(),
+    }
+}
+
+/// The columns that it names. Those that it takes by position are not among them.
+pub fn read(operator: &Operator) -> ColumnSet {
+    match operator {
+        Operator::Series { series, .. } => columns_of([&series.start, &series.stop, &series.step]),
+        Operator::Filter(predicate) => predicate.columns(),
+        Operator::Project(exprs) => columns_of(exprs.iter().map(|(_, expr)| expr)),
+        Operator::Join(join) => {
+            columns_of(join.keys.iter().flat_map(|key| [&key.probe, &key.build]).chain(&join.residual))
+        }
+        Operator::Aggregate { keys, aggregates, .. } => {
+            let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()).flat_map(Expr::columns);
+            keys.iter().map(|key| key.id).chain(arguments).collect()
+        }
+        Operator::Window(window) => columns_of(window.exprs()),
+        Operator::Sort { keys, .. } => columns_of(keys.iter().map(|key| &key.expr)),
+        Operator::Motion(motion) => match &motion.routing {
+            Routing::Gather { merge } => columns_of(merge.iter().map(|key| &key.expr)),
+            Routing::Redistribute { keys, .. } => columns_of(keys),
+            Routing::Explicit(column) => [column.id].into(),
+            Routing::Broadcast | Routing::Deal => ColumnSet::new(),
+        },
+        Operator::Delete { row_id, .. } => [row_id.id].into(),
+        Operator::Insert { values, checks, .. } => {
+            let checked = checks.iter().flat_map(|check| check.violated.columns());
+            values.iter().map(|(_, column)| column.id).chain(checked).collect()
+        }
+        Operator::Scan(_)
+        | Operator::Values { .. }
+        | Operator::ClientData
+        | Operator::ParseCopy(_)
+        | Operator::Limit { .. }
+        | Operator::UnionAll { .. }
+        | Operator::With { .. }
+        | Operator::CteScan { .. }
+        | Operator::Recursive { .. }
+        | Operator::OnlyOn(_) => ColumnSet::new(),
+    }
+}

@@ -1,0 +1,268 @@
+//! How many rows each step yields, and what their columns look like.
+//!
+//! A [`Profile`] starts from a table's statistics and is carried up the plan, so that ranges and frequent values
+//! are still known on intermediate results. Columns are taken to be independent, except that columns of one table
+//! cannot together have more values than that table has rows.
+//!
+//! Invariant: no answer depends on anything here.
+
+mod selectivity;
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use expr::{Column, ColumnId, Expr};
+use model::statistics::ColumnStatistics;
+use model::{Interval, Layout, Type, Value};
+
+use crate::scalar::widened_column;
+
+#[derive(Clone, Debug)]
+pub struct Profile {
+    pub rows: f64,
+    pub columns: BTreeMap<ColumnId, ColumnProfile>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ColumnProfile {
+    pub distinct: f64,
+    /// How many values the distinct ones are drawn from. Only a predicate on this very column makes it smaller, so
+    /// `distinct / domain` is the share of a foreign key's rows that still find a match.
+    pub domain: f64,
+    pub null_fraction: f64,
+    /// The least and greatest value, as [`position`]s.
+    pub range: Option<(f64, f64)>,
+    pub width: f64,
+    pub frequent: Rc<[(Value, f64)]>,
+    pub clustering: f64,
+    pub origin: Origin,
+}
+
+/// The table, or other source of rows, that a column came from.
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    /// One of its columns, which stands for it.
+    pub id: ColumnId,
+    pub stored_rows: f64,
+    /// Those of its rows that are left.
+    pub rows: f64,
+}
+
+impl Origin {
+    pub fn new(id: ColumnId, rows: f64) -> Self {
+        Self { id, stored_rows: rows, rows }
+    }
+}
+
+impl ColumnProfile {
+    /// A column of which nothing is known: its values are taken to differ.
+    pub fn unknown(ty: Type, origin: Origin) -> Self {
+        let distinct = if ty == Type::Bool { origin.rows.min(2.0) } else { origin.rows };
+        Self {
+            distinct,
+            domain: distinct,
+            null_fraction: 0.0,
+            range: None,
+            width: default_width(ty),
+            frequent: Rc::new([]),
+            clustering: 0.0,
+            origin,
+        }
+    }
+
+    pub fn stored(statistics: &ColumnStatistics, ty: Type, origin: Origin) -> Self {
+        let distinct = statistics.distinct.min(origin.rows).max(1.0);
+        Self {
+            distinct,
+            domain: distinct,
+            null_fraction: statistics.null_fraction,
+            range: position(&statistics.min, ty).zip(position(&statistics.max, ty)),
+            width: ty.layout().width().map_or(statistics.width.max(1.0), |width| width as f64),
+            frequent: statistics.frequent.as_slice().into(),
+            clustering: statistics.clustering,
+            origin,
+        }
+    }
+
+    /// The values, NULL among them, that each hold more than this fraction of the rows.
+    pub fn values_above(&self, fraction: f64) -> impl Iterator<Item = (&Value, f64)> {
+        let frequent = self.frequent.iter().map(|(value, share)| (value, *share));
+        frequent.chain([(&Value::Null, self.null_fraction)]).filter(move |(_, share)| *share > fraction)
+    }
+
+    /// The fraction of the rows that the commonest value holds.
+    pub fn largest_share(&self) -> f64 {
+        self.values_above(0.0).map(|(_, share)| share).fold(1.0 / self.distinct, f64::max)
+    }
+}
+
+impl Profile {
+    pub fn unknown(columns: &[Column], rows: f64) -> Self {
+        let mut profile = Self { rows: rows.max(1.0), columns: BTreeMap::new() };
+        profile.add_unknown(columns.iter().copied());
+        profile
+    }
+
+    pub fn add_unknown(&mut self, columns: impl IntoIterator<Item = Column>) {
+        for column in columns {
+            self.columns.insert(column.id, ColumnProfile::unknown(column.ty, Origin::new(column.id, self.rows)));
+        }
+    }
+
+    pub fn width(&self) -> f64 {
+        self.columns.values().map(|column| column.width).sum()
+    }
+
+    pub fn width_of(&self, columns: impl IntoIterator<Item = ColumnId>) -> f64 {
+        columns.into_iter().filter_map(|id| self.columns.get(&id)).map(|column| column.width).sum()
+    }
+
+    pub fn of(&self, expr: &Expr) -> ColumnProfile {
+        if let Some(known) = widened_column(expr).and_then(|column| self.columns.get(&column.id)) {
+            return known.clone();
+        }
+        if let Expr::Cast { input, to, .. } = expr {
+            return ColumnProfile { frequent: Rc::new([]), width: default_width(*to), ..self.of(input) };
+        }
+        let inputs: Vec<&ColumnProfile> = expr.columns().iter().filter_map(|id| self.columns.get(id)).collect();
+        let origin = match inputs.as_slice() {
+            [first, rest @ ..] if rest.iter().all(|other| other.origin.id == first.origin.id) => first.origin,
+            _ => Origin::new(ColumnId(u32::MAX), self.rows),
+        };
+        let mut profile = ColumnProfile::unknown(expr.ty(), origin);
+        if !expr.is_volatile() {
+            let cap = self.most_values(expr).unwrap_or(f64::MAX).min(profile.distinct).max(1.0);
+            profile.distinct = inputs.iter().map(|input| input.distinct).product::<f64>().min(cap);
+            profile.domain = inputs.iter().map(|input| input.domain).product::<f64>().min(cap);
+        }
+        match expr {
+            Expr::Literal(Value::Null, _) => profile.null_fraction = 1.0,
+            Expr::Literal(value, ty) => {
+                profile.range = position(value, *ty).map(|only| (only, only));
+                profile.frequent = Rc::new([(value.clone(), 1.0)]);
+            }
+            _ => {}
+        }
+        profile
+    }
+
+    /// A bound on the number of an expression's values that follows from its form.
+    fn most_values(&self, expr: &Expr) -> Option<f64> {
+        match expr {
+            Expr::Case { branches, otherwise } => {
+                Some(branches.iter().map(|(_, then)| then).chain([&**otherwise]).map(|arm| self.of(arm).distinct).sum())
+            }
+            Expr::Call { name, args, ty } => match (name.as_str(), args.as_slice()) {
+                ("%" | "mod", [_, Expr::Literal(Value::Int(modulus), _)]) if ty.is_integer() => {
+                    Some(modulus.abs() as f64)
+                }
+                ("/", [dividend, Expr::Literal(Value::Int(divisor), _)]) if ty.is_integer() => {
+                    Some(self.of(dividend).distinct / (divisor.abs() as f64).max(1.0) + 1.0)
+                }
+                ("extract" | "date_part" | "date_trunc", [Expr::Literal(Value::Text(field), _), time, ..]) => {
+                    let (days, cycle) = match field.to_lowercase().as_str() {
+                        "year" | "isoyear" => (365.0, f64::MAX),
+                        "quarter" => (91.0, 4.0),
+                        "month" => (30.0, 12.0),
+                        "week" => (7.0, 53.0),
+                        "day" => (1.0, 31.0),
+                        "dow" | "isodow" => (1.0, 7.0),
+                        "hour" => (1.0 / 24.0, 24.0),
+                        _ => return None,
+                    };
+                    let span = self.of(time).range.map_or(3650.0, |(low, high)| high - low);
+                    Some((span / days + 1.0).min(if name == "date_trunc" { f64::MAX } else { cycle }))
+                }
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    pub fn project(&self, exprs: &[(Column, Expr)]) -> Profile {
+        Profile { rows: self.rows, columns: exprs.iter().map(|(column, expr)| (column.id, self.of(expr))).collect() }
+    }
+
+    /// Changes the number of rows without regard to their values.
+    pub fn resize(&mut self, rows: f64) {
+        let rows = rows.max(1.0);
+        for column in self.columns.values_mut() {
+            column.distinct = surviving(column.distinct, self.rows, rows);
+            column.origin.rows = surviving(column.origin.rows, self.rows, rows);
+        }
+        self.rows = rows;
+    }
+
+    /// The result of grouping by these keys, without the aggregates.
+    pub fn group(&self, keys: &[Column]) -> Profile {
+        let mut columns: BTreeMap<_, _> = keys.iter().map(|key| (key.id, self.of(&(*key).into()))).collect();
+        let rows = combinations(columns.values(), self.rows);
+        for column in columns.values_mut() {
+            // However common a value was, it is now in no more rows than the other keys have combinations.
+            let most = (1.0 / column.distinct).max(keys.len().saturating_sub(1) as f64 / rows.sqrt()).min(1.0);
+            column.null_fraction = column.null_fraction.min(most);
+            column.frequent = Rc::new([]);
+            column.distinct = column.distinct.min(rows);
+            column.origin.rows = column.origin.rows.min(rows);
+        }
+        Profile { rows, columns }
+    }
+}
+
+/// How many combinations of these columns' values are found in so many rows.
+pub fn combinations<'a>(columns: impl IntoIterator<Item = &'a ColumnProfile>, rows: f64) -> f64 {
+    let mut origins: Vec<(Origin, f64)> = Vec::new();
+    let mut largest: f64 = 1.0;
+    for column in columns {
+        largest = largest.max(column.distinct);
+        match origins.iter_mut().find(|(origin, _)| origin.id == column.origin.id) {
+            Some((_, values)) => *values *= column.distinct,
+            None => origins.push((column.origin, column.distinct)),
+        }
+    }
+    let possible: f64 = origins.iter().map(|(origin, values)| values.min(origin.rows)).product();
+    drawn(possible, rows).max(largest).min(rows).max(1.0)
+}
+
+/// How many of so many equally likely values turn up in so many draws.
+pub fn drawn(values: f64, draws: f64) -> f64 {
+    let values = values.min(1e30);
+    -values * (-draws / values).exp_m1()
+}
+
+/// How many of a column's values are left when its rows are thinned at random.
+pub fn surviving(distinct: f64, rows_before: f64, rows_after: f64) -> f64 {
+    if rows_after >= rows_before {
+        return distinct;
+    }
+    let all_lost = (1.0 - rows_after / rows_before).powf((rows_before / distinct).max(1.0));
+    (distinct * (1.0 - all_lost)).max(1.0)
+}
+
+/// Where a value lies on a line that casts do not disturb: numbers at their value, and times in days.
+pub fn position(value: &Value, ty: Type) -> Option<f64> {
+    match value {
+        Value::Int(units) => Some(*units as f64 * step(ty)),
+        Value::Float(number) => number.is_finite().then_some(*number),
+        Value::Numeric(number) => Some(number.mantissa as f64 / 10f64.powi(number.scale.into())),
+        Value::Interval(interval) => Some(interval.comparable() as f64 / Interval::MICROS_PER_DAY as f64),
+        _ => None,
+    }
+}
+
+/// The distance between the [`position`]s of neighbouring values.
+fn step(ty: Type) -> f64 {
+    match ty {
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Date => 1.0,
+        Type::Decimal { scale, .. } => 0.1f64.powi(scale.into()),
+        Type::Time | Type::Timestamp | Type::TimestampTz => 1.0 / Interval::MICROS_PER_DAY as f64,
+        _ => 0.0,
+    }
+}
+
+fn default_width(ty: Type) -> f64 {
+    match ty.layout() {
+        Layout::Bool => 1.0,
+        layout => layout.width().unwrap_or(20) as f64,
+    }
+}

@@ -1,0 +1,267 @@
+//! EXPLAIN, in the style of Greenplum.
+//!
+//! A join's first input is its probe side and its second the build side, which runs first. A motion heads the stage
+//! that sends through it.
+
+use std::collections::HashMap;
+
+use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
+use itertools::Itertools;
+use model::Site;
+use plan::physical::{Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, Routing, Scan};
+use plan::{Window, WindowFunction};
+
+use crate::Planned;
+use crate::finish::input_gang;
+
+/// EXPLAIN's lines; EXPLAIN ANALYZE's if there are `actuals`.
+pub fn explain(planned: &Planned, costs: bool, actuals: Option<&[(Site, Vec<NodeMetrics>)]>) -> Vec<String> {
+    let by_node = |actuals: &'_ [(Site, Vec<NodeMetrics>)]| {
+        let all = actuals.iter().flat_map(|(site, nodes)| nodes.iter().map(|node| (node.node, (*site, node.clone()))));
+        all.into_group_map()
+    };
+    let mut writer = Writer { planned, costs, actuals: actuals.map(by_node), lines: Vec::new() };
+    writer.node(&planned.plan.root, Gang::Coordinator, 0);
+    if costs {
+        writer.lines.push(format!("Estimated processor time: {}", milliseconds(planned.plan.cost)));
+    }
+    writer.lines
+}
+
+struct Writer<'a> {
+    planned: &'a Planned,
+    costs: bool,
+    actuals: Option<HashMap<NodeId, Vec<(Site, NodeMetrics)>>>,
+    lines: Vec<String>,
+}
+
+/// A node's heading, and the labelled lines beneath it. An empty one is left out.
+type Description = (String, Vec<(&'static str, String)>);
+
+impl Writer<'_> {
+    fn node(&mut self, node: &Node, gang: Gang, depth: usize) {
+        let (mut heading, mut details) = self.describe(node, gang);
+        if self.costs {
+            heading += &format!("  (rows={:.0})", node.estimated_rows);
+        }
+        if let Some(actuals) = &self.actuals {
+            match actuals.get(&node.id) {
+                Some(sites) => {
+                    heading += &format!("  (actual rows={})", sites.iter().map(|(_, node)| node.rows).sum::<u64>());
+                    details.push(("Actual", summarise(sites, gang, self.sites(gang))));
+                }
+                None => heading += "  (never executed)",
+            }
+        }
+        let arrow = if depth == 0 { String::new() } else { format!("{}->  ", " ".repeat(6 * depth - 4)) };
+        self.lines.push(format!("{arrow}{heading}"));
+        for (label, text) in details.into_iter().filter(|(_, text)| !text.is_empty()) {
+            self.lines.push(format!("{}{label}: {text}", " ".repeat(arrow.len() + 2)));
+        }
+        for (position, input) in node.inputs.iter().enumerate() {
+            self.node(input, input_gang(&node.operator, position, gang), depth + 1);
+        }
+    }
+
+    fn describe(&self, node: &Node, gang: Gang) -> Description {
+        let plain = |heading: &str| (heading.to_owned(), Vec::new());
+        let with = |heading: &str, label, text| (heading.to_owned(), vec![(label, text)]);
+        let number = |number: Option<u64>| number.map(|number| number.to_string()).unwrap_or_default();
+        match &node.operator {
+            Operator::Scan(scan) => self.scan(scan),
+            Operator::Values { rows, .. } => {
+                plain(&format!("Values ({} {})", rows.len(), if rows.len() == 1 { "row" } else { "rows" }))
+            }
+            Operator::ClientData => plain("Client Data"),
+            Operator::ParseCopy(_) => plain("Parse Copy"),
+            Operator::Series { series, split } => {
+                let heading = if *split { "Split Series" } else { "Series" };
+                with(heading, "Range", self.list([&series.start, &series.stop, &series.step]))
+            }
+            Operator::Filter(predicate) => with("Filter", "Condition", self.sql(predicate)),
+            Operator::Project(exprs) => with("Project", "Computes", self.list(exprs.iter().map(|(_, expr)| expr))),
+            Operator::Join(join) => self.join(join),
+            Operator::Aggregate { keys, aggregates, partial } => {
+                let calls = aggregates.iter().map(|(_, aggregate)| self.aggregate(aggregate)).join(", ");
+                let heading = if *partial { "Partial Aggregate" } else { "Aggregate" };
+                (heading.to_owned(), vec![("Group Key", self.names(keys)), ("Computes", calls)])
+            }
+            Operator::Window(window) => self.window(window),
+            Operator::Sort { keys, limit } => {
+                ("Sort".to_owned(), vec![("Sort Key", self.order(keys)), ("Top", number(*limit))])
+            }
+            Operator::Limit { offset, limit } => {
+                let offset = number(Some(*offset).filter(|offset| *offset > 0));
+                ("Limit".to_owned(), vec![("Offset", offset), ("Rows", number(*limit))])
+            }
+            Operator::UnionAll { .. } => plain("Append"),
+            Operator::With { cte, sites } => plain(&format!("With cte{} kept on {}", cte.0, place(*sites))),
+            Operator::CteScan { cte, .. } => plain(&format!("CTE Scan on cte{}", cte.0)),
+            Operator::Recursive { cte, distinct, .. } => {
+                plain(&format!("Recursive Union{} cte{}", if *distinct { "" } else { " All" }, cte.0))
+            }
+            Operator::Motion(motion) => self.motion(motion, gang),
+            Operator::OnlyOn(segment) => plain(&format!("Only on segment {segment}")),
+            Operator::Delete { table, .. } => plain(&format!("Delete on {}", table.name)),
+            Operator::Insert { table, .. } => plain(&format!("Insert on {}", table.name)),
+        }
+    }
+
+    fn scan(&self, scan: &Scan) -> Description {
+        let alias = if scan.alias == scan.table.name { String::new() } else { format!(" {}", scan.alias) };
+        let filters = scan.filters.iter().map(|filter| self.sql(filter)).join(" AND ");
+        let name = |id| self.planned.columns.name(id);
+        let runtime =
+            scan.runtime_filters.iter().map(|(id, column)| format!("{} in rf{}", name(*column), id.0)).join(", ");
+        (format!("Scan on {}{alias}", scan.table.name), vec![("Filter", filters), ("Runtime Filter", runtime)])
+    }
+
+    fn join(&self, join: &Join) -> Description {
+        let kind = match join.kind {
+            JoinKind::Inner => "",
+            JoinKind::Left => " Left",
+            JoinKind::Right => " Right",
+            JoinKind::Full => " Full",
+            JoinKind::LeftSemi => " Semi",
+            JoinKind::LeftAnti => " Anti",
+            JoinKind::RightSemi => " Right Semi",
+            JoinKind::RightAnti => " Right Anti",
+            JoinKind::Single => " Single",
+            JoinKind::Mark(_) => " Mark",
+        };
+        let mut keys = join.keys.iter().map(|key| {
+            let operator = if key.nulls_equal { "IS NOT DISTINCT FROM" } else { "=" };
+            format!("{} {operator} {}", self.sql(&key.probe), self.sql(&key.build))
+        });
+        let mut filters = join.runtime_filters.iter().map(|filter| {
+            let exchanged = if filter.exchange.is_some() { " (exchanged)" } else { "" };
+            format!("rf{} from {}{exchanged}", filter.id.0, self.sql(&join.keys[filter.key].build))
+        });
+        let method = if join.keys.is_empty() { "Nested Loop" } else { "Hash" };
+        let details = vec![
+            ("Hash Cond", keys.join(" AND ")),
+            ("Join Filter", self.list(&join.residual)),
+            ("Builds", filters.join(", ")),
+        ];
+        (format!("{method}{kind} Join"), details)
+    }
+
+    fn window(&self, window: &Window) -> Description {
+        let mut calls = window.calls.iter().map(|(column, call)| match &call.function {
+            WindowFunction::Aggregate(aggregate) => self.aggregate(aggregate),
+            _ => self.names(&[*column]),
+        });
+        let (partition, order) = (self.list(&window.partition_by), self.order(&window.order_by));
+        ("Window".to_owned(), vec![("Partition By", partition), ("Order By", order), ("Computes", calls.join(", "))])
+    }
+
+    fn motion(&self, motion: &Motion, receivers: Gang) -> Description {
+        let (name, details) = match &motion.routing {
+            Routing::Gather { merge } => ("Gather", vec![("Merge Key", self.order(merge))]),
+            Routing::Broadcast => ("Broadcast", Vec::new()),
+            Routing::Redistribute { keys, hot } => {
+                let hot = match hot {
+                    HotKeys::None => String::new(),
+                    HotKeys::Stay(hashes) => format!("{} left in place", hashes.len()),
+                    HotKeys::Broadcast(hashes) => format!("{} broadcast", hashes.len()),
+                };
+                ("Redistribute", vec![("Hash Key", self.list(keys)), ("Hot Keys", hot)])
+            }
+            Routing::Deal => ("Redistribute", vec![("Hash Key", "none, dealt evenly".to_owned())]),
+            Routing::Explicit(_) => ("Explicit Redistribute", Vec::new()),
+        };
+        let (senders, receivers) = (self.sites(motion.senders), self.sites(receivers));
+        (format!("{name} Motion {senders}:{receivers}  (stage {} on {})", motion.id, place(motion.senders)), details)
+    }
+
+    fn aggregate(&self, aggregate: &Aggregate) -> String {
+        let name = match aggregate.function {
+            AggregateFunction::Count => "count",
+            AggregateFunction::Sum => "sum",
+            AggregateFunction::Min => "min",
+            AggregateFunction::Max => "max",
+            AggregateFunction::AnyValue => "any_value",
+            AggregateFunction::BitAnd => "bit_and",
+            AggregateFunction::BitOr => "bit_or",
+            AggregateFunction::StringAgg => "string_agg",
+            AggregateFunction::PercentileCont => "percentile_cont",
+            AggregateFunction::PercentileDisc => "percentile_disc",
+            AggregateFunction::Mode => "mode",
+        };
+        let mut inside = if aggregate.distinct { "DISTINCT ".to_owned() } else { String::new() };
+        inside +=
+            &if aggregate.args.is_empty() && name == "count" { "*".to_owned() } else { self.list(&aggregate.args) };
+        if !aggregate.order_by.is_empty() {
+            inside += &format!(" ORDER BY {}", self.order(&aggregate.order_by));
+        }
+        let filter = aggregate.filter.as_ref().map(|filter| format!(" FILTER (WHERE {})", self.sql(filter)));
+        format!("{name}({}){}", inside.trim_start(), filter.unwrap_or_default())
+    }
+
+    fn sites(&self, gang: Gang) -> u16 {
+        if gang == Gang::All { self.planned.plan.segments } else { 1 }
+    }
+
+    fn sql(&self, expr: &Expr) -> String {
+        expr.to_sql(&|id| self.planned.columns.name(id).to_owned())
+    }
+
+    fn list<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> String {
+        exprs.into_iter().map(|expr| self.sql(expr)).join(", ")
+    }
+
+    fn names(&self, columns: &[Column]) -> String {
+        columns.iter().map(|column| self.planned.columns.name(column.id)).join(", ")
+    }
+
+    fn order(&self, keys: &[SortKey]) -> String {
+        let direction = |key: &SortKey| match (key.descending, key.nulls_first) {
+            (false, false) => "",
+            (false, true) => " NULLS FIRST",
+            (true, true) => " DESC",
+            (true, false) => " DESC NULLS LAST",
+        };
+        keys.iter().map(|key| format!("{}{}", self.sql(&key.expr), direction(key))).join(", ")
+    }
+}
+
+fn place(gang: Gang) -> String {
+    match gang {
+        Gang::Coordinator => "the coordinator".to_owned(),
+        Gang::One(segment) => format!("segment {segment}"),
+        Gang::All => "all segments".to_owned(),
+    }
+}
+
+/// The mean and the worst over the `count` sites that ran a node.
+fn summarise(sites: &[(Site, NodeMetrics)], gang: Gang, count: u16) -> String {
+    let mean = |measure: fn(&NodeMetrics) -> u64| {
+        sites.iter().map(|(_, node)| measure(node)).sum::<u64>() as f64 / f64::from(count)
+    };
+    let worst = |measure: fn(&NodeMetrics) -> u64| sites.iter().map(|(_, node)| measure(node)).max().unwrap_or(0);
+    let mut parts = Vec::new();
+    let (mean_time, worst_time) = (mean(|node| node.busy_nanos), worst(|node| node.busy_nanos) as f64);
+    match sites.iter().max_by_key(|(_, node)| node.rows) {
+        Some((site, most)) if gang == Gang::All => {
+            parts.push(format!("rows avg {:.0} max {} ({site})", mean(|node| node.rows), most.rows));
+            parts.push(format!("time avg {} max {}", milliseconds(mean_time), milliseconds(worst_time)));
+        }
+        _ => parts.push(format!("time {}", milliseconds(worst_time))),
+    }
+    let (memory, spilled) = (worst(|node| node.peak_memory_bytes), worst(|node| node.spilled_bytes));
+    if memory > 0 {
+        parts.push(format!("peak memory {} kB", memory.div_ceil(1024)));
+    }
+    if spilled > 0 {
+        parts.push(format!(
+            "spill avg {:.0} kB max {} kB",
+            mean(|node| node.spilled_bytes) / 1024.0,
+            spilled.div_ceil(1024)
+        ));
+    }
+    parts.join("; ")
+}
+
+fn milliseconds(nanos: f64) -> String {
+    format!("{:.1} ms", nanos / 1e6)
+}

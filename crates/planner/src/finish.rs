@@ -1,0 +1,97 @@
+//! Turns the chosen path into a physical plan: numbers its nodes and motions, and lets each node output only the
+//! columns that something above it reads.
+
+use expr::Column;
+use itertools::Itertools;
+use model::{MotionId, Result, SqlError, SqlState};
+use plan::physical::{Gang, Node, NodeId, Operator, Plan};
+
+use crate::path::Path;
+use crate::scalar::{columns_of, ids};
+use crate::{Environment, dataflow, runtime_filter};
+
+pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<Plan> {
+    let mut finisher = Finisher { segments: environment.segments, nodes: 0, motions: MotionIds::default(), cost: 0.0 };
+    let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
+    runtime_filter::connect(&mut root, &mut finisher.motions)?;
+    Ok(Plan { root, segments: environment.segments, cost: finisher.cost })
+}
+
+/// The sites that run one of an operator's inputs, given those that run the operator.
+pub fn input_gang(operator: &Operator, position: usize, gang: Gang) -> Gang {
+    match operator {
+        Operator::Motion(motion) => motion.senders,
+        Operator::With { sites, .. } if position == 0 => *sites,
+        _ => gang,
+    }
+}
+
+#[derive(Default)]
+pub struct MotionIds(u16);
+
+impl MotionIds {
+    pub fn take(&mut self) -> Result<MotionId> {
+        let too_many = || SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "statement needs too many motions");
+        self.0 = self.0.checked_add(1).ok_or_else(too_many)?;
+        Ok(MotionId(self.0))
+    }
+}
+
+struct Finisher {
+    segments: u16,
+    nodes: u32,
+    motions: MotionIds,
+    cost: f64,
+}
+
+impl Finisher {
+    fn node(&mut self, path: &Path, columns: Vec<Column>, gang: Gang) -> Result<Node> {
+        let sites = |gang: Gang| if gang == Gang::All { f64::from(self.segments) } else { 1.0 };
+        let estimated_rows = if path.locus.sites.has_copies() { path.rows * sites(gang) } else { path.rows };
+        let mut wanted = ids(&columns);
+        if wanted.len() < columns.len() && !matches!(path.operator, Operator::Project(_)) {
+            // Only a projection may output a column twice.
+            let (id, input) = (self.node_id(), self.node(path, columns.iter().copied().unique().collect(), gang)?);
+            return Ok(Node {
+                id,
+                operator: Operator::Project(Vec::new()),
+                inputs: vec![input],
+                columns,
+                estimated_rows,
+            });
+        }
+        let busy_sites = sites(gang).max(sites(input_gang(&path.operator, 0, gang)));
+        self.cost += busy_sites * (path.cost - path.inputs.iter().map(|input| input.cost).sum::<f64>());
+
+        let mut operator = path.operator.clone();
+        match &mut operator {
+            Operator::Project(exprs) => {
+                exprs.retain(|(column, _)| wanted.contains(&column.id));
+                if exprs.is_empty() {
+                    return self.node(&path.inputs[0], columns, gang);
+                }
+            }
+            Operator::Scan(scan) => {
+                wanted.extend(columns_of(&scan.filters));
+                scan.columns.retain(|(column, _)| wanted.contains(&column.id));
+            }
+            Operator::Motion(motion) => motion.id = self.motions.take()?,
+            _ => {}
+        }
+        wanted.extend(dataflow::read(&operator));
+        let id = self.node_id();
+        let mut inputs = Vec::new();
+        for (position, input) in path.inputs.iter().enumerate() {
+            let by_name =
+                || input.columns.iter().copied().filter(|column| wanted.contains(&column.id)).unique().collect();
+            let columns = path.input_columns.get(position).cloned().unwrap_or_else(by_name);
+            inputs.push(self.node(input, columns, input_gang(&operator, position, gang))?);
+        }
+        Ok(Node { id, operator, inputs, columns, estimated_rows })
+    }
+
+    fn node_id(&mut self) -> NodeId {
+        self.nodes += 1;
+        NodeId(self.nodes - 1)
+    }
+}

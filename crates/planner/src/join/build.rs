@@ -1,0 +1,201 @@
+//! Turns the search's winning ways into paths, and describes their result.
+
+use std::rc::Rc;
+
+use expr::Expr;
+use itertools::Itertools;
+use model::distribution::hash_values;
+use model::{MotionId, Result};
+use plan::logical::JoinKind;
+use plan::physical::{self, HotKeys, Join, JoinKey, Operator, RuntimeFilter, RuntimeFilterId};
+
+use super::graph::{Condition, Operand};
+use super::placement::Placement;
+use super::search::{Search, Step, Way, WayId};
+use super::split::{LEFT, RIGHT, Split};
+use super::{Joined, is_within};
+use crate::estimate::Profile;
+use crate::locus::Sites;
+use crate::path::{Choices, Path};
+use crate::place::{Move, Planner};
+use crate::scalar::{ColumnSet, widened_column};
+
+/// Rows with a NULL key are dropped before they move, if they can match nothing and are at least this fraction.
+const DROPPED_NULLS: f64 = 0.1;
+
+pub fn winners(planner: &mut Planner, search: &Search, wanted: &ColumnSet) -> Result<Joined> {
+    let graph = search.graph;
+    let ways = &search.entry(graph.all()).ways;
+    let (mut plain, mut summarised) = (Vec::new(), Vec::new());
+    for way in ways.iter().map(|id| search.way(*id)) {
+        let path = path(planner, search, way)?;
+        match search.summary.filter(|_| way.is_summarised) {
+            Some(summary) => summarised.push(planner.extend(path, &summary.final_keys())),
+            None => plain.push(graph.projections.0.iter().fold(path, |path, exprs| planner.extend(path, exprs))),
+        }
+    }
+    let mut profile = profile(search, search.way(ways[0]));
+    for exprs in &graph.projections.0 {
+        let mut computed = profile.project(exprs);
+        profile.columns.append(&mut computed.columns);
+    }
+    profile.columns.retain(|id, _| wanted.contains(id));
+    Ok(Joined { plain: Choices::new(profile, plain), summarised })
+}
+
+fn split_of<'a>(search: &Search<'a>, inputs: [WayId; 2]) -> Split<'a> {
+    let [left, right] = inputs.map(|input| search.way(input).set);
+    Split::new(search.graph, left, right).expect("the search made this split before")
+}
+
+fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
+    Ok(match way.step {
+        Step::Leaf(position) => search.graph.relations[way.set.trailing_zeros() as usize].paths[position].clone(),
+        Step::Summarise { input, groups } => {
+            let summary = search.summary.expect("only a summary makes this step");
+            let (keys, computed) = summary.keys_at(search.graph, way.set);
+            let input = path(planner, search, search.way(input))?;
+            let input = planner.extend(input, &computed);
+            planner.partial_groups(input, keys, summary.aggregates.clone(), search.entry(way.set).width, groups)
+        }
+        Step::Join { inputs, placement, build } => {
+            let split = split_of(search, inputs);
+            let mut sides = Vec::new();
+            for side in [build, 1 - build] {
+                let input = path(planner, search, search.way(inputs[side]))?;
+                sides.push(Rc::new(moved(
+                    planner,
+                    input,
+                    &split,
+                    &placement,
+                    side,
+                    search.entry(split.sets[side]).width,
+                )?));
+            }
+            let is_shared_out = sides[0].locus.sites == Sites::Spread;
+            sides.reverse();
+
+            let input_rows = split.sets.map(|set| search.entry(set).rows);
+            let filters = search.rules.runtime_filters(&split, build, input_rows[build]).map(|(key, _)| {
+                RuntimeFilter { id: RuntimeFilterId(0), key, exchange: is_shared_out.then(MotionId::default) }
+            });
+            let operator = Operator::Join(join(&split, build, filters.collect()));
+            let size = split.size(input_rows);
+            let joined = Path::new(operator, sides, way.locus, way.rows * size.joined / size.rows, 0.0);
+            let path = match conjunction(&split.filters) {
+                Some(predicate) => planner.filter(joined, &predicate, size.rows / size.joined),
+                None => joined,
+            };
+            // The search's figure also knows of skew, and of what run-time filters save.
+            Path { cost: way.cost, ..path }
+        }
+    })
+}
+
+fn join(split: &Split, build: usize, runtime_filters: Vec<RuntimeFilter>) -> Join {
+    let kind = match (split.kind, build) {
+        (JoinKind::Inner, _) => physical::JoinKind::Inner,
+        (JoinKind::Full, _) => physical::JoinKind::Full,
+        (JoinKind::Single, _) => physical::JoinKind::Single,
+        (JoinKind::Mark { mark, .. }, _) => physical::JoinKind::Mark(*mark),
+        (JoinKind::Left, RIGHT) => physical::JoinKind::Left,
+        (JoinKind::Semi, RIGHT) => physical::JoinKind::LeftSemi,
+        (JoinKind::Anti, RIGHT) => physical::JoinKind::LeftAnti,
+        (JoinKind::Left, _) => physical::JoinKind::Right,
+        (JoinKind::Semi, _) => physical::JoinKind::RightSemi,
+        (JoinKind::Anti, _) => physical::JoinKind::RightAnti,
+    };
+    let keys = split.keys().iter().map(|key| JoinKey {
+        probe: key.operands[1 - build].expr.clone(),
+        build: key.operands[build].expr.clone(),
+        nulls_equal: key.nulls_equal,
+    });
+    Join { kind, keys: keys.collect(), residual: conjunction(&split.residual), runtime_filters }
+}
+
+fn conjunction(conditions: &[&Condition]) -> Option<Expr> {
+    (!conditions.is_empty()).then(|| Expr::all(conditions.iter().map(|condition| condition.expr.clone()).collect()))
+}
+
+fn moved(
+    planner: &mut Planner,
+    mut path: Path,
+    split: &Split,
+    placement: &Placement,
+    side: usize,
+    width: f64,
+) -> Result<Path> {
+    let needs_a_match = match split.kind {
+        JoinKind::Inner | JoinKind::Semi => true,
+        JoinKind::Full => false,
+        _ => side == RIGHT,
+    };
+    if needs_a_match && placement.moves[side] != Move::Stay {
+        for key in split.keys().iter().filter(|key| !key.nulls_equal) {
+            let Operand { expr, profile, .. } = key.operands[side];
+            if profile.null_fraction >= DROPPED_NULLS {
+                let is_not_null = Expr::Not(Box::new(Expr::IsNull(Box::new(expr.clone()))));
+                path = planner.filter(path, &is_not_null, 1.0 - profile.null_fraction);
+            }
+        }
+    }
+    path.order.clear();
+    let operands = |side: usize| placement.keys.iter().map(move |key| split.keys()[*key].operands[side]);
+    Ok(match placement.moves[side] {
+        Move::Stay => path,
+        Move::Gather => planner.gather(path, placement.sites, width),
+        Move::Broadcast => planner.broadcast(path, width),
+        Move::Redistribute => {
+            let hot = match placement.hot.and_then(|hot| Some((hot, operands(hot).next()?))) {
+                None => HotKeys::None,
+                Some((hot, operand)) => {
+                    let values = operand.profile.values_above(planner.cluster.hot_fraction());
+                    let hashes =
+                        values.map(|(value, _)| hash_values(&[(value.clone(), operand.expr.ty())])).try_collect()?;
+                    if hot == side { HotKeys::Stay(hashes) } else { HotKeys::Broadcast(hashes) }
+                }
+            };
+            planner.redistribute(path, operands(side).map(|operand| operand.expr.clone()).collect(), hot, width)
+        }
+    })
+}
+
+/// Follows one way from its leaves up, since what a join does to a column depends on the joins before it.
+fn profile(search: &Search, way: &Way) -> Profile {
+    let (graph, rows) = (search.graph, search.entry(way.set).rows);
+    let inputs = match way.step {
+        Step::Leaf(_) => {
+            let own = graph.columns.iter().filter(|column| is_within(column.relation, way.set));
+            let columns = own.filter_map(|it| Some((it.column.id, graph.profile.columns.get(&it.column.id)?.clone())));
+            return Profile { rows, columns: columns.collect() };
+        }
+        Step::Summarise { input, .. } => return profile(search, search.way(input)),
+        Step::Join { inputs, .. } => inputs,
+    };
+    let split = split_of(search, inputs);
+    let mut sides = inputs.map(|input| profile(search, search.way(input)));
+    let input_rows = [sides[LEFT].rows, sides[RIGHT].rows];
+    if matches!(split.kind, JoinKind::Inner | JoinKind::Semi) {
+        for key in split.keys() {
+            let before = [LEFT, RIGHT].map(|side| sides[side].of(&key.operands[side].expr));
+            for side in [LEFT, RIGHT] {
+                let (own, other) = (&before[side], &before[1 - side]);
+                let coverage = (other.distinct / own.domain.max(other.domain)).min(1.0);
+                sides[side].resize(sides[side].rows * coverage);
+                let column = widened_column(&key.operands[side].expr);
+                if let Some(after) = column.and_then(|column| sides[side].columns.get_mut(&column.id)) {
+                    after.distinct = (own.distinct * coverage).min(other.distinct).max(1.0);
+                    after.null_fraction *= f64::from(key.nulls_equal);
+                }
+            }
+        }
+    } else if matches!(split.kind, JoinKind::Left | JoinKind::Single | JoinKind::Full) {
+        let unmatched = (input_rows[LEFT] * (1.0 - split.size(input_rows).matched) / rows).min(1.0);
+        for column in sides[RIGHT].columns.values_mut() {
+            column.null_fraction = unmatched + column.null_fraction * (1.0 - unmatched);
+        }
+    }
+    sides.iter_mut().for_each(|side| side.resize(rows));
+    let [left, right] = sides;
+    Profile { rows, columns: left.columns.into_iter().chain(right.columns).collect() }
+}

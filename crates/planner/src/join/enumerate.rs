@@ -1,0 +1,97 @@
+//! Decides which pairs of sets the search tries.
+//!
+//! If it can be afforded, that is every pair of connected sets that touch each other, which finds the best bushy
+//! plan without cross products (Moerkotte and Neumann's DPccp). If not, the two parts with the smallest result are
+//! joined for good, again and again, until it can. The same greedy step joins parts that no condition connects.
+
+use std::ops::ControlFlow;
+
+use itertools::Itertools;
+
+use super::graph::Graph;
+use super::search::Search;
+use super::split::Split;
+use super::{Set, members};
+
+/// The most pairs that are tried exhaustively. A star of a fact table and ten dimensions has 5,120.
+const PAIR_BUDGET: usize = 6000;
+
+pub fn explore(graph: &Graph, search: &mut Search) {
+    let mut parts = (0..graph.relations.len()).map(|index| 1 << index).collect_vec();
+    let mut has_searched = false;
+    while !search.is_planned(graph.all()) {
+        if !has_searched && let Some(pairs) = connected_pairs(graph, &parts) {
+            pairs.into_iter().for_each(|(a, b)| search.join(a, b));
+            has_searched = true;
+        } else {
+            join_greedily(graph, search, &mut parts);
+        }
+    }
+}
+
+fn join_greedily(graph: &Graph, search: &mut Search, parts: &mut Vec<Set>) {
+    let mut smallest = |connected: bool| {
+        let pairs = parts.iter().enumerate().flat_map(|(index, a)| {
+            let reach = if connected { graph.neighbours(*a) } else { Set::MAX };
+            parts[index + 1..].iter().filter(move |b| reach & *b != 0).map(move |b| (*a, *b))
+        });
+        let sized = pairs.filter_map(|(a, b)| Some((a, b, search.estimate(&Split::new(graph, a, b)?))));
+        sized.min_by(|x, y| x.2.total_cmp(&y.2))
+    };
+    let (a, b, _) =
+        smallest(true).or_else(|| smallest(false)).expect("the order in which the query was written is legal");
+    search.join(a, b);
+    parts.retain(|part| *part != a && *part != b);
+    parts.push(a | b);
+}
+
+/// Smaller unions come first. `None` if there are too many.
+fn connected_pairs(graph: &Graph, parts: &[Set]) -> Option<Vec<(Set, Set)>> {
+    let touched = |reach: Set| parts.iter().positions(|part| part & reach != 0).fold(0, |all, index| all | 1 << index);
+    let walk = Walk { neighbours: parts.iter().map(|part| touched(graph.neighbours(*part))).collect() };
+    let mut pairs = Vec::new();
+    let mut found = |a: Set, b: Set| {
+        pairs.push((a, b));
+        if pairs.len() > PAIR_BUDGET { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    };
+    for first in (0..parts.len()).rev() {
+        let before = up_to(first);
+        let outcome = walk.grow(1 << first, before, &mut |a| {
+            let (excluded, touching) = (a | before, walk.around(a) & !(a | before));
+            members(touching)
+                .try_for_each(|start| walk.grow(1 << start, excluded | touching & up_to(start), &mut |b| found(a, b)))
+        });
+        outcome.continue_value()?;
+    }
+    pairs.sort_by_key(|(a, b)| (a | b).count_ones());
+    let relations = |set: Set| members(set).fold(0, |all, index| all | parts[index]);
+    Some(pairs.into_iter().map(|(a, b)| (relations(a), relations(b))).collect())
+}
+
+/// The members from the first to this one.
+fn up_to(member: usize) -> Set {
+    Set::MAX >> (Set::BITS as usize - 1 - member)
+}
+
+/// The graph whose nodes are the parts.
+struct Walk {
+    neighbours: Vec<Set>,
+}
+
+impl Walk {
+    fn around(&self, set: Set) -> Set {
+        members(set).fold(0, |all, member| all | self.neighbours[member])
+    }
+
+    /// Visits, once each, a connected set and all the connected sets that add to it nothing that is excluded.
+    fn grow(&self, set: Set, excluded: Set, visit: &mut dyn FnMut(Set) -> ControlFlow<()>) -> ControlFlow<()> {
+        visit(set)?;
+        let frontier = self.around(set) & !excluded & !set;
+        let mut added = frontier & frontier.wrapping_neg();
+        while added != 0 {
+            self.grow(set | added, excluded | frontier, visit)?;
+            added = added.wrapping_sub(frontier) & frontier;
+        }
+        ControlFlow::Continue(())
+    }
+}

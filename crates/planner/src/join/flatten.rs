@@ -1,0 +1,111 @@
+//! Takes a tree of joins apart into relations and conditions.
+//!
+//! Inner joins can be done in any order. The right side of a left, semi, anti, mark or single join is *attached*:
+//! it stays one relation, and joins, as that kind, any set that holds the relations which its condition names. Such
+//! joins commute with each other and with inner joins on their left. Projections in between are put off to the end.
+
+use expr::{Column, Expr};
+use plan::logical::{JoinKind, Logical};
+
+use super::Set;
+use crate::scalar::substitute;
+
+/// A [`Set`] has 64 bits. What is left of a larger tree becomes one relation.
+const MAX_JOINS: usize = 62;
+/// Each projection that is put off is substituted into the conditions above it, which could grow without bound.
+const MAX_COMPUTING_PROJECTIONS: usize = 4;
+
+pub struct Leaf {
+    pub node: Logical,
+    /// For an attached relation: its kind of join, and all that was on that join's left.
+    pub attachment: Option<(JoinKind, Set)>,
+}
+
+#[derive(Default)]
+pub struct Flat {
+    pub leaves: Vec<Leaf>,
+    /// Conjuncts over the leaves' columns, each with the attached leaf whose ON clause it is part of, if any.
+    pub conditions: Vec<(Expr, Option<usize>)>,
+    pub projections: Projections,
+    joins: usize,
+    computing_projections: usize,
+}
+
+/// The projections that were put off, lowest first.
+#[derive(Default)]
+pub struct Projections(pub Vec<Vec<(Column, Expr)>>);
+
+impl Projections {
+    /// Spells an expression in the leaves' columns.
+    pub fn expand(&self, expr: Expr) -> Expr {
+        self.0.iter().rfold(expr, |expr, projection| substitute(expr, projection))
+    }
+}
+
+pub fn is_join_tree(node: &Logical) -> bool {
+    match node {
+        Logical::Join { .. } => true,
+        Logical::Filter { input, .. } | Logical::Project { input, .. } => {
+            is_join_tree(input) && !node.exprs().into_iter().any(Expr::is_volatile)
+        }
+        _ => false,
+    }
+}
+
+pub fn flatten(tree: Logical) -> Flat {
+    let mut flat = Flat::default();
+    flat.add(tree);
+    flat
+}
+
+impl Flat {
+    fn add(&mut self, node: Logical) -> Set {
+        // The first join must be taken apart whatever it is, or planning it as a leaf would come back here.
+        let is_top = self.joins == 0;
+        if !is_join_tree(&node) || self.joins == MAX_JOINS {
+            return self.add_leaf(node, None);
+        }
+        match node {
+            Logical::Filter { input, predicate } => {
+                let set = self.add(*input);
+                self.add_condition(predicate, None);
+                set
+            }
+            Logical::Project { input, mut exprs }
+                if self.computing_projections < MAX_COMPUTING_PROJECTIONS || is_top =>
+            {
+                exprs.retain(|(column, expr)| expr.as_column() != Some(*column));
+                let computes = exprs.iter().any(|(_, expr)| !expr.children().is_empty());
+                self.computing_projections += usize::from(computes);
+                let set = self.add(*input);
+                self.projections.0.push(exprs);
+                set
+            }
+            Logical::Join { kind, left, right, condition } if is_top || is_movable(&kind, &condition) => {
+                self.joins += 1;
+                let left = if is_movable(&kind, &condition) { self.add(*left) } else { self.add_leaf(*left, None) };
+                let (right, owner) = match kind {
+                    JoinKind::Inner => (self.add(*right), None),
+                    kind => (self.add_leaf(*right, Some((kind, left))), Some(self.leaves.len() - 1)),
+                };
+                self.add_condition(condition, owner);
+                left | right
+            }
+            other => self.add_leaf(other, None),
+        }
+    }
+
+    fn add_leaf(&mut self, node: Logical, attachment: Option<(JoinKind, Set)>) -> Set {
+        self.leaves.push(Leaf { node, attachment });
+        1 << (self.leaves.len() - 1)
+    }
+
+    fn add_condition(&mut self, condition: Expr, owner: Option<usize>) {
+        let conjuncts = self.projections.expand(condition).into_conjuncts();
+        self.conditions.extend(conjuncts.into_iter().map(|conjunct| (conjunct, owner)));
+    }
+}
+
+fn is_movable(kind: &JoinKind, condition: &Expr) -> bool {
+    *kind != JoinKind::Full && !condition.is_volatile()
+}

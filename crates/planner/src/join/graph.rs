@@ -1,0 +1,298 @@
+//! The relations of a join, each already planned, and the conditions between them.
+//!
+//! Equalities are closed under transitivity: from `a = b` and `b = c`, `a` may join `c` first. Such equalities form
+//! a *class*, of which each join needs to test only one.
+//!
+//! Invariant: a class has at most one member in each relation, so all its members within a joined set are equal.
+
+use std::collections::{BTreeMap, HashMap};
+
+use expr::{Column, ColumnId, CompareOp, Expr};
+use itertools::Itertools;
+use model::Result;
+use plan::logical::JoinKind;
+
+use super::flatten::{Flat, Leaf, Projections};
+use super::{Set, is_within, members};
+use crate::cost::{self, Flow};
+use crate::estimate::{ColumnProfile, Profile, drawn};
+use crate::locus::{Sites, Term};
+use crate::path::{Choices, Path};
+use crate::place::Planner;
+use crate::scalar::{ColumnSet, columns_of, equal_means_same};
+
+/// A class of n members has n² equalities. Those that would make it larger stay on their own.
+const MAX_CLASS: usize = 8;
+
+pub struct Graph {
+    pub relations: Vec<Relation>,
+    pub conditions: Vec<Condition>,
+    pub columns: Vec<GraphColumn>,
+    pub projections: Projections,
+    /// All the relations' columns. Its number of rows means nothing.
+    pub profile: Profile,
+    homes: HashMap<ColumnId, Set>,
+}
+
+pub struct Relation {
+    pub rows: f64,
+    pub paths: Vec<Path>,
+    pub attachment: Option<Attachment>,
+    pub neighbours: Set,
+}
+
+pub struct Attachment {
+    pub kind: JoinKind,
+    /// What the left side must hold.
+    pub requires: Set,
+}
+
+pub struct Condition {
+    pub expr: Expr,
+    /// It is tested by the first join that has all of these.
+    pub relations: Set,
+    /// The attached relation whose ON clause it is part of.
+    pub owner: Option<usize>,
+    pub equality: Option<Equality>,
+    pub selectivity: f64,
+}
+
+pub struct Equality {
+    pub operands: [Operand; 2],
+    pub nulls_equal: bool,
+    pub class: Option<usize>,
+}
+
+pub struct Operand {
+    pub expr: Expr,
+    pub term: Term,
+    pub relations: Set,
+    pub profile: ColumnProfile,
+    /// The rows of the largest of its relations.
+    pub rows: f64,
+    /// How many of its values are hot, and the fraction of the rows that they hold.
+    pub hot: (f64, f64),
+    pub largest_share: f64,
+}
+
+pub struct GraphColumn {
+    pub column: Column,
+    pub relation: Set,
+    /// The relations of the conditions that use it.
+    pub users: Set,
+    pub is_wanted: bool,
+    pub width: f64,
+}
+
+impl Graph {
+    pub fn new(planner: &mut Planner, flat: Flat, wanted: &ColumnSet) -> Result<Self> {
+        let Flat { mut leaves, mut conditions, projections, .. } = flat;
+        let profile = Profile { rows: 1.0, columns: BTreeMap::new() };
+        let (relations, homes) = (Vec::new(), HashMap::new());
+        let mut graph = Self { relations, conditions: Vec::new(), columns: Vec::new(), projections, profile, homes };
+        let outputs = leaves.iter().map(leaf_outputs).collect_vec();
+        for (index, columns) in outputs.iter().enumerate() {
+            graph.homes.extend(columns.iter().map(|column| (column.id, 1 << index)));
+        }
+        conditions.retain(|(condition, owner)| {
+            let relations = graph.relations_of(condition);
+            let only = members(relations).next().unwrap_or(0);
+            let is_local = owner.is_none() && relations.count_ones() <= 1 && leaves[only].attachment.is_none();
+            if is_local {
+                leaves[only].node = leaves[only].node.take().filter(condition.clone());
+            }
+            !is_local
+        });
+        for (index, leaf) in leaves.into_iter().enumerate() {
+            let own = conditions.iter().filter(|(_, owner)| *owner == Some(index)).map(|(condition, _)| condition);
+            graph.add_relation(planner, leaf, &own.collect_vec())?;
+        }
+        if conditions.iter().any(|(condition, _)| condition.is_volatile()) {
+            let left = &mut graph.relations[0].paths;
+            *left = left.drain(..).map(|path| planner.pin(path)).collect();
+        }
+        graph.add_conditions(planner, conditions);
+        graph.add_columns(outputs, wanted);
+        Ok(graph)
+    }
+
+    pub fn all(&self) -> Set {
+        Set::MAX >> (Set::BITS as usize - self.relations.len())
+    }
+
+    pub fn relations_of(&self, expr: &Expr) -> Set {
+        expr.columns().iter().filter_map(|id| self.homes.get(id)).fold(0, |all, home| all | home)
+    }
+
+    pub fn neighbours(&self, set: Set) -> Set {
+        members(set).fold(0, |all, member| all | self.relations[member].neighbours) & !set
+    }
+
+    /// The attachment, if the set is one attached relation.
+    pub fn attachment(&self, set: Set) -> Option<&Attachment> {
+        self.relations[set.trailing_zeros() as usize].attachment.as_ref().filter(|_| set.is_power_of_two())
+    }
+
+    /// The bytes of each of a set's rows that something later needs.
+    pub fn width(&self, set: Set) -> f64 {
+        let is_needed = |column: &&GraphColumn| column.is_wanted || !is_within(column.users, set);
+        self.columns
+            .iter()
+            .filter(|column| column.relation & set != 0)
+            .filter(is_needed)
+            .map(|column| column.width)
+            .sum()
+    }
+
+    /// `own` are the conjuncts of an attached relation's ON clause.
+    fn add_relation(&mut self, planner: &mut Planner, leaf: Leaf, own: &[&Expr]) -> Result<()> {
+        let (bit, outputs) = (1 << self.relations.len(), leaf.node.outputs());
+        let Choices { mut profile, mut paths } = planner.plan(leaf.node)?;
+        let attachment = leaf.attachment.map(|(kind, left)| {
+            let named = own.iter().fold(0, |all, condition| all | self.relations_of(condition)) & !bit;
+            // A join that can fail must not see rows which the joins beneath it would have removed.
+            let can_fail = kind == JoinKind::Single || own.iter().any(|condition| condition.can_fail());
+            let first = left & left.wrapping_neg();
+            Attachment {
+                kind,
+                requires: if can_fail {
+                    left
+                } else if named == 0 {
+                    first
+                } else {
+                    named
+                },
+            }
+        });
+        if let Some(Attachment { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark { .. }, .. }) = attachment {
+            let used = columns_of(own.iter().copied());
+            let keys = outputs.into_iter().filter(|column| used.contains(&column.id)).collect();
+            paths.extend(without_most_duplicates(planner, &paths[0], &profile, keys));
+        }
+        if let Some(Attachment { kind: JoinKind::Mark { mark, .. }, .. }) = attachment {
+            profile.add_unknown([mark]);
+        }
+        self.profile.rows = self.profile.rows.max(profile.rows);
+        self.profile.columns.append(&mut profile.columns);
+        self.relations.push(Relation { rows: profile.rows, paths, attachment, neighbours: 0 });
+        Ok(())
+    }
+
+    fn add_conditions(&mut self, planner: &mut Planner, conditions: Vec<(Expr, Option<usize>)>) {
+        let mut classes: Vec<Vec<(Expr, Set)>> = Vec::new();
+        for (condition, owner) in conditions {
+            if owner.is_some() || !self.add_to_class(&mut classes, &condition) {
+                self.add_condition(planner, condition, owner, None);
+            }
+        }
+        for (class, equals) in classes.into_iter().enumerate() {
+            for (index, (a, _)) in equals.iter().enumerate() {
+                for (b, _) in &equals[index + 1..] {
+                    let equality = Expr::Compare(CompareOp::Eq, Box::new(a.clone()), Box::new(b.clone()));
+                    self.add_condition(planner, equality, None, Some(class));
+                }
+            }
+        }
+        for index in 0..self.relations.len() {
+            if let Some(Attachment { requires, .. }) = self.relations[index].attachment
+                && self.relations[index].neighbours & requires == 0
+            {
+                self.connect(1 << index | 1 << requires.trailing_zeros());
+            }
+        }
+    }
+
+    /// Returns whether the condition is an equality that the classes now imply.
+    fn add_to_class(&self, classes: &mut Vec<Vec<(Expr, Set)>>, condition: &Expr) -> bool {
+        let Expr::Compare(CompareOp::Eq, a, b) = condition else { return false };
+        let operands = [a, b].map(|operand| ((**operand).clone(), self.relations_of(operand)));
+        if operands.iter().any(|(_, set)| !set.is_power_of_two() || self.attachment(*set).is_some()) {
+            return false;
+        }
+        let is_touched = |class: &Vec<(Expr, Set)>| operands.iter().any(|operand| class.contains(operand));
+        let merged = classes.iter().filter(|class| is_touched(class)).flatten().chain(&operands).unique().cloned();
+        let merged = merged.collect_vec();
+        if merged.len() > MAX_CLASS || !merged.iter().map(|(_, set)| set).all_unique() {
+            return false;
+        }
+        classes.retain(|class| !is_touched(class));
+        classes.push(merged);
+        true
+    }
+
+    fn add_condition(&mut self, planner: &mut Planner, expr: Expr, owner: Option<usize>, class: Option<usize>) {
+        let mut relations = self.relations_of(&expr) | owner.map_or(0, |owner| 1 << owner);
+        self.connect(relations);
+        relations |= self.attachment(relations).map_or(0, |attachment| attachment.requires);
+        let equality = match &expr {
+            Expr::Compare(op @ (CompareOp::Eq | CompareOp::NotDistinct), a, b) if !expr.is_volatile() => {
+                let operands = [a, b].map(|operand| self.operand(planner, operand));
+                let is_joining = operands.iter().all(|operand| operand.relations != 0);
+                is_joining.then_some(Equality { operands, nulls_equal: *op == CompareOp::NotDistinct, class })
+            }
+            _ => None,
+        };
+        let selectivity = self.profile.selectivity(&expr);
+        self.conditions.push(Condition { expr, relations, owner, equality, selectivity });
+    }
+
+    fn connect(&mut self, set: Set) {
+        members(set).for_each(|member| self.relations[member].neighbours |= set & !(1 << member));
+    }
+
+    fn operand(&self, planner: &mut Planner, expr: &Expr) -> Operand {
+        let (relations, profile) = (self.relations_of(expr), self.profile.of(expr));
+        let hot = profile.values_above(planner.cluster.hot_fraction());
+        Operand {
+            expr: expr.clone(),
+            term: planner.terms.of(expr),
+            relations,
+            rows: members(relations).map(|member| self.relations[member].rows).fold(1.0, f64::max),
+            hot: hot.fold((0.0, 0.0), |(count, total), (_, share)| (count + 1.0, total + share)),
+            largest_share: profile.largest_share(),
+            profile,
+        }
+    }
+
+    fn add_columns(&mut self, outputs: Vec<Vec<Column>>, wanted: &ColumnSet) {
+        let mut wanted = wanted.clone();
+        for (column, expr) in self.projections.0.iter().rev().flatten() {
+            if wanted.contains(&column.id) {
+                wanted.extend(expr.columns());
+            }
+        }
+        let mut users: HashMap<ColumnId, Set> = HashMap::new();
+        for condition in &self.conditions {
+            condition.expr.columns().into_iter().for_each(|id| *users.entry(id).or_default() |= condition.relations);
+        }
+        let columns = outputs.into_iter().flatten().map(|column| GraphColumn {
+            column,
+            relation: self.homes[&column.id],
+            users: users.get(&column.id).copied().unwrap_or(0),
+            is_wanted: wanted.contains(&column.id),
+            width: self.profile.width_of([column.id]),
+        });
+        self.columns = columns.filter(|column| column.is_wanted || column.users != 0).collect();
+    }
+}
+
+/// A mark counts as a column of the relation that is looked into.
+fn leaf_outputs(leaf: &Leaf) -> Vec<Column> {
+    let mut outputs = leaf.node.outputs();
+    if let Some((JoinKind::Mark { mark, .. }, _)) = leaf.attachment {
+        outputs.push(mark);
+    }
+    outputs
+}
+
+/// A relation that is only searched for a match needs each key once, which may be far less to move and to hold.
+fn without_most_duplicates(planner: &Planner, path: &Path, profile: &Profile, keys: Vec<Column>) -> Option<Path> {
+    let is_allowed = planner.environment.options.early_aggregation
+        && path.locus.sites == Sites::Spread
+        && !keys.is_empty()
+        && keys.iter().all(|key| equal_means_same(key.ty));
+    let (grouped, local_rows) = (profile.group(&keys), path.rows * planner.cluster.share(Sites::Spread));
+    let groups = Flow { rows: drawn(grouped.rows, local_rows), width: grouped.width() };
+    (is_allowed && groups.rows < local_rows / 2.0 && cost::fits_partial_aggregate(groups))
+        .then(|| planner.partial_groups(path.clone(), keys, Vec::new(), groups.width, groups))
+}

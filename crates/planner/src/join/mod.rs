@@ -1,0 +1,56 @@
+//! Chooses the order of a tree of joins, together with its motions, its build sides and any early aggregation.
+//!
+//! These cannot be chosen one after another: the best order is often the one that needs no motion. So the tree is
+//! flattened into a [`graph`], and the [`search`] keeps, for each connected set of its relations, the cheapest way
+//! to each useful locus. A [`split`] says what joining two sets involves, a [`placement`] how their rows meet, and
+//! [`summary`] what a set can be grouped by before it is joined further. Only the winners become paths, in [`build`].
+
+mod build;
+mod enumerate;
+mod flatten;
+mod graph;
+mod placement;
+mod search;
+mod split;
+mod summary;
+
+use model::Result;
+use plan::logical::Logical;
+
+pub use flatten::is_join_tree;
+pub use summary::Summary;
+
+use crate::path::{Choices, Path};
+use crate::place::Planner;
+use crate::scalar::ColumnSet;
+
+/// Some of a graph's relations, one bit for each.
+type Set = u64;
+
+fn members(mut set: Set) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let member = (set != 0).then(|| set.trailing_zeros() as usize);
+        set &= set.wrapping_sub(1);
+        member
+    })
+}
+
+fn is_within(part: Set, whole: Set) -> bool {
+    part & !whole == 0
+}
+
+pub struct Joined {
+    pub plain: Choices,
+    /// Paths that output the summary's keys and partial aggregates instead of the joined rows.
+    pub summarised: Vec<Path>,
+}
+
+/// `summary` is the grouping that will be applied to the result, if part of it may be done early.
+pub fn plan(planner: &mut Planner, tree: Logical, wanted: &ColumnSet, summary: Option<Summary>) -> Result<Joined> {
+    let graph = graph::Graph::new(planner, flatten::flatten(tree), wanted)?;
+    let summary = summary.and_then(|summary| summary::EarlyAggregation::new(&graph, summary));
+    let rules = placement::Rules::new(planner, &graph);
+    let mut search = search::Search::new(&graph, rules, summary.as_ref());
+    enumerate::explore(&graph, &mut search);
+    build::winners(planner, &search, wanted)
+}

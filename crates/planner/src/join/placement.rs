@@ -1,0 +1,244 @@
+//! The ways in which a join's two sides can be made to meet, and what each costs.
+//!
+//! Invariant: every pair of rows that could match meets on exactly one site, and a row that the join may output
+//! without a match is on one site only. So only a side that is not preserved may be on several sites at once:
+//! replicated, broadcast, or broadcast for its hot keys.
+
+use plan::logical::JoinKind;
+use tinyvec::ArrayVec;
+
+use super::graph::Graph;
+use super::split::{LEFT, RIGHT, Split};
+use crate::Options;
+use crate::cost::{self, Flow};
+use crate::locus::{Locus, MAX_KEYS, Sites};
+use crate::place::{Cluster, Move, Planner};
+use crate::scalar::widened_column;
+
+/// A run-time filter that would keep more than this fraction of the rows is not worth testing.
+const USEFUL_FILTER: f64 = 0.6;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Placement {
+    pub moves: [Move; 2],
+    pub sites: Sites,
+    /// Positions among the split's keys: what a side that is redistributed is hashed on.
+    pub keys: ArrayVec<[usize; MAX_KEYS]>,
+    /// The side whose rows with hot keys stay where they are.
+    pub hot: Option<usize>,
+}
+
+impl Placement {
+    fn new(moves: [Move; 2], sites: Sites) -> Self {
+        Self { moves, sites, keys: ArrayVec::new(), hot: None }
+    }
+
+    /// Where the result lies, before the join's own equalities are noted.
+    pub fn locus(&self, split: &Split, inputs: [&Locus; 2]) -> Locus {
+        // A NULL-extended row has NULL for the other side's keys, and lies where its own keys put it.
+        let telling: &[usize] = match split.kind {
+            _ if self.hot.is_some() => &[],
+            JoinKind::Full => &[],
+            JoinKind::Inner => &[LEFT, RIGHT],
+            _ => &[LEFT],
+        };
+        let locus = |side: &usize| match self.moves[*side] {
+            Move::Stay if inputs[*side].sites == self.sites => Some(*inputs[*side]),
+            Move::Redistribute => {
+                Some(Locus::hashed(self.sites, self.keys.iter().map(|key| split.keys()[*key].operands[*side].term)))
+            }
+            _ => None,
+        };
+        telling.iter().find_map(locus).unwrap_or(self.sites.into())
+    }
+}
+
+/// One side of a join, over all sites.
+#[derive(Clone, Copy)]
+pub struct Input<'a> {
+    pub locus: &'a Locus,
+    pub flow: Flow,
+}
+
+/// What a join does, over all sites.
+#[derive(Clone, Copy)]
+pub struct Work {
+    pub pairs: f64,
+    pub rows: f64,
+    /// For each side as the build side: the fraction of the other side's rows that its run-time filters keep.
+    pub filtered: [f64; 2],
+}
+
+#[derive(Clone, Copy)]
+pub struct Rules {
+    pub cluster: Cluster,
+    pub options: Options,
+    /// The rows to delete from a replicated table are being found, which each segment must do by itself.
+    stays_replicated: bool,
+}
+
+impl Rules {
+    pub fn new(planner: &Planner, graph: &Graph) -> Self {
+        let mut options = planner.environment.options;
+        options.force_motions &= !planner.is_in_recursion();
+        let mut paths = graph.relations.iter().flat_map(|relation| &relation.paths);
+        let stays_replicated =
+            paths.any(|path| path.locus.sites == Sites::Replicated && !path.resident_row_ids.is_empty());
+        Self { cluster: planner.cluster, options, stays_replicated }
+    }
+
+    /// Replaces the contents of `found`, and always finds at least one.
+    pub fn placements(&self, split: &Split, inputs: [&Locus; 2], found: &mut Vec<Placement>) {
+        found.clear();
+        let sites = inputs.map(|input| input.sites);
+        if self.stays_replicated {
+            let moves = sites.map(|sites| if sites.has_copies() { Move::Stay } else { Move::Broadcast });
+            return found.push(Placement::new(moves, Sites::Replicated));
+        }
+        let has_segments = self.cluster.worker != Sites::Coordinator;
+        let is_forced = self.options.force_motions && has_segments && !split.keys().is_empty();
+        if !is_forced && let Some(sites) = in_place(split, inputs) {
+            return found.push(Placement::new([Move::Stay; 2], sites));
+        }
+        if !split.keys().is_empty() {
+            self.redistributions(split, inputs, is_forced, found);
+        }
+        for (side, other) in [(LEFT, RIGHT), (RIGHT, LEFT)] {
+            let moving = |how: Move| if side == LEFT { [how, Move::Stay] } else { [Move::Stay, how] };
+            if sites[other].is_single() && !is_forced {
+                found.push(Placement::new(moving(Move::Gather), sites[other]));
+            }
+            let may_broadcast = may_be_copied(split.kind, side) && (self.options.broadcast || split.keys().is_empty());
+            if may_broadcast && !sites[other].is_single() {
+                let sites = if sites[other] == Sites::Spread { Sites::Spread } else { Sites::Replicated };
+                found.push(Placement::new(moving(Move::Broadcast), sites));
+            }
+        }
+        if found.is_empty() {
+            found.push(Placement::new([Move::Gather; 2], self.cluster.worker));
+        }
+    }
+
+    fn redistributions(&self, split: &Split, inputs: [&Locus; 2], is_forced: bool, found: &mut Vec<Placement>) {
+        let both = Placement::new([Move::Redistribute; 2], Sites::Spread);
+        let mut offer = |placement: Placement| {
+            found.push(placement);
+            let [key] = placement.keys[..] else { return };
+            for side in [LEFT, RIGHT] {
+                let is_hot =
+                    placement.moves[side] == Move::Redistribute && split.keys()[key].operands[side].hot.0 > 0.0;
+                if is_hot
+                    && self.options.hot_keys
+                    && inputs[side].sites == Sites::Spread
+                    && may_be_copied(split.kind, 1 - side)
+                {
+                    found.push(Placement { moves: both.moves, hot: Some(side), ..placement });
+                }
+            }
+        };
+        for side in [LEFT, RIGHT].into_iter().filter(|side| inputs[*side].sites == Sites::Spread && !is_forced) {
+            if let Some(keys) = inputs[side].keys_among(split.keys().iter().map(|key| key.operands[side].term)) {
+                let mut placement = Placement { keys, ..both };
+                placement.moves[side] = Move::Stay;
+                offer(placement);
+            }
+        }
+        let is_even =
+            |key: &usize| split.keys()[*key].operands.iter().all(|it| self.cluster.spreads_evenly(&it.profile));
+        let all = 0..split.keys().len();
+        let even = if all.len() > 1 { all.clone().find(is_even) } else { None };
+        offer(Placement { keys: even.map_or(all, |key| key..key + 1).take(MAX_KEYS).collect(), ..both });
+    }
+
+    /// The positions of the keys for which `build`, with so many rows, makes a run-time filter, and what each keeps.
+    pub fn runtime_filters(&self, split: &Split, build: usize, rows: f64) -> impl Iterator<Item = (usize, f64)> {
+        let drops_unmatched_probes = match split.kind {
+            JoinKind::Inner | JoinKind::Semi => true,
+            JoinKind::Full => false,
+            _ => build == LEFT,
+        };
+        let keys = if drops_unmatched_probes && self.options.runtime_filters { split.keys() } else { &[] };
+        keys.iter()
+            .enumerate()
+            .filter(move |(_, key)| !key.nulls_equal && widened_column(&key.operands[1 - build].expr).is_some())
+            .map(move |(position, key)| (position, key.coverage(build, rows)))
+            .filter(|(_, kept)| *kept < USEFUL_FILTER)
+    }
+
+    /// The cost of the motions and the join.
+    pub fn cost(&self, split: &Split, placement: &Placement, mut inputs: [Input; 2], build: usize, work: &Work) -> f64 {
+        let (probe, mut total) = (1 - build, 0.0);
+        if work.filtered[build] < 1.0 {
+            total += cost::runtime_filter(inputs[probe].flow.rows * self.cluster.share(inputs[probe].locus.sites));
+            inputs[probe].flow.rows *= work.filtered[build];
+        }
+        let local = [LEFT, RIGHT].map(|side| {
+            let Input { locus, flow } = inputs[side];
+            let share = self.share_after(split, placement, side, locus.sites);
+            total += self.cluster.motion_cost(locus.sites, placement.moves[side], flow, share);
+            flow.times(share)
+        });
+        let share = self.cluster.share(placement.sites);
+        let asks_only_whether = matches!(split.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark { .. });
+        let mut pairs = work.pairs * share;
+        if asks_only_whether && split.residual.is_empty() {
+            pairs = pairs.min(local[LEFT].rows + local[RIGHT].rows);
+        }
+        // Where each probe row gives exactly one row, its columns are passed on without a copy.
+        let passes_through = (work.rows / inputs[probe].flow.rows - 1.0).abs() < 0.01;
+        let copied = Flow { rows: if passes_through { 0.0 } else { work.rows * share }, width: local[probe].width };
+        total
+            + cost::hash_join(local[build], local[probe])
+            + cost::matches(pairs, local[build])
+            + cost::evaluate(pairs, 4 * split.residual.len())
+            + cost::copy(copied)
+    }
+
+    /// The fraction of a side's rows that the busiest site joins.
+    fn share_after(&self, split: &Split, placement: &Placement, side: usize, from: Sites) -> f64 {
+        let even = self.cluster.share(Sites::Spread);
+        match placement.moves[side] {
+            Move::Stay => self.cluster.share(from),
+            Move::Gather | Move::Broadcast => 1.0,
+            Move::Redistribute => {
+                let operands = |side: usize| placement.keys.iter().map(move |key| split.keys()[*key].operands[side]);
+                let extra: f64 = match placement.hot {
+                    None => operands(side).map(|operand| operand.largest_share).product(),
+                    Some(hot) if hot == side => 0.0,
+                    Some(hot) => operands(side)
+                        .zip(operands(hot))
+                        .map(|(own, other)| (other.hot.0 / own.profile.domain).max(own.hot.1))
+                        .sum(),
+                };
+                even + extra.min(1.0) * (1.0 - even)
+            }
+        }
+    }
+}
+
+/// The sides that the executor can build on.
+pub fn build_sides(kind: &JoinKind) -> &'static [usize] {
+    if matches!(kind, JoinKind::Single | JoinKind::Mark { .. }) { &[RIGHT] } else { &[RIGHT, LEFT] }
+}
+
+fn may_be_copied(kind: &JoinKind, side: usize) -> bool {
+    *kind == JoinKind::Inner || side == RIGHT && *kind != JoinKind::Full
+}
+
+/// Where the join can run without a motion, if anywhere.
+fn in_place(split: &Split, inputs: [&Locus; 2]) -> Option<Sites> {
+    let serves = |side: usize| {
+        let place = inputs[1 - side].sites;
+        let is_safe = place != Sites::Spread || may_be_copied(split.kind, side);
+        (inputs[side].sites.is_whole_at(place) && is_safe).then_some(place)
+    };
+    let terms = |side: usize| split.keys().iter().map(move |key| key.operands[side].term);
+    let is_hashed_like = |side: usize| {
+        inputs[side].keys_among(terms(side)).is_some_and(|keys| {
+            inputs[1 - side].is_hashed_on(keys.iter().map(|key| split.keys()[*key].operands[1 - side].term))
+        })
+    };
+    let are_spread = inputs.iter().all(|input| input.sites == Sites::Spread);
+    let colocated = || (are_spread && (is_hashed_like(LEFT) || is_hashed_like(RIGHT))).then_some(Sites::Spread);
+    serves(RIGHT).or_else(|| serves(LEFT)).or_else(colocated)
+}

@@ -1,0 +1,256 @@
+//! Remembers, for each set of relations, the ways of joining it that might be part of the best plan.
+//!
+//! A way is dropped when another is cheaper and lies as well, or is so much cheaper that it could pay for a motion.
+//! Ways are small records that point at their inputs, so that trying one allocates nothing.
+
+use foldhash::HashMap;
+use plan::logical::JoinKind;
+
+use super::graph::Graph;
+use super::placement::{Input, Placement, Rules, Work, build_sides};
+use super::split::{LEFT, RIGHT, Split};
+use super::summary::EarlyAggregation;
+use super::{Set, is_within};
+use crate::cost::{self, Flow};
+use crate::locus::{Locus, Sites};
+use crate::place::Move;
+
+/// How many ways are kept for a set; and as many again that have aggregated early.
+const KEPT: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WayId(u32);
+
+#[derive(Clone, Copy)]
+pub struct Way {
+    pub set: Set,
+    pub step: Step,
+    pub locus: Locus,
+    /// Fewer than the set has, if it was aggregated or rid of duplicates.
+    pub rows: f64,
+    pub cost: f64,
+    pub is_summarised: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Step {
+    /// The relation's path with this position.
+    Leaf(usize),
+    Join {
+        inputs: [WayId; 2],
+        placement: Placement,
+        build: usize,
+    },
+    Summarise {
+        input: WayId,
+        groups: Flow,
+    },
+}
+
+pub struct Entry {
+    pub rows: f64,
+    pub width: f64,
+    pub ways: Vec<WayId>,
+    /// Whether early aggregation has been tried on the ways as they now are.
+    is_sealed: bool,
+}
+
+pub struct Search<'a> {
+    pub graph: &'a Graph,
+    pub rules: Rules,
+    pub summary: Option<&'a EarlyAggregation>,
+    entries: HashMap<Set, Entry>,
+    ways: Vec<Way>,
+    placements: Vec<Placement>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(graph: &'a Graph, rules: Rules, summary: Option<&'a EarlyAggregation>) -> Self {
+        let mut search =
+            Self { graph, rules, summary, entries: HashMap::default(), ways: Vec::new(), placements: Vec::new() };
+        for (index, relation) in graph.relations.iter().enumerate() {
+            let set = 1 << index;
+            let mut entry = Entry { rows: relation.rows, width: graph.width(set), ways: Vec::new(), is_sealed: false };
+            for (position, path) in relation.paths.iter().enumerate() {
+                let (locus, rows, cost) = (path.locus, path.rows, path.cost);
+                entry.ways.push(WayId(search.ways.len() as u32));
+                search.ways.push(Way { set, step: Step::Leaf(position), locus, rows, cost, is_summarised: false });
+            }
+            search.entries.insert(set, entry);
+        }
+        search
+    }
+
+    pub fn way(&self, id: WayId) -> &Way {
+        &self.ways[id.0 as usize]
+    }
+
+    pub fn entry(&self, set: Set) -> &Entry {
+        &self.entries[&set]
+    }
+
+    pub fn is_planned(&self, set: Set) -> bool {
+        self.entries.get(&set).is_some_and(|entry| !entry.ways.is_empty())
+    }
+
+    /// The rows that a split yields. The first estimate for a set stands for all the splits that make it.
+    pub fn estimate(&mut self, split: &Split) -> f64 {
+        let set = split.sets[LEFT] | split.sets[RIGHT];
+        if let Some(entry) = self.entries.get(&set) {
+            return entry.rows;
+        }
+        let rows = split.size(split.sets.map(|set| self.entry(set).rows)).rows;
+        self.entries.insert(set, Entry { rows, width: self.graph.width(set), ways: Vec::new(), is_sealed: false });
+        rows
+    }
+
+    /// Tries all the ways of joining two sets, if both have been planned and they may be joined.
+    pub fn join(&mut self, a: Set, b: Set) {
+        if !self.is_planned(a) || !self.is_planned(b) {
+            return;
+        }
+        let Some(split) = Split::new(self.graph, a, b) else { return };
+        split.sets.into_iter().for_each(|set| self.seal(set));
+        let rows = self.estimate(&split);
+        let input_rows = split.sets.map(|set| self.entry(set).rows);
+        let pairs = match split.kind {
+            JoinKind::Inner => rows / split.residual_selectivity().max(1e-9),
+            _ => split.size(input_rows).pairs,
+        };
+        let filtered = [LEFT, RIGHT].map(|build| {
+            self.rules.runtime_filters(&split, build, input_rows[build]).map(|(_, kept)| kept).fold(1.0, f64::min)
+        });
+
+        let Some(mut entry) = self.entries.remove(&(a | b)) else { return };
+        let mut placements = std::mem::take(&mut self.placements);
+        let inputs = split.sets.map(|set| &self.entries[&set]);
+        let mut memo = Memo { rules: &self.rules, ways: &mut self.ways, entry: &mut entry };
+        for left in &inputs[LEFT].ways {
+            for right in &inputs[RIGHT].ways {
+                let work = Work { pairs, rows, filtered };
+                memo.join(self.graph, &split, inputs, [*left, *right], work, &mut placements);
+            }
+        }
+        self.placements = placements;
+        self.entries.insert(a | b, entry);
+    }
+
+    /// Adds the ways that aggregate a set's rows before they are joined further.
+    fn seal(&mut self, set: Set) {
+        let (Some(summary), Some(entry)) = (self.summary, self.entries.get_mut(&set)) else { return };
+        if std::mem::replace(&mut entry.is_sealed, true) {
+            return;
+        }
+        let Some(reduction) = summary.reduction(self.graph, set, entry.rows, self.rules.cluster) else { return };
+        let (share, width) = (self.rules.cluster.share(Sites::Spread), entry.width);
+        let inputs = entry.ways.clone();
+        let mut memo = Memo { rules: &self.rules, ways: &mut self.ways, entry };
+        for input in inputs {
+            let way = memo.ways[input.0 as usize];
+            if way.locus.sites == Sites::Spread && !way.is_summarised {
+                let cost = way.cost + cost::aggregate(Flow { rows: way.rows * share, width }, reduction);
+                let step = Step::Summarise { input, groups: reduction };
+                memo.offer(Way { step, rows: reduction.rows / share, cost, is_summarised: true, ..way });
+            }
+        }
+    }
+}
+
+/// One entry, while ways are being added to it.
+struct Memo<'a> {
+    rules: &'a Rules,
+    ways: &'a mut Vec<Way>,
+    entry: &'a mut Entry,
+}
+
+impl Memo<'_> {
+    fn join(
+        &mut self,
+        graph: &Graph,
+        split: &Split,
+        entries: [&Entry; 2],
+        ids: [WayId; 2],
+        mut work: Work,
+        placements: &mut Vec<Placement>,
+    ) {
+        let ways = ids.map(|id| self.ways[id.0 as usize]);
+        // Each side may stand for many rows only if the other does not.
+        if ways[LEFT].is_summarised && ways[RIGHT].is_summarised {
+            return;
+        }
+        let is_summarised = ways[LEFT].is_summarised || ways[RIGHT].is_summarised;
+        let thinned = [LEFT, RIGHT].map(|side| (ways[side].rows / entries[side].rows).min(1.0));
+        work.pairs *= thinned[LEFT] * thinned[RIGHT];
+        work.rows *= if *split.kind == JoinKind::Inner { thinned[LEFT] * thinned[RIGHT] } else { thinned[LEFT] };
+
+        let (set, input_cost) = (split.sets[LEFT] | split.sets[RIGHT], ways[LEFT].cost + ways[RIGHT].cost);
+        let loci = [&ways[LEFT].locus, &ways[RIGHT].locus];
+        let inputs = [LEFT, RIGHT]
+            .map(|side| Input { locus: loci[side], flow: Flow { rows: ways[side].rows, width: entries[side].width } });
+        self.rules.placements(split, loci, placements);
+        for placement in placements.iter() {
+            let costs = build_sides(split.kind)
+                .iter()
+                .map(|build| (*build, self.rules.cost(split, placement, inputs, *build, &work)));
+            let Some((build, cost)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) else { continue };
+            let step = Step::Join { inputs: ids, placement: *placement, build };
+            let locus = placement.sites.into();
+            let mut way = Way { set, step, locus, rows: work.rows.max(1.0), cost: input_cost + cost, is_summarised };
+            if !self.is_hopeless(&way) {
+                way.locus = with_equalities(placement.locus(split, loci), graph, set);
+                self.offer(way);
+            }
+        }
+    }
+
+    fn score(&self, way: &Way) -> f64 {
+        way.cost + cost::ROW_AHEAD * way.rows * self.rules.cluster.share(Sites::Spread)
+    }
+
+    fn rivals(&self, way: &Way) -> impl Iterator<Item = &Way> {
+        let kept = self.entry.ways.iter().map(|id| &self.ways[id.0 as usize]);
+        kept.filter(move |other| other.is_summarised == way.is_summarised)
+    }
+
+    /// Whether no locus could make up for what the way costs.
+    fn is_hopeless(&self, way: &Way) -> bool {
+        let cluster = self.rules.cluster;
+        let how = if way.locus.sites.has_copies() { Move::Broadcast } else { Move::Redistribute };
+        let flow = Flow { rows: way.rows, width: self.entry.width };
+        let worth = cluster.motion_cost(Sites::Spread, how, flow, cluster.share(Sites::Spread));
+        self.rivals(way).any(|other| self.score(other) + worth < self.score(way))
+    }
+
+    fn offer(&mut self, way: Way) {
+        let beats = |a: &Way, b: &Way| {
+            let lies_as_well = a.locus == b.locus || a.locus.sites == Sites::Spread && b.locus.is_strewn();
+            a.is_summarised == b.is_summarised && lies_as_well && self.score(a) <= self.score(b)
+        };
+        if self.rivals(&way).any(|other| beats(other, &way)) {
+            return;
+        }
+        let mut kept = self.entry.ways.clone();
+        kept.retain(|id| !beats(&way, &self.ways[id.0 as usize]));
+        kept.push(WayId(self.ways.len() as u32));
+        self.ways.push(way);
+        self.entry.ways = kept.clone();
+
+        kept.sort_by(|a, b| self.score(&self.ways[a.0 as usize]).total_cmp(&self.score(&self.ways[b.0 as usize])));
+        let mut counts = [0; 2];
+        kept.retain(|id| {
+            let way = &self.ways[id.0 as usize];
+            counts[usize::from(way.is_summarised)] += 1;
+            counts[usize::from(way.is_summarised)] <= KEPT && !self.is_hopeless(way)
+        });
+        self.entry.ways = kept;
+    }
+}
+
+/// Notes in a locus the equalities that hold in every row of a set.
+fn with_equalities(mut locus: Locus, graph: &Graph, set: Set) -> Locus {
+    let applied = graph.conditions.iter().filter(|it| it.owner.is_none() && is_within(it.relations, set));
+    for equality in applied.filter_map(|condition| condition.equality.as_ref()) {
+        locus.equate(equality.operands[0].term, equality.operands[1].term);
+    }
+    locus
+}

@@ -1,0 +1,151 @@
+//! What joining two sets of relations involves: its kind, its keys, and how many rows it yields.
+
+use itertools::Itertools;
+use plan::logical::JoinKind;
+
+use super::graph::{Condition, Graph, Operand};
+use super::{Set, is_within};
+use crate::estimate::{combinations, surviving};
+
+/// Distinct counts are too rough to show that an anti join keeps less than this.
+const LEAST_UNMATCHED: f64 = 0.05;
+
+pub const LEFT: usize = 0;
+pub const RIGHT: usize = 1;
+
+pub struct Split<'a> {
+    /// An attached relation is on the right.
+    pub sets: [Set; 2],
+    pub kind: &'a JoinKind,
+    /// One equality of each class, and then the others of those classes, which need no testing.
+    equalities: Vec<Key<'a>>,
+    key_count: usize,
+    pub residual: Vec<&'a Condition>,
+    /// To be applied to the result of a join that is not inner.
+    pub filters: Vec<&'a Condition>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Key<'a> {
+    pub operands: [&'a Operand; 2],
+    pub nulls_equal: bool,
+    class: Option<usize>,
+}
+
+impl Key<'_> {
+    fn is_implied_by(&self, others: &[Key]) -> bool {
+        self.class.is_some() && others.iter().any(|other| other.class == self.class)
+    }
+
+    /// The fraction of the other side's rows whose key is among those of `side`, which has so many rows.
+    pub fn coverage(&self, side: usize, rows: f64) -> f64 {
+        let (own, other) = (self.operands[side], self.operands[1 - side]);
+        (surviving(own.profile.distinct, own.rows, rows) / own.profile.domain.max(other.profile.domain)).min(1.0)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Size {
+    /// The pairs of rows with equal keys.
+    pub pairs: f64,
+    /// Before the filters.
+    pub joined: f64,
+    pub rows: f64,
+    /// The fraction of the left rows that have a match.
+    pub matched: f64,
+}
+
+impl<'a> Split<'a> {
+    /// `None` if these two sets may not be joined.
+    pub fn new(graph: &'a Graph, a: Set, b: Set) -> Option<Self> {
+        let (left, right) = if graph.attachment(a).is_some() { (b, a) } else { (a, b) };
+        let attachment = graph.attachment(right);
+        if graph.attachment(left).is_some() || attachment.is_some_and(|it| !is_within(it.requires, left)) {
+            return None;
+        }
+        let kind = attachment.map_or(&JoinKind::Inner, |attachment| &attachment.kind);
+        let owner = attachment.map(|_| right.trailing_zeros() as usize);
+        let (residual, filters) = (Vec::new(), Vec::new());
+        let mut split = Self { sets: [left, right], kind, equalities: Vec::new(), key_count: 0, residual, filters };
+        for condition in &graph.conditions {
+            let is_new = |set: Set| is_within(set, left | right) && set & left != 0 && set & right != 0;
+            if !is_new(condition.relations) {
+                continue;
+            }
+            if condition.owner != owner {
+                split.filters.extend(condition.owner.is_none().then_some(condition));
+            } else if let Some(key) = split.as_key(condition) {
+                let is_implied = key.is_implied_by(split.keys());
+                split.equalities.insert(if is_implied { split.equalities.len() } else { split.key_count }, key);
+                split.key_count += usize::from(!is_implied);
+            } else {
+                split.residual.push(condition);
+            }
+        }
+        Some(split)
+    }
+
+    fn as_key(&self, condition: &'a Condition) -> Option<Key<'a>> {
+        let equality = condition.equality.as_ref()?;
+        let [a, b] = &equality.operands;
+        let fits = |operands: &[&Operand; 2]| (0..2).all(|side| is_within(operands[side].relations, self.sets[side]));
+        let operands = [[a, b], [b, a]].into_iter().find(fits)?;
+        Some(Key { operands, nulls_equal: equality.nulls_equal, class: equality.class })
+    }
+
+    pub fn keys(&self) -> &[Key<'a>] {
+        &self.equalities[..self.key_count]
+    }
+
+    pub fn residual_selectivity(&self) -> f64 {
+        self.residual.iter().map(|condition| condition.selectivity).product()
+    }
+
+    pub fn size(&self, rows: [f64; 2]) -> Size {
+        let (key_selectivity, residual) = (self.key_selectivity(), self.residual_selectivity());
+        let pairs = rows[LEFT] * rows[RIGHT] * key_selectivity;
+        let matched_by = |side: usize| {
+            let keys = combinations(self.keys().iter().map(|key| &key.operands[side].profile), rows[side]);
+            (keys * key_selectivity).min(1.0) * (1.0 - (1.0 - residual).powf(rows[side] / keys))
+        };
+        let matched = matched_by(RIGHT);
+        let joined = match self.kind {
+            JoinKind::Inner => pairs * residual,
+            JoinKind::Semi => rows[LEFT] * matched,
+            JoinKind::Anti => rows[LEFT] * (1.0 - matched).max(LEAST_UNMATCHED),
+            JoinKind::Single | JoinKind::Mark { .. } => rows[LEFT],
+            JoinKind::Left => (pairs * residual + rows[LEFT] * (1.0 - matched)).max(rows[LEFT]),
+            JoinKind::Full => pairs * residual + rows[LEFT] * (1.0 - matched) + rows[RIGHT] * (1.0 - matched_by(LEFT)),
+        };
+        let kept: f64 = self.filters.iter().map(|condition| condition.selectivity.max(LEAST_UNMATCHED)).product();
+        let bounded = |rows: f64| rows.clamp(1.0, 1e30);
+        Size { pairs: bounded(pairs), joined: bounded(joined), rows: bounded(joined * kept), matched }
+    }
+
+    /// Keys between the same two relations are judged together, since they are usually one composite foreign key.
+    fn key_selectivity(&self) -> f64 {
+        let relations = |key: &Key| key.operands.map(|operand| operand.relations);
+        let link = |pair| self.equalities.iter().filter(|key| relations(key) == pair).copied().collect_vec();
+        let mut links = self.equalities.iter().map(relations).unique().map(link).collect_vec();
+        links.sort_by(|a, b| b.len().cmp(&a.len()).then_with(|| link_selectivity(b).total_cmp(&link_selectivity(a))));
+        let (mut counted, mut selectivity) = (Vec::new(), 1.0);
+        for mut link in links {
+            link.retain(|key| !key.is_implied_by(&counted));
+            selectivity *= link_selectivity(&link);
+            counted.extend(link);
+        }
+        selectivity
+    }
+}
+
+fn link_selectivity(keys: &[Key]) -> f64 {
+    let profiles = |side: usize| keys.iter().map(move |key| &key.operands[side].profile);
+    let together = |side: usize| {
+        let stored_rows = profiles(side).map(|profile| profile.origin.stored_rows).fold(1.0, f64::max);
+        profiles(side).map(|profile| profile.domain).product::<f64>().min(stored_rows)
+    };
+    let widest = profiles(LEFT).chain(profiles(RIGHT)).map(|profile| profile.domain).fold(1.0, f64::max);
+    let comparable = keys.iter().filter(|key| !key.nulls_equal).flat_map(|key| key.operands);
+    let not_null: f64 = comparable.map(|operand| 1.0 - operand.profile.null_fraction).product();
+    not_null / together(LEFT).min(together(RIGHT)).max(widest)
+}

@@ -1,0 +1,100 @@
+//! A way to compute a result, while the planner is still comparing ways.
+//!
+//! Paths share their inputs, offer every column that they could, and have no numbers yet. The winner becomes a tree
+//! of [`plan::physical::Node`]s in [`crate::finish`].
+
+use std::rc::Rc;
+
+use expr::{Column, ColumnId, SortKey};
+use plan::physical::Operator;
+
+use crate::dataflow;
+use crate::estimate::Profile;
+use crate::locus::Locus;
+
+#[derive(Clone, Debug)]
+pub struct Path {
+    pub operator: Operator,
+    pub inputs: Vec<Rc<Path>>,
+    /// For the first inputs, if the operator takes them whole or by position: exactly what each must output.
+    pub input_columns: Vec<Vec<Column>>,
+    pub columns: Vec<Column>,
+    pub locus: Locus,
+    /// The order of each site's rows, which a gather will keep.
+    pub order: Vec<SortKey>,
+    /// The columns that hold row ids which have not left the segment where they mean something.
+    pub resident_row_ids: Vec<ColumnId>,
+    /// Counting each row once, however many sites have a copy.
+    pub rows: f64,
+    /// Its inputs' included. See [`crate::cost`].
+    pub cost: f64,
+}
+
+impl Path {
+    pub fn new(operator: Operator, inputs: Vec<Rc<Path>>, locus: Locus, rows: f64, own_cost: f64) -> Self {
+        let offered: Vec<&[Column]> = inputs.iter().map(|input| input.columns.as_slice()).collect();
+        let columns = dataflow::offered(&operator, &offered);
+        let order = match &operator {
+            Operator::Sort { keys, .. } => keys.clone(),
+            Operator::Filter(_) | Operator::Project(_) | Operator::Limit { .. } => inputs[0].order.clone(),
+            _ => Vec::new(),
+        };
+        let resident_row_ids = match operator {
+            Operator::Motion(_) | Operator::Delete { .. } => Vec::new(),
+            _ => inputs.iter().flat_map(|input| &input.resident_row_ids).copied().collect(),
+        };
+        let cost = own_cost + inputs.iter().map(|input| input.cost).sum::<f64>();
+        Self {
+            operator,
+            inputs,
+            input_columns: Vec::new(),
+            columns,
+            locus,
+            order,
+            resident_row_ids,
+            rows: rows.max(1.0),
+            cost,
+        }
+    }
+
+    /// Puts an operator on top that leaves the rows where they are.
+    #[must_use]
+    pub fn then(self, operator: Operator, rows: f64, own_cost: f64) -> Self {
+        let locus = self.locus;
+        Self::new(operator, vec![Rc::new(self)], locus, rows, own_cost)
+    }
+
+    #[must_use]
+    pub fn at(self, locus: impl Into<Locus>) -> Self {
+        Self { locus: locus.into(), ..self }
+    }
+}
+
+/// The paths for one result that are worth keeping, cheapest first: a dearer one may lie where it saves a motion.
+pub struct Choices {
+    pub profile: Profile,
+    pub paths: Vec<Path>,
+}
+
+impl Choices {
+    const KEPT: usize = 3;
+
+    pub fn new(profile: Profile, mut candidates: Vec<Path>) -> Self {
+        candidates.sort_by(|a, b| a.cost.total_cmp(&b.cost));
+        let mut paths: Vec<Path> = Vec::new();
+        for candidate in candidates {
+            if paths.len() < Self::KEPT && paths.iter().all(|cheaper| cheaper.locus != candidate.locus) {
+                paths.push(candidate);
+            }
+        }
+        Self { profile, paths }
+    }
+
+    pub fn only(profile: Profile, path: Path) -> Self {
+        Self { profile, paths: vec![path] }
+    }
+
+    pub fn into_best(mut self) -> (Profile, Path) {
+        (self.profile, self.paths.swap_remove(0))
+    }
+}

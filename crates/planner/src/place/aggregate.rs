@@ -1,0 +1,145 @@
+//! Places groupings.
+//!
+//! A group must be whole on one site. Where it is not, each site first combines the rows that it has, if that
+//! makes them fewer, and the rest meet through a motion: gathered if they are few, redistributed if not.
+
+use expr::{Aggregate, AggregateFunction, Column, Expr};
+use itertools::Itertools;
+use model::Result;
+use plan::logical::Logical;
+use plan::physical::{HotKeys, Operator};
+
+use super::Planner;
+use crate::cost::{self, Flow};
+use crate::estimate::{Profile, drawn};
+use crate::join::{self, Summary};
+use crate::locus::{Sites, Term};
+use crate::path::{Choices, Path};
+use crate::rewrite::{Combination, combine};
+use crate::scalar::{columns_of, equal_means_same, ids};
+
+/// With fewer rows than this on a site, a partial stage costs next to nothing, and insures against a low estimate.
+const ALWAYS_PARTIAL_ROWS: f64 = 10_000.0;
+
+struct Grouping<'a> {
+    keys: &'a [Column],
+    aggregates: &'a [(Column, Aggregate)],
+    input: &'a Profile,
+    input_width: f64,
+    output: &'a Profile,
+    home: Sites,
+}
+
+impl Planner<'_> {
+    pub(super) fn aggregate(
+        &mut self,
+        input: Logical,
+        keys: Vec<Column>,
+        aggregates: Vec<(Column, Aggregate)>,
+        home: Sites,
+    ) -> Result<Choices> {
+        let mut wanted = columns_of(aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()));
+        wanted.extend(ids(&keys));
+        let may_be_early = self.environment.options.early_aggregation
+            && join::is_join_tree(&input)
+            && aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
+        let early = may_be_early.then(|| combine(&aggregates, keys.is_empty(), self.columns));
+        let (Choices { profile: input, paths }, summarised) = if join::is_join_tree(&input) {
+            let summary = early.as_ref().map(|early| Summary { keys: &keys, aggregates: &early.partial });
+            let joined = join::plan(self, input, &wanted, summary)?;
+            (joined.plain, joined.summarised)
+        } else {
+            (self.plan(input)?, Vec::new())
+        };
+
+        let mut output = input.group(&keys);
+        output.add_unknown(aggregates.iter().map(|(column, _)| *column));
+        let input_width = input.width_of(wanted);
+        let grouping =
+            Grouping { keys: &keys, aggregates: &aggregates, input: &input, input_width, output: &output, home };
+        let mut candidates = paths.into_iter().flat_map(|path| self.group(path, &grouping)).collect_vec();
+        if let Some(Combination { combining, repairs, .. }) = &early {
+            let grouping = Grouping { aggregates: combining, input_width: output.width(), ..grouping };
+            let grouped = summarised.into_iter().flat_map(|path| self.group(path, &grouping)).collect_vec();
+            candidates.extend(grouped.into_iter().map(|path| self.extend(path, repairs)));
+        }
+        Ok(Choices::new(output, candidates))
+    }
+
+    fn group(&mut self, mut input: Path, grouping: &Grouping) -> Vec<Path> {
+        let Grouping { keys, aggregates, input_width, output, .. } = *grouping;
+        let same_on_every_copy = aggregates.iter().all(|(_, aggregate)| is_repeatable(aggregate))
+            && keys.iter().all(|key| equal_means_same(key.ty));
+        if !same_on_every_copy {
+            input = self.pin(input);
+        }
+        let terms: Vec<Term> = keys.iter().map(|key| key.id.into()).collect();
+        let is_forced = self.environment.options.force_motions && input.locus.sites == Sites::Spread;
+        if input.locus.keeps_together(&terms) && !is_forced {
+            return vec![self.whole_groups(input, grouping, aggregates, input_width)];
+        }
+
+        let local_rows = self.rows_per_site(&input);
+        let local_groups = Flow { rows: drawn(output.rows, local_rows).max(1.0), width: output.width() };
+        let reduces = local_groups.rows < 0.7 * local_rows && cost::fits_partial_aggregate(local_groups);
+        let is_decomposable = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
+        if !is_decomposable || !reduces && local_rows > ALWAYS_PARTIAL_ROWS {
+            let moved = self.bring_together(input, keys, grouping.input, self.cluster.worker, input_width);
+            return moved.into_iter().map(|path| self.whole_groups(path, grouping, aggregates, input_width)).collect();
+        }
+        // Each site gives a row even for no input, so a count is never combined from nothing.
+        let Combination { partial, combining, .. } = combine(aggregates, false, self.columns);
+        let partial = self.partial_groups(input, keys.to_vec(), partial, input_width, local_groups);
+        let moved = self.bring_together(partial, keys, output, grouping.home, output.width());
+        moved.into_iter().map(|path| self.whole_groups(path, grouping, &combining, output.width())).collect()
+    }
+
+    /// The ways of putting each group on one site.
+    fn bring_together(&mut self, path: Path, keys: &[Column], profile: &Profile, home: Sites, width: f64) -> Vec<Path> {
+        if keys.is_empty() {
+            return vec![self.gather(path, home, width)];
+        }
+        let keys = self.hash_keys(keys.iter().map(|key| Expr::from(*key)).collect(), profile);
+        let mut ways = vec![self.redistribute(path.clone(), keys, HotKeys::None, width)];
+        if !self.environment.options.force_motions {
+            ways.push(self.gather(path, home, width));
+        }
+        ways
+    }
+
+    fn whole_groups(&self, input: Path, grouping: &Grouping, aggregates: &[(Column, Aggregate)], width: f64) -> Path {
+        let Grouping { keys, output, .. } = *grouping;
+        debug_assert!(input.locus.keeps_together(&keys.iter().map(|key| key.id.into()).collect_vec()));
+        let groups = Flow { rows: output.rows * self.cluster.share(input.locus.sites), width: output.width() };
+        let mut cost = cost::aggregate(self.flow(&input, width), groups);
+        if aggregates.iter().any(|(_, aggregate)| !aggregate.is_decomposable()) {
+            cost += cost::sort(self.flow(&input, width));
+        }
+        let operator = Operator::Aggregate { keys: keys.to_vec(), aggregates: aggregates.to_vec(), partial: false };
+        // Without keys there is a row even for no input, and nothing says which segment that one belongs on.
+        let locus = if keys.is_empty() { input.locus.sites.into() } else { input.locus };
+        input.then(operator, output.rows, cost).at(locus)
+    }
+
+    /// Combines the rows that each site has, into `groups` on each.
+    pub fn partial_groups(
+        &self,
+        input: Path,
+        keys: Vec<Column>,
+        aggregates: Vec<(Column, Aggregate)>,
+        input_width: f64,
+        groups: Flow,
+    ) -> Path {
+        let cost = cost::aggregate(self.flow(&input, input_width), groups);
+        let rows = groups.rows / self.cluster.share(input.locus.sites);
+        input.then(Operator::Aggregate { keys, aggregates, partial: true }, rows, cost)
+    }
+}
+
+/// Whether the result is the same in whatever order the rows come.
+fn is_repeatable(aggregate: &Aggregate) -> bool {
+    use AggregateFunction::*;
+    matches!(aggregate.function, Count | Sum | Min | Max | BitAnd | BitOr)
+        && equal_means_same(aggregate.ty)
+        && !aggregate.exprs().any(Expr::is_volatile)
+}

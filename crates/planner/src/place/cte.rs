@@ -1,0 +1,162 @@
+//! Places CTEs and recursion.
+//!
+//! A definition's rows stay on the sites that made them, so its scans have its locus. Definitions are lifted to the
+//! top of the plan and run before anything else: no stage ever waits on another for a shared result.
+//!
+//! A recursion runs on one site. Whatever its step reads besides the last round is brought there once, beforehand.
+
+use std::rc::Rc;
+
+use expr::{Column, ColumnId};
+use model::Result;
+use plan::logical::{CteId, Logical};
+use plan::physical::{Gang, Operator};
+
+use super::Planner;
+use crate::cost::{self, Flow};
+use crate::estimate::Profile;
+use crate::locus::{Locus, Sites};
+use crate::path::{Choices, Path};
+use crate::rewrite::contains;
+
+/// A guess at how many rounds a recursion takes.
+const ROUNDS: f64 = 10.0;
+
+pub struct Spool {
+    profile: Profile,
+    locus: Locus,
+    resident_row_ids: Vec<ColumnId>,
+}
+
+pub struct Definition {
+    cte: CteId,
+    sites: Gang,
+    columns: Vec<Column>,
+    path: Path,
+}
+
+impl Definition {
+    fn before(self, body: Path) -> Path {
+        let (locus, rows, order) = (body.locus, body.rows, body.order.clone());
+        let operator = Operator::With { cte: self.cte, sites: self.sites };
+        let path = Path::new(operator, vec![Rc::new(self.path), Rc::new(body)], locus, rows, 0.0);
+        Path { input_columns: vec![self.columns], order, ..path }
+    }
+}
+
+impl Planner<'_> {
+    pub(super) fn with(&mut self, cte: CteId, definition: Logical, body: Logical, home: Sites) -> Result<Choices> {
+        let (columns, changes) = (definition.outputs(), self.changes(&definition));
+        let (profile, mut path) = self.plan(definition)?.into_best();
+        if path.locus.sites == Sites::Anywhere {
+            path = self.pin(path);
+        }
+        let definition = self.define(cte, columns, profile, path);
+        if !changes {
+            self.definitions.push(definition);
+            return self.plan_towards(body, home);
+        }
+        let (profile, body) = self.plan(body)?.into_best();
+        Ok(Choices::only(profile, definition.before(body)))
+    }
+
+    fn define(&mut self, cte: CteId, columns: Vec<Column>, profile: Profile, mut path: Path) -> Definition {
+        let sites = match path.locus.sites {
+            Sites::Replicated => Gang::All,
+            sites => sites.gang(self.environment.any_segment),
+        };
+        path.cost += cost::keep(self.flow(&path, profile.width()));
+        self.spools.insert(cte, Spool { profile, locus: path.locus, resident_row_ids: path.resident_row_ids.clone() });
+        Definition { cte, sites, columns, path }
+    }
+
+    pub(super) fn after_definitions(self, body: Path) -> Path {
+        self.definitions.into_iter().rfold(body, |body, definition| definition.before(body))
+    }
+
+    pub(super) fn cte_scan(&self, cte: CteId, columns: Vec<(Column, ColumnId)>) -> Choices {
+        let spool = &self.spools[&cte];
+        let names = columns.iter().map(|(own, id)| (*own, Column { id: *id, ty: own.ty }.into()));
+        let mut profile = spool.profile.project(&names.collect::<Vec<_>>());
+        // Two scans of one CTE are as independent as two tables.
+        for column in profile.columns.values_mut() {
+            let sibling = columns.iter().find(|(_, id)| {
+                spool.profile.columns.get(id).is_some_and(|shared| shared.origin.id == column.origin.id)
+            });
+            column.origin.id = sibling.map_or(column.origin.id, |(own, _)| own.id);
+        }
+        let locus = spool.locus.renamed(columns.iter().map(|(own, shared)| (own.id, *shared)));
+        let resident = columns.iter().filter(|(_, shared)| spool.resident_row_ids.contains(shared));
+        let resident_row_ids = resident.map(|(own, _)| own.id).collect();
+        let cost = cost::copy(Flow { rows: profile.rows * self.cluster.share(locus.sites), width: profile.width() });
+        let path = Path::new(Operator::CteScan { cte, columns }, Vec::new(), locus, profile.rows, cost);
+        Choices::only(profile, Path { resident_row_ids, ..path })
+    }
+
+    pub(super) fn recursive(
+        &mut self,
+        cte: CteId,
+        columns: Vec<Column>,
+        (seed, seed_columns): (Logical, Vec<Column>),
+        (mut step, step_columns): (Logical, Vec<Column>),
+        distinct: bool,
+    ) -> Result<Choices> {
+        let site = self.cluster.worker;
+        let (seed_profile, seed) = self.plan(seed)?.into_best();
+        let seed = self.gather(seed, site, seed_profile.width());
+        let round = Profile::unknown(&columns, seed.rows * ROUNDS);
+        self.spools.insert(cte, Spool { profile: round, locus: site.into(), resident_row_ids: Vec::new() });
+
+        let depth = self.changing.len();
+        self.changing.push(cte);
+        self.lift_unchanging(&mut step)?;
+        let (_, step) = self.plan(step)?.into_best();
+        let step = self.pin(step);
+        self.changing.truncate(depth);
+
+        let profile = Profile::unknown(&columns, seed.rows + step.rows * ROUNDS);
+        let (operator, cost) = (Operator::Recursive { cte, columns, distinct }, step.cost * ROUNDS);
+        let path = Path::new(operator, vec![Rc::new(seed), Rc::new(step)], site.into(), profile.rows, cost);
+        Ok(Choices::only(profile, Path { input_columns: vec![seed_columns, step_columns], ..path }))
+    }
+
+    fn changes(&self, node: &Logical) -> bool {
+        contains(node, &|node| matches!(node, Logical::CteScan { cte, .. } if self.changing.contains(cte)))
+    }
+
+    /// Replaces each part of a step that is the same in every round by a scan of its rows on the recursion's site.
+    fn lift_unchanging(&mut self, node: &mut Logical) -> Result<()> {
+        if matches!(node, Logical::Values { .. }) {
+            return Ok(());
+        }
+        if self.changes(node) {
+            if let Logical::With { cte, definition, body } = node {
+                // An unchanging definition is planned now, since the parts that are lifted may read it.
+                if !self.changes(definition) {
+                    self.with(*cte, definition.take(), Logical::unit(), self.cluster.worker)?;
+                    *node = body.take();
+                    return self.lift_unchanging(node);
+                }
+            }
+            if let Logical::With { cte, .. } | Logical::Recursive { cte, .. } = node {
+                self.changing.push(*cte);
+            }
+            return node.inputs_mut().into_iter().try_for_each(|input| self.lift_unchanging(input));
+        }
+        // The scan keeps the columns' ids, so the part itself gets new ones.
+        let (part, renamed) = node.duplicate(self.columns);
+        let (cte, columns) = (self.columns.add_cte(), part.outputs());
+        let (profile, path) = self.plan(part)?.into_best();
+        let path = self.gather(path, self.cluster.worker, profile.width());
+        let definition = self.define(cte, columns, profile, path);
+        self.definitions.push(definition);
+        let columns = node.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
+        *node = Logical::CteScan { cte, columns };
+        Ok(())
+    }
+
+    /// Whether a recursion's step is being planned, in which no motion may appear.
+    pub fn is_in_recursion(&self) -> bool {
+        !self.changing.is_empty()
+    }
+}

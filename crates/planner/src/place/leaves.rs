@@ -1,0 +1,165 @@
+//! Where rows begin: tables, constants, series and the client's COPY data.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use expr::{Column, CompareOp, Expr};
+use itertools::Itertools;
+use model::catalog::{Distribution, Table};
+use model::distribution::{hash_values, segment_of};
+use model::{ColumnNumber, Result, SegmentId, Type, Value};
+use plan::logical::{CopyIn, Logical, Scan, ScanColumn, Series};
+use plan::physical::{self, Operator, TableRef};
+
+use super::Planner;
+use crate::cost::{self, Flow};
+use crate::estimate::{ColumnProfile, Origin, Profile, position};
+use crate::locus::{Locus, Sites};
+use crate::path::{Choices, Path};
+use crate::scalar::{as_bound, as_literal, size, uncast, widened_column};
+
+/// Guesses at sizes that cannot be known.
+const UNKNOWN_TABLE_ROWS: f64 = 1000.0;
+const UNKNOWN_SERIES_ROWS: f64 = 100.0;
+const COPY_ROWS: f64 = 1e6;
+/// A series with this many values is worth sharing among the segments.
+const SPLIT_SERIES_ROWS: f64 = 10_000.0;
+
+pub fn table_ref(table: &Table) -> TableRef {
+    TableRef { name: table.name.name.clone(), storage: table.storage }
+}
+
+impl Planner<'_> {
+    pub(super) fn scan(&mut self, scan: Scan, predicate: Expr) -> Result<Choices> {
+        let mut profile = self.stored_profile(&scan);
+        let mut filters = predicate.into_conjuncts();
+        let locus = self.stored_locus(&scan, &filters)?;
+
+        // Those that can fail go last and in the query's order, as an earlier one may be their guard.
+        filters.sort_by_cached_key(|filter| {
+            let work = size(filter) as f64 + profile.width_of(filter.columns());
+            if filter.can_fail() { u64::MAX } else { (work / (1.001 - profile.selectivity(filter))) as u64 }
+        });
+        let stored_share = if locus.sites == Sites::Replicated { 1.0 } else { self.cluster.share(Sites::Spread) };
+        let mut read = Flow { rows: profile.rows * stored_share, width: profile.width() };
+        for filter in &filters {
+            let bounded = as_bound(filter).and_then(|(subject, ..)| widened_column(subject));
+            let clustering = bounded.map_or(0.0, |column| profile.columns[&column.id].clustering);
+            read.rows *= 1.0 - clustering * (1.0 - profile.filter(filter));
+        }
+        let cost = cost::scan(read) + cost::evaluate(read.rows, filters.len());
+
+        let row_ids = scan.columns.iter().filter(|(_, source)| *source == ScanColumn::RowId);
+        let resident_row_ids = row_ids.map(|(column, _)| column.id).collect();
+        let Scan { table, alias, columns } = scan;
+        let scan = physical::Scan { table: table_ref(&table), alias, columns, filters, runtime_filters: Vec::new() };
+        let path = Path::new(Operator::Scan(scan), Vec::new(), locus, profile.rows, cost);
+        Ok(Choices::only(profile, Path { resident_row_ids, ..path }))
+    }
+
+    fn stored_profile(&self, scan: &Scan) -> Profile {
+        let statistics = self.environment.statistics.get(&scan.table.storage);
+        let rows = statistics.map_or(UNKNOWN_TABLE_ROWS, |statistics| statistics.rows).max(1.0);
+        let mut columns = BTreeMap::new();
+        for (column, source) in &scan.columns {
+            let origin = Origin::new(scan.columns[0].0.id, rows);
+            let unknown = ColumnProfile::unknown(column.ty, origin);
+            let profile = match source {
+                ScanColumn::Stored(stored) => statistics
+                    .and_then(|statistics| statistics.columns.get(&stored.number))
+                    .map_or(unknown, |statistics| ColumnProfile::stored(statistics, column.ty, origin)),
+                ScanColumn::SegmentId => {
+                    let segments = self.cluster.segments.min(rows);
+                    ColumnProfile { distinct: segments, domain: segments, ..unknown }
+                }
+                ScanColumn::RowId => unknown,
+            };
+            columns.insert(column.id, profile);
+        }
+        Profile { rows, columns }
+    }
+
+    fn stored_locus(&self, scan: &Scan, filters: &[Expr]) -> Result<Locus> {
+        let has = |wanted: ScanColumn| scan.columns.iter().any(|(_, source)| *source == wanted);
+        let stored = |number: &ColumnNumber| {
+            let is_it = |source: &ScanColumn| matches!(source, ScanColumn::Stored(stored) if stored.number == *number);
+            scan.columns.iter().find(|(_, source)| is_it(source)).map(|(column, _)| *column)
+        };
+        Ok(match &scan.table.distribution {
+            // The copies differ in `gp_segment_id`. A delete, which also reads row ids, wants them all.
+            Distribution::Replicated if has(ScanColumn::SegmentId) && !has(ScanColumn::RowId) => {
+                self.cluster.worker.into()
+            }
+            Distribution::Replicated => Sites::Replicated.into(),
+            Distribution::Random => Sites::Spread.into(),
+            Distribution::Hashed(numbers) => {
+                let Some(keys) = numbers.iter().map(stored).collect::<Option<Vec<Column>>>() else {
+                    return Ok(Sites::Spread.into());
+                };
+                let sites = match keys.iter().map(|key| fixed_value(*key, filters)).collect::<Option<Vec<_>>>() {
+                    Some(values) => Sites::One(self.segment_of(&values)?),
+                    None => Sites::Spread,
+                };
+                Locus::hashed(sites, keys.iter().map(|key| key.id.into()))
+            }
+        })
+    }
+
+    pub(super) fn segment_of(&self, key: &[(Value, Type)]) -> Result<SegmentId> {
+        Ok(segment_of(hash_values(key)?, self.environment.segments))
+    }
+
+    pub(super) fn values(&self, columns: Vec<Column>, rows: Vec<Vec<Expr>>) -> Choices {
+        let mut profile = Profile::unknown(&columns, rows.len() as f64);
+        for (index, column) in columns.iter().enumerate() {
+            let distinct = (rows.iter().map(|row| &row[index]).unique().count() as f64).max(1.0);
+            let origin = Origin::new(columns[0].id, profile.rows);
+            let unknown = ColumnProfile::unknown(column.ty, origin);
+            profile.columns.insert(column.id, ColumnProfile { distinct, domain: distinct, ..unknown });
+        }
+        let sites = if rows.iter().flatten().any(Expr::is_volatile) { self.cluster.worker } else { Sites::Anywhere };
+        let cost = cost::evaluate(profile.rows, 20 * columns.len());
+        let path = Path::new(Operator::Values { columns, rows }, Vec::new(), sites.into(), profile.rows, cost);
+        Choices::only(profile, path)
+    }
+
+    /// The coordinator only cuts the data into pieces; the segments parse them.
+    pub(super) fn copy_in(&mut self, copy: CopyIn) -> Choices {
+        let profile = Profile::unknown(&copy.columns.iter().map(|(column, _)| *column).collect_vec(), COPY_ROWS);
+        let columns = vec![self.columns.add("first line", Type::Int8), self.columns.add("data", Type::Bytea)];
+        let data = Path::new(Operator::ClientData, Vec::new(), Sites::Coordinator.into(), COPY_ROWS, 0.0);
+        let pieces = self.deal(Path { columns: columns.clone(), ..data }, profile.width());
+        let cost = cost::write(self.flow(&pieces, profile.width()));
+        let path = Path { input_columns: vec![columns], ..pieces.then(Operator::ParseCopy(copy), COPY_ROWS, cost) };
+        Choices::only(profile, path)
+    }
+
+    pub(super) fn series(&mut self, input: Logical, series: Series) -> Result<Choices> {
+        let (mut profile, mut input) = self.plan(input)?.into_best();
+        let at = |expr: &Expr| position(as_literal(expr)?, expr.ty());
+        let range = at(&series.start).zip(at(&series.stop));
+        let length = range.zip(at(&series.step)).map(|((start, stop), step)| (stop - start) / step + 1.0);
+        let length = length.filter(|length| length.is_finite()).unwrap_or(UNKNOWN_SERIES_ROWS).max(1.0);
+        profile.rows *= length;
+        let unknown = ColumnProfile::unknown(series.column.ty, Origin::new(series.column.id, length));
+        let range = range.map(|(start, stop)| (start.min(stop), start.max(stop)));
+        profile.columns.insert(series.column.id, ColumnProfile { range, ..unknown });
+
+        if [&series.start, &series.stop, &series.step].into_iter().any(Expr::is_volatile) {
+            input = self.pin(input);
+        }
+        let has_segments = self.cluster.worker != Sites::Coordinator;
+        let split = has_segments && input.locus.sites.has_copies() && length >= SPLIT_SERIES_ROWS;
+        let locus = if split { Sites::Spread.into() } else { input.locus };
+        let cost = cost::evaluate(profile.rows * self.cluster.share(locus.sites), 2);
+        let path = Path::new(Operator::Series { series, split }, vec![Rc::new(input)], locus, profile.rows, cost);
+        Ok(Choices::only(profile, path))
+    }
+}
+
+/// The one value that filters allow a column, in a type that hashes as the column's does.
+fn fixed_value(column: Column, filters: &[Expr]) -> Option<(Value, Type)> {
+    filters.iter().filter_map(as_bound).find_map(|(subject, op, value)| {
+        (op == CompareOp::Eq && uncast(subject).as_column() == Some(column)).then(|| (value.clone(), subject.ty()))
+    })
+}

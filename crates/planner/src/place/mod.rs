@@ -1,0 +1,165 @@
+//! Decides where each operator runs.
+//!
+//! Planning a node gives its [`Choices`]. An operator takes its input where it lies if the locus serves, and
+//! otherwise puts a motion in between.
+//!
+//! Invariant: the copies of a replicated result are the same on every segment. Whatever could make them differ (a
+//! volatile function, a limit, ties in a window, the order of a floating-point sum) is first [`Planner::pin`]ned
+//! to one site.
+
+mod aggregate;
+mod cte;
+mod leaves;
+mod motion;
+mod order;
+mod union;
+mod write;
+
+use std::collections::HashMap;
+
+use expr::{Column, Expr};
+use model::Result;
+use plan::Columns;
+use plan::logical::{CteId, Logical};
+use plan::physical::Operator;
+
+pub use motion::{Cluster, Move};
+
+use crate::estimate::Profile;
+use crate::locus::{Sites, Terms};
+use crate::path::{Choices, Path};
+use crate::scalar::{ids, size};
+use crate::{Environment, cost, join, rewrite};
+
+pub struct Planner<'a> {
+    pub environment: &'a Environment<'a>,
+    pub cluster: Cluster,
+    pub columns: &'a mut Columns,
+    pub terms: Terms,
+    /// What the scans of each CTE will find.
+    spools: HashMap<CteId, cte::Spool>,
+    /// The CTEs' definitions, in the order in which they run.
+    definitions: Vec<cte::Definition>,
+    /// The CTEs whose rows change with each round of a recursion that is being planned.
+    changing: Vec<CteId>,
+}
+
+/// The cheapest path that brings the outputs to the coordinator.
+pub fn place(root: Logical, outputs: &[Column], columns: &mut Columns, environment: &Environment) -> Result<Path> {
+    let touches_tables = rewrite::contains(&root, &|node| {
+        matches!(node, Logical::Scan(_) | Logical::Insert { .. } | Logical::Delete { .. })
+    });
+    let worker = if touches_tables { Sites::One(environment.any_segment) } else { Sites::Coordinator };
+    let mut planner = Planner {
+        environment,
+        cluster: Cluster { segments: environment.segments.into(), worker },
+        columns,
+        terms: Terms::default(),
+        spools: HashMap::new(),
+        definitions: Vec::new(),
+        changing: Vec::new(),
+    };
+    let Choices { profile, paths } = planner.plan_towards(root, Sites::Coordinator)?;
+    let width = profile.width_of(ids(outputs));
+    let gathered = paths.into_iter().map(|path| planner.gather(path, Sites::Coordinator, width)).collect();
+    let (_, body) = Choices::new(profile, gathered).into_best();
+    Ok(planner.after_definitions(body))
+}
+
+impl Planner<'_> {
+    pub fn plan(&mut self, node: Logical) -> Result<Choices> {
+        self.plan_towards(node, self.cluster.worker)
+    }
+
+    /// `home` is where to merge what must come together: the coordinator, if nothing but merging remains above.
+    fn plan_towards(&mut self, node: Logical, home: Sites) -> Result<Choices> {
+        if join::is_join_tree(&node) {
+            let wanted = ids(&node.outputs());
+            return Ok(join::plan(self, node, &wanted, None)?.plain);
+        }
+        Ok(match node {
+            Logical::Scan(scan) => self.scan(scan, Expr::TRUE)?,
+            Logical::Filter { input, predicate } => match *input {
+                Logical::Scan(scan) if !predicate.is_volatile() => self.scan(scan, predicate)?,
+                input => {
+                    let Choices { mut profile, paths } = self.plan_towards(input, home)?;
+                    let kept = profile.filter(&predicate);
+                    Choices::new(profile, paths.into_iter().map(|path| self.filter(path, &predicate, kept)).collect())
+                }
+            },
+            Logical::Project { input, exprs } => {
+                let Choices { profile, paths } = self.plan_towards(*input, home)?;
+                Choices::new(profile.project(&exprs), paths.into_iter().map(|path| self.extend(path, &exprs)).collect())
+            }
+            Logical::Values { columns, rows } => self.values(columns, rows),
+            Logical::CopyIn(copy) => self.copy_in(copy),
+            Logical::Series { input, series } => self.series(*input, series)?,
+            Logical::Aggregate { input, keys, aggregates } => self.aggregate(*input, keys, aggregates, home)?,
+            Logical::Window { input, window } => self.window(*input, window)?,
+            Logical::Sort { input, keys } => self.sort(*input, keys, None, home)?,
+            Logical::Limit { input, offset, limit } => self.limit(*input, offset, limit, home)?,
+            Logical::UnionAll { columns, inputs } => self.union(columns, inputs)?,
+            Logical::With { cte, definition, body } => self.with(cte, *definition, *body, home)?,
+            Logical::CteScan { cte, columns } => self.cte_scan(cte, columns),
+            Logical::Recursive { cte, columns, seed, step, distinct } => {
+                self.recursive(cte, columns, (*seed.0, seed.1), (*step.0, step.1), distinct)?
+            }
+            Logical::Delete { input, table, segment_id, row_id } => self.delete(*input, &table, segment_id, row_id)?,
+            Logical::Insert { input, table, values, checks } => self.insert(*input, &table, &values, checks)?,
+            Logical::Join { .. } | Logical::GroupingSets { .. } => unreachable!("dealt with above, or lowered"),
+        })
+    }
+
+    /// Chooses one of the copies of a result, if it has any.
+    pub fn pin(&self, path: Path) -> Path {
+        if path.locus.sites.has_copies() { path.at(self.cluster.worker) } else { path }
+    }
+
+    pub fn filter(&self, path: Path, predicate: &Expr, kept: f64) -> Path {
+        let path = if predicate.is_volatile() { self.pin(path) } else { path };
+        let cost = cost::evaluate(self.rows_per_site(&path), size(predicate));
+        let rows = path.rows * kept;
+        path.then(Operator::Filter(predicate.clone()), rows, cost)
+    }
+
+    /// Computes those of these columns that the path lacks.
+    pub fn extend(&self, mut path: Path, exprs: &[(Column, Expr)]) -> Path {
+        let present = ids(&path.columns);
+        let exprs: Vec<_> = exprs.iter().filter(|(column, _)| !present.contains(&column.id)).cloned().collect();
+        if exprs.is_empty() {
+            return path;
+        }
+        if exprs.iter().any(|(_, expr)| expr.is_volatile()) {
+            path = self.pin(path);
+        }
+        let (mut locus, mut resident) = (path.locus, path.resident_row_ids.clone());
+        for (column, expr) in &exprs {
+            if let Some(term) = self.terms.find(expr) {
+                locus.equate(term, column.id.into());
+            }
+            if expr.as_column().is_some_and(|source| resident.contains(&source.id)) {
+                resident.push(column.id);
+            }
+        }
+        let cost = cost::evaluate(self.rows_per_site(&path), exprs.iter().map(|(_, expr)| size(expr) - 1).sum());
+        let rows = path.rows;
+        Path { locus, resident_row_ids: resident, ..path.then(Operator::Project(exprs), rows, cost) }
+    }
+
+    fn rows_per_site(&self, path: &Path) -> f64 {
+        path.rows * self.cluster.share(path.locus.sites)
+    }
+
+    fn flow(&self, path: &Path, width: f64) -> cost::Flow {
+        cost::Flow { rows: self.rows_per_site(path), width }
+    }
+
+    /// Of values that must come together, those to hash on. One that spreads the rows well by itself is preferred:
+    /// it is quicker to hash, and more of the operators above can use the result where it lies.
+    fn hash_keys(&self, mut keys: Vec<Expr>, profile: &Profile) -> Vec<Expr> {
+        keys.sort_by_cached_key(|key| std::cmp::Reverse(profile.of(key).distinct as u64));
+        let suffices = keys.first().is_some_and(|key| self.cluster.spreads_evenly(&profile.of(key)));
+        keys.truncate(if suffices { 1 } else { crate::locus::MAX_KEYS });
+        keys
+    }
+}

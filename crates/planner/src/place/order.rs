@@ -1,0 +1,105 @@
+//! Places the operators that put rows in order: windows, sorts and limits.
+//!
+//! Segments sort their own rows, and whichever gather comes next merges them. Under a limit, each segment sends no
+//! more rows than could be wanted.
+
+use expr::{Expr, SortKey};
+use itertools::Itertools;
+use model::{Result, SqlError};
+use plan::Window;
+use plan::logical::Logical;
+use plan::physical::{HotKeys, Operator};
+
+use super::Planner;
+use crate::cost;
+use crate::locus::Sites;
+use crate::path::{Choices, Path};
+
+impl Planner<'_> {
+    pub(super) fn window(&mut self, input: Logical, window: Window) -> Result<Choices> {
+        let Choices { mut profile, paths } = self.plan(input)?;
+        let width = profile.width();
+        let keys = window.partition_by.iter().filter(|key| !key.is_volatile()).cloned().collect_vec();
+        let terms = keys.iter().map(|key| self.terms.of(key)).collect_vec();
+        let hash_keys = self.hash_keys(keys, &profile);
+        let is_forced = self.environment.options.force_motions;
+
+        let mut placed = Vec::new();
+        for path in paths {
+            let path = self.pin(path);
+            if path.locus.keeps_together(&terms) && !(is_forced && path.locus.sites == Sites::Spread) {
+                placed.push(path);
+                continue;
+            }
+            if hash_keys.is_empty() || !is_forced {
+                placed.push(self.gather(path.clone(), self.cluster.worker, width));
+            }
+            if !hash_keys.is_empty() {
+                placed.push(self.redistribute(path, hash_keys.clone(), HotKeys::None, width));
+            }
+        }
+        let computed = placed.into_iter().map(|path| {
+            let (rows, cost) = (path.rows, cost::sort(self.flow(&path, width)));
+            path.then(Operator::Window(window.clone()), rows, cost)
+        });
+        profile.add_unknown(window.calls.iter().map(|(column, _)| *column));
+        Ok(Choices::new(profile, computed.collect()))
+    }
+
+    pub(super) fn sort(
+        &mut self,
+        input: Logical,
+        mut keys: Vec<SortKey>,
+        limit: Option<u64>,
+        home: Sites,
+    ) -> Result<Choices> {
+        let Choices { profile, paths } = self.plan_towards(input, home)?;
+        // The merge must see the very values that were sorted, even of `random()`.
+        let mut computed = Vec::new();
+        for key in keys.iter_mut().filter(|key| key.expr.as_column().is_none()) {
+            let column = self.columns.add(key.expr.to_sql(&|id| self.columns.name(id).to_owned()), key.expr.ty());
+            computed.push((column, std::mem::replace(&mut key.expr, Expr::Column(column))));
+        }
+        let sorted = paths.into_iter().map(|path| {
+            let path = self.extend(path, &computed);
+            let flow = self.flow(&path, profile.width());
+            let kept = limit.map_or(1.0, |limit| (limit as f64 / flow.rows).min(1.0));
+            let (rows, cost) = (path.rows * kept, cost::sort(flow.times(kept)) + cost::evaluate(flow.rows, 8));
+            path.then(Operator::Sort { keys: keys.clone(), limit }, rows, cost)
+        });
+        let sorted = sorted.collect();
+        Ok(Choices::new(profile, sorted))
+    }
+
+    pub(super) fn limit(&mut self, input: Logical, offset: u64, limit: Option<u64>, home: Sites) -> Result<Choices> {
+        let wanted = limit.map(|limit| limit.saturating_add(offset));
+        let Choices { mut profile, paths } = match input {
+            Logical::Sort { input, keys } => self.sort(*input, keys, wanted, home)?,
+            other => self.plan_towards(other, home)?,
+        };
+        if writes(&paths[0]) {
+            return Err(SqlError::unsupported("LIMIT on the rows of a write"));
+        }
+        let at_most = |rows: f64, limit: Option<u64>| limit.map_or(rows, |limit| rows.min(limit as f64));
+        profile.resize(at_most(profile.rows - offset as f64, limit));
+        let limited = paths.into_iter().map(|path| {
+            let mut path = self.pin(path);
+            if path.locus.sites == Sites::Spread {
+                if wanted.is_some() && !matches!(path.operator, Operator::Sort { .. }) {
+                    let rows = at_most(self.rows_per_site(&path), wanted) * self.cluster.segments;
+                    path = path.then(Operator::Limit { offset: 0, limit: wanted }, rows, 0.0);
+                }
+                path = self.gather(path, home, profile.width());
+            }
+            path.then(Operator::Limit { offset, limit }, profile.rows, 0.0)
+        });
+        let limited = limited.collect();
+        Ok(Choices::new(profile, limited))
+    }
+}
+
+/// A limit stops its input early, which a write must never be.
+fn writes(path: &Path) -> bool {
+    matches!(path.operator, Operator::Insert { .. } | Operator::Delete { .. })
+        || path.inputs.iter().any(|input| writes(input))
+}

@@ -1,0 +1,107 @@
+//! Brings each row that is written to the segment that stores it.
+//!
+//! Invariant: every copy of a replicated table gets the same change. New rows are computed once and broadcast.
+//! Row ids mean nothing on another segment, so each segment finds the rows to delete in its own copy, and
+//! everything that decides which they are must be the same on all.
+
+use expr::{Column, Expr};
+use itertools::Itertools;
+use model::catalog::{Distribution, Table};
+use model::{Result, SqlError, Type, Value};
+use plan::logical::{Check, Logical};
+use plan::physical::{HotKeys, Operator};
+
+use super::Planner;
+use super::leaves::table_ref;
+use crate::cost;
+use crate::locus::{Locus, Sites};
+use crate::path::{Choices, Path};
+use crate::scalar::{as_literal, ids};
+
+impl Planner<'_> {
+    pub(super) fn insert(
+        &mut self,
+        input: Logical,
+        table: &Table,
+        values: &[Column],
+        checks: Vec<Check>,
+    ) -> Result<Choices> {
+        let Choices { profile, paths } = self.plan(input)?;
+        let width = profile.width_of(ids(values));
+        let values = table.columns.iter().map(|column| column.number).zip(values.iter().copied()).collect_vec();
+        let mut candidates = Vec::new();
+        for path in paths {
+            let path = match &table.distribution {
+                Distribution::Hashed(numbers) => {
+                    let value = |key| values.iter().find(|(number, _)| number == key).map(|(_, value)| *value);
+                    let keys = numbers.iter().map(value).collect::<Option<Vec<_>>>();
+                    let keys = keys.ok_or_else(|| SqlError::internal("a distribution key is not among the columns"))?;
+                    self.hash_for_insert(path, &keys, width)?
+                }
+                Distribution::Random if path.locus.sites == Sites::Spread => path,
+                Distribution::Random => self.deal(path, width),
+                Distribution::Replicated => self.broadcast(path, width),
+            };
+            let (rows, cost) = (path.rows, cost::write(self.flow(&path, width)));
+            let insert = Operator::Insert { table: table_ref(table), values: values.clone(), checks: checks.clone() };
+            let path = path.then(insert, rows, cost);
+            candidates.push(if table.distribution == Distribution::Replicated { self.one_copy(path) } else { path });
+        }
+        Ok(Choices::new(profile, candidates))
+    }
+
+    fn hash_for_insert(&mut self, path: Path, keys: &[Column], width: f64) -> Result<Path> {
+        let terms = keys.iter().map(|key| key.id.into());
+        if !self.environment.options.force_motions {
+            if path.locus.is_hashed_on(terms.clone()) {
+                return Ok(path);
+            }
+            if let Some(key) = constant_key(&path.operator, keys) {
+                let segment = self.segment_of(&key)?;
+                return Ok(path.at(Locus::hashed(Sites::One(segment), terms)));
+            }
+        }
+        Ok(self.redistribute(path, keys.iter().map(|key| Expr::from(*key)).collect(), HotKeys::None, width))
+    }
+
+    pub(super) fn delete(
+        &mut self,
+        input: Logical,
+        table: &Table,
+        segment_id: Column,
+        row_id: Column,
+    ) -> Result<Choices> {
+        let is_empty = matches!(&input, Logical::Values { rows, .. } if rows.is_empty());
+        let Choices { profile, paths } = self.plan(input)?;
+        let delete = |path: Path| {
+            let (rows, cost) = (path.rows, cost::evaluate(self.rows_per_site(&path), 20));
+            path.then(Operator::Delete { table: table_ref(table), row_id }, rows, cost)
+        };
+        let place = |path: Path| {
+            let is_resident = path.resident_row_ids.contains(&row_id.id);
+            match table.distribution {
+                _ if is_empty => Some(delete(self.pin(path))),
+                Distribution::Replicated => {
+                    (is_resident && path.locus.sites == Sites::Replicated).then(|| self.one_copy(delete(path)))
+                }
+                _ if is_resident => Some(delete(path)),
+                _ => Some(delete(self.send_to_named_segment(path, segment_id, profile.width()))),
+            }
+        };
+        let candidates = paths.into_iter().filter_map(place).collect_vec();
+        if candidates.is_empty() {
+            let what =
+                "choosing the rows to change in a replicated table by a condition that could differ between its copies";
+            return Err(SqlError::unsupported(what).hint("Select the rows' keys into a temporary table first."));
+        }
+        Ok(Choices::new(profile, candidates))
+    }
+}
+
+/// The key of the only row, if that is written out in the statement.
+fn constant_key(operator: &Operator, keys: &[Column]) -> Option<Vec<(Value, Type)>> {
+    let Operator::Values { columns, rows } = operator else { return None };
+    let [row] = rows.as_slice() else { return None };
+    let value = |key: &Column| as_literal(&row[columns.iter().position(|column| column == key)?]);
+    keys.iter().map(|key| Some((value(key)?.clone(), key.ty))).collect()
+}

@@ -1,0 +1,66 @@
+//! Puts a CTE's definition in the place of its scans, where that is cheaper than keeping its rows.
+//!
+//! It is when there is one scan; and when the definition only reads a table, since a column file is faster to
+//! read again than a spool, and each reader's filters can then prune it.
+
+use std::collections::HashMap;
+
+use expr::{Column, ColumnId};
+use plan::Columns;
+use plan::logical::{CteId, Logical};
+
+use super::{map_inputs, writes};
+use crate::scalar::size;
+
+/// The most expression nodes that a definition may have and still be copied.
+const COPIED_SIZE: usize = 200;
+
+pub fn inline(node: Logical, columns: &mut Columns) -> Logical {
+    match map_inputs(node, |input| inline(input, columns)) {
+        Logical::With { cte, mut definition, mut body } if !writes(&definition) => {
+            let mut scans = 0;
+            body.visit(&mut |node| {
+                scans += usize::from(matches!(node, Logical::CteScan { cte: id, .. } if *id == cte))
+            });
+            if scans <= 1 {
+                replace_scans(&mut body, cte, &mut || {
+                    let names = definition.outputs().into_iter().map(|column| (column.id, column)).collect();
+                    (definition.take(), names)
+                });
+            } else if reading_size(&definition).is_some_and(|size| size <= COPIED_SIZE) {
+                replace_scans(&mut body, cte, &mut || definition.duplicate(columns));
+            } else {
+                return Logical::With { cte, definition, body };
+            }
+            *body
+        }
+        other => other,
+    }
+}
+
+/// The size of a definition's expressions, if all it does is to filter and project one table repeatably.
+fn reading_size(node: &Logical) -> Option<usize> {
+    let (input, exprs) = match node {
+        Logical::Scan(_) => return Some(0),
+        Logical::Filter { input, predicate } => (input, vec![predicate]),
+        Logical::Project { input, exprs } => (input, exprs.iter().map(|(_, expr)| expr).collect()),
+        _ => return None,
+    };
+    let own: Option<usize> = exprs.into_iter().map(|expr| (!expr.is_volatile()).then(|| size(expr) - 1)).sum();
+    Some(1 + own? + reading_size(input)?)
+}
+
+/// `definition` gives a definition, and its names for the columns that the scans ask for.
+fn replace_scans(
+    node: &mut Logical,
+    cte: CteId,
+    definition: &mut impl FnMut() -> (Logical, HashMap<ColumnId, Column>),
+) {
+    match node {
+        Logical::CteScan { cte: id, columns } if *id == cte => {
+            let (definition, names) = definition();
+            *node = definition.project(columns.iter().map(|(own, shared)| (*own, names[shared].into())).collect());
+        }
+        _ => node.inputs_mut().into_iter().for_each(|input| replace_scans(input, cte, definition)),
+    }
+}

@@ -1,0 +1,52 @@
+//! Rewrites of the logical plan that are good whatever the data, and so need no estimates.
+//!
+//! Invariant: each pass keeps the plan's rows and its output columns' ids, and every write that it holds. A
+//! predicate that a pass invents can neither fail nor be volatile.
+
+mod aggregates;
+mod ctes;
+mod implied;
+mod outer_joins;
+mod prune;
+mod pushdown;
+
+use expr::Context;
+use plan::Columns;
+use plan::logical::Logical;
+
+pub use aggregates::{Combination, combine};
+
+use crate::scalar::ColumnSet;
+
+pub fn rewrite(mut root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Logical {
+    simplify(&mut root, context);
+    let root = aggregates::lower(root, columns);
+    let mut root = ctes::inline(root, columns);
+    outer_joins::strengthen(&mut root, Vec::new());
+    let mut root = pushdown::Pushdown { context }.normalise(root);
+    prune::prune(&mut root, outputs.clone());
+    root
+}
+
+fn simplify(node: &mut Logical, context: &Context) {
+    for expr in node.exprs_mut() {
+        *expr = expr::simplify(std::mem::replace(expr, expr::Expr::TRUE), context);
+    }
+    node.inputs_mut().into_iter().for_each(|input| simplify(input, context));
+}
+
+pub fn contains(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
+    test(node) || node.inputs().into_iter().any(|input| contains(input, test))
+}
+
+/// Whether the subtree must run even if nobody wants its rows.
+fn writes(node: &Logical) -> bool {
+    contains(node, &|node| matches!(node, Logical::Insert { .. } | Logical::Delete { .. }))
+}
+
+fn map_inputs(mut node: Logical, mut transform: impl FnMut(Logical) -> Logical) -> Logical {
+    for input in node.inputs_mut() {
+        *input = transform(input.take());
+    }
+    node
+}

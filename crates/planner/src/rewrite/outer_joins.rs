@@ -1,0 +1,97 @@
+//! Turns outer joins into inner ones, which can be reordered, when no NULL-extended row could reach the result.
+
+use expr::{CompareOp, Expr};
+use plan::logical::{JoinKind, Logical};
+
+use crate::scalar::{ColumnSet, ids, rejects_nulls, size, substitute};
+
+/// A predicate that grows past this on its way through projections is forgotten.
+const CARRIED_SIZE: usize = 200;
+
+/// `above` are predicates that each of the node's rows must pass, further up, to have any effect.
+pub fn strengthen(node: &mut Logical, mut above: Vec<Expr>) {
+    match node {
+        Logical::Filter { input, predicate } => {
+            above.push(predicate.clone());
+            strengthen(input, above);
+        }
+        Logical::Project { input, exprs } => {
+            let below = above.into_iter().flat_map(Expr::into_conjuncts).map(|part| substitute(part, exprs));
+            strengthen(input, below.filter(|part| size(part) <= CARRIED_SIZE).collect());
+        }
+        Logical::Aggregate { input, keys, .. } if !keys.is_empty() => {
+            let keys = ids(keys);
+            let below = above.into_iter().flat_map(Expr::into_conjuncts);
+            strengthen(input, below.filter(|part| part.columns().is_subset(&keys)).collect());
+        }
+        Logical::Sort { input, .. } | Logical::Series { input, .. } => strengthen(input, above),
+        Logical::Join { kind, left, right, condition } => {
+            let rejects = |side: &Logical| {
+                let columns = ids(&side.outputs());
+                above.iter().any(|predicate| rejects_nulls(predicate, &columns))
+            };
+            if *kind == JoinKind::Single && is_unique(right, &equated_columns(condition, &ids(&right.outputs()))) {
+                *kind = JoinKind::Left;
+            }
+            if *kind == JoinKind::Full && rejects(right) {
+                std::mem::swap(left, right);
+            }
+            if *kind == JoinKind::Full && rejects(left) {
+                *kind = JoinKind::Left;
+            }
+            if *kind == JoinKind::Left && (rejects(right) || *condition == Expr::TRUE && has_one_row(right)) {
+                *kind = JoinKind::Inner;
+            }
+            let own = || vec![condition.clone()];
+            let (for_left, for_right) = match kind {
+                JoinKind::Inner => ([above.clone(), own()].concat(), [above, own()].concat()),
+                JoinKind::Semi => ([above, own()].concat(), own()),
+                JoinKind::Full => (Vec::new(), Vec::new()),
+                _ => (above, own()),
+            };
+            strengthen(left, for_left);
+            strengthen(right, for_right);
+        }
+        _ => node.inputs_mut().into_iter().for_each(|input| strengthen(input, Vec::new())),
+    }
+}
+
+/// The columns of one side that a join's condition equates with something from the other.
+pub fn equated_columns(condition: &Expr, side: &ColumnSet) -> ColumnSet {
+    let mut equated = ColumnSet::new();
+    for conjunct in condition.clone().into_conjuncts() {
+        let Expr::Compare(CompareOp::Eq | CompareOp::NotDistinct, a, b) = conjunct else { continue };
+        for (own, other) in [(&a, &b), (&b, &a)] {
+            if other.columns().is_disjoint(side) && !other.is_volatile() {
+                equated.extend(own.as_column().map(|column| column.id));
+            }
+        }
+    }
+    equated
+}
+
+/// Whether no two rows agree in all of these columns.
+pub fn is_unique(node: &Logical, columns: &ColumnSet) -> bool {
+    match node {
+        Logical::Aggregate { keys, .. } => keys.iter().all(|key| columns.contains(&key.id)),
+        Logical::Limit { limit: Some(0 | 1), .. } => true,
+        Logical::Values { rows, .. } => rows.len() <= 1,
+        Logical::Project { input, exprs } => {
+            let sources = exprs.iter().filter(|(column, _)| columns.contains(&column.id));
+            is_unique(input, &sources.filter_map(|(_, expr)| Some(expr.as_column()?.id)).collect())
+        }
+        Logical::Filter { input, .. } | Logical::Sort { input, .. } | Logical::Limit { input, .. } => {
+            is_unique(input, columns)
+        }
+        _ => false,
+    }
+}
+
+fn has_one_row(node: &Logical) -> bool {
+    match node {
+        Logical::Aggregate { keys, .. } => keys.is_empty(),
+        Logical::Values { rows, .. } => rows.len() == 1,
+        Logical::Project { input, .. } => has_one_row(input),
+        _ => false,
+    }
+}

@@ -1,0 +1,101 @@
+//! Drops the columns that nothing uses, and the work that only they needed.
+
+use std::collections::HashMap;
+
+use plan::logical::{CteId, JoinKind, Logical};
+
+use super::outer_joins::{equated_columns, is_unique};
+use super::writes;
+use crate::scalar::{ColumnSet, columns_of, ids};
+
+pub fn prune(root: &mut Logical, wanted: ColumnSet) {
+    Pruner::default().prune(root, wanted);
+}
+
+#[derive(Default)]
+struct Pruner {
+    /// The columns of each CTE that the scans seen so far read.
+    read: HashMap<CteId, ColumnSet>,
+}
+
+impl Pruner {
+    /// `wanted` may also hold columns that the node does not have.
+    fn prune(&mut self, node: &mut Logical, mut wanted: ColumnSet) {
+        match node {
+            Logical::Scan(scan) => scan.columns.retain(|(column, _)| wanted.contains(&column.id)),
+            Logical::CteScan { cte, columns } => {
+                columns.retain(|(column, _)| wanted.contains(&column.id));
+                self.read.entry(*cte).or_default().extend(columns.iter().map(|(_, shared)| *shared));
+            }
+            Logical::Values { columns, rows } => {
+                let kept: Vec<bool> = columns.iter().map(|column| wanted.contains(&column.id)).collect();
+                rows.iter_mut().for_each(|row| retain_positions(row, &kept));
+                return retain_positions(columns, &kept);
+            }
+            Logical::Project { exprs, .. } => {
+                exprs.retain(|(column, _)| wanted.contains(&column.id));
+                wanted.clear();
+            }
+            Logical::Aggregate { keys, aggregates, .. } => {
+                aggregates.retain(|(column, _)| wanted.contains(&column.id));
+                wanted = ids(keys);
+            }
+            Logical::Window { input, window } => {
+                window.calls.retain(|(column, _)| wanted.contains(&column.id));
+                if window.calls.is_empty() {
+                    *node = input.take();
+                    return self.prune(node, wanted);
+                }
+            }
+            Logical::Join { kind, left, right, condition } => {
+                let changes_nothing = match kind {
+                    JoinKind::Mark { mark, .. } => !wanted.contains(&mark.id),
+                    JoinKind::Left => {
+                        let rights = ids(&right.outputs());
+                        wanted.is_disjoint(&rights) && is_unique(right, &equated_columns(condition, &rights))
+                    }
+                    _ => false,
+                };
+                if changes_nothing && !writes(right) {
+                    *node = left.take();
+                    return self.prune(node, wanted);
+                }
+            }
+            Logical::UnionAll { columns, inputs } => {
+                let kept: Vec<bool> = columns.iter().map(|column| wanted.contains(&column.id)).collect();
+                retain_positions(columns, &kept);
+                for (input, own) in inputs {
+                    retain_positions(own, &kept);
+                    self.prune(input, ids(own));
+                }
+                return;
+            }
+            Logical::With { cte, definition, body } => {
+                self.prune(body, wanted);
+                match self.read.remove(cte) {
+                    None if !writes(definition) => *node = body.take(),
+                    read => self.prune(definition, read.unwrap_or_default()),
+                }
+                return;
+            }
+            Logical::Recursive { seed, step, .. } => {
+                return [seed, step].into_iter().for_each(|(input, own)| self.prune(input, ids(own)));
+            }
+            Logical::Delete { segment_id, row_id, .. } => wanted.extend([segment_id.id, row_id.id]),
+            Logical::Insert { values, .. } => wanted.extend(ids(values)),
+            Logical::GroupingSets { .. } => unreachable!("grouping sets have been lowered"),
+            Logical::CopyIn(_)
+            | Logical::Series { .. }
+            | Logical::Filter { .. }
+            | Logical::Sort { .. }
+            | Logical::Limit { .. } => {}
+        }
+        wanted.extend(columns_of(node.exprs()));
+        node.inputs_mut().into_iter().for_each(|input| self.prune(input, wanted.clone()));
+    }
+}
+
+fn retain_positions<T>(items: &mut Vec<T>, kept: &[bool]) {
+    let mut kept = kept.iter();
+    items.retain(|_| kept.next() == Some(&true));
+}

@@ -1,0 +1,271 @@
+//! Sinks each predicate as far towards the scans as it may go, and drops what is then known to be empty.
+//!
+//! A predicate that the query wrote sinks wherever PostgreSQL would let it, even if it can fail; those that reach
+//! one filter keep the order in which the query applied them. A volatile one stays where it was written.
+
+use expr::{Column, Context, Expr};
+use itertools::Itertools;
+use model::Value;
+use plan::logical::{CteId, JoinKind, Logical};
+
+use super::implied::{carried_across, factored_conjuncts, restricted_to};
+use super::{map_inputs, writes};
+use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute};
+
+/// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
+const GROWTH: usize = 100;
+
+pub struct Pushdown<'a> {
+    pub context: &'a Context,
+}
+
+impl Pushdown<'_> {
+    pub fn normalise(&self, node: Logical) -> Logical {
+        match map_inputs(node, |input| self.normalise(input)) {
+            Logical::Filter { input, predicate } => self.sink(*input, factored_conjuncts(predicate)),
+            Logical::Join { kind, left, right, condition } => {
+                self.join(kind, unsorted(*left), unsorted(*right), factored_conjuncts(condition), Vec::new())
+            }
+            Logical::Project { input, exprs } => self.project(*input, exprs),
+            Logical::Limit { input, offset, limit } => limited(*input, offset, limit),
+            Logical::With { cte, definition, body } => self.with(cte, *definition, *body),
+            other => without_empty_inputs(other),
+        }
+    }
+
+    /// Applies predicates to a tree that is already normalised.
+    fn sink(&self, node: Logical, predicates: Vec<Expr>) -> Logical {
+        if predicates.is_empty() || is_empty(&node) {
+            return node;
+        }
+        let never = |predicate: &Expr| matches!(predicate, Expr::Literal(Value::Bool(false) | Value::Null, _));
+        if predicates.iter().any(never) && !writes(&node) {
+            return empty(node.outputs());
+        }
+        let (volatile, predicates): (Vec<_>, Vec<_>) = predicates.into_iter().partition(Expr::is_volatile);
+        filtered(self.sink_repeatable(node, predicates), volatile)
+    }
+
+    fn sink_repeatable(&self, mut node: Logical, predicates: Vec<Expr>) -> Logical {
+        let passable: ColumnSet = match node {
+            Logical::Filter { input, predicate } => {
+                return self.sink(*input, [predicate.into_conjuncts(), predicates].concat());
+            }
+            Logical::Join { kind, left, right, condition } => {
+                return self.join(kind, *left, *right, condition.into_conjuncts(), predicates);
+            }
+            Logical::Project { input, exprs } => {
+                let (mut below, mut above) = (Vec::new(), Vec::new());
+                for predicate in predicates {
+                    let substituted = substitute(predicate.clone(), &exprs);
+                    if substituted.is_volatile() || size(&substituted) > size(&predicate) + GROWTH {
+                        above.push(predicate);
+                    } else {
+                        below.extend(factored_conjuncts(expr::simplify(substituted, self.context)));
+                    }
+                }
+                return filtered(without_empty_inputs(self.sink(*input, below).project(exprs)), above);
+            }
+            Logical::UnionAll { columns, inputs } => {
+                let sink = |(input, own): (Logical, Vec<Column>)| {
+                    let names = columns.iter().zip(&own).map(|(united, own)| (*united, (*own).into())).collect_vec();
+                    let predicates = predicates.iter().map(|predicate| substitute(predicate.clone(), &names));
+                    (self.sink(input, predicates.collect()), own)
+                };
+                let inputs = inputs.into_iter().map(sink).collect();
+                return without_empty_inputs(Logical::UnionAll { columns, inputs });
+            }
+            Logical::With { cte, definition, body } => {
+                return self.with(cte, *definition, self.sink(*body, predicates));
+            }
+            Logical::Aggregate { ref keys, .. } if !keys.is_empty() => ids(keys),
+            Logical::Window { ref window, .. } => {
+                window.partition_by.iter().filter_map(|key| Some(key.as_column()?.id)).collect()
+            }
+            Logical::Sort { ref input, .. } | Logical::Series { ref input, .. } => ids(&input.outputs()),
+            _ => return filtered(node, predicates),
+        };
+        let (below, above) = predicates.into_iter().partition(|predicate| predicate.columns().is_subset(&passable));
+        let input = node.inputs_mut().remove(0);
+        *input = self.sink(input.take(), below);
+        filtered(without_empty_inputs(node), above)
+    }
+
+    /// Builds a join, and applies `predicates` to its result.
+    fn join(
+        &self,
+        kind: JoinKind,
+        left: Logical,
+        right: Logical,
+        mut condition: Vec<Expr>,
+        mut predicates: Vec<Expr>,
+    ) -> Logical {
+        let (lefts, rights) = (ids(&left.outputs()), ids(&right.outputs()));
+        if let Some((position, kind, constants)) = as_existence_test(&kind, &right, &condition, &predicates) {
+            predicates.remove(position);
+            return self.sink(self.join(kind, left, right, condition, Vec::new()).extend(constants), predicates);
+        }
+        if kind == JoinKind::Inner {
+            condition.append(&mut predicates);
+            (predicates, condition) = condition.into_iter().unique().partition(Expr::is_volatile);
+        }
+        let drops_left = matches!(kind, JoinKind::Inner | JoinKind::Semi);
+        let drops_right = kind != JoinKind::Full;
+
+        let (mut for_left, mut for_right) = (Vec::new(), Vec::new());
+        if drops_left {
+            hand_down(&mut condition, &lefts, &mut for_left);
+        }
+        if drops_right {
+            hand_down(&mut condition, &rights, &mut for_right);
+            hand_down(&mut predicates, &lefts, &mut for_left);
+        }
+        let (mut left, mut right) = (self.sink(left, for_left), self.sink(right, for_right));
+        if drops_right {
+            let derived = carried_across(&condition, &left, &right, &rights);
+            right = self.sink(right, derived);
+        }
+        if drops_left {
+            let derived = carried_across(&condition, &right, &left, &lefts);
+            left = self.sink(left, derived);
+        }
+        filtered(without_empty_inputs(left.join(kind, right, Expr::all(condition))), predicates)
+    }
+
+    /// Folds a projection into a single row of constants, so that a one-row INSERT shows its key.
+    fn project(&self, input: Logical, exprs: Vec<(Column, Expr)>) -> Logical {
+        match &input {
+            Logical::Values { columns, rows }
+                if rows.len() == 1 && rows[0].iter().all(|value| matches!(value, Expr::Literal(..))) =>
+            {
+                let values = columns.iter().copied().zip(rows[0].iter().cloned()).collect_vec();
+                let fold = |(column, expr)| (column, expr::simplify(substitute(expr, &values), self.context));
+                let (columns, row) = exprs.into_iter().map(fold).unzip();
+                Logical::Values { columns, rows: vec![row] }
+            }
+            _ => without_empty_inputs(input.project(exprs)),
+        }
+    }
+
+    /// Keeps only the rows of a definition that at least one of its scans wants.
+    fn with(&self, cte: CteId, mut definition: Logical, body: Logical) -> Logical {
+        let mut demands = Vec::new();
+        demands_on(&body, cte, &mut demands);
+        if demands.is_empty() && !writes(&definition) {
+            return body;
+        }
+        if let Some(demands) = demands.into_iter().collect::<Option<Vec<Expr>>>().filter(|all| !all.is_empty()) {
+            definition = self.sink(definition, factored_conjuncts(any(demands.into_iter().unique().collect())));
+        }
+        Logical::With { cte, definition: Box::new(definition), body: Box::new(body) }
+    }
+}
+
+/// Moves the predicates that use only `side`'s columns to `handed`, and adds what the others imply for that side.
+fn hand_down(predicates: &mut Vec<Expr>, side: &ColumnSet, handed: &mut Vec<Expr>) {
+    handed
+        .extend(predicates.extract_if(.., |predicate| predicate.columns().is_subset(side) && !predicate.is_volatile()));
+    let disjunctions = predicates.iter().filter(|predicate| matches!(predicate, Expr::Or(_)));
+    handed.extend(disjunctions.filter_map(|predicate| restricted_to(predicate, side)).flat_map(factored_conjuncts));
+}
+
+/// Finds a predicate that only asks whether a left row had a match. Returns its position, the semi or anti join
+/// that does the same, and the values that the join's other columns then have.
+fn as_existence_test(
+    kind: &JoinKind,
+    right: &Logical,
+    condition: &[Expr],
+    predicates: &[Expr],
+) -> Option<(usize, JoinKind, Vec<(Column, Expr)>)> {
+    predicates.iter().enumerate().find_map(|(position, predicate)| match (kind, predicate) {
+        (JoinKind::Mark { mark, .. }, Expr::Column(tested)) if tested == mark => {
+            Some((position, JoinKind::Semi, vec![(*mark, Expr::TRUE)]))
+        }
+        (JoinKind::Mark { mark, .. }, Expr::Not(tested)) if tested.as_column() == Some(*mark) => {
+            Some((position, JoinKind::Anti, vec![(*mark, Expr::FALSE)]))
+        }
+        (JoinKind::Left, Expr::IsNull(tested)) => {
+            let (tested, outputs) = (tested.as_column()?, right.outputs());
+            let never_null_in_a_match = condition.iter().any(|part| rejects_nulls(part, &ids(&[tested])));
+            let nulls = outputs.iter().map(|column| (*column, Expr::null(column.ty)));
+            (outputs.contains(&tested) && never_null_in_a_match).then(|| (position, JoinKind::Anti, nulls.collect()))
+        }
+        _ => None,
+    })
+}
+
+/// For each scan of a CTE, what its filter demands, in the definition's columns.
+fn demands_on(node: &Logical, cte: CteId, demands: &mut Vec<Option<Expr>>) {
+    let (scan, predicate) = match node {
+        Logical::Filter { input, predicate } => (&**input, Some(predicate)),
+        _ => (node, None),
+    };
+    match scan {
+        Logical::CteScan { cte: id, columns } if *id == cte => {
+            let names = columns.iter().map(|(own, id)| (*own, Column { id: *id, ty: own.ty }.into())).collect_vec();
+            let demand = predicate.and_then(|predicate| restricted_to(predicate, &ids(&scan.outputs())));
+            demands.push(demand.map(|demand| substitute(demand, &names)));
+        }
+        _ => node.inputs().into_iter().for_each(|input| demands_on(input, cte, demands)),
+    }
+}
+
+fn filtered(node: Logical, predicates: Vec<Expr>) -> Logical {
+    let (input, earlier) = match node {
+        _ if predicates.is_empty() || is_empty(&node) => return node,
+        Logical::Filter { input, predicate } => (*input, predicate.into_conjuncts()),
+        other => (other, Vec::new()),
+    };
+    let mut conjuncts: Vec<Expr> = Vec::new();
+    for conjunct in earlier.into_iter().chain(predicates) {
+        if conjunct.is_volatile() || !conjuncts.contains(&conjunct) {
+            conjuncts.push(conjunct);
+        }
+    }
+    input.filter(Expr::all(conjuncts))
+}
+
+/// Puts a limit below projections, where it meets the sort that it bounds.
+fn limited(input: Logical, offset: u64, limit: Option<u64>) -> Logical {
+    match input {
+        _ if (limit == Some(0) || is_empty(&input)) && !writes(&input) => empty(input.outputs()),
+        Logical::Project { input, exprs } => limited(*input, offset, limit).project(exprs),
+        _ => Logical::Limit { input: Box::new(input), offset, limit },
+    }
+}
+
+/// Drops a sort whose order nobody will see.
+fn unsorted(node: Logical) -> Logical {
+    match node {
+        Logical::Sort { input, .. } => *input,
+        Logical::Project { input, exprs } => unsorted(*input).project(exprs),
+        other => other,
+    }
+}
+
+fn empty(columns: Vec<Column>) -> Logical {
+    Logical::Values { columns, rows: Vec::new() }
+}
+
+fn is_empty(node: &Logical) -> bool {
+    matches!(node, Logical::Values { rows, .. } if rows.is_empty())
+}
+
+fn without_empty_inputs(mut node: Logical) -> Logical {
+    let yields_nothing = match &mut node {
+        Logical::Join { kind: JoinKind::Inner | JoinKind::Semi, left, right, .. } => is_empty(left) || is_empty(right),
+        Logical::Join { kind: JoinKind::Full, left, right, .. } => is_empty(left) && is_empty(right),
+        Logical::Aggregate { input, keys, .. } => !keys.is_empty() && is_empty(input),
+        Logical::Join { left: input, .. }
+        | Logical::Project { input, .. }
+        | Logical::Series { input, .. }
+        | Logical::Window { input, .. }
+        | Logical::Sort { input, .. } => is_empty(input),
+        Logical::UnionAll { inputs, .. } => {
+            inputs.retain(|(input, _)| !is_empty(input));
+            inputs.is_empty()
+        }
+        _ => false,
+    };
+    if yields_nothing && !writes(&node) { empty(node.outputs()) } else { node }
+}

@@ -1,0 +1,119 @@
+//! Connects the run-time filters that joins offer to the scans that can use them.
+//!
+//! A join that drops unmatched probe rows has no use for any row whose key is not among its build keys. The key is
+//! followed down the probe side, as long as removing such rows early changes only rows that have the same key.
+//!
+//! Invariant: a scan filters by the keys of every site that might join its rows. If the rows will cross a motion,
+//! and each site has only a share of the build side, the sites therefore exchange their filters.
+
+use expr::{Column, ColumnId};
+use model::Result;
+use plan::physical::{Gang, JoinKind, Node, Operator, RuntimeFilterId};
+
+use crate::finish::{MotionIds, input_gang};
+use crate::scalar::widened_column;
+
+pub fn connect(root: &mut Node, motions: &mut MotionIds) -> Result<()> {
+    Connector { motions, filters: 0 }.connect(root, Gang::Coordinator)
+}
+
+struct Connector<'a> {
+    motions: &'a mut MotionIds,
+    filters: u16,
+}
+
+impl Connector<'_> {
+    fn connect(&mut self, node: &mut Node, gang: Gang) -> Result<()> {
+        // Lower joins go first, so that a scan tries its filters in the order that the search found best.
+        for (position, input) in node.inputs.iter_mut().enumerate() {
+            self.connect(input, input_gang(&node.operator, position, gang))?;
+        }
+        let Operator::Join(join) = &mut node.operator else { return Ok(()) };
+        for mut filter in std::mem::take(&mut join.runtime_filters) {
+            let Some(column) = widened_column(&join.keys[filter.key].probe).filter(|_| self.filters < u16::MAX) else {
+                continue;
+            };
+            filter.id = RuntimeFilterId(self.filters);
+            // A site that does not run the join would have no filter to use.
+            let mut descent =
+                Descent { id: filter.id, may_cross: gang == Gang::All, has_landed: false, has_crossed: false };
+            descent.follow(&mut node.inputs[0], column, false);
+            if descent.has_landed {
+                let needs_exchange = filter.exchange.is_some() && descent.has_crossed;
+                filter.exchange = needs_exchange.then(|| self.motions.take()).transpose()?;
+                join.runtime_filters.push(filter);
+                self.filters += 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Descent {
+    id: RuntimeFilterId,
+    may_cross: bool,
+    has_landed: bool,
+    has_crossed: bool,
+}
+
+impl Descent {
+    /// `column` is one of the node's outputs.
+    fn follow(&mut self, node: &mut Node, column: Column, is_past_motion: bool) {
+        if let Operator::Scan(scan) = &mut node.operator {
+            if !scan.runtime_filters.contains(&(self.id, column.id)) {
+                scan.runtime_filters.push((self.id, column.id));
+            }
+            self.has_landed = true;
+            self.has_crossed |= is_past_motion;
+            return;
+        }
+        let is_motion = matches!(node.operator, Operator::Motion(_));
+        if is_motion && !self.may_cross {
+            return;
+        }
+        for (position, source) in sources(node, column) {
+            self.follow(&mut node.inputs[position], source, is_past_motion || is_motion);
+        }
+    }
+}
+
+/// The inputs, and their columns, on which a filter on this output may be applied instead.
+fn sources(node: &Node, column: Column) -> Vec<(usize, Column)> {
+    let has = |position: usize, id: ColumnId| node.inputs[position].columns.iter().any(|column| column.id == id);
+    let passed_on = || if has(0, column.id) { vec![(0, column)] } else { Vec::new() };
+    match &node.operator {
+        Operator::Project(exprs) => match exprs.iter().find(|(made, _)| *made == column) {
+            Some((_, expr)) => widened_column(expr).map(|source| (0, source)).into_iter().collect(),
+            None => passed_on(),
+        },
+        Operator::Filter(_) | Operator::Motion(_) | Operator::Series { .. } | Operator::Sort { limit: None, .. } => {
+            passed_on()
+        }
+        Operator::Aggregate { keys, .. } if keys.contains(&column) => passed_on(),
+        Operator::Window(window) if window.partition_by.contains(&column.into()) => passed_on(),
+        Operator::UnionAll { columns } => {
+            let Some(index) = columns.iter().position(|united| *united == column) else { return Vec::new() };
+            node.inputs.iter().map(|input| input.columns[index]).enumerate().collect()
+        }
+        Operator::Join(join) => {
+            let Some(side) = (0..2).find(|side| has(*side, column.id)) else { return Vec::new() };
+            let is_null_extended = match join.kind {
+                JoinKind::Full => true,
+                JoinKind::Left | JoinKind::Single => side == 1,
+                JoinKind::Right => side == 0,
+                _ => false,
+            };
+            if is_null_extended {
+                return Vec::new();
+            }
+            // The other side's rows with a key that is filtered out could only match rows that are.
+            let partners = join.keys.iter().filter_map(|key| {
+                let operands = [widened_column(&key.probe)?, widened_column(&key.build)?];
+                let fits = operands[1 - side].ty.layout().width() <= column.ty.layout().width();
+                (operands[side] == column && fits).then_some((1 - side, operands[1 - side]))
+            });
+            [(side, column)].into_iter().chain(partners).collect()
+        }
+        _ => Vec::new(),
+    }
+}

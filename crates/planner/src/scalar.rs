@@ -1,0 +1,101 @@
+//! The shapes that the planner recognises in scalar expressions.
+
+use std::collections::{BTreeSet, HashMap};
+
+use expr::{Column, ColumnId, CompareOp, Expr};
+use model::{Type, Value};
+
+pub type ColumnSet = BTreeSet<ColumnId>;
+
+pub fn ids(columns: &[Column]) -> ColumnSet {
+    columns.iter().map(|column| column.id).collect()
+}
+
+pub fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> ColumnSet {
+    exprs.into_iter().flat_map(Expr::columns).collect()
+}
+
+pub fn size(expr: &Expr) -> usize {
+    1 + expr.children().into_iter().map(size).sum::<usize>()
+}
+
+/// Puts definitions in the place of the columns that they define.
+pub fn substitute(mut expr: Expr, definitions: &[(Column, Expr)]) -> Expr {
+    expr.replace(&mut |part| {
+        let id = part.as_column()?.id;
+        definitions.iter().find(|(column, _)| column.id == id).map(|(_, definition)| definition.clone())
+    });
+    expr
+}
+
+pub fn rename(expr: &mut Expr, names: &HashMap<ColumnId, Column>) {
+    expr.replace(&mut |part| names.get(&part.as_column()?.id).map(|column| (*column).into()));
+}
+
+/// Looks through casts that change neither a value nor the segment that it hashes to.
+pub fn uncast(expr: &Expr) -> &Expr {
+    let Expr::Cast { input, to, .. } = expr else { return expr };
+    let preserves = match (input.ty(), *to) {
+        (from, to) if from.is_integer() => to.is_exact_number(),
+        (Type::Decimal { scale: from, .. }, Type::Decimal { scale: to, .. }) => from <= to,
+        (Type::Decimal { .. }, Type::Numeric) => true,
+        (Type::Text | Type::Varchar(_) | Type::Char(_), Type::Text | Type::Varchar(None)) => true,
+        _ => false,
+    };
+    if preserves { uncast(input) } else { expr }
+}
+
+/// The column, if the expression is one or only widens an integer one. Its [`Value`]s are then the expression's.
+pub fn widened_column(expr: &Expr) -> Option<Column> {
+    match expr {
+        Expr::Cast { input, to, .. } if to.is_integer() && input.ty().is_integer() => {
+            widened_column(input).filter(|column| column.ty.layout().width() <= to.layout().width())
+        }
+        _ => expr.as_column(),
+    }
+}
+
+/// The operator that gives the same answer with its operands exchanged.
+pub fn mirrored(op: CompareOp) -> CompareOp {
+    match op {
+        CompareOp::Lt => CompareOp::Gt,
+        CompareOp::LtEq => CompareOp::GtEq,
+        CompareOp::Gt => CompareOp::Lt,
+        CompareOp::GtEq => CompareOp::LtEq,
+        symmetric => symmetric,
+    }
+}
+
+/// A comparison with a constant, turned so that the constant is on the right.
+pub fn as_bound(predicate: &Expr) -> Option<(&Expr, CompareOp, &Value)> {
+    let Expr::Compare(op, left, right) = predicate else { return None };
+    match (&**left, &**right) {
+        (subject, Expr::Literal(value, _)) => Some((subject, *op, value)),
+        (Expr::Literal(value, _), subject) => Some((subject, mirrored(*op), value)),
+        _ => None,
+    }
+}
+
+pub fn as_literal(expr: &Expr) -> Option<&Value> {
+    if let Expr::Literal(value, _) = expr { Some(value) } else { None }
+}
+
+pub fn any(mut disjuncts: Vec<Expr>) -> Expr {
+    if disjuncts.len() > 1 { Expr::Or(disjuncts) } else { disjuncts.pop().unwrap_or(Expr::FALSE) }
+}
+
+/// Whether a predicate cannot be true while all of these columns are NULL.
+pub fn rejects_nulls(predicate: &Expr, columns: &ColumnSet) -> bool {
+    let is_null = |expr: &Expr| expr.is_null_when(&|id| columns.contains(&id));
+    match predicate {
+        Expr::And(parts) => parts.iter().any(|part| rejects_nulls(part, columns)),
+        Expr::Or(parts) => parts.iter().all(|part| rejects_nulls(part, columns)),
+        Expr::Not(negated) if matches!(&**negated, Expr::IsNull(tested) if is_null(tested)) => true,
+        _ => is_null(predicate),
+    }
+}
+
+/// Whether values that are equal are also indistinguishable, as `1.0` and `1.00` are not.
+pub fn equal_means_same(ty: Type) -> bool {
+    !matches!(ty, Type::Numeric | Type::Float4 | Type::Float8 | Type::Interval)
+}

@@ -1,0 +1,120 @@
+//! Checks a finished plan against what the executor takes for granted. Debug builds check every plan.
+
+use std::collections::{BTreeSet, HashMap};
+
+use expr::Column;
+use model::{MotionId, Result, SqlError};
+use plan::logical::CteId;
+use plan::physical::{Gang, HotKeys, JoinKind, Motion, Node, Operator, Plan, Routing};
+
+use crate::dataflow;
+use crate::finish::input_gang;
+use crate::scalar::{ColumnSet, ids};
+
+pub fn validate(plan: &Plan) -> Result<()> {
+    Validator::default().check(&plan.root, Gang::Coordinator)
+}
+
+#[derive(Default)]
+struct Validator {
+    motions: BTreeSet<MotionId>,
+    spools: HashMap<CteId, (Gang, ColumnSet)>,
+}
+
+fn require(holds: bool, node: &Node, claim: &str) -> Result<()> {
+    if holds {
+        Ok(())
+    } else {
+        Err(SqlError::internal(format!("bad plan: {claim}")).detail(format!("{:?}", node.operator)))
+    }
+}
+
+impl Validator {
+    fn check(&mut self, node: &Node, gang: Gang) -> Result<()> {
+        check_columns(node)?;
+        self.check_sites(node, gang)?;
+        for (position, input) in node.inputs.iter().enumerate() {
+            self.check(input, input_gang(&node.operator, position, gang))?;
+        }
+        Ok(())
+    }
+
+    fn check_sites(&mut self, node: &Node, gang: Gang) -> Result<()> {
+        let require = |holds: bool, claim: &str| require(holds, node, claim);
+        match &node.operator {
+            Operator::Scan(_) | Operator::Insert { .. } | Operator::Delete { .. } => {
+                require(gang != Gang::Coordinator, "tables are on segments")
+            }
+            Operator::ClientData => require(gang == Gang::Coordinator, "the client is at the coordinator"),
+            Operator::OnlyOn(_) | Operator::Series { split: true, .. } => {
+                require(gang == Gang::All, "all segments run it")
+            }
+            Operator::Aggregate { keys, partial: false, .. } if keys.is_empty() && gang == Gang::All => {
+                require(!is_surely_spread(&node.inputs[0]), "an aggregate without keys sees all rows")
+            }
+            Operator::Motion(motion) => {
+                require(self.motions.insert(motion.id), "motions have their own ids")?;
+                match motion.routing {
+                    Routing::Gather { .. } => require(gang != Gang::All, "a gather has one receiver"),
+                    Routing::Broadcast => Ok(()),
+                    _ => require(gang == Gang::All, "all segments receive a redistribution"),
+                }
+            }
+            Operator::Join(join) => {
+                require(
+                    join.keys.iter().all(|key| key.probe.ty().layout() == key.build.ty().layout()),
+                    "keys have one layout",
+                )?;
+                let preserved: &[usize] = match join.kind {
+                    JoinKind::Inner => &[],
+                    JoinKind::Full => &[0, 1],
+                    JoinKind::Right | JoinKind::RightSemi | JoinKind::RightAnti => &[1],
+                    _ => &[0],
+                };
+                let is_repeated =
+                    |side: &usize| is_copied(&node.inputs[*side]) && is_surely_spread(&node.inputs[1 - side]);
+                require(!preserved.iter().any(is_repeated), "a preserved row is on one site")
+            }
+            Operator::With { cte, sites } => {
+                self.spools.insert(*cte, (*sites, ids(&node.inputs[0].columns)));
+                Ok(())
+            }
+            Operator::Recursive { cte, columns, .. } => {
+                self.spools.insert(*cte, (gang, ids(columns)));
+                let mut moves = false;
+                node.inputs[1].visit(&mut |node| moves |= matches!(node.operator, Operator::Motion(_)));
+                require(gang != Gang::All && !moves, "a recursion stays on one site")
+            }
+            Operator::CteScan { cte, columns } => {
+                let is_kept = self.spools.get(cte).is_some_and(|(sites, kept)| {
+                    (*sites == gang || *sites == Gang::All && gang != Gang::Coordinator)
+                        && columns.iter().all(|(_, shared)| kept.contains(shared))
+                });
+                require(is_kept, "a CTE is read where it was kept")
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn check_columns(node: &Node) -> Result<()> {
+    let inputs: Vec<&[Column]> = node.inputs.iter().map(|input| input.columns.as_slice()).collect();
+    require(dataflow::read(&node.operator).is_subset(&ids(&inputs.concat())), node, "what is read is produced")?;
+    let offered = dataflow::offered(&node.operator, &inputs);
+    let is_offered = node.columns.iter().all(|column| offered.contains(column));
+    require(is_offered || matches!(node.operator, Operator::ClientData), node, "what is output is produced")?;
+    if let Operator::UnionAll { columns } | Operator::Recursive { columns, .. } = &node.operator {
+        let layouts = |columns: &[Column]| columns.iter().map(|column| column.ty.layout()).collect::<Vec<_>>();
+        require(inputs.iter().all(|input| layouts(input) == layouts(columns)), node, "inputs match by position")?;
+    }
+    Ok(())
+}
+
+fn is_copied(node: &Node) -> bool {
+    let Operator::Motion(Motion { routing, .. }) = &node.operator else { return false };
+    matches!(routing, Routing::Broadcast | Routing::Redistribute { hot: HotKeys::Broadcast(_), .. })
+}
+
+fn is_surely_spread(node: &Node) -> bool {
+    matches!(&node.operator, Operator::Motion(motion) if !matches!(motion.routing, Routing::Broadcast | Routing::Gather { .. }))
+}
