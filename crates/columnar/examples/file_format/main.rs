@@ -1,0 +1,62 @@
+//! Measures writing and scanning one segment's share of a freight company's events, on one core.
+//!
+//!     cargo run --release -p ledgerline-columnar --example file_format [ROWS] [shuffled]
+//!
+//! With `shuffled`, a shipment's events are not next to each other.
+
+mod column_files;
+mod events;
+mod parquet_files;
+
+use std::time::Instant;
+
+use model::Batch;
+
+/// Some columns of the rows whose values lie within some inclusive ranges.
+pub struct Query {
+    pub name: &'static str,
+    pub ranges: Vec<(usize, i64, i64)>,
+    pub output: Vec<usize>,
+}
+
+pub trait Format {
+    /// Returns the bytes written.
+    fn write(&mut self, batches: &[Batch], each_batch: &mut dyn FnMut()) -> u64;
+    /// Returns the rows found.
+    fn scan(&self, query: &Query, each_batch: &mut dyn FnMut()) -> usize;
+}
+
+fn main() {
+    let rows = std::env::args().nth(1).map_or(12_500_000, |rows| rows.parse().expect("a number of rows"));
+    let batches = events::generate(rows, std::env::args().any(|argument| argument == "shuffled"));
+    measure("ours", &mut column_files::ColumnFiles::default(), &batches);
+    for (name, mut format) in parquet_files::settings(&batches) {
+        measure(name, &mut format, &batches);
+    }
+}
+
+fn measure(name: &str, format: &mut dyn Format, batches: &[Batch]) {
+    let rows = batches.iter().map(Batch::rows).sum::<usize>() as f64;
+    let (bytes, milliseconds, kilobytes) = best_of(2, |each_batch| format.write(batches, each_batch));
+    println!("{name}: {:.2} bytes a row", bytes as f64 / rows);
+    println!("  {:<34}{milliseconds:>10.3} ms {kilobytes:>6} KB {:>9.1} M rows/s", "write", rows / milliseconds / 1e3);
+    for query in events::queries(batches) {
+        let (found, milliseconds, kilobytes) = best_of(7, |each_batch| format.scan(&query, each_batch));
+        println!("  {:<34}{milliseconds:>10.3} ms {kilobytes:>6} KB {found:>9} rows", query.name);
+    }
+}
+
+/// The result, the least time, and the most that the last run had allocated between batches.
+fn best_of<T>(runs: usize, mut work: impl FnMut(&mut dyn FnMut()) -> T) -> (T, f64, i64) {
+    use tikv_jemalloc_ctl::thread::{allocatedp, deallocatedp};
+    let (allocated, freed) = (allocatedp::read().unwrap(), deallocatedp::read().unwrap());
+    // SAFETY: these are the counters of this thread, read on this thread.
+    let held = || unsafe { allocated.get().wrapping_sub(freed.get()) as i64 };
+    let mut run = || {
+        let (start, before, mut peak) = (Instant::now(), held(), 0);
+        let result = work(&mut || peak = peak.max(held() - before));
+        (result, start.elapsed().as_secs_f64() * 1e3, peak / 1024)
+    };
+    let best = (0..runs).map(|_| run()).reduce(|best, (result, time, peak)| (result, time.min(best.1), peak));
+    best.expect("at least one run")
+}
