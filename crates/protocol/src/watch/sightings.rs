@@ -78,7 +78,7 @@ impl Sightings {
     pub fn has_two_whole_members(&self, now: Duration, segment: SegmentId, membership: &Membership) -> bool {
         [membership.primary, membership.mirror].iter().all(|member| {
             let report = member.and_then(|member| self.answer_of(now, segment, member));
-            report.is_some_and(|report| is_caught_up(report, membership))
+            report.is_some_and(|report| is_caught_up(report, membership) && report.durable >= membership.base)
         })
     }
 

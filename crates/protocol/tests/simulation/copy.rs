@@ -1,0 +1,264 @@
+//! A copy of a segment: the real [`Replica`], driven as the segment server drives it, over a model of its store.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledgerline_protocol::{
+    Directive, Ledger, Member, OpenTransactions, Preparation, Prepare, Readiness, Replica, Report, Vote,
+};
+use model::{CommitNumber, SegmentId, SegmentStamp, TxnId};
+use rand::Rng;
+
+use crate::network::{Envelope, Message, Node};
+use crate::world::{Bug, Context};
+
+/// A caller gives up on a request that has waited this long.
+const REQUEST_LIFE: Duration = Duration::from_secs(10);
+const MIRROR_RETRY: Duration = Duration::from_millis(300);
+
+pub type Chain = imbl::Vector<(CommitNumber, TxnId)>;
+
+/// What the log holds.
+#[derive(Clone, Debug, Default)]
+pub struct Image {
+    pub chain: Chain,
+    pub prepared: BTreeSet<TxnId>,
+}
+
+impl Image {
+    pub fn applied(&self) -> CommitNumber {
+        self.chain.back().map_or(CommitNumber(0), |link| link.0)
+    }
+}
+
+/// What survives a power cut. A transaction has one file, named after it.
+#[derive(Clone, Debug, Default)]
+pub struct Disk {
+    pub log: Image,
+    pub files: BTreeSet<TxnId>,
+}
+
+/// A running process's data.
+#[derive(Default)]
+pub struct Store {
+    pub image: Image,
+    work: BTreeSet<TxnId>,
+    horizon: CommitNumber,
+    /// Not yet taken off the disk.
+    discarded: BTreeSet<TxnId>,
+}
+
+impl Ledger for Store {
+    fn applied(&self) -> CommitNumber {
+        self.image.applied()
+    }
+
+    fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {
+        self.work.remove(&txn);
+        let was_prepared = self.image.prepared.remove(&txn);
+        self.image.chain.extend(was_prepared.then_some((commit, txn)));
+        was_prepared
+    }
+
+    fn discard_ended(&mut self, open: &OpenTransactions) {
+        self.discarded.extend(self.image.prepared.extract_if(.., |txn| open.has_ended(*txn)));
+        self.discarded.extend(self.work.extract_if(.., |txn| open.has_ended(*txn)));
+    }
+}
+
+struct Preparing {
+    leader: Node,
+    call: Prepare,
+    preparation: Preparation,
+    began: Duration,
+    next_try: Duration,
+}
+
+pub struct Process {
+    segment: SegmentId,
+    pub replica: Replica,
+    pub store: Store,
+    waiting: Vec<(Duration, Envelope)>,
+    preparing: Vec<Preparing>,
+    /// The files that are to be fetched before any backfill.
+    urgent: BTreeSet<TxnId>,
+    has_gaps: bool,
+}
+
+impl Process {
+    pub fn start(segment: SegmentId, me: Member, disk: &Disk) -> Process {
+        let store = Store { image: disk.log.clone(), ..Store::default() };
+        let (waiting, preparing, urgent) = Default::default();
+        Process { segment, replica: Replica::new(me), store, waiting, preparing, urgent, has_gaps: true }
+    }
+
+    pub fn node(&self) -> Node {
+        Node::Copy(self.segment, self.replica.me().place)
+    }
+
+    pub fn receive(&mut self, context: &mut Context, disk: &mut Disk, envelope: Envelope) {
+        match envelope.message {
+            Message::Directive(call, ref directive) => {
+                let report = self.follow(context, disk, directive);
+                context.send(self.node(), envelope.from, Message::Report(call, report));
+            }
+            Message::Manifest(other) if other.applied() > self.store.applied() => {
+                if !self.replica.needs_manifest(other.applied()) {
+                    self.store.image.chain = other.chain;
+                    self.has_gaps = true;
+                }
+            }
+            Message::Manifest(_) => {}
+            Message::Mirrored(txn, by) => {
+                let waiting = self.preparing.iter_mut().filter(|preparing| preparing.call.txn == txn);
+                waiting.for_each(|preparing| preparing.preparation.flushed_by(by));
+            }
+            _ => self.waiting.push((context.now, envelope)),
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context, disk: &mut Disk, disk_is_stuck: bool) {
+        if !disk_is_stuck && context.random.random_bool(0.4) {
+            disk.log.clone_from(&self.store.image);
+            disk.log.prepared.iter().for_each(|txn| context.checker.flushed(self.segment, *txn, self.replica.me()));
+        }
+        for (since, envelope) in std::mem::take(&mut self.waiting) {
+            if context.now < since + REQUEST_LIFE && self.serve(context, disk, &envelope) == Readiness::Behind {
+                self.waiting.push((since, envelope));
+            }
+        }
+        for mut preparing in std::mem::take(&mut self.preparing) {
+            match self.advance(context, disk, &mut preparing) {
+                Some(vote) => {
+                    let Prepare { txn, epoch, .. } = preparing.call;
+                    context.send(self.node(), preparing.leader, Message::Voted(txn, epoch, Some(vote)));
+                }
+                None if context.now < preparing.began + REQUEST_LIFE => self.preparing.push(preparing),
+                None => {}
+            }
+        }
+    }
+
+    /// Some of the files that it lacks, the mirror's newest first.
+    pub fn wanted_files(&mut self, disk: &Disk) -> Vec<TxnId> {
+        let mut wanted: Vec<_> = std::mem::take(&mut self.urgent).into_iter().collect();
+        if self.has_gaps {
+            let before = wanted.len();
+            wanted.extend(self.missing(disk).take(2));
+            self.has_gaps = wanted.len() > before;
+        }
+        wanted
+    }
+
+    fn missing(&self, disk: &Disk) -> impl Iterator<Item = TxnId> {
+        self.store.image.chain.iter().map(|link| link.1).filter(|txn| !disk.files.contains(txn))
+    }
+
+    fn follow(&mut self, context: &mut Context, disk: &mut Disk, directive: &Directive) -> Report {
+        let tenure = self.replica.tenure();
+        self.replica.follow(directive, &mut self.store);
+        if self.replica.tenure() != tenure {
+            self.store.work.clear();
+        }
+        self.store.horizon = self.store.horizon.max(directive.horizon);
+        for txn in std::mem::take(&mut self.store.discarded) {
+            if self.store.image.chain.iter().all(|link| link.1 != txn) {
+                context.checker.discarded(self.segment, txn);
+                disk.files.remove(&txn);
+            }
+        }
+        let epoch = self.replica.membership().epoch;
+        let waits = self.preparing.iter().filter(|preparing| preparing.call.epoch == epoch);
+        let missing_files = self.missing(disk).count() as u64;
+        self.has_gaps = missing_files > 0;
+        Report {
+            incarnation: self.replica.me().incarnation,
+            epoch,
+            applied: self.store.applied(),
+            durable: disk.log.applied(),
+            missing_files,
+            sweep: 0,
+            disk_stall: Duration::ZERO,
+            mirror_stall: waits.map(|preparing| context.now - preparing.began).max().unwrap_or_default(),
+            oldest_work: (!self.store.work.is_empty()).then_some(Duration::ZERO),
+            untidy: Vec::new(),
+        }
+    }
+
+    fn serve(&mut self, context: &mut Context, disk: &mut Disk, request: &Envelope) -> Readiness {
+        match &request.message {
+            Message::Run(stamp) => self.run(context, disk, request.from, stamp),
+            Message::Prepare(call) => self.prepare(context, request.from, call),
+            Message::Mirror(txn, epoch) => {
+                let readiness = self.replica.may_mirror(*txn, *epoch, self.store.applied());
+                if readiness != Readiness::Ready {
+                    return readiness;
+                }
+                if !disk.files.contains(txn) {
+                    self.urgent.insert(*txn);
+                    return Readiness::Behind;
+                }
+                if self.store.image.prepared.insert(*txn) || !disk.log.prepared.contains(txn) {
+                    return Readiness::Behind;
+                }
+                context.checker.flushed(self.segment, *txn, self.replica.me());
+                context.send(self.node(), request.from, Message::Mirrored(*txn, self.replica.me()));
+                Readiness::Ready
+            }
+            other => unreachable!("a copy was sent {other:?}"),
+        }
+    }
+
+    fn run(&mut self, context: &mut Context, disk: &mut Disk, leader: Node, stamp: &SegmentStamp) -> Readiness {
+        let readiness = self.replica.may_run(stamp, self.store.applied(), self.store.horizon);
+        if readiness == Readiness::Ready {
+            context.checker.read(self.segment, stamp, &self.store.image, disk);
+        }
+        if let Some(own) = stamp.own.as_ref().filter(|_| readiness != Readiness::Behind) {
+            if readiness == Readiness::Ready {
+                self.store.work.insert(own.txn);
+                disk.files.insert(own.txn);
+            }
+            context.send(self.node(), leader, Message::Wrote(own.txn, readiness == Readiness::Ready));
+        }
+        readiness
+    }
+
+    fn prepare(&mut self, context: &mut Context, leader: Node, call: &Prepare) -> Readiness {
+        let readiness = self.replica.may_prepare(call, self.store.applied());
+        let has_writes = self.store.work.contains(&call.txn) || self.store.image.prepared.contains(&call.txn);
+        match readiness {
+            Readiness::Ready if has_writes => {
+                self.store.image.prepared.insert(call.txn);
+                let (preparation, now) = (Preparation::new(&self.replica), context.now);
+                self.preparing.push(Preparing { leader, call: call.clone(), preparation, began: now, next_try: now });
+            }
+            Readiness::Ready => context.send(self.node(), leader, Message::Voted(call.txn, call.epoch, None)),
+            Readiness::Refused => {
+                context.send(self.node(), leader, Message::Voted(call.txn, call.epoch, Some(Vote::Superseded)));
+            }
+            Readiness::Behind => {}
+        }
+        readiness
+    }
+
+    fn advance(&self, context: &mut Context, disk: &Disk, preparing: &mut Preparing) -> Option<Vote> {
+        let Prepare { txn, epoch, .. } = preparing.call;
+        if !self.store.image.prepared.contains(&txn) {
+            // The transaction has ended, so its leader has hung up.
+            return Some(Vote::Superseded);
+        }
+        if disk.log.prepared.contains(&txn) {
+            context.checker.flushed(self.segment, txn, self.replica.me());
+            preparing.preparation.flushed_by(self.replica.me());
+        }
+        if let Some(mirror) = self.replica.membership().mirror.filter(|_| context.now >= preparing.next_try) {
+            preparing.next_try = context.now + MIRROR_RETRY;
+            context.send(self.node(), Node::Copy(self.segment, mirror.place), Message::Mirror(txn, epoch));
+            if context.bug == Some(Bug::AcknowledgeBeforeTheMirror) {
+                preparing.preparation.flushed_by(mirror);
+            }
+        }
+        preparing.preparation.vote(&self.replica)
+    }
+}

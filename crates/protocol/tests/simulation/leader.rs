@@ -1,0 +1,237 @@
+//! A leader: the real [`Watch`], driven as the coordinator drives it, and clients that read and write without pause.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledgerline_protocol::{
+    ClusterState, Command, CommitRecord, HEARTBEAT, OpenTransactions, Place, Rejection, Vote, Watch,
+};
+use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, StatementNumber, Term, TxnId};
+use rand::Rng;
+use roaring::RoaringBitmap;
+
+use crate::network::{Envelope, Message, Node};
+use crate::world::{Bug, Context};
+
+const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(8);
+const MOST_TRANSACTIONS: usize = 3;
+
+enum Phase {
+    /// With the tenure of each primary that has yet to answer.
+    Writing(BTreeMap<SegmentId, Epoch>),
+    NeedsPreparing,
+    /// With the epoch of each segment that has yet to vote.
+    Preparing {
+        prepared_in: Epoch,
+        unanswered: BTreeMap<SegmentId, Epoch>,
+    },
+    Proposed,
+}
+
+struct Transaction {
+    segments: BTreeSet<SegmentId>,
+    began: Duration,
+    phase: Phase,
+}
+
+#[derive(Default)]
+struct Heartbeat {
+    sent_at: Duration,
+    is_outstanding: bool,
+    told: (Epoch, CommitNumber),
+}
+
+pub struct Leader {
+    pub term: Term,
+    pub host: HostId,
+    /// A deposed leader's state stands still, and it does not know.
+    pub state: ClusterState,
+    pub elected_at: Duration,
+    watch: Watch,
+    heartbeats: BTreeMap<(SegmentId, Place), Heartbeat>,
+    transactions: BTreeMap<u64, Transaction>,
+    next_sequence: u64,
+    next_decision: Duration,
+    is_deposed: bool,
+}
+
+impl Leader {
+    pub fn new(term: Term, host: HostId, state: ClusterState, now: Duration) -> Leader {
+        let (watch, heartbeats, transactions) = Default::default();
+        let (elected_at, next_decision) = (now, now);
+        Leader {
+            term,
+            host,
+            state,
+            elected_at,
+            watch,
+            heartbeats,
+            transactions,
+            next_sequence: 0,
+            next_decision,
+            is_deposed: false,
+        }
+    }
+
+    pub fn node(&self) -> Node {
+        Node::Leader(self.term, self.host)
+    }
+
+    /// It can no longer confirm that it leads, so it takes no new snapshots. All else carries on.
+    pub fn depose(&mut self) {
+        self.is_deposed = true;
+    }
+
+    pub fn has_two_whole_copies(&self, now: Duration, segment: SegmentId) -> bool {
+        self.watch.has_two_whole_copies(now - self.elected_at, &self.state, segment)
+    }
+
+    pub fn tick(&mut self, context: &mut Context) {
+        self.send_heartbeats(context);
+        if context.now >= self.next_decision {
+            self.next_decision = context.now + Duration::from_millis(60);
+            for command in self.watch.decide(context.now - self.elected_at, &self.state, None) {
+                context.send(self.node(), Node::Log, Message::Propose(command));
+            }
+        }
+        if !self.is_deposed && context.random.random_bool(0.1) {
+            self.begin_statement(context);
+        }
+        for (sequence, mut transaction) in std::mem::take(&mut self.transactions) {
+            if self.advance(context, TxnId { term: self.term, sequence }, &mut transaction) {
+                self.transactions.insert(sequence, transaction);
+            }
+        }
+    }
+
+    pub fn receive(&mut self, context: &mut Context, envelope: Envelope) {
+        let Node::Copy(segment, place) = envelope.from else { unreachable!("only copies answer") };
+        match envelope.message {
+            Message::Report(call, mut report) => {
+                let heartbeat = self.heartbeats.entry((segment, place)).or_default();
+                if heartbeat.sent_at == call && std::mem::take(&mut heartbeat.is_outstanding) {
+                    if context.bug == Some(Bug::PromoteAStaleCopy) {
+                        (report.applied, report.missing_files) = (self.state.last_commit(segment), 0);
+                    }
+                    self.watch.heard(context.now - self.elected_at, segment, place, report);
+                }
+            }
+            Message::Wrote(txn, has_written) => match self.phase_of(txn) {
+                Some(Phase::Writing(unanswered)) if has_written => drop(unanswered.remove(&segment)),
+                Some(Phase::Writing(_)) => drop(self.transactions.remove(&txn.sequence)),
+                _ => {}
+            },
+            Message::Voted(txn, epoch, vote) => {
+                if let Some(Phase::Preparing { unanswered, .. }) = self.phase_of(txn)
+                    && unanswered.get(&segment) == Some(&epoch)
+                {
+                    match vote {
+                        Some(Vote::Prepared) => drop(unanswered.remove(&segment)),
+                        Some(Vote::Superseded) => {}
+                        None => drop(self.transactions.remove(&txn.sequence)),
+                    }
+                }
+            }
+            other => unreachable!("a leader was sent {other:?}"),
+        }
+    }
+
+    pub fn applied(&mut self, record: &CommitRecord, result: &Result<CommitNumber, Rejection>) {
+        match self.phase_of(record.txn) {
+            Some(phase) if *result == Err(Rejection::Superseded) => *phase = Phase::NeedsPreparing,
+            Some(_) => drop(self.transactions.remove(&record.txn.sequence)),
+            None => {}
+        }
+    }
+
+    fn phase_of(&mut self, txn: TxnId) -> Option<&mut Phase> {
+        self.transactions.get_mut(&txn.sequence).filter(|_| txn.term == self.term).map(|open| &mut open.phase)
+    }
+
+    fn send_heartbeats(&mut self, context: &mut Context) {
+        let node = self.node();
+        for (segment, place) in self.state.copies() {
+            let news = (self.state.membership(segment).epoch, self.state.last_commit(segment));
+            let heartbeat = self.heartbeats.entry((segment, place)).or_default();
+            let waited = context.now - heartbeat.sent_at;
+            let is_new = self.watch.last_report(segment, place).is_none();
+            let is_due = if heartbeat.is_outstanding {
+                // A process that has not started yet refuses the connection at once.
+                waited >= if is_new { HEARTBEAT / 5 } else { CALL_TIMEOUT }
+            } else {
+                waited >= HEARTBEAT || heartbeat.told != news
+            };
+            if is_due {
+                *heartbeat = Heartbeat { sent_at: context.now, is_outstanding: true, told: news };
+                let sequences = self.transactions.keys().copied().collect();
+                let open = OpenTransactions { term: self.term, next: self.next_sequence, sequences };
+                let directive = self.state.directive(segment, open, self.watch.last_report(segment, place));
+                context.send(node, Node::Copy(segment, place), Message::Directive(context.now, directive));
+            }
+        }
+    }
+
+    /// Reads some segments, and half the time writes to them too.
+    fn begin_statement(&mut self, context: &mut Context) {
+        let txn = TxnId { term: self.term, sequence: self.next_sequence };
+        let running = self.transactions.values().filter(|open| !matches!(open.phase, Phase::Proposed)).count();
+        let writes = running < MOST_TRANSACTIONS && context.random.random_bool(0.5);
+        let own = writes.then(|| OwnWrites { txn, current: StatementNumber(0), earlier: RoaringBitmap::new() });
+        let mut unanswered = BTreeMap::new();
+        for segment in self.state.layout().segment_ids() {
+            let membership = self.state.membership(segment);
+            if let Some(primary) = membership.primary.filter(|_| context.random.random_bool(0.5)) {
+                let stamp = self.state.stamp(segment, self.term, membership.tenure, own.clone());
+                context.send(self.node(), Node::Copy(segment, primary.place), Message::Run(stamp));
+                unanswered.insert(segment, membership.tenure);
+            }
+        }
+        if writes {
+            let segments = unanswered.keys().copied().collect();
+            let transaction = Transaction { segments, began: context.now, phase: Phase::Writing(unanswered) };
+            self.transactions.insert(txn.sequence, transaction);
+            self.next_sequence += 1;
+        }
+    }
+
+    /// Returns whether the transaction is still open.
+    fn advance(&self, context: &mut Context, txn: TxnId, transaction: &mut Transaction) -> bool {
+        let membership = |segment: &SegmentId| self.state.membership(*segment);
+        match &transaction.phase {
+            // However long its record takes, it may still commit.
+            Phase::Proposed => return context.bug != Some(Bug::TakeNoRecordForAbort),
+            Phase::Writing(unanswered) if unanswered.is_empty() => transaction.phase = Phase::NeedsPreparing,
+            Phase::Writing(unanswered) => {
+                if !unanswered.iter().all(|(segment, tenure)| membership(segment).still_serves(*tenure)) {
+                    return false;
+                }
+            }
+            Phase::NeedsPreparing => {
+                let writes = transaction.segments.iter().map(|segment| (*segment, RoaringBitmap::from([0]))).collect();
+                if let Ok(calls) = self.state.prepares(txn, &writes) {
+                    let unanswered = calls.iter().map(|(_, call)| (call.segment, call.epoch)).collect();
+                    transaction.phase = Phase::Preparing { prepared_in: self.state.epoch(), unanswered };
+                    for (place, call) in calls {
+                        context.send(self.node(), Node::Copy(call.segment, place), Message::Prepare(call));
+                    }
+                }
+            }
+            Phase::Preparing { prepared_in, unanswered } if unanswered.is_empty() => {
+                let prepared_in =
+                    if context.bug == Some(Bug::SkipTheEpochCheck) { Epoch(u64::MAX) } else { *prepared_in };
+                let segments = transaction.segments.iter().map(|segment| u32::from(segment.0)).collect();
+                let record = CommitRecord { txn, prepared_in, segments, storages: Vec::new(), catalog: Vec::new() };
+                context.send(self.node(), Node::Log, Message::Propose(Command::Commit(record)));
+                transaction.phase = Phase::Proposed;
+                return true;
+            }
+            Phase::Preparing { unanswered, .. } => {
+                if unanswered.iter().any(|(segment, epoch)| membership(segment).epoch != *epoch) {
+                    transaction.phase = Phase::NeedsPreparing;
+                }
+            }
+        }
+        context.now < transaction.began + TRANSACTION_TIMEOUT
+    }
+}

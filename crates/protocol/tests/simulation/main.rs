@@ -1,0 +1,94 @@
+//! A seeded, deterministic simulation of the real protocol code: [`protocol::ClusterState`], [`protocol::Watch`],
+//! [`protocol::Replica`] and [`protocol::Preparation`].
+//!
+//! Around them it models a network that delays, reorders, repeats and drops; hosts that lose power, pause and are cut
+//! off; disks that forget unflushed writes, go back in time and are emptied; and leaders that carry on after they are
+//! deposed. Raft is modelled as one log with terms, and a transaction's writes as one file on each segment.
+//!
+//! `LEDGERLINE_SEEDS=10000 cargo test --release -p ledgerline-protocol` runs the long version.
+
+mod checker;
+mod copy;
+mod faults;
+mod leader;
+mod network;
+mod scenarios;
+mod world;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use ledgerline_protocol::Layout;
+
+use crate::checker::Violation;
+use crate::faults::Chaos;
+use crate::world::{Bug, World};
+
+/// A minute of faults, and then calm until the cluster has put itself right.
+fn simulate(seed: u64, bug: Option<Bug>) -> Result<World, Violation> {
+    let (hosts, segments_per_host) = [(4, 1), (3, 1), (4, 2), (5, 1), (2, 1)][seed as usize % 5];
+    let mut world = World::new(seed, Layout { hosts, segments_per_host, slots_per_host: 4 * segments_per_host }, bug);
+    // A reckless run may destroy a segment's last copy. The cluster must then refuse, but never be wrong.
+    let mut chaos = Chaos::new(seed % 4 == 3);
+    while world.now < Duration::from_secs(60) {
+        chaos.step(&mut world);
+        world.step()?;
+    }
+    chaos.calm(&mut world);
+    let recovery =
+        world.run_until(Duration::from_secs(if chaos.has_lost_data { 30 } else { 900 }), World::is_balanced)?;
+    if recovery.is_none() && !chaos.has_lost_data {
+        return Err(Violation(format!("no data was lost, yet the cluster never recovered: {:#?}", world.state)));
+    }
+    Ok(world)
+}
+
+#[test]
+fn the_promises_hold_under_random_faults() {
+    let seeds = std::env::var("LEDGERLINE_SEEDS").map_or(300, |seeds| seeds.parse().unwrap());
+    let [next, commits, reads, epochs] = [0; 4].map(AtomicU64::new);
+    let run_seeds = || {
+        while let seed = next.fetch_add(1, Ordering::Relaxed)
+            && seed < seeds
+        {
+            let world = simulate(seed, None).unwrap_or_else(|violation| panic!("seed {seed}: {}", violation.0));
+            commits.fetch_add(world.state.commit().0, Ordering::Relaxed);
+            reads.fetch_add(world.checker.reads, Ordering::Relaxed);
+            epochs.fetch_add(world.state.epoch().0, Ordering::Relaxed);
+        }
+    };
+    std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(run_seeds))));
+    println!("{seeds} seeds: {commits:?} commits, {reads:?} reads, {epochs:?} changes of membership");
+    assert!(commits.into_inner() > 50 * seeds && reads.into_inner() > 50 * seeds, "too little happened to prove much");
+}
+
+#[test]
+fn a_seed_always_plays_out_the_same() {
+    assert_eq!(simulate(1, None).unwrap().state, simulate(1, None).unwrap().state);
+}
+
+fn assert_caught(bug: Bug, symptom: &str) {
+    let violations: Vec<_> = (0..100).filter_map(|seed| simulate(seed, Some(bug)).err()).collect();
+    println!("{bug:?}: caught in {} of 100 seeds", violations.len());
+    assert!(violations.iter().any(|violation| violation.0.contains(symptom)), "{bug:?} gave only {violations:?}");
+}
+
+#[test]
+fn acknowledging_before_the_mirror_is_caught() {
+    assert_caught(Bug::AcknowledgeBeforeTheMirror, "committed without being flushed");
+}
+
+#[test]
+fn promoting_a_stale_copy_is_caught() {
+    assert_caught(Bug::PromoteAStaleCopy, "promoted without");
+}
+
+#[test]
+fn skipping_the_epoch_check_is_caught() {
+    assert_caught(Bug::SkipTheEpochCheck, "committed without being flushed");
+}
+
+#[test]
+fn taking_no_record_yet_for_an_abort_is_caught() {
+    assert_caught(Bug::TakeNoRecordForAbort, "committed after it was discarded");
+}

@@ -1,0 +1,88 @@
+//! Messages, and what can happen to them on the way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledgerline_protocol::{Command, Directive, Member, Place, Prepare, Report, Vote};
+use model::{Epoch, HostId, SegmentId, SegmentStamp, Term, TxnId};
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use crate::copy::Image;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Node {
+    Leader(Term, HostId),
+    Copy(SegmentId, Place),
+    /// A majority of the coordinators.
+    Log,
+}
+
+impl Node {
+    pub fn host(self) -> Option<HostId> {
+        match self {
+            Node::Leader(_, host) | Node::Copy(_, Place { host, .. }) => Some(host),
+            Node::Log => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Message {
+    /// With the time of the call, by which the caller knows its reply.
+    Directive(Duration, Directive),
+    Report(Duration, Report),
+    /// A read, or with `own` a write.
+    Run(SegmentStamp),
+    Wrote(TxnId, bool),
+    Prepare(Prepare),
+    /// `None` is an error.
+    Voted(TxnId, Epoch, Option<Vote>),
+    Mirror(TxnId, Epoch),
+    Mirrored(TxnId, Member),
+    Manifest(Image),
+    Propose(Command),
+}
+
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    pub from: Node,
+    pub to: Node,
+    pub message: Message,
+}
+
+#[derive(Default)]
+pub struct Network {
+    in_flight: BTreeMap<(Duration, u64), Envelope>,
+    sent: u64,
+    /// The chance that a message is dropped, that it is repeated, and that it is very late.
+    pub unreliability: f64,
+    /// One-way: from, to.
+    pub cuts: BTreeSet<(HostId, HostId)>,
+}
+
+impl Network {
+    pub fn connects(&self, from: Node, to: Node) -> bool {
+        from.host().zip(to.host()).is_none_or(|link| !self.cuts.contains(&link))
+    }
+
+    pub fn send(&mut self, now: Duration, random: &mut StdRng, envelope: Envelope) {
+        if !self.connects(envelope.from, envelope.to) || random.random_bool(self.unreliability) {
+            return;
+        }
+        let repeats = envelope.to != Node::Log && random.random_bool(self.unreliability);
+        for envelope in std::iter::repeat_n(envelope, 1 + usize::from(repeats)) {
+            let longest = if random.random_bool(self.unreliability) { 5000 } else { 30 };
+            self.hold(now + Duration::from_millis(random.random_range(0..longest)), envelope);
+        }
+    }
+
+    pub fn hold(&mut self, until: Duration, envelope: Envelope) {
+        self.sent += 1;
+        self.in_flight.insert((until, self.sent), envelope);
+    }
+
+    pub fn next_arrival(&mut self, now: Duration) -> Option<Envelope> {
+        self.in_flight.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
+    }
+}

@@ -1,0 +1,151 @@
+//! One fault at a time, and what the cluster must do about it. Times are the simulation's own, not a real clock's.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledgerline_protocol::{Layout, Place};
+use model::{HostId, SegmentId};
+
+use crate::copy::Disk;
+use crate::world::World;
+
+const SEGMENT: SegmentId = SegmentId(2);
+const SEEDS: std::ops::Range<u64> = 0..20;
+
+fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+/// A cluster that has been committing for a while, and the homes of [`SEGMENT`].
+fn busy_cluster(seed: u64, hosts: u16, segments_per_host: u16) -> (World, [Place; 2]) {
+    let layout = Layout { hosts, segments_per_host, slots_per_host: 4 * segments_per_host };
+    let mut world = World::new(seed, layout, None);
+    wait(&mut world, 20);
+    assert!(world.is_balanced());
+    (world, layout.homes(SEGMENT))
+}
+
+fn wait(world: &mut World, time: u64) {
+    world.run_until(seconds(time), |_| false).unwrap();
+}
+
+#[track_caller]
+fn within(world: &mut World, limit: u64, done: impl Fn(&World) -> bool) {
+    assert!(
+        world.run_until(seconds(limit), done).unwrap().is_some(),
+        "not in {limit} s: {:#?}",
+        world.state.membership(SEGMENT)
+    );
+}
+
+/// Whether every segment has two members, and none of them is at a place that fails the test.
+fn has_members(world: &World, is_good: impl Fn(SegmentId, Place) -> bool) -> bool {
+    world.state.layout().segment_ids().all(|segment| {
+        let membership = world.state.membership(segment);
+        [membership.primary, membership.mirror].iter().all(|it| it.is_some_and(|member| is_good(segment, member.place)))
+    })
+}
+
+fn commits_again(world: &mut World, limit: u64) {
+    let before = world.state.last_commit(SEGMENT);
+    within(world, limit, |world| world.state.last_commit(SEGMENT) > before);
+}
+
+#[test]
+fn any_one_host_is_replaced_within_ten_seconds_and_takes_its_roles_back() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 4, 2);
+        let host = HostId(seed as u16 % 4);
+        world.cut_power(host);
+        within(&mut world, 8, |world| has_members(world, |_, place| place.host != host));
+        commits_again(&mut world, 5);
+        world.dead_hosts.clear();
+        within(&mut world, 60, World::is_balanced);
+    }
+}
+
+#[test]
+fn a_paused_mirror_is_replaced_within_five_seconds_and_its_primary_keeps_its_tenure() {
+    for seed in SEEDS {
+        let (mut world, [_, mirror]) = busy_cluster(seed, 4, 1);
+        let tenure = world.state.membership(SEGMENT).tenure;
+        world.folders.get_mut(&(SEGMENT, mirror)).unwrap().is_paused = true;
+        within(&mut world, 5, |world| has_members(world, |_, place| place != mirror));
+        commits_again(&mut world, 5);
+        assert!(world.state.membership(SEGMENT).still_serves(tenure));
+    }
+}
+
+#[test]
+fn a_mirror_that_answers_but_cannot_flush_is_replaced() {
+    for seed in SEEDS {
+        let (mut world, [_, mirror]) = busy_cluster(seed, 4, 1);
+        world.folders.get_mut(&(SEGMENT, mirror)).unwrap().disk_is_stuck = true;
+        within(&mut world, 10, |world| has_members(world, |_, place| place != mirror));
+        commits_again(&mut world, 5);
+    }
+}
+
+#[test]
+fn a_dead_hosts_copies_are_rebuilt_on_many_hosts() {
+    let (mut world, _) = busy_cluster(0, 12, 4);
+    world.cut_power(HostId(5));
+    within(&mut world, 8, |world| has_members(world, |_, place| place.host != HostId(5)));
+    let tails = world.state.copies().filter(|(segment, place)| world.state.membership(*segment).rank(*place) == 2);
+    assert_eq!(tails.map(|(_, place)| place.host).collect::<BTreeSet<_>>().len(), 8);
+}
+
+#[test]
+fn hosts_that_vanish_together_are_waited_for_rather_than_copied() {
+    let (mut world, _) = busy_cluster(0, 12, 1);
+    [2, 5, 8].into_iter().for_each(|host| world.cut_power(HostId(host)));
+    wait(&mut world, 25);
+    assert_eq!(world.state.copies().count(), 24);
+    assert!(world.state.membership(SEGMENT).primary.is_some(), "reads go on meanwhile");
+    commits_again(&mut world, 20);
+}
+
+#[test]
+fn a_leader_that_was_itself_paused_blames_nobody() {
+    let (mut world, _) = busy_cluster(0, 4, 2);
+    let epoch = world.state.epoch();
+    world.paused_hosts.extend((0..4).map(HostId));
+    wait(&mut world, 20);
+    world.paused_hosts.clear();
+    wait(&mut world, 20);
+    assert_eq!(world.state.epoch(), epoch);
+}
+
+#[test]
+fn a_stale_copy_is_not_promoted_even_when_it_is_the_only_one() {
+    let (mut world, [primary, mirror]) = busy_cluster(0, 4, 1);
+    let old = world.folders[&(SEGMENT, mirror)].disk.clone();
+    wait(&mut world, 10);
+    world.cut_power(primary.host);
+    let folder = world.folders.get_mut(&(SEGMENT, mirror)).unwrap();
+    (folder.disk, folder.process) = (old, None);
+    wait(&mut world, 60);
+    assert_eq!(world.state.membership(SEGMENT).primary, None);
+    world.dead_hosts.clear();
+    within(&mut world, 60, World::is_balanced);
+}
+
+#[test]
+fn a_tail_and_an_old_copy_make_a_whole_one() {
+    let (mut world, [primary, mirror]) = busy_cluster(0, 4, 1);
+    world.cut_power(mirror.host);
+    within(&mut world, 5, |world| has_members(world, |_, place| place.host != mirror.host));
+    commits_again(&mut world, 5);
+
+    // The primary is lost for good, before the tail has any of the files that the old mirror has.
+    world.cut_power(primary.host);
+    world.folders.get_mut(&(SEGMENT, primary)).unwrap().disk = Disk::default();
+    let old_files = world.folders[&(SEGMENT, mirror)].disk.files.clone();
+    let tail = world.state.membership(SEGMENT).mirror.unwrap().place;
+    world.folders.get_mut(&(SEGMENT, tail)).unwrap().disk.files.retain(|file| !old_files.contains(file));
+    wait(&mut world, 10);
+    assert_eq!(world.state.membership(SEGMENT).primary, None);
+
+    world.dead_hosts.remove(&mirror.host);
+    within(&mut world, 20, |world| world.has_two_whole_members(SEGMENT));
+}

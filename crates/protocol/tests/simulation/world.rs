@@ -1,0 +1,287 @@
+//! The hosts, the log and the clock.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ledgerline_protocol::{ClusterState, Command, Incarnation, Layout, Member, Place};
+use model::{HostId, SegmentId, Term};
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::checker::{Checker, Violation};
+use crate::copy::{Disk, Process};
+use crate::leader::Leader;
+use crate::network::{Envelope, Message, Network, Node};
+
+const TICK: Duration = Duration::from_millis(20);
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Planted in the drivers, to show that the checker can fail.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Bug {
+    AcknowledgeBeforeTheMirror,
+    PromoteAStaleCopy,
+    SkipTheEpochCheck,
+    TakeNoRecordForAbort,
+}
+
+/// What a node can reach while it acts.
+pub struct Context<'a> {
+    pub now: Duration,
+    pub bug: Option<Bug>,
+    pub random: &'a mut StdRng,
+    pub checker: &'a mut Checker,
+    network: &'a mut Network,
+}
+
+impl Context<'_> {
+    pub fn send(&mut self, from: Node, to: Node, message: Message) {
+        self.network.send(self.now, self.random, Envelope { from, to, message });
+    }
+}
+
+/// Borrows the fields of a [`Context`], and leaves the rest of the world free.
+macro_rules! context {
+    ($world:ident) => {
+        &mut Context {
+            now: $world.now,
+            bug: $world.bug,
+            random: &mut $world.random,
+            checker: &mut $world.checker,
+            network: &mut $world.network,
+        }
+    };
+}
+
+#[derive(Default)]
+pub struct Folder {
+    pub disk: Disk,
+    pub process: Option<Process>,
+    pub is_paused: bool,
+    pub disk_is_stuck: bool,
+}
+
+pub struct World {
+    pub now: Duration,
+    bug: Option<Bug>,
+    pub random: StdRng,
+    pub checker: Checker,
+    pub network: Network,
+    /// The log, applied.
+    pub state: ClusterState,
+    /// The last is the real one.
+    leaders: Vec<Leader>,
+    leader_heard_at: Duration,
+    pub folders: BTreeMap<(SegmentId, Place), Folder>,
+    pub dead_hosts: BTreeSet<HostId>,
+    pub paused_hosts: BTreeSet<HostId>,
+}
+
+impl World {
+    pub fn new(seed: u64, layout: Layout, bug: Option<Bug>) -> World {
+        let (state, now) = (ClusterState::new(layout), Duration::ZERO);
+        World {
+            now,
+            bug,
+            random: StdRng::seed_from_u64(seed),
+            checker: Checker::default(),
+            network: Network::default(),
+            leaders: vec![Leader::new(Term(1), HostId(0), state.clone(), now)],
+            state,
+            leader_heard_at: now,
+            folders: BTreeMap::new(),
+            dead_hosts: BTreeSet::new(),
+            paused_hosts: BTreeSet::new(),
+        }
+    }
+
+    pub fn step(&mut self) -> Result<(), Violation> {
+        self.now += TICK;
+        self.hold_elections();
+        self.obey_the_log_on_hosts();
+        while let Some(envelope) = self.network.next_arrival(self.now) {
+            self.deliver(envelope);
+        }
+        for leader in &mut self.leaders {
+            if !self.dead_hosts.contains(&leader.host) && !self.paused_hosts.contains(&leader.host) {
+                leader.tick(context!(self));
+            }
+        }
+        for key in self.folders.keys().copied().collect::<Vec<_>>() {
+            if self.is_awake(key) {
+                self.fetch(key);
+                let Folder { disk, process, disk_is_stuck, .. } = self.folders.get_mut(&key).unwrap();
+                process.as_mut().unwrap().tick(context!(self), disk, *disk_is_stuck);
+            }
+        }
+        self.checker.violation.take().map_or(Ok(()), Err)
+    }
+
+    /// How long it took, if it happened in time.
+    pub fn run_until(&mut self, limit: Duration, done: impl Fn(&World) -> bool) -> Result<Option<Duration>, Violation> {
+        let began = self.now;
+        while self.now < began + limit {
+            self.step()?;
+            if done(self) {
+                return Ok(Some(self.now - began));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether every segment is at home, on two copies that the leader knows to be whole and that really are.
+    pub fn is_balanced(&self) -> bool {
+        self.state.layout().segment_ids().all(|segment| {
+            let membership = self.state.membership(segment);
+            let places = [membership.primary, membership.mirror].map(|member| member.map(|member| member.place));
+            places == self.state.layout().homes(segment).map(Some)
+                && membership.copies.len() == 2
+                && self.leader().has_two_whole_copies(self.now, segment)
+                && self.has_two_whole_members(segment)
+        })
+    }
+
+    /// By what is really on their disks.
+    pub fn has_two_whole_members(&self, segment: SegmentId) -> bool {
+        let membership = self.state.membership(segment);
+        [membership.primary, membership.mirror].into_iter().all(|member| {
+            let running = member.and_then(|member| self.running(segment, member));
+            running.is_some_and(|(_, disk)| self.checker.is_whole(segment, &disk.log, disk))
+        })
+    }
+
+    pub fn leader(&self) -> &Leader {
+        self.leaders.last().unwrap()
+    }
+
+    pub fn cut_power(&mut self, host: HostId) {
+        self.dead_hosts.insert(host);
+        self.folders
+            .iter_mut()
+            .filter(|((_, place), _)| place.host == host)
+            .for_each(|(_, folder)| folder.process = None);
+    }
+
+    /// The old leaders are not told.
+    pub fn elect(&mut self) {
+        let hosts = (0..self.state.layout().hosts).map(HostId).filter(|host| self.has_majority(*host));
+        let Some(host) = hosts.collect::<Vec<_>>().into_iter().choose(&mut self.random) else { return };
+        let term = self.leader().term.next();
+        self.leaders.iter_mut().for_each(Leader::depose);
+        self.leaders.push(Leader::new(term, host, self.state.clone(), self.now));
+        self.leader_heard_at = self.now;
+    }
+
+    fn hold_elections(&mut self) {
+        if self.has_majority(self.leader().host) {
+            self.leader_heard_at = self.now;
+        } else if self.now > self.leader_heard_at + ELECTION_TIMEOUT {
+            self.elect();
+        }
+        if self.leaders.len() > 1 && self.now > self.leaders[1].elected_at + Duration::from_secs(8) {
+            self.leaders.remove(0);
+        }
+    }
+
+    fn has_majority(&self, host: HostId) -> bool {
+        let cuts = self.network.cuts.iter().filter(|(from, _)| *from == host).count();
+        let is_cut_off = cuts + 1 == usize::from(self.state.layout().hosts);
+        !self.dead_hosts.contains(&host) && !self.paused_hosts.contains(&host) && !is_cut_off
+    }
+
+    /// Hosts delete the copies that the log has dropped, and start those that are not running.
+    fn obey_the_log_on_hosts(&mut self) {
+        let wanted: BTreeSet<_> = self.state.copies().collect();
+        let is_up = |host| !self.dead_hosts.contains(&host) && !self.paused_hosts.contains(&host);
+        self.folders.retain(|key, _| wanted.contains(key) || !is_up(key.1.host));
+        for (segment, place) in wanted.into_iter().filter(|(_, place)| is_up(place.host)) {
+            let folder = self.folders.entry((segment, place)).or_default();
+            if folder.process.is_none() && self.random.random_bool(0.2) {
+                let me = Member { place, incarnation: Incarnation(self.random.random()) };
+                folder.process = Some(Process::start(segment, me, &folder.disk));
+            }
+        }
+    }
+
+    fn deliver(&mut self, envelope: Envelope) {
+        let is_paused = envelope.to.host().is_some_and(|host| self.paused_hosts.contains(&host));
+        match envelope.to {
+            Node::Copy(segment, place) => match self.folders.get_mut(&(segment, place)) {
+                Some(folder) if is_paused || folder.is_paused => self.network.hold(self.now + 10 * TICK, envelope),
+                Some(Folder { process: Some(process), disk, .. }) => process.receive(context!(self), disk, envelope),
+                _ => {}
+            },
+            Node::Leader(..) if is_paused => self.network.hold(self.now + 10 * TICK, envelope),
+            Node::Leader(term, _) => {
+                let leaders = self.leaders.iter_mut().filter(|leader| leader.term == term);
+                leaders.for_each(|leader| leader.receive(context!(self), envelope.clone()));
+            }
+            Node::Log => {
+                let Message::Propose(command) = envelope.message else { unreachable!("the log takes only commands") };
+                // Raft would lose a deposed leader's proposal. Appending some anyway shows that nothing rests on that.
+                if envelope.from == self.leader().node() || self.random.random_bool(0.3) {
+                    self.append(&command);
+                }
+            }
+        }
+    }
+
+    fn append(&mut self, command: &Command) {
+        let (before, term) = (self.state.clone(), self.leader().term);
+        let result = self.state.apply(term, command);
+        let leader = self.leaders.last_mut().unwrap();
+        leader.state = self.state.clone();
+        match *command {
+            Command::Commit(ref record) => {
+                leader.applied(record, &result);
+                if self.state.commit() > before.commit() {
+                    self.checker.committed(&self.state, record);
+                }
+            }
+            Command::Reconfigure { segment, primary: Some(primary), .. } if result.is_ok() => {
+                if let Some((process, disk)) = self.running(segment, primary) {
+                    let (image, disk) = (process.store.image.clone(), disk.clone());
+                    self.checker.promoted(segment, &image, &disk);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Lets a copy pull a manifest or a few files from the peers that it can reach.
+    fn fetch(&mut self, key: (SegmentId, Place)) {
+        let Folder { disk, process: Some(process), disk_is_stuck: false, .. } = self.folders.get_mut(&key).unwrap()
+        else {
+            return;
+        };
+        let (me, needs_manifest) = (process.node(), process.replica.needs_manifest(process.store.image.applied()));
+        let wanted = process.wanted_files(disk);
+        if !needs_manifest && wanted.is_empty() {
+            return;
+        }
+        for place in process.replica.peers() {
+            let peer = Node::Copy(key.0, place);
+            if !self.is_awake((key.0, place)) || !self.network.connects(me, peer) || !self.network.connects(peer, me) {
+                continue;
+            }
+            let theirs = &self.folders[&(key.0, place)].disk;
+            let files: Vec<_> = wanted.iter().copied().filter(|file| theirs.files.contains(file)).collect();
+            if needs_manifest && self.random.random_bool(0.3) {
+                let message = Message::Manifest(theirs.log.clone());
+                context!(self).send(peer, me, message);
+            }
+            self.folders.get_mut(&key).unwrap().disk.files.extend(files);
+        }
+    }
+
+    fn is_awake(&self, key: (SegmentId, Place)) -> bool {
+        let is_running = self.folders.get(&key).is_some_and(|folder| folder.process.is_some() && !folder.is_paused);
+        is_running && !self.paused_hosts.contains(&key.1.host)
+    }
+
+    fn running(&self, segment: SegmentId, member: Member) -> Option<(&Process, &Disk)> {
+        let folder = self.folders.get(&(segment, member.place))?;
+        Some((folder.process.as_ref().filter(|process| process.replica.me() == member)?, &folder.disk))
+    }
+}
