@@ -14,8 +14,8 @@ use model::{Batch, ColumnNumber, Result, SegmentId, SqlError, StorageId, Value};
 use plan::logical::ScanColumn;
 use plan::physical::TableRef;
 
+use crate::Query;
 use crate::events::TYPES;
-use crate::{Format, Query};
 
 static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
 
@@ -43,8 +43,9 @@ impl FileBytes for OnDisk {
     }
 }
 
-impl Format for ColumnFiles {
-    fn write(&mut self, batches: &[Batch], each_batch: &mut dyn FnMut()) -> u64 {
+impl ColumnFiles {
+    /// Returns the bytes written.
+    pub fn write(&mut self, batches: &[Batch], each_batch: &mut dyn FnMut()) -> u64 {
         let columns: Vec<_> = (0..).map(ColumnNumber).zip(TYPES).collect();
         let (mut files, mut batches) = (Vec::new(), batches.iter().peekable());
         while batches.peek().is_some() {
@@ -62,7 +63,8 @@ impl Format for ColumnFiles {
         self.files.iter().map(|file| file.summary.bytes).sum()
     }
 
-    fn scan(&self, query: &Query, each_batch: &mut dyn FnMut()) -> usize {
+    /// Returns the rows found.
+    pub fn scan(&self, query: &Query, each_batch: &mut dyn FnMut()) -> usize {
         let request = ScanRequest {
             files: self.files.clone(),
             plan: &plan(query),

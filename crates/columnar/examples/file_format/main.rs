@@ -6,7 +6,6 @@
 
 mod column_files;
 mod events;
-mod parquet_files;
 
 use std::time::Instant;
 
@@ -19,29 +18,16 @@ pub struct Query {
     pub output: Vec<usize>,
 }
 
-pub trait Format {
-    /// Returns the bytes written.
-    fn write(&mut self, batches: &[Batch], each_batch: &mut dyn FnMut()) -> u64;
-    /// Returns the rows found.
-    fn scan(&self, query: &Query, each_batch: &mut dyn FnMut()) -> usize;
-}
-
 fn main() {
     let rows = std::env::args().nth(1).map_or(12_500_000, |rows| rows.parse().expect("a number of rows"));
     let batches = events::generate(rows, std::env::args().any(|argument| argument == "shuffled"));
-    measure("ours", &mut column_files::ColumnFiles::default(), &batches);
-    for (name, mut format) in parquet_files::settings(&batches) {
-        measure(name, &mut format, &batches);
-    }
-}
-
-fn measure(name: &str, format: &mut dyn Format, batches: &[Batch]) {
+    let mut files = column_files::ColumnFiles::default();
     let rows = batches.iter().map(Batch::rows).sum::<usize>() as f64;
-    let (bytes, milliseconds, kilobytes) = best_of(2, |each_batch| format.write(batches, each_batch));
-    println!("{name}: {:.2} bytes a row", bytes as f64 / rows);
+    let (bytes, milliseconds, kilobytes) = best_of(2, |each_batch| files.write(&batches, each_batch));
+    println!("{:.2} bytes a row", bytes as f64 / rows);
     println!("  {:<34}{milliseconds:>10.3} ms {kilobytes:>6} KB {:>9.1} M rows/s", "write", rows / milliseconds / 1e3);
-    for query in events::queries(batches) {
-        let (found, milliseconds, kilobytes) = best_of(7, |each_batch| format.scan(&query, each_batch));
+    for query in events::queries(&batches) {
+        let (found, milliseconds, kilobytes) = best_of(7, |each_batch| files.scan(&query, each_batch));
         println!("  {:<34}{milliseconds:>10.3} ms {kilobytes:>6} KB {found:>9} rows", query.name);
     }
 }
