@@ -1,0 +1,150 @@
+//! Applies one function to a batch: by its kernel if that is willing, and otherwise row by row.
+
+use std::any::Any;
+use std::ops::Deref;
+use std::sync::OnceLock;
+
+use model::{Interval, Numeric, Result, Type};
+
+use super::Datum;
+use crate::Expr;
+use crate::cell::{Builder, Cell, View};
+use crate::context::Clock;
+use crate::functions::Overload;
+use crate::time::zone::Zone;
+
+pub struct Call {
+    pub overload: &'static Overload,
+    pub argument_types: Vec<Type>,
+    pub ty: Type,
+    pub clock: Clock,
+    is_literal: Vec<bool>,
+    compiled: OnceLock<Box<dyn Any + Send + Sync>>,
+}
+
+/// A pattern, a format or the like, made from some of a function's arguments.
+pub enum Compiled<'a, T> {
+    Shared(&'a T),
+    ForThisRow(T),
+}
+
+impl<T> Deref for Compiled<'_, T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        match self {
+            Compiled::Shared(compiled) => compiled,
+            Compiled::ForThisRow(compiled) => compiled,
+        }
+    }
+}
+
+impl Call {
+    pub(super) fn new(overload: &'static Overload, args: &[Expr], ty: Type, clock: &Clock) -> Self {
+        let is_literal = args.iter().map(|arg| matches!(arg, Expr::Literal(..))).collect();
+        let argument_types = args.iter().map(Expr::ty).collect();
+        Self { overload, argument_types, ty, clock: clock.clone(), is_literal, compiled: OnceLock::new() }
+    }
+
+    pub(super) fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
+        let overload = self.overload;
+        if overload.is_strict && args.iter().any(Datum::is_null_scalar) {
+            return Ok(Datum::null(self.ty));
+        }
+        let scalar = !overload.is_volatile && args.iter().all(|arg| arg.scalar);
+        if !scalar && let Some(array) = overload.kernel.and_then(|kernel| kernel(self, args)) {
+            return Ok(Datum::rows(array));
+        }
+
+        let (views, rows) = (self.views(args), if scalar { 1 } else { rows });
+        let checks_nulls = overload.is_strict && args.iter().any(|arg| arg.array.null_count() > 0);
+        let mut results = Builder::new(self.ty, rows);
+        for row in 0..rows {
+            if checks_nulls && views.iter().any(|view| view.is_null(row)) {
+                results.push_null()?;
+            } else {
+                results.push(&(overload.definition)(Row { call: self, args: &views, row })?)?;
+            }
+        }
+        Ok(Datum { array: results.finish(), scalar })
+    }
+
+    pub fn views(&self, args: &[Datum]) -> Vec<View> {
+        args.iter().zip(&self.argument_types).map(|(arg, &ty)| View::new(&arg.array, ty, arg.scalar)).collect()
+    }
+
+    /// Compiles once for the whole query if the arguments at these positions are literals, or absent.
+    pub fn compiled<T: Any + Send + Sync>(
+        &self,
+        positions: &[usize],
+        compile: impl FnOnce() -> Result<T>,
+    ) -> Result<Compiled<'_, T>> {
+        if self.compiled.get().is_none() {
+            let compiled = compile()?;
+            if positions.iter().any(|&position| self.is_literal.get(position) == Some(&false)) {
+                return Ok(Compiled::ForThisRow(compiled));
+            }
+            self.compiled.get_or_init(|| Box::new(compiled));
+        }
+        let shared = self.compiled.get().and_then(|compiled| compiled.downcast_ref());
+        Ok(Compiled::Shared(shared.expect("a function compiles one kind of thing")))
+    }
+}
+
+/// A function's arguments for one row, by position.
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    pub call: &'a Call,
+    args: &'a [View],
+    row: usize,
+}
+
+impl<'a> Row<'a> {
+    pub fn count(self) -> usize {
+        self.args.len()
+    }
+
+    pub fn ty(self, position: usize) -> Type {
+        self.args[position].ty
+    }
+
+    pub fn zone(self) -> &'a Zone {
+        &self.call.clock.zone
+    }
+
+    pub fn cell(self, position: usize) -> Cell<'a> {
+        self.args[position].cell(self.row)
+    }
+
+    pub fn int(self, position: usize) -> i64 {
+        self.args[position].int(self.row)
+    }
+
+    pub fn int_or(self, position: usize, default: i64) -> i64 {
+        self.args.get(position).map_or(default, |arg| arg.int(self.row))
+    }
+
+    pub fn float(self, position: usize) -> f64 {
+        self.args[position].float(self.row)
+    }
+
+    pub fn numeric(self, position: usize) -> Numeric {
+        self.args[position].numeric(self.row)
+    }
+
+    pub fn interval(self, position: usize) -> Interval {
+        self.args[position].interval(self.row)
+    }
+
+    pub fn text(self, position: usize) -> &'a str {
+        self.args[position].text(self.row)
+    }
+
+    pub fn text_or(self, position: usize, default: &'a str) -> &'a str {
+        self.args.get(position).map_or(default, |arg| arg.text(self.row))
+    }
+
+    pub fn bytes(self, position: usize) -> &'a [u8] {
+        self.args[position].bytes(self.row)
+    }
+}

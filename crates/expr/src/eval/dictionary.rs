@@ -1,0 +1,198 @@
+//! Runs a function of one text column once for each value of its dictionary, rather than once for each row.
+//!
+//! A dictionary may be far larger than a batch, and yet pay for itself over the many batches that share it. So rows
+//! are evaluated directly until as many have passed as the dictionary has values, and only then is it tabulated. That
+//! never costs more than twice the better choice.
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use arrow::array::*;
+use arrow::buffer::NullBuffer;
+use arrow::compute::take;
+use arrow::datatypes::UInt32Type;
+use model::batch::{TextDictionary, flat_bytes, flatten};
+use model::{Layout, Result, Type, Value};
+use parking_lot::Mutex;
+
+use super::merge::merge;
+use super::vector::{test_each, values};
+use super::{Datum, Input, Node};
+use crate::Expr;
+use crate::cell::{MAX_BATCH_BYTES, check_size};
+
+/// About one for each worker that may share the evaluator.
+const REMEMBERED_DICTIONARIES: usize = 8;
+/// No broker accounts for the tables, so they are kept small.
+const MAX_TABLE_BYTES: usize = 256 << 10;
+
+/// Whether the expression is a function of one text column, and does more than test it for NULL.
+pub(super) fn suits(expr: &Expr) -> bool {
+    let operand = if let Expr::IsNull(operand) = expr { operand } else { expr };
+    let (mut first, mut is_alone) = (None, true);
+    expr.visit(&mut |node| is_alone &= node.as_column().is_none_or(|column| *first.get_or_insert(column) == column));
+    let reads_text = first.is_some_and(|column| column.ty.layout() == Layout::Text);
+    reads_text && is_alone && operand.as_column().is_none() && !expr.is_volatile()
+}
+
+pub(super) struct PerValue {
+    pub function: Node,
+    column: usize,
+    of_null: OnceLock<Option<Datum>>,
+    /// The most recently used is last.
+    memos: Mutex<Vec<Memo>>,
+}
+
+struct Memo {
+    /// Weak, so that the address cannot be reused but the values can be freed.
+    values: Weak<dyn Array>,
+    state: State,
+}
+
+#[derive(Clone)]
+enum State {
+    Counting {
+        rows: usize,
+    },
+    Tabulated(Table),
+    /// The table is too large; or a value makes the function fail, though perhaps no row has that value.
+    Unsuitable,
+}
+
+#[derive(Clone)]
+struct Table {
+    results: ArrayRef,
+    /// Boolean results again, since bytes are quicker to look up than bits.
+    truths: Option<Arc<[bool]>>,
+    longest_text: usize,
+}
+
+impl PerValue {
+    pub fn new(function: Node) -> Self {
+        let column = *function.columns.first().expect("the function reads one column");
+        Self { function, column, of_null: OnceLock::new(), memos: Mutex::default() }
+    }
+
+    pub fn dictionary<'a>(&self, input: &Input<'a>) -> Option<&'a TextDictionary> {
+        input.columns[self.column].as_dictionary_opt::<UInt32Type>().filter(|text| !text.values().is_empty())
+    }
+
+    pub fn evaluate(&self, input: &Input) -> Result<Datum> {
+        let Some(text) = self.dictionary(input) else { return self.function.evaluate(input) };
+        let Some(table) = self.table(text.values(), input) else { return self.function.evaluate(input) };
+        let found = Datum::rows(table.look_up(text.keys())?);
+        let Some(nulls) = text.nulls().filter(|nulls| nulls.null_count() > 0) else { return Ok(found) };
+        match self.of_null.get_or_init(|| self.apply(&Datum::null(Type::Text).array, input).ok()) {
+            Some(of_null) if of_null.is_null_scalar() => Ok(found),
+            Some(of_null) => {
+                merge(vec![(found, nulls.inner().clone()), (of_null.clone(), !nulls.inner())], self.function.ty)
+            }
+            None => self.function.evaluate(input),
+        }
+    }
+
+    fn apply(&self, values: &ArrayRef, input: &Input) -> Result<Datum> {
+        let mut columns = input.columns.to_vec();
+        columns[self.column] = values.clone();
+        let results = self.function.evaluate(&Input { columns: &columns, rows: values.len(), ..*input })?;
+        Ok(Datum { array: flatten(&results.into_array(values.len())?)?, scalar: values.len() == 1 })
+    }
+
+    fn table(&self, values: &ArrayRef, input: &Input) -> Option<Table> {
+        let state = self.update(values, |state| {
+            if let State::Counting { rows } = state {
+                *rows += input.rows;
+            }
+        });
+        match state {
+            State::Tabulated(table) => Some(table),
+            State::Counting { rows } if rows >= values.len() => {
+                let width = self.function.ty.layout().width().unwrap_or(1);
+                let is_small = values.len() * width <= MAX_TABLE_BYTES && flat_bytes(values) <= 16 * MAX_TABLE_BYTES;
+                let table = is_small.then(|| self.apply(values, input).ok()).flatten().map(|all| Table::new(all.array));
+                let kept = table.clone().filter(|table| flat_bytes(&table.results) <= MAX_TABLE_BYTES);
+                self.update(values, |state| *state = kept.map_or(State::Unsuitable, State::Tabulated));
+                table
+            }
+            _ => None,
+        }
+    }
+
+    fn update(&self, values: &ArrayRef, change: impl FnOnce(&mut State)) -> State {
+        let mut memos = self.memos.lock();
+        let mut memo = match memos.iter().position(|memo| std::ptr::addr_eq(memo.values.as_ptr(), Arc::as_ptr(values)))
+        {
+            Some(position) => memos.remove(position),
+            None => Memo { values: Arc::downgrade(values), state: State::Counting { rows: 0 } },
+        };
+        change(&mut memo.state);
+        let state = memo.state.clone();
+        memos.retain(|memo| memo.values.strong_count() > 0);
+        if memos.len() == REMEMBERED_DICTIONARIES {
+            memos.remove(0);
+        }
+        memos.push(memo);
+        state
+    }
+}
+
+impl Table {
+    fn new(results: ArrayRef) -> Self {
+        let truths = results.as_boolean_opt().map(|truths| truths.values().iter().collect());
+        let offsets = results.as_string_opt().map(StringArray::offsets);
+        let offsets = offsets.or_else(|| results.as_binary_opt().map(BinaryArray::offsets));
+        let longest_text = offsets.and_then(|offsets| offsets.lengths().max()).unwrap_or(0);
+        Self { results, truths, longest_text }
+    }
+
+    fn look_up(&self, keys: &UInt32Array) -> Result<ArrayRef> {
+        // The key beneath a NULL may be out of range.
+        let last = self.results.len() - 1;
+        let null_results = self
+            .results
+            .nulls()
+            .filter(|nulls| nulls.null_count() > 0)
+            .map(|nulls| NullBuffer::new(test_each(keys.values(), |key| nulls.is_valid(last.min(key as usize)))));
+        let nulls = NullBuffer::union(keys.nulls(), null_results.as_ref());
+        if let Some(truths) = &self.truths {
+            return Ok(Arc::new(BooleanArray::new(
+                test_each(keys.values(), |key| truths[last.min(key as usize)]),
+                nulls,
+            )));
+        }
+        let keys = UInt32Array::new(keys.values().clone(), nulls);
+        if Layout::of(&self.results) != Layout::Text {
+            check_size(self.longest_text * keys.len())?;
+            return Ok(take(&self.results, &keys, None)?);
+        }
+        // SAFETY: these were valid keys into the values, and there is a result for each value.
+        let text: ArrayRef = Arc::new(unsafe { TextDictionary::new_unchecked(keys, self.results.clone()) });
+        if self.longest_text * text.len() > MAX_BATCH_BYTES {
+            check_size(flat_bytes(&text))?;
+        }
+        Ok(text)
+    }
+}
+
+/// Splits a CASE that picks among short, fixed texts into one that picks a position, and the texts.
+pub(super) fn as_choice(branches: &[(Expr, Expr)], otherwise: &Expr) -> Option<(Expr, ArrayRef)> {
+    const MAX_LENGTH: usize = 1024;
+    let mut texts = Vec::new();
+    let mut position_of = |result: &Expr| match result {
+        Expr::Literal(Value::Null, ty) if ty.layout() == Layout::Text => Some(Expr::null(Type::Int4)),
+        Expr::Literal(Value::Text(text), _) if text.len() <= MAX_LENGTH => {
+            texts.push(text.clone());
+            Some(Expr::Literal(Value::Int(texts.len() as i128 - 1), Type::Int4))
+        }
+        _ => None,
+    };
+    let otherwise = Box::new(position_of(otherwise)?);
+    let branches = branches.iter().map(|(when, then)| position_of(then).map(|then| (when.clone(), then)));
+    let position = Expr::Case { branches: branches.collect::<Option<_>>()?, otherwise };
+    (!texts.is_empty()).then(|| (position, Arc::new(StringArray::from(texts)) as ArrayRef))
+}
+
+pub(super) fn choose(positions: &Datum, texts: &ArrayRef) -> Result<Datum> {
+    let keys = values::<i32>(positions).iter().map(|&position| position as u32).collect();
+    let keys = UInt32Array::new(keys, positions.array.nulls().cloned());
+    Ok(Datum { array: Arc::new(TextDictionary::try_new(keys, texts.clone())?), scalar: positions.scalar })
+}

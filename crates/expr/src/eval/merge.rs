@@ -1,0 +1,67 @@
+//! Puts one array together from pieces, each of which supplies some of its rows.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::datatypes::{IntervalMonthDayNano, i256};
+use model::{Layout, Result, Type};
+
+use super::Datum;
+use super::vector::{Native, array_of, values};
+use crate::cell::{Builder, View};
+
+/// Values for all rows, and the rows at which they count.
+pub type Piece = (Datum, BooleanBuffer);
+
+/// Each row must belong to exactly one piece.
+pub fn merge(mut pieces: Vec<Piece>, ty: Type) -> Result<Datum> {
+    let rows = pieces[0].1.len();
+    pieces.sort_by_cached_key(|(_, taken)| Reverse(taken.count_set_bits()));
+    if pieces[0].1.count_set_bits() == rows {
+        return Ok(pieces.swap_remove(0).0);
+    }
+    let union = |bits_of: &dyn Fn(&Datum) -> BooleanBuffer| {
+        pieces.iter().fold(BooleanBuffer::new_unset(rows), |all, (datum, taken)| &all | &(taken & &bits_of(datum)))
+    };
+    let has_nulls = pieces.iter().any(|(datum, _)| datum.array.null_count() > 0);
+    let nulls = has_nulls.then(|| NullBuffer::new(union(&|datum| datum.valid_rows(rows))));
+    let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+    Ok(Datum::rows(match ty.layout() {
+        Layout::Bool => Arc::new(BooleanArray::new(union(&|datum| datum.rows_that_are(true, rows)), nulls)),
+        Layout::I16 => overlay::<i16>(&pieces, rows, nulls),
+        Layout::I32 => overlay::<i32>(&pieces, rows, nulls),
+        Layout::I64 => overlay::<i64>(&pieces, rows, nulls),
+        Layout::I128 => overlay::<i128>(&pieces, rows, nulls),
+        Layout::F32 => overlay::<f32>(&pieces, rows, nulls),
+        Layout::F64 => overlay::<f64>(&pieces, rows, nulls),
+        Layout::Numeric => overlay::<i256>(&pieces, rows, nulls),
+        Layout::Interval => overlay::<IntervalMonthDayNano>(&pieces, rows, nulls),
+        Layout::Text | Layout::Bytes => interleave(&pieces, rows, ty)?,
+    }))
+}
+
+/// Copies the first piece, which is the largest, whole.
+fn overlay<T: Native>(pieces: &[Piece], rows: usize, nulls: Option<NullBuffer>) -> ArrayRef {
+    let mut merged = match values::<T>(&pieces[0].0) {
+        &[value] => vec![value; rows],
+        values => values.to_vec(),
+    };
+    for (datum, taken) in &pieces[1..] {
+        let values = values::<T>(datum);
+        taken.set_indices().for_each(|row| merged[row] = values[row.min(values.len() - 1)]);
+    }
+    array_of(merged, nulls)
+}
+
+fn interleave(pieces: &[Piece], rows: usize, ty: Type) -> Result<ArrayRef> {
+    let views: Vec<View> = pieces.iter().map(|(datum, _)| View::new(&datum.array, ty, datum.scalar)).collect();
+    let mut sources = vec![&views[0]; rows];
+    for (view, (_, taken)) in views.iter().zip(pieces).skip(1) {
+        taken.set_indices().for_each(|row| sources[row] = view);
+    }
+    let mut merged = Builder::new(ty, rows);
+    sources.iter().enumerate().try_for_each(|(row, source)| merged.push(&source.cell(row)))?;
+    Ok(merged.finish())
+}

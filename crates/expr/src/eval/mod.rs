@@ -1,0 +1,324 @@
+//! Runs expressions on batches.
+//!
+//! An expression is compiled once into a tree of [`Node`]s, each of which turns whole arrays into an array. A constant
+//! stays one value, and is never spread over the rows just to be an operand.
+//!
+//! Invariant: an error comes only from a row that SQL would have evaluated. The slot beneath a NULL holds any bits,
+//! and a row that a CASE or an earlier conjunct turned away is none of a branch's business (see `branch`).
+
+mod branch;
+pub mod call;
+pub mod comparison;
+mod dictionary;
+mod membership;
+pub mod merge;
+pub mod vector;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::buffer::BooleanBuffer;
+use arrow::compute;
+use model::batch::TextDictionary;
+use model::{Batch, Layout, Result, SqlError, Type, Value};
+
+use self::call::Call;
+use self::dictionary::PerValue;
+use self::membership::Set;
+use crate::cell::check_size;
+use crate::context::Clock;
+use crate::functions::{self, cast};
+use crate::{ColumnId, CompareOp, Context, Expr};
+
+/// An expression made ready for batches. It is `Send + Sync`, so workers share one.
+pub struct Evaluator {
+    root: Node,
+}
+
+impl Evaluator {
+    /// `input` names the columns of the batches to come.
+    pub fn new(expr: &Expr, input: &[ColumnId], context: &Context) -> Result<Self> {
+        Ok(Self { root: Compiler { input, clock: &Clock::new(context)?, per_value: true }.compile(expr)? })
+    }
+
+    /// Fails with 53200 if the text that it makes is too much for one batch; fewer rows may then succeed.
+    pub fn evaluate(&self, batch: &Batch) -> Result<ArrayRef> {
+        if batch.rows() == 0 {
+            return Ok(new_empty_array(&self.root.ty.layout().data_type()));
+        }
+        self.root.evaluate(&Input::new(batch.columns(), batch.rows()))?.into_array(batch.rows())
+    }
+
+    /// The rows for which a boolean expression is true.
+    pub fn select(&self, batch: &Batch) -> Result<BooleanBuffer> {
+        if batch.rows() == 0 {
+            return Ok(BooleanBuffer::new_unset(0));
+        }
+        Ok(self.root.test(&Input::new(batch.columns(), batch.rows()))?.rows_that_are(true, batch.rows()))
+    }
+}
+
+/// The value of an expression without columns.
+pub fn evaluate_constant(expr: &Expr, context: &Context) -> Result<Value> {
+    constant_value(expr, &Clock::new(context)?)
+}
+
+pub(crate) fn constant_value(expr: &Expr, clock: &Clock) -> Result<Value> {
+    if let Expr::Literal(value, _) = expr {
+        return Ok(value.clone());
+    }
+    let node = Compiler { input: &[], clock, per_value: false }.compile(expr)?;
+    Ok(Value::from_array(&node.evaluate(&Input::new(&[], 1))?.array, 0))
+}
+
+/// A value for each row of a batch.
+#[derive(Clone)]
+pub struct Datum {
+    pub array: ArrayRef,
+    /// Whether the array has one value, which all rows share.
+    pub scalar: bool,
+}
+
+impl Datum {
+    pub fn rows(array: ArrayRef) -> Self {
+        Self { array, scalar: false }
+    }
+
+    fn null(ty: Type) -> Self {
+        Self { array: new_null_array(&ty.layout().data_type(), 1), scalar: true }
+    }
+
+    fn is_null_scalar(&self) -> bool {
+        self.scalar && self.array.is_null(0)
+    }
+
+    pub fn valid_rows(&self, rows: usize) -> BooleanBuffer {
+        match self.array.nulls() {
+            Some(nulls) if !self.scalar => nulls.inner().clone(),
+            _ => all_or_none(!self.is_null_scalar(), rows),
+        }
+    }
+
+    /// The rows at which a boolean has this value, and so is not NULL.
+    pub fn rows_that_are(&self, wanted: bool, rows: usize) -> BooleanBuffer {
+        let array = self.array.as_boolean();
+        if self.scalar {
+            return all_or_none(array.is_valid(0) && array.value(0) == wanted, rows);
+        }
+        let matching = if wanted { array.values().clone() } else { !array.values() };
+        array.nulls().map_or_else(|| matching.clone(), |nulls| &matching & nulls.inner())
+    }
+
+    pub fn into_array(self, rows: usize) -> Result<ArrayRef> {
+        if !self.scalar || rows == 1 {
+            return Ok(self.array);
+        }
+        if self.array.is_null(0) {
+            return Ok(new_null_array(self.array.data_type(), rows));
+        }
+        check_size(model::batch::flat_bytes(&self.array) * rows.min(model::batch::BATCH_ROWS))?;
+        let first = UInt32Array::from(vec![0; rows]);
+        match self.array.as_string_opt::<i32>() {
+            Some(_) => Ok(Arc::new(TextDictionary::try_new(first, self.array)?)),
+            None => Ok(compute::take(&self.array, &first, None)?),
+        }
+    }
+}
+
+fn all_or_none(all: bool, rows: usize) -> BooleanBuffer {
+    if all { BooleanBuffer::new_set(rows) } else { BooleanBuffer::new_unset(rows) }
+}
+
+/// One or more rows. Only the columns that the node at hand reads are sure to be of that length.
+#[derive(Clone, Copy)]
+struct Input<'a> {
+    columns: &'a [ArrayRef],
+    rows: usize,
+    /// Whether a branch may be tried on rows that do not reach it.
+    may_speculate: bool,
+}
+
+impl<'a> Input<'a> {
+    fn new(columns: &'a [ArrayRef], rows: usize) -> Self {
+        Self { columns, rows, may_speculate: true }
+    }
+}
+
+struct Node {
+    kind: Kind,
+    ty: Type,
+    /// The positions of the columns that it reads.
+    columns: BTreeSet<usize>,
+    /// Whether it takes about a nanosecond a row or less, so that skipping rows would cost more than it saves.
+    is_cheap: bool,
+}
+
+enum Kind {
+    Column(usize),
+    Literal(ArrayRef),
+    Call(Call, Vec<Node>),
+    Compare(CompareOp, Box<[Node; 2]>),
+    And(Vec<Node>),
+    Or(Vec<Node>),
+    Not(Box<Node>),
+    IsNull(Box<Node>),
+    /// What is sought, the items that are worth hashing, and the rest.
+    InList(Box<Node>, Option<Set>, Vec<Node>),
+    Case(Vec<(Node, Node)>, Box<Node>),
+    Coalesce(Vec<Node>),
+    /// Positions among fixed texts.
+    Choice(Box<Node>, ArrayRef),
+    PerValue(Box<PerValue>),
+}
+
+impl Node {
+    fn evaluate(&self, input: &Input) -> Result<Datum> {
+        match &self.kind {
+            Kind::Column(position) => Ok(Datum::rows(input.columns[*position].clone())),
+            Kind::Literal(array) => Ok(Datum { array: array.clone(), scalar: true }),
+            Kind::Call(call, args) => {
+                let args = args.iter().map(|arg| arg.evaluate(input)).collect::<Result<Vec<_>>>()?;
+                call.apply(&args, input.rows)
+            }
+            Kind::Compare(op, sides) => {
+                Ok(comparison::compare(*op, &sides[0].evaluate(input)?, &sides[1].evaluate(input)?))
+            }
+            Kind::And(parts) => branch::connect(parts, false, input),
+            Kind::Or(parts) => branch::connect(parts, true, input),
+            Kind::Not(operand) => {
+                let Datum { array, scalar } = operand.evaluate(input)?;
+                Ok(Datum { array: Arc::new(compute::not(array.as_boolean())?), scalar })
+            }
+            Kind::IsNull(operand) => {
+                let Datum { array, scalar } = operand.evaluate(input)?;
+                let is_null = array.nulls().map_or_else(|| all_or_none(false, array.len()), |nulls| !nulls.inner());
+                Ok(Datum { array: Arc::new(BooleanArray::new(is_null, None)), scalar })
+            }
+            Kind::InList(sought, set, items) => membership::evaluate(sought, set.as_ref(), items, input),
+            Kind::Case(branches, otherwise) => branch::case(branches, otherwise, input),
+            Kind::Coalesce(args) => branch::coalesce(args, input),
+            Kind::Choice(position, texts) => dictionary::choose(&position.evaluate(input)?, texts),
+            Kind::PerValue(per_value) => per_value.evaluate(input),
+        }
+    }
+
+    /// As `evaluate`, for a caller to whom NULL and false are the same.
+    fn test(&self, input: &Input) -> Result<Datum> {
+        match &self.kind {
+            Kind::And(parts) => branch::find(parts, false, input),
+            Kind::Or(parts) => branch::find(parts, true, input),
+            _ => self.evaluate(input),
+        }
+    }
+}
+
+impl Kind {
+    fn children(&self) -> Vec<&Node> {
+        match self {
+            Kind::Column(_) | Kind::Literal(_) => Vec::new(),
+            Kind::Call(_, nodes) | Kind::And(nodes) | Kind::Or(nodes) | Kind::Coalesce(nodes) => nodes.iter().collect(),
+            Kind::Compare(_, sides) => sides.iter().collect(),
+            Kind::Not(node) | Kind::IsNull(node) | Kind::Choice(node, _) => vec![node],
+            Kind::InList(sought, _, items) => items.iter().chain([&**sought]).collect(),
+            Kind::Case(branches, last) => branches.iter().flat_map(|(a, b)| [a, b]).chain([&**last]).collect(),
+            Kind::PerValue(per_value) => vec![&per_value.function],
+        }
+    }
+
+    fn into_node(self, ty: Type) -> Node {
+        let children = self.children();
+        let mut columns: BTreeSet<usize> = children.iter().flat_map(|child| &child.columns).copied().collect();
+        let is_plain = |node: &&Node| node.is_cheap && !matches!(node.ty.layout(), Layout::Text | Layout::Numeric);
+        let is_cheap = match &self {
+            Kind::Column(position) => columns.insert(*position),
+            Kind::Call(call, _) if call.overload.kernel.is_none() => false,
+            Kind::IsNull(operand) => operand.is_cheap,
+            Kind::InList(_, Some(_), _) => false,
+            _ => children.iter().all(is_plain),
+        };
+        Node { kind: self, ty, columns, is_cheap }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Compiler<'a> {
+    input: &'a [ColumnId],
+    clock: &'a Clock,
+    /// Whether to look for parts that can be run on a dictionary's values.
+    per_value: bool,
+}
+
+impl Compiler<'_> {
+    fn compile(&self, expr: &Expr) -> Result<Node> {
+        if self.per_value && dictionary::suits(expr) {
+            let function = Compiler { per_value: false, ..*self }.compile(expr)?;
+            return Ok(Kind::PerValue(Box::new(PerValue::new(function))).into_node(expr.ty()));
+        }
+        let boxed = |expr| self.compile(expr).map(Box::new);
+        let kind = match expr {
+            Expr::Column(column) => Kind::Column(self.position(column.id)?),
+            Expr::Literal(value, ty) => Kind::Literal(value.repeat(ty.layout(), 1)),
+            Expr::Parameter(number, _) => return fail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),
+            Expr::Cast { input, to, .. } if cast::keeps_bits(input.ty(), *to) => {
+                return Ok(Node { ty: *to, ..self.compile(input)? });
+            }
+            Expr::Cast { input, to, explicit } => {
+                let overload = if *explicit { &cast::EXPLICIT } else { &cast::ASSIGNMENT };
+                let args = std::slice::from_ref(&**input);
+                Kind::Call(Call::new(overload, args, *to, self.clock), self.compile_all(args)?)
+            }
+            Expr::Call { name, args, ty } => {
+                let overload = functions::resolved(name, args)
+                    .ok_or_else(|| SqlError::internal(format!("no overload of {name} takes its arguments")))?;
+                Kind::Call(Call::new(overload, args, *ty, self.clock), self.compile_all(args)?)
+            }
+            Expr::Compare(op, left, right) => {
+                check_alike([&**left, right])?;
+                Kind::Compare(*op, Box::new([self.compile(left)?, self.compile(right)?]))
+            }
+            Expr::And(parts) => Kind::And(self.compile_all(parts)?),
+            Expr::Or(parts) => Kind::Or(self.compile_all(parts)?),
+            Expr::Not(operand) => Kind::Not(boxed(operand)?),
+            Expr::IsNull(operand) => Kind::IsNull(boxed(operand)?),
+            Expr::InList(sought, items) => {
+                check_alike(items.iter().chain([&**sought]))?;
+                let (set, rest) = Set::gather(items, sought.ty());
+                Kind::InList(boxed(sought)?, set, self.compile_all(rest)?)
+            }
+            Expr::Case { branches, otherwise } => match dictionary::as_choice(branches, otherwise) {
+                Some((position, texts)) => Kind::Choice(Box::new(self.compile(&position)?), texts),
+                None => {
+                    check_alike(branches.iter().map(|(_, then)| then).chain([&**otherwise]))?;
+                    let branches = branches.iter().map(|(when, then)| Ok((self.compile(when)?, self.compile(then)?)));
+                    Kind::Case(branches.collect::<Result<_>>()?, boxed(otherwise)?)
+                }
+            },
+            Expr::Coalesce(args) => {
+                check_alike(args)?;
+                Kind::Coalesce(self.compile_all(args)?)
+            }
+        };
+        Ok(kind.into_node(expr.ty()))
+    }
+
+    fn compile_all<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<Node>> {
+        exprs.into_iter().map(|expr| self.compile(expr)).collect()
+    }
+
+    fn position(&self, column: ColumnId) -> Result<usize> {
+        let position = self.input.iter().position(|&id| id == column);
+        position.ok_or_else(|| SqlError::internal(format!("column {} is not among {:?}", column.0, self.input)))
+    }
+}
+
+/// Catches a plan that mixes layouts or scales, which would otherwise panic or give a wrong answer.
+fn check_alike<'e>(exprs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
+    let shape = |ty: Type| (ty.layout(), cast::fixed_scale_of(ty).unwrap_or(0));
+    let mut types = exprs.into_iter().map(Expr::ty);
+    let Some(first) = types.next() else { return Ok(()) };
+    match types.find(|&ty| shape(ty) != shape(first)) {
+        Some(other) => Err(SqlError::internal(format!("an expression mixes {first:?} and {other:?}"))),
+        None => Ok(()),
+    }
+}

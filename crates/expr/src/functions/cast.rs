@@ -1,0 +1,173 @@
+//! What casts compute. Which of them are allowed where is the business of `typing`.
+
+use arrow::array::ArrayRef;
+use model::{Interval, Layout, Numeric, Result, Type};
+
+use super::{ANY, Overload, function, ok};
+use crate::cell::{Cell, out_of_range};
+use crate::context::Clock;
+use crate::eval::Datum;
+use crate::eval::call::Call;
+use crate::eval::vector::map;
+use crate::is_lossless_cast;
+use crate::numeric::digits::{self, EXACT_FLOAT_INTEGER, EXACT_FLOAT_SCALE};
+use crate::numeric::{self, Rounding, divide_rounding, pow10, product};
+use crate::spelling::{fit_text, text};
+use crate::time::{self, DAY};
+
+pub const EXPLICIT: Overload =
+    function("", &[ANY], ANY, |r| convert(r.cell(0), r.ty(0), r.call.ty, true, &r.call.clock)).kernel(kernel);
+pub const ASSIGNMENT: Overload =
+    function("", &[ANY], ANY, |r| convert(r.cell(0), r.ty(0), r.call.ty, false, &r.call.clock)).kernel(kernel);
+
+/// The scale of an integer or a `Decimal`.
+pub fn fixed_scale_of(ty: Type) -> Option<u8> {
+    match ty {
+        Type::Decimal { scale, .. } => Some(scale),
+        _ => ty.is_integer().then_some(0),
+    }
+}
+
+/// Whether the cast leaves every value held as it was.
+pub fn keeps_bits(from: Type, to: Type) -> bool {
+    from.layout() == to.layout() && fixed_scale_of(from) == fixed_scale_of(to) && is_lossless_cast(from, to)
+}
+
+/// Rounding to the target's scale and checking its range are left to whatever stores the result.
+pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock: &Clock) -> Result<Cell<'a>> {
+    use Type::*;
+    match (value, to) {
+        (Cell::Null, _) => Ok(Cell::Null),
+        (value, Unknown | Text | Varchar(_) | Char(_)) => {
+            let spelled = match value {
+                Cell::Text(text) => text,
+                Cell::Bool(value) => value.to_string().into(),
+                other => text::to_string(&other, from, &clock.zone).into(),
+            };
+            ok(fit_text(spelled, to, explicit)?)
+        }
+        (Cell::Text(spelled), _) => Ok(match text::read(&spelled, to, clock)? {
+            Cell::Bool(value) => value.into(),
+            Cell::Int(value) => value.into(),
+            Cell::Float(value) => value.into(),
+            Cell::Numeric(value) => value.into(),
+            Cell::Interval(value) => value.into(),
+            Cell::Bytes(bytes) => bytes.into_owned().into(),
+            Cell::Null | Cell::Text(_) => unreachable!("only text types are read as text"),
+        }),
+        (Cell::Bool(value), Int4) => ok(i64::from(value)),
+        (Cell::Int(value), Bool) => ok(value != 0),
+        (Cell::Int(value), Float4) => ok(f64::from(value as f32)),
+        (Cell::Int(value), Float8) => ok(value as f64),
+        (Cell::Int(value), Decimal { .. } | Numeric) => ok(numeric::from_int(value)),
+        (Cell::Int(micros), Interval) => ok(model::Interval { micros, ..Default::default() }),
+        (Cell::Int(value), Date | Time | Timestamp | TimestampTz) if from != to => {
+            convert_moment(value, from, to, clock)
+        }
+        (Cell::Float(value), Int2 | Int4 | Int8) => match value.round_ties_even() {
+            whole if whole >= i64::MIN as f64 && whole < i64::MAX as f64 => ok(whole as i64),
+            _ => Err(out_of_range(to)),
+        },
+        (Cell::Float(value), Decimal { .. } | Numeric) => {
+            ok(digits::from_float(value, if from == Float4 { 6 } else { 15 })?)
+        }
+        (Cell::Numeric(value), Int2 | Int4 | Int8) => {
+            ok(i64::try_from(numeric::round(value, 0, Rounding::Nearest)?.mantissa).map_err(|_| out_of_range(to))?)
+        }
+        (Cell::Numeric(value), Float4 | Float8) => ok(digits::to_float(value)),
+        (Cell::Interval(interval), Time) => ok(interval.micros.rem_euclid(model::Interval::MICROS_PER_DAY)),
+        (value, _) => Ok(value),
+    }
+}
+
+fn convert_moment(value: i64, from: Type, to: Type, clock: &Clock) -> Result<Cell<'static>> {
+    let local = match from {
+        Type::Date => time::date_to_timestamp(value)?,
+        Type::TimestampTz => clock.zone.to_local(value),
+        _ => value,
+    };
+    match to {
+        Type::Date => ok(time::timestamp_to_date(local)),
+        Type::Time => ok(time::is_finite(local).then(|| local.rem_euclid(Interval::MICROS_PER_DAY))),
+        Type::TimestampTz => ok(clock.zone.to_instant(local)?),
+        _ => ok(local),
+    }
+}
+
+fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let (arg, from, to) = (&args[0], call.argument_types[0], call.ty);
+    match (from, to) {
+        _ if to.is_exact_number() => convert_exact(arg, from, to),
+        (Type::Float4, Type::Float8) => map(arg, |value: f32| (f64::from(value), false)),
+        (_, Type::Float8) => {
+            let scale = fixed_scale_of(from).filter(|&scale| scale <= EXACT_FLOAT_SCALE)?;
+            let (units, unit) = (Datum::rows(resize(arg, Layout::I64)?), pow10(scale) as f64);
+            map(&units, |units: i64| (units as f64 / unit, units.unsigned_abs() > EXACT_FLOAT_INTEGER as u64))
+        }
+        (Type::Date, Type::Timestamp) => map(arg, |days: i32| {
+            (i64::from(days).wrapping_mul(DAY), !(time::DATES.start..time::TIMESTAMPS.end / DAY).contains(&days.into()))
+        }),
+        (Type::Timestamp, Type::Date) => map(arg, |micros: i64| (time::timestamp_to_date(micros) as i32, false)),
+        (Type::Timestamp, Type::TimestampTz) | (Type::TimestampTz, Type::Timestamp) => {
+            (call.clock.zone.fixed_offset() == Some(0)).then(|| arg.array.clone())
+        }
+        _ => None,
+    }
+}
+
+/// The same integers in another layout.
+fn resize(arg: &Datum, to: Layout) -> Option<ArrayRef> {
+    macro_rules! resized {
+        ($from:ty => $to:ty) => {
+            map(arg, |value: $from| (value as $to, value as $to as $from != value))
+        };
+    }
+    match (Layout::of(&arg.array), to) {
+        (from, to) if from == to => Some(arg.array.clone()),
+        (Layout::I16, Layout::I32) => resized!(i16 => i32),
+        (Layout::I16, Layout::I64) => resized!(i16 => i64),
+        (Layout::I32, Layout::I64) => resized!(i32 => i64),
+        (Layout::I64, Layout::I16) => resized!(i64 => i16),
+        (Layout::I64, Layout::I32) => resized!(i64 => i32),
+        (Layout::I64, Layout::I128) => resized!(i64 => i128),
+        (Layout::I128, Layout::I64) => resized!(i128 => i64),
+        _ => resize(&Datum::rows(resize(arg, Layout::I64)?), to),
+    }
+}
+
+/// From an integer or a `Decimal` to any exact number.
+pub fn convert_exact(arg: &Datum, from: Type, to: Type) -> Option<ArrayRef> {
+    if from == to {
+        return Some(arg.array.clone());
+    }
+    let scale = fixed_scale_of(from)?;
+    let is_wide = from.layout() == Layout::I128 || to.layout() == Layout::I128;
+    let is_safe = is_lossless_cast(from, to);
+    if is_safe && fixed_scale_of(to) == Some(scale) || from.is_integer() && to.is_integer() {
+        return resize(arg, to.layout());
+    }
+    let units = Datum::rows(resize(arg, if is_wide { Layout::I128 } else { Layout::I64 })?);
+    let Some(new_scale) = fixed_scale_of(to) else {
+        return match is_wide {
+            true => map(&units, |mantissa| (Numeric { mantissa, scale }.pack(), false)),
+            false => map(&units, |units: i64| (Numeric { mantissa: units.into(), scale }.pack(), false)),
+        };
+    };
+    let limit = if let Type::Decimal { precision, .. } = to { pow10(precision) } else { i64::MAX.into() };
+    let factor = pow10(new_scale.abs_diff(scale));
+    let checked =
+        |units: Option<i128>| units.filter(|units| units.abs() < limit).map_or((0, true), |units| (units, false));
+    let rescaled = match (is_wide, new_scale >= scale) {
+        (false, true) => {
+            let (factor, bound) = (factor as i64, ((limit - 1) / factor) as u64);
+            map(&units, |units: i64| (units.wrapping_mul(factor), units.unsigned_abs() > bound))
+        }
+        (false, false) => map(&units, |units: i64| {
+            let (rounded, flag) = checked(Some(divide_rounding(units.into(), factor)));
+            (rounded as i64, flag)
+        }),
+        (true, true) => map(&units, |units| checked(product(units, factor))),
+        (true, false) => map(&units, |units| checked(Some(divide_rounding(units, factor)))),
+    };
+    resize(&Datum::rows(rescaled?), to.layout())
+}

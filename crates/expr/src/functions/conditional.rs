@@ -1,0 +1,71 @@
+//! `nullif`, `greatest` and `least`, which take any type. `typing` gives all their arguments the same one.
+
+use std::cmp::Ordering;
+
+use arrow::array::{ArrayRef, BooleanArray};
+use model::{Result, Type};
+
+use super::{ANY, Overload, function, ok};
+use crate::cell::Cell;
+use crate::eval::Datum;
+use crate::eval::call::{Call, Row};
+use crate::eval::comparison::compare;
+use crate::eval::merge::merge;
+use crate::{CompareOp, Expr};
+
+pub const FUNCTIONS: &[Overload] = &[
+    choosing(function("nullif", &[ANY, ANY], ANY, |r| {
+        ok((order(r, 0, 1)? != Some(Ordering::Equal)).then(|| r.cell(0)))
+    }))
+    .kernel(null_if),
+    choosing(function("greatest", &[ANY], ANY, |r| extreme(r, Ordering::Greater)))
+        .variadic()
+        .kernel(|call, args| extremes(call, args, CompareOp::Gt)),
+    choosing(function("least", &[ANY], ANY, |r| extreme(r, Ordering::Less)))
+        .variadic()
+        .kernel(|call, args| extremes(call, args, CompareOp::Lt)),
+    function("num_nulls", &[ANY], Type::Int4, |r| ok(null_count(r))).variadic().sees_nulls(),
+    function("num_nonnulls", &[ANY], Type::Int4, |r| ok(r.count() - null_count(r))).variadic().sees_nulls(),
+];
+
+const fn choosing(overload: Overload) -> Overload {
+    overload.sees_nulls().infallible().refined(|args| args.first().map(Expr::ty))
+}
+
+fn null_count(r: Row) -> usize {
+    (0..r.count()).filter(|&position| r.cell(position) == Cell::Null).count()
+}
+
+fn order(r: Row, a: usize, b: usize) -> Result<Option<Ordering>> {
+    Ok(r.cell(a).into_value(r.ty(a))?.compare(&r.cell(b).into_value(r.ty(b))?))
+}
+
+/// NULLs are passed over.
+fn extreme(r: Row, better: Ordering) -> Result<Cell> {
+    let mut best = 0;
+    for position in 1..r.count() {
+        if r.cell(best) == Cell::Null || order(r, position, best)? == Some(better) {
+            best = position;
+        }
+    }
+    Ok(r.cell(best))
+}
+
+fn row_count(args: &[Datum]) -> usize {
+    args.iter().map(|arg| arg.array.len()).max().unwrap_or(1)
+}
+
+fn extremes(call: &Call, args: &[Datum], better: CompareOp) -> Option<ArrayRef> {
+    let rows = row_count(args);
+    let best = args[1..].iter().try_fold(args[0].clone(), |best, next| {
+        let replaced = &compare(better, next, &best).rows_that_are(true, rows) | &!&best.valid_rows(rows);
+        merge(vec![(best, !&replaced), (next.clone(), replaced)], call.ty).ok()
+    });
+    best?.into_array(rows).ok()
+}
+
+fn null_if(_: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let rows = row_count(args);
+    let equal = compare(CompareOp::Eq, &args[0], &args[1]).rows_that_are(true, rows);
+    arrow::compute::nullif(&args[0].clone().into_array(rows).ok()?, &BooleanArray::new(equal, None)).ok()
+}

@@ -1,0 +1,142 @@
+//! Arithmetic and rounding of `numeric`.
+//!
+//! Where the arguments are `Decimal`s and the result's scale follows from theirs, the result is a `Decimal` wide
+//! enough for any value that they could give. Up to 18 digits that is plain 64-bit arithmetic, which cannot overflow
+//! and so is not checked. Beyond 38 the precision is capped, and the values are checked instead.
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::i256;
+use model::Type::{Decimal, Int4, Numeric};
+use model::{Layout, Result, Type, Value};
+
+use super::cast::{self, fixed_scale_of};
+use super::{Overload, function, ok};
+use crate::Expr;
+use crate::cell::Cell;
+use crate::eval::Datum;
+use crate::eval::call::{Call, Row};
+use crate::eval::vector::zip;
+use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round};
+
+pub const FUNCTIONS: &[Overload] = &[
+    function("+", &[Numeric, Numeric], Numeric, |r| ok(numeric::add(r.numeric(0), r.numeric(1))?))
+        .refined(sum_type)
+        .kernel(|call, args| add(call, args, 1)),
+    function("-", &[Numeric, Numeric], Numeric, |r| ok(numeric::subtract(r.numeric(0), r.numeric(1))?))
+        .refined(sum_type)
+        .kernel(|call, args| add(call, args, -1)),
+    function("*", &[Numeric, Numeric], Numeric, multiply_row).refined(product_type).kernel(multiply),
+    function("/", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(r.numeric(0), r.numeric(1))?)),
+    function("% mod", &[Numeric, Numeric], Numeric, |r| ok(numeric::remainder(r.numeric(0), r.numeric(1))?))
+        .refined(|args| digits(&args[0]).zip(digits(&args[1])).and_then(|(a, b)| decimal(a.0.min(b.0), a.1.max(b.1)))),
+    function("div", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide_truncating(r.numeric(0), r.numeric(1))?))
+        .refined(|_| decimal(MAX_DIGITS, 0)),
+    function("+", &[Numeric], Numeric, |r| ok(r.numeric(0))).refined(same_type).infallible(),
+    function("-", &[Numeric], Numeric, |r| ok(numeric::negate(r.numeric(0)))).refined(same_type).infallible(),
+    function("@ abs", &[Numeric], Numeric, |r| {
+        ok(model::Numeric { mantissa: r.numeric(0).mantissa.abs(), ..r.numeric(0) })
+    })
+    .refined(same_type)
+    .infallible(),
+    function("sign", &[Numeric], Decimal { precision: 1, scale: 0 }, |r| {
+        ok(numeric::from_int(r.numeric(0).mantissa.signum() as i64))
+    }),
+    function("round", &[Numeric, Int4], Numeric, |r| rounded(r, Rounding::Nearest)).optional(1).refined(rounded_type),
+    function("trunc", &[Numeric, Int4], Numeric, |r| rounded(r, Rounding::TowardsZero))
+        .optional(1)
+        .refined(rounded_type),
+    function("floor", &[Numeric], Numeric, |r| rounded(r, Rounding::Down)).refined(rounded_type),
+    function("ceil ceiling", &[Numeric], Numeric, |r| rounded(r, Rounding::Up)).refined(rounded_type),
+    function("scale", &[Numeric], Int4, |r| ok(i32::from(r.numeric(0).scale))),
+    function("min_scale", &[Numeric], Int4, |r| ok(i32::from(r.numeric(0).trimmed().scale))),
+    function("trim_scale", &[Numeric], Numeric, |r| ok(r.numeric(0).trimmed())),
+];
+
+/// The digits before and after the point.
+fn digits(expr: &Expr) -> Option<(u32, u32)> {
+    let Decimal { precision, scale } = expr.ty() else { return None };
+    Some((precision.saturating_sub(scale).into(), scale.into()))
+}
+
+fn decimal(whole: u32, scale: u32) -> Option<Type> {
+    (scale <= MAX_DIGITS).then(|| Decimal { precision: (whole + scale).clamp(1, MAX_DIGITS) as u8, scale: scale as u8 })
+}
+
+fn same_type(args: &[Expr]) -> Option<Type> {
+    Some(args[0].ty())
+}
+
+fn sum_type(args: &[Expr]) -> Option<Type> {
+    let (a, b) = (digits(&args[0])?, digits(&args[1])?);
+    decimal(a.0.max(b.0) + 1, a.1.max(b.1))
+}
+
+fn product_type(args: &[Expr]) -> Option<Type> {
+    let (a, b) = (digits(&args[0])?, digits(&args[1])?);
+    decimal(a.0 + b.0, a.1 + b.1)
+}
+
+fn rounded_type(args: &[Expr]) -> Option<Type> {
+    let places = match args.get(1) {
+        None => 0,
+        // With many more places than this, large values would no longer fit.
+        Some(Expr::Literal(Value::Int(places @ ..=16), _)) => (*places).max(0) as u32,
+        Some(_) => return None,
+    };
+    decimal(digits(&args[0]).map_or(MAX_DIGITS, |(whole, _)| whole + 1), places)
+}
+
+fn rounded(r: Row, rounding: Rounding) -> Result<Cell> {
+    ok(round(r.numeric(0), r.int_or(1, 0), rounding)?)
+}
+
+fn multiply_row(r: Row) -> Result<Cell> {
+    let may_be_quotient = r.ty(0) == Numeric || r.ty(1) == Numeric;
+    let multiply = if may_be_quotient { numeric::multiply } else { numeric::multiply_exactly };
+    ok(multiply(r.numeric(0), r.numeric(1))?)
+}
+
+fn converted(call: &Call, args: &[Datum], position: usize, to: Type) -> Option<Datum> {
+    Some(Datum { array: cast::convert_exact(&args[position], call.argument_types[position], to)?, ..args[position] })
+}
+
+#[inline]
+fn is_too_long(units: i128) -> bool {
+    units.unsigned_abs() >= pow10(MAX_DIGITS) as u128
+}
+
+/// Adds, or subtracts if the sign is negative.
+fn add(call: &Call, args: &[Datum], sign: i8) -> Option<ArrayRef> {
+    let (a, b) = (converted(call, args, 0, call.ty)?, converted(call, args, 1, call.ty)?);
+    match call.ty.layout() {
+        Layout::I64 if sign > 0 => zip(&a, &b, |a: i64, b| (a.wrapping_add(b), false)),
+        Layout::I64 => zip(&a, &b, |a: i64, b| (a.wrapping_sub(b), false)),
+        Layout::I128 => zip(&a, &b, |a: i128, b: i128| {
+            let sum = a.saturating_add(if sign > 0 { b } else { b.wrapping_neg() });
+            (sum, is_too_long(sum))
+        }),
+        _ => zip(&a, &b, |a: i256, b: i256| {
+            let (a, b) = (model::Numeric::unpack(a), model::Numeric::unpack(b));
+            let sum = numeric::add(a, if sign > 0 { b } else { numeric::negate(b) });
+            sum.map_or((i256::ZERO, true), |sum| (sum.pack(), false))
+        }),
+    }
+}
+
+fn multiply(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let layouts = (call.argument_types[0].layout(), call.argument_types[1].layout());
+    match (call.ty.layout(), layouts) {
+        (Layout::I64, _) => zip(&args[0], &args[1], |a: i64, b| (a.wrapping_mul(b), false)),
+        (Layout::I128, (Layout::I64, Layout::I64)) => {
+            zip(&args[0], &args[1], |a: i64, b: i64| (i128::from(a) * i128::from(b), false))
+        }
+        (Layout::I128, _) => {
+            let widened = |position: usize| {
+                let scale = fixed_scale_of(call.argument_types[position])?;
+                converted(call, args, position, Decimal { precision: Type::MAX_PRECISION, scale })
+            };
+            zip(&widened(0)?, &widened(1)?, |a, b| product(a, b).map_or((0, true), |product| (product, false)))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,171 @@
+//! LIKE and ILIKE.
+//!
+//! A pattern is cut at each `%` into parts of fixed length. The first is held to the start of the text and the last to
+//! its end, and each part between is matched as early as it can be. That is always right, so nothing backtracks.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::buffer::BooleanBuffer;
+use memchr::memmem::Finder;
+use model::Result;
+use model::Type::{Bool, Char, Text};
+
+use super::{Overload, function, ok};
+use crate::cell::Cell;
+use crate::eval::Datum;
+use crate::eval::call::{Call, Row};
+
+pub const FUNCTIONS: &[Overload] = &[
+    function("~~ like", &[Text, Text], Bool, |r| ok(like(r, false)?)).kernel(|c, a| like_all(c, a, true)).infallible(),
+    function("!~~", &[Text, Text], Bool, |r| ok(!like(r, false)?)).kernel(|c, a| like_all(c, a, false)).infallible(),
+    function("~~*", &[Text, Text], Bool, |r| ok(like(r, true)?)).infallible(),
+    function("!~~*", &[Text, Text], Bool, |r| ok(!like(r, true)?)).infallible(),
+    function("like_escape", &[Text, Text], Text, with_backslashes),
+];
+
+struct Pattern {
+    /// One more than there are `%`s.
+    parts: Vec<Part>,
+}
+
+enum Part {
+    Exact(Box<Finder<'static>>),
+    /// `None` matches any character.
+    Wild(Vec<Option<char>>),
+}
+
+impl Part {
+    fn new(chars: Vec<Option<char>>) -> Self {
+        match chars.iter().copied().collect::<Option<String>>() {
+            Some(exact) => Part::Exact(Box::new(Finder::new(&exact).into_owned())),
+            None => Part::Wild(chars),
+        }
+    }
+
+    #[inline]
+    fn strip_from_start<'t>(&self, text: &'t str) -> Option<&'t str> {
+        match self {
+            Part::Exact(exact) => {
+                let prefix = exact.needle();
+                (text.len() >= prefix.len() && text.bytes().zip(prefix).all(|(a, &b)| a == b))
+                    .then(|| &text[prefix.len()..])
+            }
+            Part::Wild(wanted) => {
+                let mut chars = text.chars();
+                wanted
+                    .iter()
+                    .all(|wanted| chars.next().is_some_and(|c| wanted.unwrap_or(c) == c))
+                    .then_some(chars.as_str())
+            }
+        }
+    }
+
+    #[inline]
+    fn strip_from_end<'t>(&self, text: &'t str) -> Option<&'t str> {
+        let start = match self {
+            Part::Exact(exact) => text.len().checked_sub(exact.needle().len())?,
+            Part::Wild(wanted) => text.char_indices().nth_back(wanted.len() - 1)?.0,
+        };
+        let (rest, end) = text.split_at_checked(start)?;
+        self.strip_from_start(end).map(|_| rest)
+    }
+
+    /// What follows the first occurrence.
+    #[inline]
+    fn skip_past<'t>(&self, text: &'t str) -> Option<&'t str> {
+        match self {
+            Part::Exact(exact) => Some(&text[exact.find(text.as_bytes())? + exact.needle().len()..]),
+            Part::Wild(_) => text.char_indices().find_map(|(start, _)| self.strip_from_start(&text[start..])),
+        }
+    }
+}
+
+impl Pattern {
+    fn new(pattern: &str) -> Result<Self> {
+        const MAX_PARTS: usize = 10_000;
+        let (mut parts, mut part, mut chars) = (Vec::new(), Vec::new(), pattern.chars());
+        while let Some(c) = chars.next() {
+            match c {
+                '%' if parts.len() == MAX_PARTS => return fail!(STATEMENT_TOO_COMPLEX, "LIKE pattern is too complex"),
+                '%' => parts.push(Part::new(std::mem::take(&mut part))),
+                '_' => part.push(None),
+                '\\' if chars.as_str().is_empty() => {
+                    return fail!(INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+                }
+                '\\' => part.push(chars.next()),
+                _ => part.push(Some(c)),
+            }
+        }
+        parts.push(Part::new(part));
+        Ok(Self { parts })
+    }
+
+    #[inline]
+    fn matches(&self, text: &str) -> bool {
+        let Some(rest) = self.parts[0].strip_from_start(text) else { return false };
+        let Some((last, middle)) = self.parts[1..].split_last() else { return rest.is_empty() };
+        last.strip_from_end(rest)
+            .and_then(|rest| middle.iter().try_fold(rest, |rest, part| part.skip_past(rest)))
+            .is_some()
+    }
+}
+
+/// The first argument. Patterns, unlike most functions, see the blanks that pad a `char(n)`.
+pub fn subject(r: Row<'_>) -> Cow<'_, str> {
+    let text = r.text(0);
+    match r.ty(0) {
+        Char(Some(length)) => {
+            (text.to_owned() + &" ".repeat((length as usize).saturating_sub(text.chars().count()))).into()
+        }
+        _ => text.into(),
+    }
+}
+
+/// In the C collation only ASCII letters have a case.
+fn like(r: Row, ignores_case: bool) -> Result<bool> {
+    fn fold(text: Cow<str>, ignores_case: bool) -> Cow<str> {
+        if ignores_case { text.to_ascii_lowercase().into() } else { text }
+    }
+    let pattern = r.call.compiled(&[1], || Pattern::new(&fold(r.text(1).into(), ignores_case)))?;
+    Ok(pattern.matches(&fold(subject(r), ignores_case)))
+}
+
+fn like_all(call: &Call, args: &[Datum], wanted: bool) -> Option<ArrayRef> {
+    let texts = args[0].array.as_string_opt::<i32>().filter(|_| args[1].scalar)?;
+    let views = call.views(args);
+    let source = views[1].text(0);
+    let could_match_padding = !source.ends_with('%') || source.contains([' ', '_', '\\']);
+    if could_match_padding && matches!(call.argument_types[0], Char(Some(_))) {
+        return None;
+    }
+    let pattern = call.compiled(&[1], || Pattern::new(source)).ok()?;
+    let matches = BooleanBuffer::collect_bool(texts.len(), |row| pattern.matches(texts.value(row)) == wanted);
+    Some(Arc::new(BooleanArray::new(matches, texts.nulls().cloned())))
+}
+
+/// The one character of an ESCAPE clause, or none.
+pub fn escape_character(text: &str) -> Result<Option<char>> {
+    if text.chars().count() > 1 {
+        return fail!(INVALID_ESCAPE_SEQUENCE, "invalid escape string")
+            .map_err(|error| error.hint("Escape string must be empty or one character."));
+    }
+    Ok(text.chars().next())
+}
+
+/// Rewrites a pattern that has its own escape character to use the backslash.
+fn with_backslashes(r: Row) -> Result<Cell> {
+    let escape = escape_character(r.text(1))?;
+    let (mut rewritten, mut is_escaped) = (String::new(), false);
+    for c in r.text(0).chars() {
+        let escapes = !is_escaped && Some(c) == escape;
+        match c {
+            _ if escapes => rewritten.push('\\'),
+            '\\' if !is_escaped => rewritten.push_str("\\\\"),
+            _ => rewritten.push(c),
+        }
+        is_escaped = escapes;
+    }
+    ok(rewritten)
+}

@@ -1,0 +1,157 @@
+//! The table of functions and operators, one file for each family.
+//!
+//! To add a function, add a line to its family's `FUNCTIONS`: the name, the parameters' types, the result's type, and
+//! what it computes for one row. NULLs, constants, dictionaries and the range of the result's type are seen to.
+
+mod arithmetic;
+pub(crate) mod cast;
+mod conditional;
+mod datetime;
+mod decimal;
+mod fields;
+mod like;
+mod string;
+
+use std::sync::LazyLock;
+
+use arrow::array::ArrayRef;
+use hashbrown::HashMap;
+use model::{Result, Type};
+
+use crate::Expr;
+use crate::cell::Cell;
+use crate::eval::Datum;
+use crate::eval::call::{Call, Row};
+
+const FAMILIES: &[&[Overload]] = &[
+    arithmetic::FUNCTIONS,
+    conditional::FUNCTIONS,
+    datetime::FUNCTIONS,
+    decimal::FUNCTIONS,
+    fields::FUNCTIONS,
+    like::FUNCTIONS,
+    string::FUNCTIONS,
+];
+
+/// As a parameter: a value of any type, as it is.
+pub(crate) const ANY: Type = Type::Unknown;
+
+type Definition = for<'a> fn(Row<'a>) -> Result<Cell<'a>>;
+
+/// The same function for whole arrays, of which at least one is not a scalar. `None` leaves the batch to the definition.
+type Kernel = fn(&Call, &[Datum]) -> Option<ArrayRef>;
+
+pub(crate) struct Overload {
+    /// Synonyms, separated by spaces.
+    names: &'static str,
+    /// `Numeric` admits any `Decimal` too, and `Text` any string, without conversion.
+    parameters: &'static [Type],
+    /// How many of the last parameters may be left out.
+    optional: usize,
+    /// Whether the last parameter may be repeated.
+    is_variadic: bool,
+    returns: Type,
+    /// Finds the precision and scale of a result that is `Numeric` in general, if these arguments fix them.
+    refine: Option<fn(&[Expr]) -> Option<Type>>,
+    pub definition: Definition,
+    pub kernel: Option<Kernel>,
+    /// Whether a NULL argument makes the result NULL.
+    pub is_strict: bool,
+    pub is_volatile: bool,
+    pub can_fail: bool,
+}
+
+const fn function(names: &'static str, parameters: &'static [Type], returns: Type, definition: Definition) -> Overload {
+    Overload {
+        names,
+        parameters,
+        optional: 0,
+        is_variadic: false,
+        returns,
+        refine: None,
+        definition,
+        kernel: None,
+        is_strict: true,
+        is_volatile: false,
+        can_fail: true,
+    }
+}
+
+fn ok<'a>(result: impl Into<Cell<'a>>) -> Result<Cell<'a>> {
+    Ok(result.into())
+}
+
+impl Overload {
+    const fn optional(self, optional: usize) -> Self {
+        Self { optional, ..self }
+    }
+
+    const fn variadic(self) -> Self {
+        Self { is_variadic: true, ..self }
+    }
+
+    const fn refined(self, refine: fn(&[Expr]) -> Option<Type>) -> Self {
+        Self { refine: Some(refine), ..self }
+    }
+
+    const fn kernel(self, kernel: Kernel) -> Self {
+        Self { kernel: Some(kernel), ..self }
+    }
+
+    const fn sees_nulls(self) -> Self {
+        Self { is_strict: false, ..self }
+    }
+
+    const fn volatile(self) -> Self {
+        Self { is_volatile: true, ..self }
+    }
+
+    const fn infallible(self) -> Self {
+        Self { can_fail: false, ..self }
+    }
+
+    pub fn takes(&self, count: usize) -> bool {
+        count + self.optional >= self.parameters.len() && (self.is_variadic || count <= self.parameters.len())
+    }
+
+    pub fn parameter(&self, position: usize) -> Type {
+        self.parameters[position.min(self.parameters.len() - 1)]
+    }
+
+    pub fn result_type(&self, args: &[Expr]) -> Type {
+        self.refine.and_then(|refine| refine(args)).unwrap_or(self.returns)
+    }
+}
+
+pub(crate) fn overloads(name: &str) -> &'static [&'static Overload] {
+    static BY_NAME: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
+        let mut by_name: HashMap<_, Vec<_>> = HashMap::new();
+        for overload in FAMILIES.iter().copied().flatten() {
+            overload.names.split(' ').for_each(|name| by_name.entry(name).or_default().push(overload));
+        }
+        by_name
+    });
+    BY_NAME.get(name).map_or(&[], Vec::as_slice)
+}
+
+pub fn has_function(name: &str) -> bool {
+    !overloads(name).is_empty()
+}
+
+/// The type by which an argument is matched with a parameter.
+pub(crate) fn family(ty: Type) -> Type {
+    match ty {
+        Type::Decimal { .. } => Type::Numeric,
+        Type::Varchar(_) | Type::Char(_) => Type::Text,
+        other => other,
+    }
+}
+
+/// The overload that was chosen for a call, whose arguments therefore match its parameters.
+pub(crate) fn resolved(name: &str, args: &[Expr]) -> Option<&'static Overload> {
+    let admits = |parameter: Type, ty: Type| {
+        parameter == ANY || parameter == family(ty) || (parameter, ty) == (Type::Text, Type::Unknown)
+    };
+    let candidates = overloads(name).iter().copied().filter(|overload| overload.takes(args.len()));
+    candidates.into_iter().find(|overload| (0..).zip(args).all(|(i, arg)| admits(overload.parameter(i), arg.ty())))
+}

@@ -1,0 +1,198 @@
+//! Functions of text. Positions count characters from 1; case and order are those of the C collation.
+
+use std::borrow::Cow;
+
+use arrow::array::ArrayRef;
+use model::Result;
+use model::Type::{Bool, Int4, Text};
+
+use super::like::subject;
+use super::{ANY, Overload, function, ok};
+use crate::cell::{Builder, Cell, check_size};
+use crate::eval::Datum;
+use crate::eval::call::{Call, Row};
+use crate::spelling::text;
+
+pub const FUNCTIONS: &[Overload] = &[
+    function("|| textcat", &[Text, Text], Text, |r| {
+        check_size(r.text(0).len() + r.text(1).len())?;
+        ok([r.text(0), r.text(1)].concat())
+    })
+    .kernel(concatenate_all)
+    .infallible(),
+    function("concat", &[ANY], Text, |r| join(r, 0, "")).variadic().sees_nulls().infallible(),
+    function("concat_ws", &[Text, ANY], Text, |r| {
+        if r.cell(0) == Cell::Null { Ok(Cell::Null) } else { join(r, 1, r.text(0)) }
+    })
+    .variadic()
+    .sees_nulls(),
+    function("length char_length character_length", &[Text], Int4, |r| ok(r.text(0).chars().count())).infallible(),
+    function("octet_length", &[Text], Int4, |r| ok(subject(r).len())).infallible(),
+    function("bit_length", &[Text], Int4, |r| ok(r.text(0).len() * 8)),
+    function("lower", &[Text], Text, |r| ok(r.text(0).to_ascii_lowercase())).infallible(),
+    function("upper", &[Text], Text, |r| ok(r.text(0).to_ascii_uppercase())).infallible(),
+    function("initcap", &[Text], Text, initcap).infallible(),
+    function("substring substr", &[Text, Int4, Int4], Text, |r| {
+        let (skip, take) = span(r.int(1), (r.count() > 2).then(|| r.int(2)))?;
+        ok(split(split(r.text(0), skip).1, take).0)
+    })
+    .optional(1),
+    function("overlay", &[Text, Text, Int4, Int4], Text, overlay).optional(1),
+    function("left", &[Text, Int4], Text, |r| match r.int(1) {
+        count @ 0.. => ok(split(r.text(0), count as usize).0),
+        count => ok(split_from_end(r.text(0), -count as usize).0),
+    })
+    .infallible(),
+    function("right", &[Text, Int4], Text, |r| match r.int(1) {
+        count @ 0.. => ok(split_from_end(r.text(0), count as usize).1),
+        count => ok(split(r.text(0), -count as usize).1),
+    })
+    .infallible(),
+    function("position strpos", &[Text, Text], Int4, |r| {
+        ok(r.text(0).find(r.text(1)).map_or(0, |start| r.text(0)[..start].chars().count() + 1))
+    })
+    .infallible(),
+    function("starts_with ^@", &[Text, Text], Bool, |r| ok(r.text(0).starts_with(r.text(1)))).infallible(),
+    function("btrim", &[Text, Text], Text, |r| ok(r.text(0).trim_matches(trimmed(r)))).optional(1).infallible(),
+    function("ltrim", &[Text, Text], Text, |r| ok(r.text(0).trim_start_matches(trimmed(r)))).optional(1).infallible(),
+    function("rtrim", &[Text, Text], Text, |r| ok(r.text(0).trim_end_matches(trimmed(r)))).optional(1).infallible(),
+    function("lpad", &[Text, Int4, Text], Text, |r| padding(r).and_then(|(text, fill)| ok(fill + text))).optional(1),
+    function("rpad", &[Text, Int4, Text], Text, |r| padding(r).and_then(|(text, fill)| ok([text, &fill].concat())))
+        .optional(1),
+    function("repeat", &[Text, Int4], Text, |r| {
+        let times = r.int(1).max(0) as usize;
+        check_size(r.text(0).len() * times)?;
+        ok(r.text(0).repeat(times))
+    }),
+    function("replace", &[Text, Text, Text], Text, replace),
+    function("translate", &[Text, Text, Text], Text, translate),
+    function("reverse", &[Text], Text, |r| ok(r.text(0).chars().rev().collect::<String>())).infallible(),
+    function("split_part", &[Text, Text, Int4], Text, split_part),
+    function("ascii", &[Text], Int4, |r| ok(r.text(0).chars().next().map_or(0, u32::from))).infallible(),
+    function("chr", &[Int4], Text, |r| match r.int(0) {
+        ..0 => fail!(INVALID_PARAMETER_VALUE, "character number must be positive"),
+        0 => fail!(PROGRAM_LIMIT_EXCEEDED, "null character not permitted"),
+        code => match char::from_u32(code as u32) {
+            Some(c) => ok(c.to_string()),
+            None => fail!(PROGRAM_LIMIT_EXCEEDED, "requested character not valid for encoding: {code}"),
+        },
+    }),
+];
+
+/// An argument of any type as it would be sent to a client; `None` if it is NULL.
+pub fn spelled(r: Row<'_>, position: usize) -> Option<Cow<'_, str>> {
+    match r.cell(position) {
+        Cell::Null => None,
+        Cell::Text(text) if r.ty(position) == Text => Some(text),
+        other => Some(text::to_string(&other, r.ty(position), r.zone()).into()),
+    }
+}
+
+fn join<'a>(r: Row<'a>, first: usize, separator: &str) -> Result<Cell<'a>> {
+    let mut joined = String::new();
+    for (index, part) in (first..r.count()).filter_map(|position| spelled(r, position)).enumerate() {
+        check_size(joined.len() + separator.len() + part.len())?;
+        joined.extend([if index == 0 { "" } else { separator }, &part]);
+    }
+    ok(joined)
+}
+
+fn concatenate_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let [a, b] = &call.views(args)[..] else { return None };
+    let rows = args[0].array.len().max(args[1].array.len());
+    let (mut results, mut joined) = (Builder::new(Text, rows), String::new());
+    for row in 0..rows {
+        if a.is_null(row) || b.is_null(row) {
+            results.push_null().ok()?;
+            continue;
+        }
+        check_size(a.text(row).len() + b.text(row).len()).ok()?;
+        joined.clear();
+        joined.extend([a.text(row), b.text(row)]);
+        results.push_text(&joined).ok()?;
+    }
+    Some(results.finish())
+}
+
+/// Cuts after this many characters.
+pub fn split(text: &str, count: usize) -> (&str, &str) {
+    let bytes = count.min(text.len());
+    if text.as_bytes()[..bytes].is_ascii() {
+        return text.split_at(bytes);
+    }
+    text.split_at(text.char_indices().nth(count).map_or(text.len(), |(start, _)| start))
+}
+
+fn split_from_end(text: &str, count: usize) -> (&str, &str) {
+    text.split_at(text.char_indices().rev().take(count).last().map_or(text.len(), |(start, _)| start))
+}
+
+/// How many to skip and how many to take. Positions before the first use up the length.
+pub fn span(start: i64, length: Option<i64>) -> Result<(usize, usize)> {
+    let take = match length {
+        Some(..0) => return fail!(SUBSTRING_ERROR, "negative substring length not allowed"),
+        Some(length) => (start + length - start.max(1)).max(0) as usize,
+        None => usize::MAX,
+    };
+    Ok((start.max(1) as usize - 1, take))
+}
+
+fn overlay(r: Row) -> Result<Cell> {
+    let (text, new, start) = (r.text(0), r.text(1), r.int(2));
+    let (_, before) = span(1, Some(start - 1))?;
+    let (after, _) = span(start + r.int_or(3, new.chars().count() as i64), None)?;
+    check_size(text.len() + new.len())?;
+    ok([split(text, before).0, new, split(text, after).1].concat())
+}
+
+fn initcap(r: Row) -> Result<Cell> {
+    let mut is_in_word = false;
+    let capitalised = r.text(0).chars().map(|c| {
+        let continues = std::mem::replace(&mut is_in_word, c.is_ascii_alphanumeric());
+        if continues { c.to_ascii_lowercase() } else { c.to_ascii_uppercase() }
+    });
+    ok(capitalised.collect::<String>())
+}
+
+fn trimmed(r: Row<'_>) -> impl Fn(char) -> bool {
+    let set = r.text_or(1, " ");
+    move |c| set.chars().any(|member| member == c)
+}
+
+/// The text, cut to the wanted length, and what makes up the difference.
+fn padding(r: Row<'_>) -> Result<(&str, String)> {
+    let (length, fill) = (r.int(1).max(0) as usize, r.text_or(2, " "));
+    let text = split(r.text(0), length).0;
+    let missing = length - text.chars().count();
+    check_size(text.len() + missing * fill.chars().map(char::len_utf8).max().unwrap_or(0))?;
+    Ok((text, fill.chars().cycle().take(missing).collect()))
+}
+
+fn replace(r: Row) -> Result<Cell> {
+    let (text, from, to) = (r.text(0), r.text(1), r.text(2));
+    if from.is_empty() {
+        return ok(text);
+    }
+    if to.len() > from.len() {
+        check_size(text.len() + text.matches(from).count() * (to.len() - from.len()))?;
+    }
+    ok(text.replace(from, to))
+}
+
+fn translate(r: Row) -> Result<Cell> {
+    let (text, from, to) = (r.text(0), r.text(1), r.text(2));
+    check_size(text.len() * to.chars().map(char::len_utf8).max().unwrap_or(1))?;
+    let translated = |c| from.chars().position(|old| old == c).map_or(Some(c), |position| to.chars().nth(position));
+    ok(text.chars().filter_map(translated).collect::<String>())
+}
+
+fn split_part(r: Row) -> Result<Cell> {
+    let (text, delimiter, position) = (r.text(0), r.text(1), r.int(2));
+    let index = match position {
+        0 => return fail!(INVALID_PARAMETER_VALUE, "field position must not be zero"),
+        _ if delimiter.is_empty() => return ok(if position.abs() == 1 { text } else { "" }),
+        1.. => Some(position as usize - 1),
+        _ => text.split(delimiter).count().checked_sub(-position as usize),
+    };
+    ok(index.and_then(|index| text.split(delimiter).nth(index)).unwrap_or(""))
+}

@@ -1,0 +1,268 @@
+//! Exact arithmetic on numbers of up to 38 digits, with PostgreSQL's rules for the scale of a result.
+//!
+//! Each operation first tries 128 bits and goes to 256 only if those overflow.
+//!
+//! Invariant: a result is exact, or is an error, or is correctly rounded and keeps at least 16 places. The last can
+//! happen to a sum or product only if its inputs had more than 16 places between them, as quotients do.
+
+pub(crate) mod digits;
+pub(crate) mod transcendental;
+
+use std::cmp::Ordering;
+
+use arrow::datatypes::i256;
+use model::{Numeric, Result, SqlError, SqlState, Type};
+
+pub(crate) const MAX_DIGITS: u32 = Type::MAX_PRECISION as u32;
+/// The significant digits that PostgreSQL gives a quotient at least.
+const QUOTIENT_DIGITS: i32 = 16;
+
+const POWERS_OF_TEN: [i128; 39] = {
+    let mut powers = [1; 39];
+    let mut i = 1;
+    while i < powers.len() {
+        powers[i] = powers[i - 1] * 10;
+        i += 1;
+    }
+    powers
+};
+
+#[inline]
+pub(crate) fn pow10(exponent: impl Into<u32>) -> i128 {
+    POWERS_OF_TEN[exponent.into() as usize]
+}
+
+fn wide_pow10(exponent: u32) -> Option<i256> {
+    let low = exponent.min(MAX_DIGITS);
+    let high = POWERS_OF_TEN.get((exponent - low) as usize)?;
+    Some(i256::from_i128(pow10(low)) * i256::from_i128(*high))
+}
+
+#[cold]
+pub(crate) fn overflow() -> SqlError {
+    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
+        .hint("A numeric holds 38 digits. Round the inputs, or cast them to double precision.")
+}
+
+#[cold]
+pub(crate) fn division_by_zero() -> SqlError {
+    SqlError::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+}
+
+#[inline]
+pub fn from_int(value: i64) -> Numeric {
+    Numeric { mantissa: value.into(), scale: 0 }
+}
+
+/// Zero has none.
+pub(crate) fn digit_count(mantissa: i128) -> u32 {
+    let log = match u64::try_from(mantissa.unsigned_abs()) {
+        Ok(narrow) => narrow.checked_ilog10(),
+        Err(_) => mantissa.unsigned_abs().checked_ilog10(),
+    };
+    log.map_or(0, |log| log + 1)
+}
+
+#[inline]
+fn fits(mantissa: i128) -> bool {
+    mantissa.unsigned_abs() < pow10(MAX_DIGITS) as u128
+}
+
+/// As `checked_mul`, but one instruction when both fit in 64 bits, as they nearly always do.
+#[inline]
+pub(crate) fn product(a: i128, b: i128) -> Option<i128> {
+    match (i64::try_from(a), i64::try_from(b)) {
+        (Ok(a), Ok(b)) => Some(i128::from(a) * i128::from(b)),
+        _ => a.checked_mul(b).filter(|&product| fits(product)),
+    }
+}
+
+/// Halves go away from zero.
+#[inline]
+pub(crate) fn divide_rounding(dividend: i128, divisor: i128) -> i128 {
+    let (n, d) = (dividend.unsigned_abs(), divisor.unsigned_abs());
+    let magnitude = ((n + d / 2) / d) as i128;
+    if (dividend < 0) != (divisor < 0) { magnitude.wrapping_neg() } else { magnitude }
+}
+
+fn wide_divide_rounding(dividend: i256, divisor: i256) -> i256 {
+    let (n, d) = (dividend.wrapping_abs(), divisor.wrapping_abs());
+    let magnitude = (n + (d >> 1_u8)) / d;
+    if dividend.is_negative() != divisor.is_negative() { -magnitude } else { magnitude }
+}
+
+/// Brings an exact result within 38 digits by giving up places: zeros, or any beyond the first `keep`.
+fn fit(mantissa: i256, scale: u32, keep: u32) -> Result<Numeric> {
+    for dropped in scale.saturating_sub(MAX_DIGITS)..=scale {
+        let unit = wide_pow10(dropped).ok_or_else(overflow)?;
+        let rounded = wide_divide_rounding(mantissa, unit);
+        if let Some(narrow) = rounded.to_i128().filter(|&narrow| fits(narrow)) {
+            if scale - dropped < keep && rounded * unit != mantissa {
+                break;
+            }
+            return Ok(Numeric { mantissa: narrow, scale: (scale - dropped) as u8 });
+        }
+    }
+    Err(overflow())
+}
+
+/// The mantissas at the larger of the two scales.
+#[inline]
+fn align(a: Numeric, b: Numeric) -> Option<(i128, i128)> {
+    match a.scale.cmp(&b.scale) {
+        Ordering::Equal => Some((a.mantissa, b.mantissa)),
+        Ordering::Less => Some((product(a.mantissa, pow10(b.scale - a.scale))?, b.mantissa)),
+        Ordering::Greater => Some((a.mantissa, product(b.mantissa, pow10(a.scale - b.scale))?)),
+    }
+}
+
+fn wide_align(a: Numeric, b: Numeric) -> (i256, i256) {
+    let scale = a.scale.max(b.scale);
+    let widen = |value: Numeric| i256::from_i128(value.mantissa) * i256::from_i128(pow10(scale - value.scale));
+    (widen(a), widen(b))
+}
+
+#[inline]
+pub fn compare(a: Numeric, b: Numeric) -> Ordering {
+    align(a, b).map_or_else(|| a.comparable().cmp(&b.comparable()), |(a, b)| a.cmp(&b))
+}
+
+#[inline]
+pub fn negate(value: Numeric) -> Numeric {
+    Numeric { mantissa: -value.mantissa, ..value }
+}
+
+#[inline]
+pub fn add(a: Numeric, b: Numeric) -> Result<Numeric> {
+    match align(a, b).and_then(|(a, b)| a.checked_add(b)) {
+        Some(mantissa) if fits(mantissa) => Ok(Numeric { mantissa, scale: a.scale.max(b.scale) }),
+        _ => wide_add(a, b),
+    }
+}
+
+#[cold]
+fn wide_add(a: Numeric, b: Numeric) -> Result<Numeric> {
+    let (left, right) = wide_align(a, b);
+    fit(left + right, a.scale.max(b.scale).into(), QUOTIENT_DIGITS as u32)
+}
+
+pub fn subtract(a: Numeric, b: Numeric) -> Result<Numeric> {
+    add(a, negate(b))
+}
+
+pub fn multiply(a: Numeric, b: Numeric) -> Result<Numeric> {
+    multiply_keeping(a, b, QUOTIENT_DIGITS as u32)
+}
+
+/// For factors that are known not to be quotients.
+pub(crate) fn multiply_exactly(a: Numeric, b: Numeric) -> Result<Numeric> {
+    multiply_keeping(a, b, u32::MAX)
+}
+
+fn multiply_keeping(a: Numeric, b: Numeric, places: u32) -> Result<Numeric> {
+    let scale = a.scale + b.scale;
+    match product(a.mantissa, b.mantissa) {
+        Some(mantissa) if scale <= Type::MAX_PRECISION => Ok(Numeric { mantissa, scale }),
+        _ => fit(i256::from_i128(a.mantissa) * i256::from_i128(b.mantissa), scale.into(), places),
+    }
+}
+
+/// The position and value of the first digit in base 10,000, on which PostgreSQL's choices of scale depend.
+fn leading_group(value: Numeric) -> (i32, i128) {
+    if value.mantissa == 0 {
+        return (0, 0);
+    }
+    let weight = (digit_count(value.mantissa) as i32 - 1 - i32::from(value.scale)).div_euclid(4);
+    let below = i32::from(value.scale) + weight * 4;
+    let (magnitude, unit) = (value.mantissa.abs(), pow10(below.unsigned_abs()));
+    (weight, if below < 0 { magnitude * unit } else { magnitude / unit })
+}
+
+pub fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
+    if b.mantissa == 0 {
+        return Err(division_by_zero());
+    }
+    let ((a_weight, a_first), (b_weight, b_first)) = (leading_group(a), leading_group(b));
+    let weight = a_weight - b_weight - i32::from(a_first <= b_first);
+    let wanted = (QUOTIENT_DIGITS - weight * 4).clamp(a.scale.max(b.scale).into(), MAX_DIGITS as i32) as u8;
+    let shift = wanted - a.scale + b.scale;
+    if let Some(dividend) = POWERS_OF_TEN.get(usize::from(shift)).and_then(|&unit| product(a.mantissa, unit)) {
+        return Ok(Numeric { mantissa: divide_rounding(dividend, b.mantissa), scale: wanted });
+    }
+    // A quotient that is too long for 38 digits has far more than the 16 that are promised.
+    (0..=wanted).rev().find_map(|scale| wide_divide(a, b, scale)).ok_or_else(overflow)
+}
+
+fn wide_divide(a: Numeric, b: Numeric, scale: u8) -> Option<Numeric> {
+    let shift = i32::from(scale) - i32::from(a.scale) + i32::from(b.scale);
+    let dividend = i256::from_i128(a.mantissa).checked_mul(wide_pow10(shift.max(0) as u32)?)?;
+    let divisor = i256::from_i128(b.mantissa).checked_mul(wide_pow10((-shift).max(0) as u32)?)?;
+    let mantissa = wide_divide_rounding(dividend, divisor).to_i128()?;
+    fits(mantissa).then_some(Numeric { mantissa, scale })
+}
+
+/// The quotient without its fraction.
+pub(crate) fn divide_truncating(a: Numeric, b: Numeric) -> Result<Numeric> {
+    let (a, b) = wide_align(a, b);
+    fit(a.checked_div(b).ok_or_else(division_by_zero)?, 0, 0)
+}
+
+pub(crate) fn remainder(a: Numeric, b: Numeric) -> Result<Numeric> {
+    let scale = a.scale.max(b.scale);
+    if let Some((a, b)) = align(a, b) {
+        return Ok(Numeric { mantissa: a.checked_rem(b).ok_or_else(division_by_zero)?, scale });
+    }
+    let (a, b) = wide_align(a, b);
+    fit(a.checked_rem(b).ok_or_else(division_by_zero)?, scale.into(), u32::MAX)
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Rounding {
+    Nearest,
+    TowardsZero,
+    Down,
+    Up,
+}
+
+/// To this many places after the point, or before it if negative.
+pub(crate) fn round(value: Numeric, places: i64, rounding: Rounding) -> Result<Numeric> {
+    let places = places.clamp(-i64::from(MAX_DIGITS) - 1, MAX_DIGITS.into());
+    let scale = places.max(0) as u8;
+    let dropped = i64::from(value.scale) - places;
+    if dropped <= 0 {
+        return match product(value.mantissa, pow10(-dropped as u32)) {
+            Some(mantissa) => Ok(Numeric { mantissa, scale }),
+            // Only zeros would have been added.
+            None => Ok(value),
+        };
+    }
+    let Some(&unit) = POWERS_OF_TEN.get(dropped as usize) else { return Ok(Numeric { mantissa: 0, scale }) };
+    let kept = match rounding {
+        Rounding::Nearest => divide_rounding(value.mantissa, unit),
+        Rounding::TowardsZero => value.mantissa / unit,
+        Rounding::Down => value.mantissa.div_euclid(unit),
+        Rounding::Up => -(-value.mantissa).div_euclid(unit),
+    };
+    let mantissa = product(kept, pow10((-places).max(0) as u32)).ok_or_else(overflow)?;
+    Ok(Numeric { mantissa, scale })
+}
+
+/// How a `Decimal` of this precision and scale holds the value, once rounded.
+#[inline]
+pub(crate) fn to_units(value: Numeric, precision: u8, scale: u8) -> Result<i128> {
+    let units = match value.scale.cmp(&scale) {
+        Ordering::Equal => Some(value.mantissa),
+        Ordering::Less => product(value.mantissa, pow10(scale - value.scale)),
+        Ordering::Greater => Some(divide_rounding(value.mantissa, pow10(value.scale - scale))),
+    };
+    units.filter(|units| units.abs() < pow10(precision)).ok_or_else(|| field_overflow(precision, scale))
+}
+
+#[cold]
+fn field_overflow(precision: u8, scale: u8) -> SqlError {
+    let limit =
+        if precision == scale { "1".to_owned() } else { format!("10^{}", i32::from(precision) - i32::from(scale)) };
+    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow").detail(format!(
+        "A field with precision {precision}, scale {scale} must round to an absolute value less than {limit}."
+    ))
+}

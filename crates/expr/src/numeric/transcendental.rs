@@ -1,0 +1,147 @@
+//! Roots, logarithms and powers of numerics, to the number of places that PostgreSQL chooses.
+//!
+//! Series are summed in fixed point with 100 places, so the 38 digits that survive are correctly rounded. That takes
+//! microseconds a value; whoever has many rows casts to `double precision`, here as in PostgreSQL.
+
+use std::sync::LazyLock;
+
+use model::{Numeric, Result};
+use num_bigint::{BigInt, Sign};
+
+use super::digits::to_float;
+use super::{MAX_DIGITS, QUOTIENT_DIGITS, fits, leading_group, overflow, pow10};
+
+const PLACES: u32 = 100;
+static ONE: LazyLock<BigInt> = LazyLock::new(|| ten_to(PLACES));
+static LN_2: LazyLock<BigInt> = LazyLock::new(|| ln_near_one(&(&*ONE * 2)));
+
+fn ten_to(exponent: u32) -> BigInt {
+    BigInt::from(10).pow(exponent)
+}
+
+fn fixed(value: Numeric) -> BigInt {
+    BigInt::from(value.mantissa) * ten_to(PLACES - u32::from(value.scale))
+}
+
+/// Rounds `value / 10^places` to the wanted scale, or to as much of it as fits.
+fn rounded(value: &BigInt, places: u32, wanted: i32) -> Result<Numeric> {
+    let at_scale = |scale: u32| {
+        let unit = ten_to(places - scale);
+        let magnitude = i128::try_from((BigInt::from(value.magnitude().clone()) + &unit / 2) / unit).ok()?;
+        let mantissa = if value.sign() == Sign::Minus { -magnitude } else { magnitude };
+        fits(mantissa).then_some(Numeric { mantissa, scale: scale as u8 })
+    };
+    (0..=wanted.clamp(0, MAX_DIGITS as i32) as u32).rev().find_map(at_scale).ok_or_else(overflow)
+}
+
+/// The scale that shows 16 significant digits of a result near `10^weight`, and no fewer places than the inputs had.
+fn scale_for(weight: i32, inputs: &[Numeric]) -> i32 {
+    inputs.iter().map(|input| i32::from(input.scale)).fold(QUOTIENT_DIGITS - weight, i32::max)
+}
+
+/// `2 atanh((x - 1) / (x + 1))`.
+fn ln_near_one(x: &BigInt) -> BigInt {
+    let mut power: BigInt = (x - &*ONE) * &*ONE / (x + &*ONE);
+    let square = &power * &power / &*ONE;
+    let (mut sum, mut divisor) = (BigInt::ZERO, 1);
+    while power != BigInt::ZERO {
+        sum += &power / divisor;
+        power = power * &square / &*ONE;
+        divisor += 2;
+    }
+    sum * 2
+}
+
+fn fixed_ln(value: Numeric) -> Result<BigInt> {
+    if value.mantissa <= 0 {
+        let what = if value.mantissa == 0 { "zero" } else { "a negative number" };
+        return fail!(INVALID_ARGUMENT_FOR_LOG, "cannot take logarithm of {what}");
+    }
+    let doublings = to_float(value).log2().round() as i32;
+    let reduced = if doublings > 0 { fixed(value) >> doublings } else { fixed(value) << -doublings };
+    Ok(ln_near_one(&reduced) + &*LN_2 * doublings)
+}
+
+fn fixed_exp(x: &BigInt) -> Result<BigInt> {
+    // Beyond 2^±200 nothing is left within 38 digits of the point.
+    let doublings = match i32::try_from(x / &*LN_2) {
+        Ok(doublings) if doublings.abs() < 200 => doublings,
+        _ if x.sign() == Sign::Minus => return Ok(BigInt::ZERO),
+        _ => return Err(overflow()),
+    };
+    let reduced = x - &*LN_2 * doublings;
+    let (mut sum, mut term, mut index) = (BigInt::ZERO, ONE.clone(), 1);
+    while term != BigInt::ZERO {
+        sum += &term;
+        term = term * &reduced / &*ONE / index;
+        index += 1;
+    }
+    Ok(if doublings > 0 { sum << doublings } else { sum >> -doublings })
+}
+
+/// PostgreSQL's estimate of the power of ten of `ln(value)`.
+fn ln_weight(value: Numeric) -> i32 {
+    let float = to_float(value);
+    if !(0.9..=1.1).contains(&float) {
+        return float.ln().abs().log10() as i32;
+    }
+    match value.mantissa - pow10(value.scale) {
+        0 => 0,
+        distance => super::digit_count(distance) as i32 - 1 - i32::from(value.scale),
+    }
+}
+
+pub fn sqrt(value: Numeric) -> Result<Numeric> {
+    if value.mantissa < 0 {
+        return fail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number");
+    }
+    let wanted = scale_for(leading_group(value).0 * 2 + 1, &[value]);
+    let places = wanted as u32 + 1;
+    let root = (BigInt::from(value.mantissa) * ten_to(2 * places - u32::from(value.scale))).sqrt();
+    rounded(&root, places, wanted)
+}
+
+pub fn ln(value: Numeric) -> Result<Numeric> {
+    rounded(&fixed_ln(value)?, PLACES, scale_for(ln_weight(value), &[value]))
+}
+
+pub fn log(base: Numeric, value: Numeric) -> Result<Numeric> {
+    let (divisor, dividend) = (fixed_ln(base)?, fixed_ln(value)?);
+    let quotient = (dividend * &*ONE).checked_div(&divisor).ok_or_else(super::division_by_zero)?;
+    rounded(&quotient, PLACES, scale_for(ln_weight(value) - ln_weight(base), &[base, value]))
+}
+
+pub fn exp(value: Numeric) -> Result<Numeric> {
+    let weight = (to_float(value) * std::f64::consts::LOG10_E).clamp(-1000.0, 1000.0) as i32;
+    rounded(&fixed_exp(&fixed(value))?, PLACES, scale_for(weight, &[value]))
+}
+
+pub fn power(base: Numeric, exponent: Numeric) -> Result<Numeric> {
+    let whole = Some(exponent.trimmed()).filter(|exponent| exponent.scale == 0).map(|exponent| exponent.mantissa);
+    if base.mantissa == 0 && exponent.mantissa < 0 {
+        return fail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "zero raised to a negative power is undefined");
+    }
+    if base.mantissa < 0 && whole.is_none() {
+        return fail!(
+            INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+            "a negative number raised to a non-integer power yields a complex result"
+        );
+    }
+    let magnitude = Numeric { mantissa: base.mantissa.abs(), ..base };
+    let scale = if whole.is_some() || base.mantissa == 0 {
+        scale_for(0, &[base])
+    } else {
+        scale_for((to_float(exponent) * to_float(magnitude).log10()).clamp(-1000.0, 1000.0) as i32, &[base, exponent])
+    };
+    // Small whole powers are multiplied out, so that a result that lies on a half is rounded as one.
+    if let Some(times @ 0..=64) = whole {
+        let exact = BigInt::from(base.mantissa).pow(times as u32) * ten_to(MAX_DIGITS);
+        return rounded(&exact, u32::from(base.scale) * times as u32 + MAX_DIGITS, scale);
+    }
+    if base.mantissa == 0 {
+        return rounded(&BigInt::ZERO, PLACES, scale);
+    }
+    let result = fixed_exp(&(fixed_ln(magnitude)? * fixed(exponent) / &*ONE))?;
+    let negative = base.mantissa < 0 && whole.is_some_and(|times| times % 2 != 0);
+    rounded(&if negative { -result } else { result }, PLACES, scale)
+}

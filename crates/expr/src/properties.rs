@@ -1,0 +1,86 @@
+//! What a planner must know about an expression before it moves it. Each answer errs on the safe side.
+
+use model::{Type, Value};
+
+use crate::functions::{overloads, resolved};
+use crate::{ColumnId, CompareOp, Expr, is_lossless_cast};
+
+impl CompareOp {
+    /// The operator that says the same with the sides swapped.
+    #[must_use]
+    pub fn mirrored(self) -> Self {
+        match self {
+            CompareOp::Lt => CompareOp::Gt,
+            CompareOp::LtEq => CompareOp::GtEq,
+            CompareOp::Gt => CompareOp::Lt,
+            CompareOp::GtEq => CompareOp::LtEq,
+            symmetric => symmetric,
+        }
+    }
+
+    pub fn negated(self) -> Option<Self> {
+        match self {
+            CompareOp::Eq => Some(CompareOp::NotEq),
+            CompareOp::NotEq => Some(CompareOp::Eq),
+            CompareOp::Lt => Some(CompareOp::GtEq),
+            CompareOp::LtEq => Some(CompareOp::Gt),
+            CompareOp::Gt => Some(CompareOp::LtEq),
+            CompareOp::GtEq => Some(CompareOp::Lt),
+            CompareOp::NotDistinct => None,
+        }
+    }
+}
+
+impl Expr {
+    fn any_node(&self, test: impl Fn(&Expr) -> bool) -> bool {
+        let mut found = false;
+        self.visit(&mut |node| found = found || test(node));
+        found
+    }
+
+    /// Whether two evaluations on one row may differ, as `random()` does.
+    pub fn is_volatile(&self) -> bool {
+        self.any_node(|node| matches!(node, Expr::Call { name, .. } if overloads(name).iter().any(|f| f.is_volatile)))
+    }
+
+    /// Whether some row could make it fail. If not, it may be run on rows that a filter or join would have removed.
+    pub fn can_fail(&self) -> bool {
+        self.any_node(|node| match node {
+            Expr::Cast { input, to, .. } => {
+                let is_total = matches!(to, Type::Text | Type::Varchar(None))
+                    || input.ty().is_exact_number() && *to == Type::Float8
+                    || (input.ty(), *to) == (Type::Timestamp, Type::Date);
+                !is_total && !is_lossless_cast(input.ty(), *to)
+            }
+            Expr::Call { name, args, ty } => match (name.as_str(), ty, &args[..]) {
+                // A precision below the cap was derived to hold any result.
+                ("+" | "-" | "*" | "round", Type::Decimal { precision, .. }, _) => *precision == Type::MAX_PRECISION,
+                ("/" | "%", Type::Int2 | Type::Int4 | Type::Int8, [_, Expr::Literal(Value::Int(1..), _)]) => false,
+                (
+                    "substring" | "substr",
+                    _,
+                    [_, Expr::Literal(Value::Int(_), _), Expr::Literal(Value::Int(0..), _)],
+                ) => false,
+                _ => resolved(name, args).is_none_or(|overload| overload.can_fail),
+            },
+            _ => false,
+        })
+    }
+
+    /// Whether it is sure to be NULL when all the columns for which `is_null` holds are.
+    pub fn is_null_when(&self, is_null: &dyn Fn(ColumnId) -> bool) -> bool {
+        let null = |expr: &Expr| expr.is_null_when(is_null);
+        match self {
+            Expr::Column(column) => is_null(column.id),
+            Expr::Literal(value, _) => value.is_null(),
+            Expr::Parameter(..) | Expr::IsNull(_) | Expr::Compare(CompareOp::NotDistinct, ..) => false,
+            Expr::Cast { input, .. } | Expr::Not(input) => null(input),
+            Expr::InList(sought, items) => !items.is_empty() && null(sought),
+            Expr::Call { name, args, .. } if name == "nullif" => null(&args[0]),
+            Expr::Call { name, args, .. } => resolved(name, args).is_some_and(|f| f.is_strict) && args.iter().any(null),
+            Expr::Compare(_, left, right) => null(left) || null(right),
+            Expr::And(parts) | Expr::Or(parts) | Expr::Coalesce(parts) => !parts.is_empty() && parts.iter().all(null),
+            Expr::Case { branches, otherwise } => branches.iter().all(|(_, then)| null(then)) && null(otherwise),
+        }
+    }
+}

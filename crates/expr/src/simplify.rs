@@ -1,0 +1,150 @@
+//! Computes what is constant, and puts conditions in the shape that a planner looks for: NOT pushed down to the
+//! comparisons, AND and OR flat, and whatever all arms of an OR demand brought out in front of it.
+//!
+//! Invariant: the result has the same type as the original, and the same value for every row that had one.
+
+use model::{Type, Value};
+
+use crate::context::Clock;
+use crate::eval::constant_value;
+use crate::functions::resolved;
+use crate::typing::bare_operand;
+use crate::{CompareOp, Context, Expr, is_lossless_cast};
+
+/// A longer constant is cheaper to compute on each segment than to send there.
+const MAX_FOLDED_BYTES: usize = 64 << 10;
+
+/// A part that would fail is left to fail when it is run, if it ever is.
+pub fn simplify(mut expr: Expr, context: &Context) -> Expr {
+    if let Ok(clock) = Clock::new(context) {
+        simplify_in_place(&mut expr, &clock);
+    }
+    expr
+}
+
+fn simplify_in_place(expr: &mut Expr, clock: &Clock) {
+    expr.children_mut().into_iter().for_each(|child| simplify_in_place(child, clock));
+    *expr = folded(expr, clock).unwrap_or_else(|| rewrite(std::mem::replace(expr, Expr::TRUE), clock));
+}
+
+fn is_literal(expr: &Expr) -> bool {
+    matches!(expr, Expr::Literal(..))
+}
+
+fn is_null(expr: &Expr) -> bool {
+    matches!(expr, Expr::Literal(Value::Null, _))
+}
+
+fn folded(expr: &Expr, clock: &Clock) -> Option<Expr> {
+    let is_leaf = matches!(expr, Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..));
+    if is_leaf || !expr.children().into_iter().all(is_literal) || expr.is_volatile() {
+        return None;
+    }
+    match constant_value(expr, clock).ok()? {
+        Value::Text(text) if text.len() > MAX_FOLDED_BYTES => None,
+        Value::Bytes(bytes) if bytes.len() > MAX_FOLDED_BYTES => None,
+        value => Some(Expr::Literal(value, expr.ty())),
+    }
+}
+
+/// Simplifies one node, whose children are simple already.
+fn rewrite(expr: Expr, clock: &Clock) -> Expr {
+    let ty = expr.ty();
+    match expr {
+        Expr::Not(operand) => negate(*operand),
+        Expr::And(parts) => connect(parts, false),
+        Expr::Or(parts) => factor(connect(parts, true)),
+        Expr::Cast { input, to, .. } if input.ty() == to => *input,
+        Expr::IsNull(operand) => match *operand {
+            Expr::Cast { input, to, .. } if is_lossless_cast(input.ty(), to) => Expr::IsNull(input),
+            operand => Expr::IsNull(Box::new(operand)),
+        },
+        Expr::Call { name, args, .. }
+            if args.iter().any(is_null) && resolved(&name, &args).is_some_and(|f| f.is_strict) =>
+        {
+            Expr::null(ty)
+        }
+        Expr::Compare(op, left, right) if is_null(&left) || is_null(&right) => match op {
+            CompareOp::NotDistinct => Expr::IsNull(if is_null(&left) { right } else { left }),
+            _ => Expr::null(Type::Bool),
+        },
+        Expr::InList(sought, mut items) if items.len() == 1 => {
+            rewrite(Expr::Compare(CompareOp::Eq, sought, Box::new(items.remove(0))), clock)
+        }
+        Expr::Compare(..) | Expr::InList(..) => bare_operand(expr, clock.zone.fixed_offset()),
+        Expr::Case { mut branches, mut otherwise } => {
+            branches.retain(|(when, _)| !is_literal(when) || *when == Expr::TRUE);
+            if let Some(certain) = branches.iter().position(|(when, then)| *when == Expr::TRUE && then.ty() == ty) {
+                *otherwise = branches.swap_remove(certain).1;
+                branches.truncate(certain);
+            }
+            if branches.is_empty() { *otherwise } else { Expr::Case { branches, otherwise } }
+        }
+        Expr::Coalesce(mut args) if args.iter().all(|arg| arg.ty() == ty) => {
+            args.retain(|arg| !is_null(arg));
+            args.truncate(args.iter().position(is_literal).map_or(args.len(), |last| last + 1));
+            if args.len() > 1 { Expr::Coalesce(args) } else { args.pop().unwrap_or(Expr::null(ty)) }
+        }
+        other => other,
+    }
+}
+
+fn negate(expr: Expr) -> Expr {
+    match expr {
+        Expr::Literal(Value::Bool(value), ty) => Expr::Literal(Value::Bool(!value), ty),
+        Expr::Literal(Value::Null, _) => expr,
+        Expr::Not(operand) => *operand,
+        Expr::And(parts) => connect(parts.into_iter().map(negate).collect(), true),
+        Expr::Or(parts) => connect(parts.into_iter().map(negate).collect(), false),
+        Expr::Compare(op, left, right) => match op.negated() {
+            Some(opposite) => Expr::Compare(opposite, left, right),
+            None => Expr::Not(Box::new(Expr::Compare(op, left, right))),
+        },
+        other => Expr::Not(Box::new(other)),
+    }
+}
+
+/// OR if true is the value that decides, AND if false is.
+fn connect(parts: Vec<Expr>, decisive: bool) -> Expr {
+    let constant = |value| Expr::Literal(Value::Bool(value), Type::Bool);
+    let mut flat = Vec::with_capacity(parts.len());
+    for part in parts {
+        match (part, decisive) {
+            (Expr::And(inner), false) | (Expr::Or(inner), true) => flat.extend(inner),
+            (Expr::Literal(Value::Bool(value), _), _) if value == decisive => return constant(decisive),
+            (Expr::Literal(Value::Bool(_), _), _) => {}
+            (other, _) => flat.push(other),
+        }
+    }
+    let mut seen = hashbrown::HashSet::new();
+    let is_new: Vec<bool> = flat.iter().map(|part| seen.insert(part) || part.is_volatile()).collect();
+    drop(seen);
+    let mut parts: Vec<Expr> =
+        flat.into_iter().zip(is_new).filter_map(|(part, is_new)| is_new.then_some(part)).collect();
+    match parts.len() {
+        0 | 1 => parts.pop().unwrap_or(constant(!decisive)),
+        _ if decisive => Expr::Or(parts),
+        _ => Expr::And(parts),
+    }
+}
+
+/// `(a AND b) OR (a AND c)` becomes `a AND (b OR c)`, which may bring a join's key to light.
+fn factor(expr: Expr) -> Expr {
+    fn conjuncts(arm: &Expr) -> &[Expr] {
+        if let Expr::And(parts) = arm { parts } else { std::slice::from_ref(arm) }
+    }
+    let Expr::Or(arms) = expr else { return expr };
+    // A conjunct that can fail may be guarded by one before it, and must then stay behind that one.
+    let is_shared = |part: &&Expr| {
+        let is_unguarded = || !part.can_fail() || arms.iter().all(|arm| conjuncts(arm).first() == Some(part));
+        arms.iter().all(|arm| conjuncts(arm).contains(part)) && !part.is_volatile() && is_unguarded()
+    };
+    let mut shared: Vec<Expr> = conjuncts(&arms[0]).iter().filter(is_shared).cloned().collect();
+    if shared.is_empty() {
+        return Expr::Or(arms);
+    }
+    let rest = |arm: Expr| Expr::all(arm.into_conjuncts().into_iter().filter(|part| !shared.contains(part)).collect());
+    let rest = connect(arms.into_iter().map(rest).collect(), true);
+    shared.push(rest);
+    connect(shared, false)
+}

@@ -1,0 +1,125 @@
+//! Values as clients spell them, in PostgreSQL's text and binary formats. Casts to and from text use the same rules.
+
+pub mod binary;
+mod plain;
+pub mod text;
+
+use std::borrow::Cow;
+
+use arrow::array::ArrayRef;
+use model::{Layout, Result, SqlError, Type};
+
+use crate::Context;
+use crate::cell::{Builder, View};
+use crate::context::Clock;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Text,
+    Binary,
+}
+
+/// Spells the values of one array as PostgreSQL does.
+pub struct ValueWriter {
+    values: View,
+    format: Format,
+    clock: Clock,
+}
+
+impl ValueWriter {
+    pub fn new(array: &ArrayRef, ty: Type, format: Format, context: &Context) -> Result<Self> {
+        if Layout::of(array) != ty.layout() {
+            return Err(SqlError::internal(format!("a column of {ty:?} is held as {}", array.data_type())));
+        }
+        let clock = if ty == Type::TimestampTz { Clock::new(context)? } else { Clock::default() };
+        Ok(Self { values: View::new(array, ty, false), format, clock })
+    }
+
+    /// Appends a row's value; or returns false, having appended nothing, if it is NULL.
+    pub fn write(&self, row: usize, out: &mut Vec<u8>) -> bool {
+        if self.values.is_null(row) {
+            return false;
+        }
+        match self.format {
+            Format::Text => text::write(&self.values.cell(row), self.values.ty, &self.clock.zone, out),
+            Format::Binary => binary::write(&self.values.cell(row), self.values.ty, out),
+        }
+        true
+    }
+}
+
+/// Builds an array from values as a client spells them, enforcing the type's length, precision and encoding.
+pub struct ValueReader {
+    builder: Builder,
+    ty: Type,
+    format: Format,
+    clock: Clock,
+}
+
+impl ValueReader {
+    pub fn new(ty: Type, format: Format, context: &Context) -> Result<Self> {
+        Ok(Self { builder: Builder::new(ty, 0), ty, format, clock: Clock::new(context)? })
+    }
+
+    pub fn push(&mut self, value: Option<&[u8]>) -> Result<()> {
+        match (value, self.format) {
+            (None, _) => self.builder.push_null(),
+            (Some(bytes), Format::Text) => self.push_checked_text(Self::check_encoding(bytes)?),
+            (Some(bytes), Format::Binary) => self.builder.push(&binary::read(bytes, self.ty)?),
+        }
+    }
+
+    /// Text must be UTF-8 without NULs. Whoever has many values in one buffer can check them all at once.
+    pub fn check_encoding(bytes: &[u8]) -> Result<&str> {
+        let bad = match std::str::from_utf8(bytes) {
+            Ok(text) if memchr::memchr(0, bytes).is_none() => return Ok(text),
+            Ok(_) => &[0][..],
+            Err(error) => &bytes[error.valid_up_to()..][..1],
+        };
+        fail!(CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\": 0x{:02x}", bad[0])
+    }
+
+    /// Adds a value in the text format, from within what passed [`ValueReader::check_encoding`].
+    #[inline]
+    pub fn push_checked_text(&mut self, text: &str) -> Result<()> {
+        match self.ty {
+            Type::Text | Type::Varchar(None) => self.builder.push_text(text),
+            ty => match plain::read(text.as_bytes(), ty) {
+                Some(value) => self.builder.push_int(value),
+                None => self.builder.push(&text::read(text, ty, &self.clock)?),
+            },
+        }
+    }
+
+    /// Takes what was pushed, and starts again.
+    pub fn finish(&mut self) -> ArrayRef {
+        self.finish_and_reserve(0)
+    }
+
+    /// As [`ValueReader::finish`], with room for this many more.
+    pub fn finish_and_reserve(&mut self, rows: usize) -> ArrayRef {
+        std::mem::replace(&mut self.builder, Builder::new(self.ty, rows)).finish()
+    }
+}
+
+/// Fits text to a type's length. Only an explicit cast may cut off anything but blanks.
+pub(crate) fn fit_text(text: Cow<str>, ty: Type, explicit: bool) -> Result<Cow<str>> {
+    let mut kept = &*text;
+    if let Type::Varchar(Some(limit)) | Type::Char(Some(limit)) = ty
+        && kept.len() > limit as usize
+        && let Some((end, _)) = kept.char_indices().nth(limit as usize)
+    {
+        if !explicit && kept[end..].bytes().any(|byte| byte != b' ') {
+            return fail!(STRING_DATA_RIGHT_TRUNCATION, "value too long for type {ty}({limit})");
+        }
+        kept = &kept[..end];
+    }
+    let length = if let Type::Char(_) = ty { kept.trim_end_matches(' ').len() } else { kept.len() };
+    Ok(match text {
+        Cow::Borrowed(text) => Cow::Borrowed(&text[..length]),
+        Cow::Owned(mut text) => {
+            text.truncate(length);
+            Cow::Owned(text)
+        }
+    })
+}

@@ -1,0 +1,234 @@
+//! PostgreSQL's text format, with `DateStyle` at `ISO`, `IntervalStyle` at `postgres` and `bytea_output` at `hex`.
+
+use std::num::IntErrorKind;
+
+use model::{Interval, Result, SqlError, SqlState, Type};
+
+use super::fit_text;
+use crate::cell::Cell;
+use crate::context::Clock;
+use crate::numeric::digits;
+use crate::time::calendar::{Civil, historical_year};
+use crate::time::zone::{Zone, spell_offset};
+use crate::time::{self, DAY, SECOND, parse_interval, parse_moment};
+
+#[cold]
+pub fn invalid_syntax(ty: Type, text: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, format!("invalid input syntax for type {ty}: \"{text}\""))
+}
+
+pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
+    Ok(match ty {
+        Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) => fit_text(text.into(), ty, false)?.into(),
+        Type::Bool => read_bool(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
+        Type::Int2 | Type::Int4 | Type::Int8 => read_integer(text, ty)?.into(),
+        Type::Float4 | Type::Float8 => read_float(text, ty)?.into(),
+        Type::Decimal { scale, .. } => digits::parse(text, Some(scale))?.into(),
+        Type::Numeric => digits::parse(text, None)?.into(),
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => {
+            match super::plain::read(text.as_bytes(), ty) {
+                Some(value) => value.into(),
+                None => parse_moment::parse(text, ty, clock)?.into(),
+            }
+        }
+        Type::Interval => parse_interval::parse(text)?.into(),
+        Type::Uuid => read_uuid(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
+        Type::Bytea => match text.strip_prefix("\\x") {
+            Some(hex) => read_hex(hex)?.into(),
+            None => read_escaped(text)?.into(),
+        },
+    })
+}
+
+/// Any prefix of a word will do, if it is not ambiguous.
+fn read_bool(text: &str) -> Option<bool> {
+    let word = text.trim_ascii().to_ascii_lowercase();
+    let begins = |words: [&str; 4]| words.iter().any(|full| full.starts_with(&word));
+    let (is_true, is_false) = (begins(["true", "yes", "on", "1"]), begins(["false", "no", "off", "0"]));
+    (is_true != is_false).then_some(is_true)
+}
+
+fn read_integer(text: &str, ty: Type) -> Result<i64> {
+    let parsed = match ty {
+        Type::Int2 => text.trim_ascii().parse::<i16>().map(i64::from),
+        Type::Int4 => text.trim_ascii().parse::<i32>().map(i64::from),
+        _ => text.trim_ascii().parse(),
+    };
+    parsed.or_else(|error| match error.kind() {
+        IntErrorKind::PosOverflow | IntErrorKind::NegOverflow => {
+            fail!(NUMERIC_VALUE_OUT_OF_RANGE, "value \"{text}\" is out of range for type {ty}")
+        }
+        _ => Err(invalid_syntax(ty, text)),
+    })
+}
+
+fn read_float(text: &str, ty: Type) -> Result<f64> {
+    let trimmed = text.trim_ascii();
+    let parsed = if ty == Type::Float4 { trimmed.parse::<f32>().map(f64::from) } else { trimmed.parse() };
+    let value = parsed.map_err(|_| invalid_syntax(ty, text))?;
+    let has_digits =
+        || trimmed.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
+    if (value == 0.0 || value.is_infinite()) && has_digits() {
+        return fail!(NUMERIC_VALUE_OUT_OF_RANGE, "\"{text}\" is out of range for type {ty}");
+    }
+    Ok(value)
+}
+
+/// Braces are optional, and a hyphen may follow any group of four digits.
+fn read_uuid(text: &str) -> Option<Vec<u8>> {
+    let bare = text.strip_prefix('{').and_then(|text| text.strip_suffix('}')).unwrap_or(text);
+    let is_grouped = bare.split('-').all(|group| !group.is_empty() && group.len() % 4 == 0);
+    let hex = bare.replace('-', "");
+    read_hex(&hex).ok().filter(|bytes| is_grouped && hex.len() == 32 && bytes.len() == 16)
+}
+
+pub fn read_hex(text: &str) -> Result<Vec<u8>> {
+    let digit = |c: char| match c.to_digit(16) {
+        Some(digit) => Ok(digit as u8),
+        None => fail!(INVALID_PARAMETER_VALUE, "invalid hexadecimal digit: \"{c}\""),
+    };
+    let (mut bytes, mut chars) = (Vec::with_capacity(text.len() / 2), text.chars());
+    while let Some(high) = chars.find(|c| !c.is_ascii_whitespace()) {
+        let high = digit(high)?;
+        let Some(low) = chars.next() else {
+            return fail!(INVALID_PARAMETER_VALUE, "invalid hexadecimal data: odd number of digits");
+        };
+        bytes.push(high << 4 | digit(low)?);
+    }
+    Ok(bytes)
+}
+
+pub fn read_escaped(text: &str) -> Result<Vec<u8>> {
+    let (mut bytes, mut rest) = (Vec::with_capacity(text.len()), text.as_bytes());
+    loop {
+        let (byte, length) = match *rest {
+            [] => return Ok(bytes),
+            [b'\\', b'\\', ..] => (b'\\', 2),
+            [b'\\', a @ b'0'..=b'3', b @ b'0'..=b'7', c @ b'0'..=b'7', ..] => ((a & 7) << 6 | (b & 7) << 3 | c & 7, 4),
+            [b'\\', ..] => return fail!(INVALID_TEXT_REPRESENTATION, "invalid input syntax for type bytea"),
+            [byte, ..] => (byte, 1),
+        };
+        bytes.push(byte);
+        rest = &rest[length..];
+    }
+}
+
+pub fn to_string(cell: &Cell, ty: Type, zone: &Zone) -> String {
+    let mut out = Vec::new();
+    write(cell, ty, zone, &mut out);
+    String::from_utf8(out).expect("values are spelled in UTF-8")
+}
+
+pub fn write(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
+    match (cell, ty) {
+        (Cell::Null, _) => {}
+        (&Cell::Bool(value), _) => out.push(if value { b't' } else { b'f' }),
+        (&Cell::Int(time), Type::Time) => write_clock(time.unsigned_abs(), out),
+        (&Cell::Int(value), Type::Date | Type::Timestamp | Type::TimestampTz) => write_moment(value, ty, zone, out),
+        (&Cell::Int(value), _) => out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes()),
+        (&Cell::Float(value), _) => write_float(value, ty, out),
+        (&Cell::Numeric(value), _) => digits::write(value, out),
+        (&Cell::Interval(value), _) => write_interval(value, out),
+        (Cell::Text(text), _) => {
+            out.extend_from_slice(text.as_bytes());
+            if let Type::Char(Some(length)) = ty {
+                out.resize(out.len() + (length as usize).saturating_sub(text.chars().count()), b' ');
+            }
+        }
+        (Cell::Bytes(bytes), Type::Uuid) => {
+            for (position, byte) in bytes.iter().enumerate() {
+                out.extend(matches!(position, 4 | 6 | 8 | 10).then_some(b'-'));
+                write_hex(&[*byte], out);
+            }
+        }
+        (Cell::Bytes(bytes), _) => {
+            out.extend_from_slice(b"\\x");
+            write_hex(bytes, out);
+        }
+    }
+}
+
+pub fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {
+    let digit = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
+    out.extend(bytes.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]));
+}
+
+/// The fewest digits that read back as the same float.
+fn write_float(value: f64, ty: Type, out: &mut Vec<u8>) {
+    if !value.is_finite() {
+        let word = if value.is_nan() { "NaN" } else { "Infinity" };
+        out.extend((value < 0.0).then_some(b'-'));
+        return out.extend_from_slice(word.as_bytes());
+    }
+    let is_real = ty == Type::Float4;
+    let scientific = if is_real { format!("{:e}", value as f32) } else { format!("{value:e}") };
+    let (mantissa, exponent) = scientific.split_once('e').expect("the format has an exponent");
+    let exponent: i32 = exponent.parse().expect("an exponent is an integer");
+    let spelled = match exponent {
+        -4..6 if is_real => (value as f32).to_string(),
+        -4..15 if !is_real => value.to_string(),
+        _ => format!("{mantissa}e{exponent:+03}"),
+    };
+    out.extend_from_slice(spelled.as_bytes());
+}
+
+fn write_padded(value: u64, width: usize, out: &mut Vec<u8>) {
+    let mut buffer = itoa::Buffer::new();
+    let digits = buffer.format(value);
+    out.resize(out.len() + width.saturating_sub(digits.len()), b'0');
+    out.extend_from_slice(digits.as_bytes());
+}
+
+fn write_clock(micros: u64, out: &mut Vec<u8>) {
+    let (seconds, fraction) = (micros / SECOND as u64, micros % SECOND as u64);
+    write_padded(seconds / 3600, 2, out);
+    for field in [seconds / 60 % 60, seconds % 60] {
+        out.extend_from_slice(&[b':', b'0' + (field / 10) as u8, b'0' + (field % 10) as u8]);
+    }
+    if fraction > 0 {
+        out.push(b'.');
+        write_padded(fraction, 6, out);
+        while out.pop_if(|digit| *digit == b'0').is_some() {}
+    }
+}
+
+fn write_moment(value: i64, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
+    if !if ty == Type::Date { time::is_finite_date(value) } else { time::is_finite(value) } {
+        return out.extend_from_slice(if value < 0 { b"-infinity" } else { b"infinity" });
+    }
+    let offset = (ty == Type::TimestampTz).then(|| zone.offset_at(value));
+    let local = value + offset.unwrap_or(0);
+    let date = Civil::of(if ty == Type::Date { value } else { local.div_euclid(DAY) });
+    write_padded(historical_year(date.year).unsigned_abs(), 4, out);
+    for field in [date.month, date.day] {
+        out.extend_from_slice(&[b'-', b'0' + (field / 10) as u8, b'0' + (field % 10) as u8]);
+    }
+    if ty != Type::Date {
+        out.push(b' ');
+        write_clock(local.rem_euclid(DAY) as u64, out);
+    }
+    if let Some(offset) = offset {
+        out.extend_from_slice(spell_offset(offset).as_bytes());
+    }
+    if date.year <= 0 {
+        out.extend_from_slice(b" BC");
+    }
+}
+
+/// A positive field shows its sign only after a negative one.
+fn write_interval(interval: Interval, out: &mut Vec<u8>) {
+    let mut previous = 0;
+    for (count, unit) in [(interval.months / 12, "year"), (interval.months % 12, "mon"), (interval.days, "day")] {
+        if count != 0 {
+            let space = if previous == 0 { "" } else { " " };
+            let (sign, plural) = (if previous < 0 && count > 0 { "+" } else { "" }, if count == 1 { "" } else { "s" });
+            out.extend_from_slice(format!("{space}{sign}{count} {unit}{plural}").as_bytes());
+            previous = count;
+        }
+    }
+    if interval.micros != 0 || previous == 0 {
+        out.extend((previous != 0).then_some(b' '));
+        out.extend(if interval.micros < 0 { Some(b'-') } else { (previous < 0).then_some(b'+') });
+        write_clock(interval.micros.unsigned_abs(), out);
+    }
+}

@@ -1,0 +1,67 @@
+//! Dates, times, zones and intervals, as PostgreSQL reckons and reads them.
+//!
+//! A date counts days and a timestamp counts microseconds, both from 1970. The least and greatest integers stand for
+//! `-infinity` and `infinity`, so they sort without help; every other value is within the ranges below.
+
+pub mod calendar;
+pub mod interval;
+pub mod parse_interval;
+pub mod parse_moment;
+pub mod unit;
+pub mod zone;
+
+use std::ops::Range;
+
+use model::{Interval, Result, SqlError, SqlState};
+
+pub const MILLISECOND: i64 = 1000;
+pub const SECOND: i64 = 1_000_000;
+pub const MINUTE: i64 = 60 * SECOND;
+pub const HOUR: i64 = 60 * MINUTE;
+pub const DAY: i64 = Interval::MICROS_PER_DAY;
+
+/// The Julian day number of 1970-01-01. PostgreSQL's calendar starts on Julian day 0.
+pub const JULIAN_1970: i64 = 2_440_588;
+pub const DATES: Range<i64> = -JULIAN_1970..calendar::days_from_civil(5_874_898, 1, 1);
+pub const TIMESTAMPS: Range<i64> = DATES.start * DAY..calendar::days_from_civil(294_247, 1, 1) * DAY;
+pub const DATE_INFINITY: i64 = i32::MAX as i64;
+pub const DATE_MINUS_INFINITY: i64 = i32::MIN as i64;
+
+pub fn is_finite(timestamp: i64) -> bool {
+    timestamp != i64::MIN && timestamp != i64::MAX
+}
+
+pub fn is_finite_date(date: i64) -> bool {
+    date != DATE_MINUS_INFINITY && date != DATE_INFINITY
+}
+
+#[cold]
+pub fn out_of_range(what: &str) -> SqlError {
+    SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, format!("{what} out of range"))
+}
+
+pub fn checked_date(days: i64) -> Result<i64> {
+    if DATES.contains(&days) { Ok(days) } else { Err(out_of_range("date")) }
+}
+
+/// The timestamp that is `micros` after the start of a day.
+pub fn timestamp_at(days: i64, micros: i64) -> Result<i64> {
+    let timestamp = days.checked_mul(DAY).and_then(|midnight| midnight.checked_add(micros));
+    timestamp.filter(|timestamp| TIMESTAMPS.contains(timestamp)).ok_or_else(|| out_of_range("timestamp"))
+}
+
+pub fn date_to_timestamp(date: i64) -> Result<i64> {
+    match date {
+        DATE_INFINITY => Ok(i64::MAX),
+        DATE_MINUS_INFINITY => Ok(i64::MIN),
+        _ => timestamp_at(date, 0),
+    }
+}
+
+pub fn timestamp_to_date(timestamp: i64) -> i64 {
+    match timestamp {
+        i64::MAX => DATE_INFINITY,
+        i64::MIN => DATE_MINUS_INFINITY,
+        _ => timestamp.div_euclid(DAY),
+    }
+}

@@ -1,0 +1,161 @@
+//! Which casts are allowed where, and the type on which several expressions meet.
+
+use model::{Layout, Result, SqlError, SqlState, Type, Value};
+
+use super::scale::{self, digits, fixed_scale};
+use crate::Expr;
+use crate::cell::Cell;
+use crate::context::Clock;
+use crate::functions::cast;
+use crate::time::parse_moment::mentions_present;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Coercion {
+    Implicit,
+    Assignment,
+    Explicit,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Category {
+    Number,
+    String,
+    Moment,
+    Other(Type),
+}
+
+/// A type's category, and its rank there. A value converts implicitly to any higher rank.
+pub(super) fn classify(ty: Type) -> (Category, u8) {
+    match ty {
+        Type::Int2 => (Category::Number, 0),
+        Type::Int4 => (Category::Number, 1),
+        Type::Int8 => (Category::Number, 2),
+        Type::Decimal { .. } | Type::Numeric => (Category::Number, 3),
+        Type::Float4 => (Category::Number, 4),
+        Type::Float8 => (Category::Number, 5),
+        Type::Text | Type::Varchar(_) | Type::Char(_) => (Category::String, 0),
+        Type::Date => (Category::Moment, 0),
+        Type::Timestamp => (Category::Moment, 1),
+        Type::TimestampTz => (Category::Moment, 2),
+        other => (Category::Other(other), 0),
+    }
+}
+
+/// The weakest kind of place in which the cast is allowed.
+pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
+    let ((from_category, from_rank), (to_category, to_rank)) = (classify(from), classify(to));
+    match (from, to) {
+        (Type::Unknown, _) | (Type::Time, Type::Interval) => Some(Coercion::Implicit),
+        _ if from_category == to_category && from_rank <= to_rank => Some(Coercion::Implicit),
+        _ if from_category == to_category || to_category == Category::String => Some(Coercion::Assignment),
+        (Type::Timestamp | Type::TimestampTz | Type::Interval, Type::Time) => Some(Coercion::Assignment),
+        (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4) => Some(Coercion::Explicit),
+        _ => (from_category == Category::String).then_some(Coercion::Explicit),
+    }
+}
+
+/// Whether every value survives the cast, which therefore cannot fail and keeps equality and order.
+pub fn is_lossless_cast(from: Type, to: Type) -> bool {
+    match (from, to) {
+        _ if from == to => true,
+        _ if to.is_integer() && from.is_integer() => classify(from).1 <= classify(to).1,
+        (_, Type::Decimal { .. }) => digits(from).zip(digits(to)).is_some_and(|(a, b)| a.0 <= b.0 && a.1 <= b.1),
+        (_, Type::Numeric) => from.is_exact_number(),
+        (Type::Int2 | Type::Int4 | Type::Float4, Type::Float8) => true,
+        (_, Type::Text | Type::Varchar(None)) => from.layout() == Layout::Text,
+        (Type::Char(_), Type::Char(None)) => true,
+        (Type::Varchar(Some(a)) | Type::Char(Some(a)), Type::Varchar(Some(b))) => a <= b,
+        _ => false,
+    }
+}
+
+/// Converts to a type, if PostgreSQL allows it in this kind of place. An `Unknown` literal or parameter takes the type.
+pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
+    let from = expr.ty();
+    if from == to {
+        return Ok(expr);
+    }
+    if required(from, to).is_none_or(|required| required > coercion) {
+        let state = if coercion == Coercion::Explicit { SqlState::CANNOT_COERCE } else { SqlState::DATATYPE_MISMATCH };
+        return Err(SqlError::new(state, format!("cannot cast type {from} to {to}")));
+    }
+    let explicit = coercion == Coercion::Explicit;
+    let input = match expr {
+        Expr::Parameter(number, Type::Unknown) => return Ok(Expr::Parameter(number, to)),
+        Expr::Literal(Value::Null, _) => return Ok(Expr::null(to)),
+        Expr::Literal(ref value, _) if !depends_on_session(value, from, to) => {
+            let converted = cast::convert(Cell::of(value, from), from, to, explicit, &Clock::default());
+            match converted.and_then(|cell| cell.into_value(to)) {
+                Ok(value) => return Ok(Expr::Literal(value, to)),
+                Err(error) if from == Type::Unknown => return Err(error),
+                // It may lie in a branch that is never taken.
+                Err(_) => expr,
+            }
+        }
+        // A number that was too long for a numeric: see `number_literal`.
+        Expr::Cast { input, to: Type::Numeric, .. } if input.ty() == Type::Unknown && classify(to).1 >= 3 => {
+            return coerce(*input, to, coercion);
+        }
+        _ if from == Type::Numeric && classify(to).0 == Category::Number => scale::unseen(expr),
+        _ => expr,
+    };
+    Ok(if input.ty() == to { input } else { Expr::Cast { input: Box::new(input), to, explicit } })
+}
+
+fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {
+    let is_moment = matches!(to, Type::Date | Type::Time | Type::Timestamp);
+    from == Type::TimestampTz
+        || to == Type::TimestampTz
+        || is_moment && matches!(value, Value::Text(text) if mentions_present(text))
+}
+
+/// The type without its length, precision or scale.
+pub(super) fn unconstrained(ty: Type) -> Type {
+    match ty {
+        Type::Decimal { .. } => Type::Numeric,
+        Type::Varchar(_) => Type::Varchar(None),
+        Type::Char(_) => Type::Char(None),
+        other => other,
+    }
+}
+
+pub(super) fn meet(a: Type, b: Type) -> Option<Type> {
+    let ((category, a_rank), (b_category, b_rank)) = (classify(a), classify(b));
+    let higher = if b_rank > a_rank { b } else { a };
+    match (digits(a), digits(b)) {
+        _ if a == b => Some(a),
+        _ if category != b_category => None,
+        (Some(a), Some(b)) if a.1 == b.1 && !higher.is_integer() => scale::decimal(a.0.max(b.0), a.1),
+        _ => Some(unconstrained(higher)),
+    }
+}
+
+fn meet_all(construct: &str, types: impl IntoIterator<Item = Type>) -> Result<Type> {
+    let mut known = types.into_iter().filter(|&ty| ty != Type::Unknown);
+    let first = known.next().unwrap_or(Type::Text);
+    known.try_fold(first, |a, b| {
+        meet(a, b).map_or_else(|| fail!(DATATYPE_MISMATCH, "{construct} types {a} and {b} cannot be matched"), Ok)
+    })
+}
+
+/// The type that CASE, COALESCE, UNION, VALUES and the like (`construct`, for messages) give these inputs.
+///
+/// An `Unknown` might be text of any length or a number of any scale. [`unify`] can see which, and so does better.
+pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
+    let ty = meet_all(construct, types.iter().copied())?;
+    Ok(if types.contains(&Type::Unknown) { unconstrained(ty) } else { ty })
+}
+
+/// Coerces the inputs of CASE, COALESCE and the like to their common type.
+pub fn unify(construct: &str, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
+    let open = unconstrained(meet_all(construct, exprs.iter().map(Expr::ty))?);
+    let is_null = |expr: &Expr| matches!(expr, Expr::Literal(Value::Null, _));
+    let settle = |expr: Expr| {
+        Ok(fixed_scale(if expr.ty() == Type::Unknown { coerce(expr, open, Coercion::Implicit)? } else { expr }))
+    };
+    let exprs = exprs.into_iter().map(settle).collect::<Result<Vec<_>>>()?;
+    // A NULL has no length or scale to be kept, though its type counts.
+    let narrowest = meet_all(construct, exprs.iter().filter(|expr| !is_null(expr)).map(Expr::ty))?;
+    let ty = if unconstrained(narrowest) == open { narrowest } else { open };
+    exprs.into_iter().map(|expr| coerce(expr, ty, Coercion::Implicit)).collect()
+}

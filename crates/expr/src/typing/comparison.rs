@@ -1,0 +1,129 @@
+//! Gives the sides of a comparison one type.
+//!
+//! Scans skip data by conditions of the form `column op literal`. So where the common type would put a cast on the
+//! column, the literal is restated in the column's own type instead, whenever that selects exactly the same rows.
+
+use model::{Result, Type, Value};
+
+use super::coercion::{Category, classify, meet, unconstrained};
+use super::overload::no_such_operator;
+use super::scale::{self, covering};
+use super::{Coercion, coerce, is_lossless_cast};
+use crate::cell::Cell;
+use crate::functions::cast::fixed_scale_of;
+use crate::numeric::{self, Rounding};
+use crate::time::{self, DAY};
+use crate::{CompareOp, Expr};
+
+/// Coerces both sides to one type, in which they compare exactly as PostgreSQL's operator would.
+pub fn compare(op: CompareOp, left: Expr, right: Expr) -> Result<Expr> {
+    let [left, right] = alike(op, vec![left, right])?.try_into().expect("two went in");
+    Ok(bare_operand(Expr::Compare(op, Box::new(left), Box::new(right)), None))
+}
+
+/// `sought IN (items)`.
+pub fn in_list(sought: Expr, mut items: Vec<Expr>) -> Result<Expr> {
+    items.insert(0, sought);
+    let mut items = alike(CompareOp::Eq, items)?;
+    Ok(bare_operand(Expr::InList(Box::new(items.remove(0)), items), None))
+}
+
+fn comparison_type(a: Type, b: Type) -> Option<Type> {
+    use Type::*;
+    match (a, b) {
+        _ if a == b => Some(a),
+        (Unknown, known) | (known, Unknown) => Some(unconstrained(known)),
+        (Char(_), Char(_) | Varchar(_)) | (Varchar(_), Char(_)) => Some(Char(None)),
+        (Time, Interval) | (Interval, Time) => Some(Interval),
+        _ => match meet(a, b)? {
+            Float4 => Some(Float8),
+            Numeric => covering([a, b]).or(Some(Numeric)),
+            ty if classify(ty).0 == Category::String => Some(Text),
+            ty => Some(ty),
+        },
+    }
+}
+
+pub(super) fn alike(op: CompareOp, operands: Vec<Expr>) -> Result<Vec<Expr>> {
+    let shared_type = |operands: &[Expr]| {
+        operands.iter().map(Expr::ty).try_fold(operands[0].ty(), |a, b| {
+            comparison_type(a, b).ok_or_else(|| no_such_operator(op.symbol(), &[a, b]))
+        })
+    };
+    let open = match unconstrained(shared_type(&operands)?) {
+        Type::Unknown => Type::Text,
+        ty => ty,
+    };
+    let settle = |operand: Expr| {
+        Ok(scale::unseen(if operand.ty() == Type::Unknown {
+            coerce(operand, open, Coercion::Implicit)?
+        } else {
+            operand
+        }))
+    };
+    let operands = operands.into_iter().map(settle).collect::<Result<Vec<_>>>()?;
+    let ty = shared_type(&operands)?;
+    let convert = |operand: Expr| match classify(ty).0 == Category::String && is_lossless_cast(operand.ty(), ty) {
+        true => Ok(operand),
+        false => coerce(operand, ty, Coercion::Implicit),
+    };
+    operands.into_iter().map(convert).collect()
+}
+
+/// Puts a comparison's literal on the right, and takes the casts off its left where it can.
+///
+/// `zone_offset` is that of the session, if it is known and never changes.
+pub(crate) fn bare_operand(expr: Expr, zone_offset: Option<i64>) -> Expr {
+    match expr {
+        Expr::Compare(op, left, right)
+            if matches!(*left, Expr::Literal(..)) && !matches!(*right, Expr::Literal(..)) =>
+        {
+            bare_operand(Expr::Compare(op.mirrored(), right, left), zone_offset)
+        }
+        Expr::Compare(op, ref left, ref right) => {
+            let Expr::Cast { input, .. } = &**left else { return expr };
+            let Some((floor, is_exact)) = floor_in(input.ty(), right, zone_offset) else { return expr };
+            let op = match op {
+                _ if is_exact => op,
+                CompareOp::Lt | CompareOp::LtEq => CompareOp::LtEq,
+                CompareOp::Gt | CompareOp::GtEq => CompareOp::Gt,
+                _ => return expr,
+            };
+            bare_operand(Expr::Compare(op, input.clone(), Box::new(floor)), zone_offset)
+        }
+        Expr::InList(ref sought, ref items) => {
+            let Expr::Cast { input, .. } = &**sought else { return expr };
+            let exactly =
+                |item| floor_in(input.ty(), item, zone_offset).and_then(|(floor, is_exact)| is_exact.then_some(floor));
+            match items.iter().map(exactly).collect() {
+                Some(items) => bare_operand(Expr::InList(input.clone(), items), zone_offset),
+                None => expr,
+            }
+        }
+        _ => expr,
+    }
+}
+
+/// The greatest value of the type that is not above a literal, and whether the two are equal.
+///
+/// There is an answer only if the cast from the type to the literal's keeps all values distinct and in order.
+fn floor_in(ty: Type, literal: &Expr, zone_offset: Option<i64>) -> Option<(Expr, bool)> {
+    let Expr::Literal(value, literal_type) = literal else { return None };
+    let (floor, is_exact) = match (Cell::of(value, *literal_type), ty, *literal_type) {
+        (Cell::Int(at), Type::Date | Type::Timestamp, Type::Timestamp | Type::TimestampTz) if time::is_finite(at) => {
+            let local = at + if *literal_type == Type::TimestampTz { zone_offset? } else { 0 };
+            let unit = if ty == Type::Date { DAY } else { 1 };
+            (Value::Int(local.div_euclid(unit).into()), local % unit == 0)
+        }
+        _ if !is_lossless_cast(ty, *literal_type) => return None,
+        (Cell::Text(_), ..) if !matches!(ty, Type::Char(_)) => (value.clone(), true),
+        (Cell::Int(value), ..) if ty.is_integer() => (Cell::Int(value).into_value(ty).ok()?, true),
+        (Cell::Numeric(value), ..) => {
+            let floor = numeric::round(value, fixed_scale_of(ty)?.into(), Rounding::Down).ok()?;
+            let cell = if ty.is_integer() { Cell::Int(floor.mantissa.try_into().ok()?) } else { floor.into() };
+            (cell.into_value(ty).ok()?, numeric::compare(floor, value).is_eq())
+        }
+        _ => return None,
+    };
+    Some((Expr::Literal(floor, ty), is_exact))
+}

@@ -1,0 +1,15 @@
+//! Builds well-typed expressions, by the rules of chapter 10 of PostgreSQL's manual, "Type Conversion".
+//!
+//! The one departure is that `numeric` is two types here. `Decimal` is used wherever PostgreSQL would show all rows
+//! with the same number of places, and `Numeric` elsewhere; `scale` decides which.
+
+mod coercion;
+mod comparison;
+mod overload;
+mod scale;
+
+pub use coercion::{Coercion, coerce, common_type, is_lossless_cast, unify};
+pub(crate) use comparison::bare_operand;
+pub use comparison::{compare, in_list};
+pub use overload::call;
+pub use scale::{fixed_scale, number_literal};

@@ -1,0 +1,142 @@
+//! Chooses among the overloads of a function or operator.
+
+use model::{Layout, Result, SqlError, SqlState, Type};
+
+use super::coercion::{Category, classify, required};
+use super::{Coercion, coerce, comparison, fixed_scale, scale, unify};
+use crate::functions::{ANY, Overload, family, overloads};
+use crate::{CompareOp, Expr};
+
+/// Picks an overload and coerces the arguments to it. Operators go by their symbols (`+`, `||`, `~~`, `~*`), unary
+/// with one argument. SQL's special syntax goes by PostgreSQL's function names (`extract`, `substring`, `btrim`,
+/// `timezone`, `like_escape`). `nullif`, `greatest`, `least`, `now` and `current_date` are functions too.
+pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
+    let args = match (name, &args[..]) {
+        ("nullif", [_, _]) => return null_if(args),
+        ("greatest" | "least", _) => unify(&name.to_ascii_uppercase(), args)?,
+        ("||", [a, b]) if is_text_with_other(a.ty(), b.ty()) || is_text_with_other(b.ty(), a.ty()) => {
+            args.into_iter().map(|arg| coerce(arg, Type::Text, Coercion::Assignment)).collect::<Result<_>>()?
+        }
+        _ => args,
+    };
+    let overload = choose(name, &args.iter().map(Expr::ty).collect::<Vec<_>>())?;
+    let mut args: Vec<Expr> =
+        (0..).zip(args).map(|(i, arg)| pass(arg, overload.parameter(i))).collect::<Result<_>>()?;
+    if matches!(name, "+" | "-") && args.len() == 2 {
+        let others = [args[1].ty(), args[0].ty()];
+        args = args.into_iter().zip(others).map(|(term, other)| scale::beside(term, other)).collect();
+    }
+    Ok(Expr::Call { name: name.to_owned(), ty: overload.result_type(&args), args })
+}
+
+fn is_text_with_other(text: Type, other: Type) -> bool {
+    text.layout() == Layout::Text && (text, other) != (Type::Unknown, Type::Bytea)
+}
+
+/// The arguments are compared in one type, but the result keeps the scale or width of the first.
+fn null_if(args: Vec<Expr>) -> Result<Expr> {
+    let (first, second) = (args[0].ty(), args[1].ty());
+    // Comparing may hide the scales of a `Numeric`, which the result must still show.
+    let args = if first == Type::Numeric { unify("NULLIF", args)? } else { comparison::alike(CompareOp::Eq, args)? };
+    let shared = args[0].ty();
+    let ty = match first {
+        Type::Float4 | Type::Date | Type::Timestamp => first,
+        _ if first.is_integer() && (second.is_integer() || second == Type::Unknown) => first,
+        _ if shared.is_exact_number() => scale::covering([first]).unwrap_or(shared),
+        Type::Varchar(_) => Type::Text,
+        _ => shared,
+    };
+    coerce(Expr::Call { name: "nullif".to_owned(), args, ty: shared }, ty, Coercion::Explicit)
+}
+
+fn pass(arg: Expr, parameter: Type) -> Result<Expr> {
+    match (arg.ty(), parameter) {
+        (Type::Unknown, ANY) => coerce(arg, Type::Text, Coercion::Implicit),
+        (_, ANY) => Ok(arg),
+        (Type::Unknown, Type::Numeric) => coerce(arg, parameter, Coercion::Implicit).map(fixed_scale),
+        (_, Type::Numeric) => Ok(fixed_scale(scale::as_decimal(arg))),
+        (ty, _) if family(ty) == parameter => Ok(arg),
+        _ => coerce(arg, parameter, Coercion::Implicit),
+    }
+}
+
+fn is_operator(name: &str) -> bool {
+    !name.starts_with(|c: char| c.is_alphanumeric() || c == '_')
+}
+
+fn is_preferred(ty: Type) -> bool {
+    matches!(ty, Type::Float8 | Type::Text | Type::TimestampTz | Type::Interval | Type::Bool)
+}
+
+/// Keeps the candidates that satisfy the test at the most positions.
+fn keep_best(candidates: &mut Vec<&Overload>, types: &[Type], test: impl Fn(Type, Type) -> bool) {
+    let score = |overload: &Overload| (0..).zip(types).filter(|&(i, &ty)| test(ty, overload.parameter(i))).count();
+    let best = candidates.iter().map(|overload| score(overload)).max();
+    candidates.retain(|overload| Some(score(overload)) == best);
+}
+
+fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
+    let converts = |ty, parameter| parameter == ANY || required(ty, parameter) == Some(Coercion::Implicit);
+    let all = |overload: &Overload, test: &dyn Fn(Type, Type) -> bool| {
+        (0..).zip(types).all(|(i, &ty)| test(ty, overload.parameter(i)))
+    };
+    let mut candidates = overloads(name).to_vec();
+    candidates.retain(|overload| overload.takes(types.len()) && all(overload, &converts));
+
+    // An operator first takes an unknown operand to be of the other's type.
+    let known: Vec<Type> = types.iter().map(|&ty| family(ty)).filter(|&ty| ty != Type::Unknown).collect();
+    if let (true, [_, _], [known]) = (is_operator(name), types, &known[..])
+        && let Some(overload) = candidates.iter().find(|overload| all(overload, &|_, parameter| parameter == *known))
+    {
+        return Ok(overload);
+    }
+    keep_best(&mut candidates, types, |ty, parameter| ty != Type::Unknown && family(ty) == parameter);
+    keep_best(&mut candidates, types, |ty, parameter| {
+        ty != Type::Unknown
+            && (family(ty) == parameter || is_preferred(parameter) && classify(ty).0 == classify(parameter).0)
+    });
+
+    // An unknown is taken for a string if it may be; or else for the preferred type of the one category on offer.
+    for position in (0..types.len()).filter(|&position| types[position] == Type::Unknown) {
+        let offered: Vec<Type> = candidates.iter().map(|overload| overload.parameter(position)).collect();
+        let is_one_category = offered.iter().all(|&ty| classify(ty).0 == classify(offered[0]).0);
+        let wanted =
+            offered.iter().find(|&&ty| classify(ty).0 == Category::String || is_one_category && is_preferred(ty));
+        candidates.retain(|overload| wanted.is_none_or(|&wanted| overload.parameter(position) == wanted));
+    }
+    if candidates.len() > 1 && !known.is_empty() && known.iter().all(|&ty| ty == known[0]) {
+        let alike = candidates.iter().filter(|overload| all(overload, &|_, parameter| converts(known[0], parameter)));
+        if let [overload] = alike.collect::<Vec<_>>()[..] {
+            return Ok(overload);
+        }
+    }
+    match candidates[..] {
+        [overload] => Ok(overload),
+        [] if is_operator(name) => Err(no_such_operator(name, types)),
+        [] => Err(SqlError::new(
+            SqlState::UNDEFINED_FUNCTION,
+            format!("function {} does not exist", signature(name, types)),
+        )
+        .hint("No function matches the given name and argument types. You might need to add explicit type casts.")),
+        _ => {
+            let message = match is_operator(name) {
+                true => format!("operator is not unique: {}", signature(name, types)),
+                false => format!("function {} is not unique", signature(name, types)),
+            };
+            Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, message).hint("You might need to add explicit type casts."))
+        }
+    }
+}
+
+fn signature(name: &str, types: &[Type]) -> String {
+    match types {
+        [operand] if is_operator(name) => format!("{name} {operand}"),
+        [left, right] if is_operator(name) => format!("{left} {name} {right}"),
+        _ => format!("{name}({})", types.iter().map(Type::to_string).collect::<Vec<_>>().join(", ")),
+    }
+}
+
+pub(super) fn no_such_operator(symbol: &str, types: &[Type]) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("operator does not exist: {}", signature(symbol, types)))
+        .hint("No operator matches the given name and argument types. You might need to add explicit type casts.")
+}
