@@ -39,6 +39,27 @@ impl Logical {
         self.exprs().into_iter().any(Expr::is_volatile) || self.inputs().into_iter().any(Logical::is_volatile)
     }
 
+    /// Whether its shape alone shows that it outputs one row or none.
+    pub fn has_at_most_one_row(&self) -> bool {
+        use Logical::*;
+        match self {
+            Values { rows, .. } => rows.len() <= 1,
+            Aggregate { keys, input, .. } => keys.is_empty() || input.has_at_most_one_row(),
+            Limit { limit, input, .. } => limit.is_some_and(|limit| limit <= 1) || input.has_at_most_one_row(),
+            Join { kind: JoinKind::Full, .. } => false,
+            Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } => {
+                left.has_at_most_one_row() && right.has_at_most_one_row()
+            }
+            Join { left: input, .. }
+            | With { body: input, .. }
+            | Filter { input, .. }
+            | Project { input, .. }
+            | Window { input, .. }
+            | Sort { input, .. } => input.has_at_most_one_row(),
+            _ => false,
+        }
+    }
+
     /// The columns that the plan uses and does not make: its references to enclosing queries.
     pub fn free_columns(&self) -> Vec<Column> {
         let (mut used, mut made) = (BTreeMap::new(), HashSet::new());

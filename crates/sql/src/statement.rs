@@ -69,6 +69,20 @@ pub enum Statement {
     Deallocate(Option<String>),
 }
 
+impl Statement {
+    /// The plan that it runs or explains, if any.
+    pub fn query(&self) -> Option<&Query> {
+        match self {
+            Statement::Query(query) | Statement::CopyOut { query, .. } | Statement::Declare { query, .. } => {
+                Some(query)
+            }
+            Statement::Write(write) => Some(&write.query),
+            Statement::Explain { statement, .. } => statement.query(),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Write {
     pub verb: WriteVerb,

@@ -1,0 +1,267 @@
+//! The state of binding one statement, and the limits that keep a hostile one from exhausting the process.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use expr::{Coercion, ColumnId, Expr};
+use model::catalog::{Catalog, CatalogChange, Table, View};
+use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
+use plan::Columns;
+use plan::logical::Logical;
+use sqlparser::ast;
+
+use crate::query::Cte;
+use crate::relation::Usage;
+use crate::scalar::Deferred;
+use crate::scope::{Clause, Level};
+use crate::syntax::{Command, Name, Parsed, too_complex};
+use crate::{Environment, Statement};
+
+/// The planner and the executor recurse over expressions and plans, so neither may be deeper than this.
+const MAX_DEPTH: usize = 1000;
+/// Views and BETWEEN can each double a statement with a few more words. These bound what it may grow to.
+const MAX_JOINS: usize = 5000;
+const MAX_COLUMNS: usize = 1_000_000;
+const MAX_COPIED_NODES: usize = 2_000_000;
+
+#[derive(Clone, Copy)]
+pub enum Parameters<'a> {
+    /// Only describing. Types that are `Unknown`, or beyond the end, are inferred; any still unknown become text.
+    Types(&'a [Type]),
+    Values(&'a [(Value, Type)]),
+}
+
+pub struct Bound {
+    pub statement: Statement,
+    pub parameter_types: Vec<Type>,
+    /// The session takes these, then takes its snapshot, and binds again if the catalog moved meanwhile.
+    pub locks: Vec<(ObjectId, LockMode)>,
+    /// Such as `table "t" does not exist, skipping`.
+    pub notices: Vec<SqlError>,
+}
+
+pub fn bind(parsed: &Parsed, environment: &dyn Environment, parameters: Parameters) -> Result<Bound> {
+    let bound = Binder::new(environment, parameters).bind(parsed.command())?;
+    match parameters {
+        // Each use of a parameter inferred its type alone. Now they must all agree.
+        Parameters::Types(given) if given != bound.parameter_types => {
+            Binder::new(environment, Parameters::Types(&bound.parameter_types)).bind(parsed.command())
+        }
+        _ => Ok(bound),
+    }
+}
+
+pub(crate) struct Binder<'a> {
+    pub environment: &'a dyn Environment,
+    /// The environment's, after `changes`.
+    pub catalog: Catalog,
+    pub changes: Vec<CatalogChange>,
+    pub columns: Columns,
+    /// The queries that are being bound, outermost first.
+    pub levels: Vec<Level>,
+    /// The level at which each column reference so far was found.
+    pub referenced_levels: Vec<usize>,
+    /// Those in scope, outermost first.
+    pub ctes: Vec<Cte>,
+    pub deferred: HashMap<ColumnId, Deferred>,
+    /// The views that are being expanded, outermost first.
+    pub views: Vec<Arc<View>>,
+    pub usage: Usage,
+    parameters: Parameters<'a>,
+    inferred_types: Vec<Type>,
+    locks: Vec<(ObjectId, LockMode)>,
+    notices: Vec<SqlError>,
+    depth: usize,
+    joins: usize,
+    copied_nodes: usize,
+}
+
+impl<'a> Binder<'a> {
+    fn new(environment: &'a dyn Environment, parameters: Parameters<'a>) -> Self {
+        Self {
+            environment,
+            catalog: environment.catalog().clone(),
+            changes: Vec::new(),
+            columns: Columns::default(),
+            levels: Vec::new(),
+            referenced_levels: Vec::new(),
+            ctes: Vec::new(),
+            deferred: HashMap::new(),
+            views: Vec::new(),
+            usage: Usage::default(),
+            parameters,
+            inferred_types: Vec::new(),
+            locks: Vec::new(),
+            notices: Vec::new(),
+            depth: 0,
+            joins: 0,
+            copied_nodes: 0,
+        }
+    }
+
+    /// A binder for text that the catalog keeps, which has no parameters and nothing of this statement in scope.
+    pub fn for_stored_text(&self) -> Binder<'a> {
+        Binder { catalog: self.catalog.clone(), ..Binder::new(self.environment, Parameters::Values(&[])) }
+    }
+
+    fn bind(mut self, command: &Command) -> Result<Bound> {
+        let statement = self.command(command)?;
+        if let Some(query) = statement.query() {
+            check_depth(&query.root, 0)?;
+            if self.is_describing() {
+                query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| self.infer_from(expr)));
+            }
+        }
+        let parameter_types = match self.parameters {
+            Parameters::Values(values) => values.iter().map(|(_, ty)| *ty).collect(),
+            Parameters::Types(given) => (0..given.len().max(self.inferred_types.len()))
+                .map(|n| given.get(n).into_iter().chain(self.inferred_types.get(n)).find(|ty| **ty != Type::Unknown))
+                .map(|ty| ty.copied().unwrap_or(Type::Text))
+                .collect(),
+        };
+        // One order for all statements, so that two of them alone cannot deadlock.
+        self.locks.sort();
+        self.locks.dedup();
+        Ok(Bound { statement, parameter_types, locks: self.locks, notices: self.notices })
+    }
+
+    fn command(&mut self, command: &Command) -> Result<Statement> {
+        Ok(match command {
+            Command::Query(query) => self.query_or_write(query)?,
+            Command::Session(statement) => Statement::clone(statement),
+            Command::Explain { command, analyze, costs } => {
+                let statement = Box::new(self.command(command)?);
+                statement.query().ok_or_else(|| SqlError::unsupported("EXPLAIN of a statement without a plan"))?;
+                if !analyze {
+                    self.locks.clear();
+                }
+                Statement::Explain { statement, analyze: *analyze, costs: *costs }
+            }
+            Command::Declare { cursor, query, hold } => {
+                let rows = self.query(query)?;
+                Statement::Declare { cursor: cursor.clone(), query: self.finish(rows)?, hold: *hold }
+            }
+            Command::Execute { name, arguments } => {
+                let argument = |argument| {
+                    let argument = self.standalone(Clause::Argument, argument)?;
+                    Ok((self.constant(&argument)?.unwrap_or(Value::Null), argument.ty()))
+                };
+                Statement::Execute {
+                    name: name.clone(),
+                    arguments: arguments.iter().map(argument).collect::<Result<_>>()?,
+                }
+            }
+            Command::Copy(copy) => self.copy(copy)?,
+            Command::Analyze(names) => Statement::Analyze(self.tables_or_all(names)?),
+            Command::Vacuum(names) => Statement::Vacuum(self.tables_or_all(names)?),
+            Command::Lock(names, mode) => {
+                for name in names {
+                    let table = self.table(name)?;
+                    self.locks.extend(mode.map(|mode| (table.id, mode)));
+                }
+                Statement::Lock
+            }
+            Command::CreateSchema { name, if_not_exists } => self.create_schema(name, *if_not_exists)?,
+            Command::CreateTable(create) => self.create_table(create)?,
+            Command::CreateView(create) => self.create_view(create)?,
+            Command::Alter { kind, name, if_exists, actions } => self.alter(*kind, name, *if_exists, actions)?,
+            Command::Drop { kind, names, if_exists, cascade } => {
+                self.drop_objects(*kind, names, *if_exists, *cascade)?
+            }
+            Command::Truncate(names) => self.truncate(names)?,
+        })
+    }
+
+    fn tables_or_all(&mut self, names: &[Name]) -> Result<Vec<Arc<Table>>> {
+        match names {
+            [] => Ok(self.catalog.tables().cloned().collect()),
+            _ => names.iter().map(|name| self.table(name)).collect(),
+        }
+    }
+
+    pub fn lock(&mut self, object: ObjectId, mode: LockMode) {
+        self.locks.push((object, mode));
+    }
+
+    pub fn notice(&mut self, state: SqlState, message: String) {
+        self.notices.push(SqlError::new(state, message));
+    }
+
+    pub fn is_describing(&self) -> bool {
+        matches!(self.parameters, Parameters::Types(_))
+    }
+
+    pub fn parameter(&mut self, spelling: &str) -> Result<Expr> {
+        let missing = || SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {spelling}"));
+        let number = spelling.strip_prefix('$').and_then(|digits| digits.parse::<u16>().ok());
+        let index = usize::from(number.and_then(|number| number.checked_sub(1)).ok_or_else(missing)?);
+        match self.parameters {
+            Parameters::Values(values) => {
+                values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty)).ok_or_else(missing)
+            }
+            Parameters::Types(types) => {
+                self.inferred_types.resize(self.inferred_types.len().max(index + 1), Type::Unknown);
+                Ok(Expr::Parameter(index as u16 + 1, types.get(index).copied().unwrap_or(Type::Unknown)))
+            }
+        }
+    }
+
+    /// Notes the types that parameters took. Text is what one takes for want of a context, so any other type wins.
+    fn infer_from(&mut self, expr: &Expr) {
+        expr.visit(&mut |part| {
+            if let Expr::Parameter(number, ty) = part
+                && let inferred @ (Type::Unknown | Type::Text) = &mut self.inferred_types[usize::from(*number) - 1]
+            {
+                *inferred = crate::type_name::unconstrained(*ty);
+            }
+        });
+    }
+
+    /// The value of an expression that is the same for every row. While describing, parameters have none.
+    pub fn constant(&mut self, expr: &Expr) -> Result<Option<Value>> {
+        self.infer_from(expr);
+        let mut varies = false;
+        expr.visit(&mut |part| varies |= matches!(part, Expr::Column(_) | Expr::Parameter(..)));
+        match expr {
+            Expr::Literal(value, _) => Ok(Some(value.clone())),
+            _ if !varies => expr::evaluate_constant(expr, self.environment.context()).map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    /// Binds an expression that cannot see the rows of the query around it, as a `bigint`.
+    pub fn count(&mut self, clause: Clause, count: &ast::Expr) -> Result<Expr> {
+        let count = self.standalone(clause, count)?;
+        crate::scalar::argument_of(clause.name(), count, Type::Int8, Coercion::Assignment)
+    }
+
+    /// Goes one level deeper into the statement.
+    pub fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        const RED_ZONE_BYTES: usize = 512 << 10;
+        if self.depth >= MAX_DEPTH || self.columns.count() > MAX_COLUMNS {
+            return Err(too_complex());
+        }
+        self.depth += 1;
+        let bound = stacker::maybe_grow(RED_ZONE_BYTES, 8 * RED_ZONE_BYTES, || bind(self));
+        self.depth -= 1;
+        bound
+    }
+
+    /// Counts a step that makes the plan deeper without the statement's being nested.
+    pub fn count_join(&mut self) -> Result<()> {
+        self.joins += 1;
+        if self.joins > MAX_JOINS { Err(too_complex()) } else { Ok(()) }
+    }
+
+    pub fn copy_of(&mut self, expr: &Expr) -> Result<Expr> {
+        expr.visit(&mut |_| self.copied_nodes += 1);
+        if self.copied_nodes > MAX_COPIED_NODES { Err(too_complex()) } else { Ok(expr.clone()) }
+    }
+}
+
+fn check_depth(plan: &Logical, depth: usize) -> Result<()> {
+    if depth > MAX_DEPTH {
+        return Err(too_complex());
+    }
+    plan.inputs().into_iter().try_for_each(|input| check_depth(input, depth + 1))
+}

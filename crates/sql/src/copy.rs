@@ -1,0 +1,151 @@
+//! COPY: in, it is an INSERT of the client's rows; out, it is a query.
+
+use itertools::Itertools;
+use model::{LockMode, Result, SqlError, SqlState};
+use plan::logical::{CopyIn, Logical};
+use plan::{CopyFormat, CopyOptions};
+
+use crate::binder::Binder;
+use crate::query::Rows;
+use crate::syntax::{Copy, CopyRows, OptionValue, syntax_error};
+use crate::write::{check_distinct_columns, column_positions};
+use crate::{Statement, WriteVerb};
+
+impl Binder<'_> {
+    pub fn copy(&mut self, copy: &Copy) -> Result<Statement> {
+        let rows = match &copy.rows {
+            CopyRows::IntoTable(table, columns) => return self.copy_in(table, columns, &copy.options),
+            CopyRows::OutOfQuery(query) => self.query(query)?,
+            CopyRows::OutOfTable(name, columns) => {
+                let positions = column_positions(&*self.table(name)?, columns)?;
+                let (plan, source) = self.read_relation(name, None)?;
+                Rows::new(plan, positions.into_iter().map(|position| source.fields[position].clone()).collect())
+            }
+        };
+        let names: Vec<_> = rows.outputs.iter().map(|(name, _)| name.clone()).collect();
+        Ok(Statement::CopyOut { options: options(&copy.options, &names, false)?, query: self.finish(rows)? })
+    }
+
+    fn copy_in(&mut self, name: &[String], names: &[String], given: &[(String, OptionValue)]) -> Result<Statement> {
+        let table = self.table(name)?;
+        self.lock(table.id, LockMode::Append);
+        let positions = column_positions(&table, names)?;
+        let stored = positions.iter().map(|position| &table.columns[*position]);
+        let columns: Vec<_> =
+            stored.map(|column| (self.columns.add(&column.name, column.ty), column.name.clone())).collect();
+        let options = options(given, &columns.iter().map(|(_, name)| name.clone()).collect_vec(), true)?;
+        let values = positions.into_iter().zip(columns.iter().map(|(column, _)| (*column).into())).collect();
+        let verb = WriteVerb::CopyIn { options: options.clone(), columns: columns.len() };
+        let rows = Logical::CopyIn(CopyIn { table_name: table.name.name.clone(), columns, options });
+        let (plan, _) = self.store_with_defaults(rows, &table, values)?;
+        let count = self.count_rows(plan);
+        self.finish_write(verb, table, count, false)
+    }
+}
+
+fn invalid(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+}
+
+fn not_available(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+}
+
+fn options(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> Result<CopyOptions> {
+    if !given.iter().map(|(name, _)| name).all_unique() {
+        return Err(syntax_error("conflicting or redundant options"));
+    }
+    let find = |wanted: &str| given.iter().find(|(name, _)| name == wanted).map(|(_, value)| value);
+    let format = match find("format").map(|value| text("format", value)).transpose()? {
+        None | Some("text") => CopyFormat::Text,
+        Some("csv") => CopyFormat::Csv,
+        Some("binary") => CopyFormat::Binary,
+        Some(other) => return Err(invalid(format!("COPY format \"{other}\" not recognized"))),
+    };
+    let mut options = CopyOptions::new(format);
+    for (name, value) in given {
+        let spoken = name.replace('_', " ");
+        match name.as_str() {
+            "delimiter" | "null" | "header" if format == CopyFormat::Binary => {
+                return Err(syntax_error(format!("cannot specify {} in BINARY mode", name.to_uppercase())));
+            }
+            "quote" | "escape" | "force_quote" | "force_not_null" | "force_null" if format != CopyFormat::Csv => {
+                return Err(not_available(format!("COPY {spoken} available only in CSV mode")));
+            }
+            "force_quote" if is_in => return Err(not_available("COPY force quote only available using COPY TO")),
+            "force_not_null" | "force_null" if !is_in => {
+                return Err(not_available(format!("COPY {spoken} only available using COPY FROM")));
+            }
+            "format" => {}
+            // Only a hint about storage.
+            "freeze" => drop(value.boolean(name)?),
+            "header" if matches!(value, OptionValue::One(value) if value == "match") => {
+                return Err(SqlError::unsupported("HEADER MATCH"));
+            }
+            "header" => options.header = value.boolean(name)?,
+            "null" => options.null = text(name, value)?.to_owned(),
+            "delimiter" => options.delimiter = byte(name, value)?,
+            "quote" => options.quote = byte(name, value)?,
+            "escape" => options.escape = byte(name, value)?,
+            "force_quote" => options.force_quote = positions(name, value, columns)?,
+            "force_not_null" => options.force_not_null = positions(name, value, columns)?,
+            "force_null" => options.force_null = positions(name, value, columns)?,
+            "encoding" if matches!(text(name, value)?.to_lowercase().as_str(), "utf8" | "utf-8" | "unicode") => {}
+            "encoding" => return Err(SqlError::unsupported("COPY in any encoding but UTF8")),
+            _ => return Err(syntax_error(format!("option \"{name}\" not recognized"))),
+        }
+    }
+    if find("escape").is_none() {
+        options.escape = options.quote;
+    }
+    check_unambiguous(&options)?;
+    Ok(options)
+}
+
+fn check_unambiguous(options: &CopyOptions) -> Result<()> {
+    let (delimiter, null, is_csv) = (options.delimiter, options.null.as_bytes(), options.format == CopyFormat::Csv);
+    if b"\r\n".contains(&delimiter) {
+        Err(invalid("COPY delimiter cannot be newline or carriage return"))
+    } else if options.null.contains(['\r', '\n']) {
+        Err(invalid("COPY null representation cannot use newline or carriage return"))
+    } else if !is_csv && (b"\\.".contains(&delimiter) || delimiter.is_ascii_lowercase() || delimiter.is_ascii_digit()) {
+        Err(invalid(format!("COPY delimiter cannot be \"{}\"", char::from(delimiter))))
+    } else if is_csv && delimiter == options.quote {
+        Err(invalid("COPY delimiter and quote must be different"))
+    } else if null.contains(&delimiter) {
+        Err(not_available("COPY delimiter must not appear in the NULL specification"))
+    } else if is_csv && null.contains(&options.quote) {
+        Err(not_available("CSV quote character must not appear in the NULL specification"))
+    } else {
+        Ok(())
+    }
+}
+
+fn text<'v>(name: &str, value: &'v OptionValue) -> Result<&'v str> {
+    if let OptionValue::One(text) = value {
+        Ok(text)
+    } else {
+        Err(syntax_error(format!("{name} requires a parameter")))
+    }
+}
+
+fn byte(name: &str, value: &OptionValue) -> Result<u8> {
+    match text(name, value)?.as_bytes() {
+        [byte] => Ok(*byte),
+        _ => Err(not_available(format!("COPY {name} must be a single one-byte character"))),
+    }
+}
+
+fn positions(option: &str, value: &OptionValue, columns: &[String]) -> Result<Vec<usize>> {
+    let position = |name: &String| {
+        columns.iter().position(|column| column == name).ok_or_else(|| {
+            let message = format!("{} column \"{name}\" not referenced by COPY", option.to_uppercase());
+            SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
+        })
+    };
+    match value {
+        OptionValue::Star => Ok((0..columns.len()).collect()),
+        OptionValue::Names(names) => check_distinct_columns(names).and_then(|()| names.iter().map(position).collect()),
+        _ => Err(invalid(format!("argument to option \"{option}\" must be a list of column names"))),
+    }
+}

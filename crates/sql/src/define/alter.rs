@@ -1,0 +1,198 @@
+//! ALTER TABLE and ALTER VIEW. Only what needs no stored row to be read or rewritten is offered.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use model::catalog::{Distribution, QualifiedName, Relation, Table, View};
+use model::{Result, SqlError, SqlState, Value};
+use sqlparser::ast;
+
+use super::table::check_column_name;
+use crate::Statement;
+use crate::binder::Binder;
+use crate::relation::{no_such_relation, wrong_kind};
+use crate::scope::refuse;
+use crate::syntax::{Alteration, ColumnDefinition, ObjectKind, byte_range, parse_expr};
+use crate::write::{column_position, no_such_column};
+
+fn column_exists(table: &Table, name: &str) -> SqlError {
+    SqlError::new(
+        SqlState::DUPLICATE_COLUMN,
+        format!("column \"{name}\" of relation \"{}\" already exists", table.name.name),
+    )
+}
+
+impl Binder<'_> {
+    pub fn alter(
+        &mut self,
+        kind: ObjectKind,
+        name: &[String],
+        if_exists: bool,
+        actions: &[Alteration],
+    ) -> Result<Statement> {
+        let tag = if kind == ObjectKind::View { "ALTER VIEW" } else { "ALTER TABLE" };
+        let Some(old) = self.find_relation(name)? else {
+            self.skip_or_fail(if_exists, no_such_relation(name))?;
+            return Ok(self.defined(tag));
+        };
+        let new = match &old {
+            Relation::Table(table) if kind == ObjectKind::View => return Err(wrong_kind(&table.name, "view")),
+            Relation::Table(table) => {
+                let mut table = Table::clone(table);
+                actions.iter().try_for_each(|action| self.alter_table(&mut table, action))?;
+                Relation::Table(Arc::new(table))
+            }
+            Relation::View(view) => {
+                let mut view = View::clone(view);
+                actions.iter().try_for_each(|action| self.rename(&mut view.name, action))?;
+                Relation::View(Arc::new(view))
+            }
+        };
+        self.replace(old, new)?;
+        Ok(self.defined(tag))
+    }
+
+    fn skip_or_fail(&mut self, skip: bool, error: SqlError) -> Result<()> {
+        if !skip {
+            return Err(error);
+        }
+        self.notice(SqlState::SUCCESSFUL_COMPLETION, format!("{}, skipping", error.message));
+        Ok(())
+    }
+
+    fn rename(&mut self, name: &mut QualifiedName, action: &Alteration) -> Result<()> {
+        match action {
+            Alteration::Rename(new) if *new == name.name => {
+                return Err(SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{new}\" already exists")));
+            }
+            Alteration::Rename(new) => name.name.clone_from(new),
+            Alteration::SetSchema(schema) => {
+                refuse(
+                    super::is_reserved(schema) || super::is_reserved(&name.schema),
+                    "moving into or out of a temporary or system schema",
+                )?;
+                name.schema.clone_from(schema);
+            }
+            _ => return Err(SqlError::unsupported("altering the columns of a view")),
+        }
+        Ok(())
+    }
+
+    fn alter_table(&mut self, table: &mut Table, action: &Alteration) -> Result<()> {
+        let has = |name: &str| table.columns.iter().any(|column| column.name == name);
+        match action {
+            Alteration::Rename(_) | Alteration::SetSchema(_) => self.rename(&mut table.name, action)?,
+            Alteration::AddColumn { column, if_not_exists } if has(&column.name) => {
+                self.skip_or_fail(*if_not_exists, column_exists(table, &column.name))?;
+            }
+            Alteration::AddColumn { column, .. } => self.add_column_to_existing(table, column)?,
+            Alteration::DropColumn { name, if_exists, .. } if !has(name) => {
+                self.skip_or_fail(*if_exists, no_such_column(table, name))?
+            }
+            Alteration::DropColumn { name, cascade, .. } => self.drop_column(table, name, *cascade)?,
+            Alteration::RenameColumn { new, .. } if has(new) => return Err(column_exists(table, new)),
+            Alteration::RenameColumn { old, new } => {
+                check_column_name(new)?;
+                let position = column_position(table, old)?;
+                table.columns[position].name.clone_from(new);
+            }
+            Alteration::SetDefault { column, default } => {
+                let position = column_position(table, column)?;
+                table.columns[position].default.clone_from(default);
+                self.for_stored_text().default_of(&table.columns[position])?;
+            }
+            Alteration::DropNotNull(column) => {
+                let position = column_position(table, column)?;
+                table.columns[position].not_null = false;
+            }
+            Alteration::DropConstraint { name, if_exists } => {
+                match table.checks.iter().position(|check| check.name == *name) {
+                    Some(position) => drop(table.checks.remove(position)),
+                    None => {
+                        let message =
+                            format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name.name);
+                        self.skip_or_fail(*if_exists, SqlError::new(SqlState::UNDEFINED_OBJECT, message))?;
+                    }
+                }
+            }
+        }
+        for check in &mut table.checks {
+            check.sql = follow_rename(&check.sql, action)?;
+        }
+        Ok(())
+    }
+
+    /// The rows that are there already read as the default's value now.
+    fn add_column_to_existing(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
+        refuse(!definition.checks.is_empty(), "adding a column with CHECK")?;
+        self.add_column(table, definition)?;
+        let column = table.columns.last_mut().expect("a column was added");
+        let default = self.default_of(column)?;
+        refuse(default.is_volatile() || self.has_deferred(&default), "adding a column with a volatile default")?;
+        column.missing = self.constant(&default)?.unwrap_or(Value::Null);
+        refuse(column.not_null && column.missing.is_null(), "adding a NOT NULL column without a default")
+    }
+
+    fn drop_column(&mut self, table: &mut Table, name: &str, cascade: bool) -> Result<()> {
+        let position = column_position(table, name)?;
+        let number = table.columns[position].number;
+        refuse(table.columns.len() == 1, "a table without columns")?;
+
+        let mut users = Vec::new();
+        for dependent in self.catalog.dependents(table.id) {
+            let (Relation::View(view), mut binder) = (dependent, self.for_stored_text()) else { continue };
+            binder.expand_view(view)?;
+            if binder.usage.includes(table.id, number) {
+                users.push(view.clone());
+            }
+        }
+        if let (Some(view), false) = (users.first(), cascade) {
+            let column = format!("column {name} of table {}", table.name.name);
+            return Err(SqlError::new(
+                SqlState::DEPENDENT_OBJECTS_STILL_EXIST,
+                format!("cannot drop {column} because other objects depend on it"),
+            )
+            .detail(format!("view {} depends on {column}", view.name.name))
+            .hint("Use DROP ... CASCADE to drop the dependent objects too."));
+        }
+        self.drop_relations(users.iter().map(|view| view.id).collect(), true)?;
+
+        for check in std::mem::take(&mut table.checks) {
+            if !self.columns_checked(table, &check.sql)?.contains(&position) {
+                table.checks.push(check);
+            }
+        }
+        // The rows stay where they are, and nothing says any longer where that is.
+        if matches!(&table.distribution, Distribution::Hashed(keys) if keys.contains(&number)) {
+            table.distribution = Distribution::Random;
+        }
+        table.columns.remove(position);
+        Ok(())
+    }
+}
+
+/// Respells the columns in a CHECK so that it survives a rename: without their table, and under their new name.
+fn follow_rename(sql: &str, action: &Alteration) -> Result<String> {
+    let mut edits = Vec::new();
+    let _: ControlFlow<()> = ast::visit_expressions(&parse_expr(sql)?, |expr| {
+        let parts = match expr {
+            ast::Expr::Identifier(name) => std::slice::from_ref(name),
+            ast::Expr::CompoundIdentifier(parts) => parts.as_slice(),
+            _ => &[],
+        };
+        if let (Some(first), Some(last)) = (parts.first(), parts.last()) {
+            let spelling = match action {
+                Alteration::RenameColumn { old, new } if *old == last.value => {
+                    format!("\"{}\"", new.replace('"', "\"\""))
+                }
+                _ => sql[byte_range(last.span)].to_owned(),
+            };
+            edits.push((byte_range(first.span).start..byte_range(last.span).end, spelling));
+        }
+        ControlFlow::Continue(())
+    });
+    edits.sort_by_key(|(range, _)| std::cmp::Reverse(range.start));
+    let mut sql = sql.to_owned();
+    edits.into_iter().for_each(|(range, spelling)| sql.replace_range(range, &spelling));
+    Ok(sql)
+}

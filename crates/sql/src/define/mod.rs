@@ -1,0 +1,89 @@
+//! Statements that change the catalog.
+//!
+//! Each is bound to a list of [`CatalogChange`]s. They are tried on the binder's own copy of the catalog as they are
+//! made, so a later part of a statement sees an earlier one, and a list that is returned is known to apply.
+
+mod alter;
+mod drop;
+mod table;
+mod view;
+
+use model::catalog::{CatalogChange, QualifiedName, Relation, no_such_schema};
+use model::{LockMode, ObjectId, Result, SqlError, SqlState};
+
+use crate::Statement;
+use crate::binder::Binder;
+
+impl Binder<'_> {
+    fn change(&mut self, change: CatalogChange) -> Result<()> {
+        match &change {
+            CatalogChange::Replace { old, .. } => self.lock(old.id(), LockMode::Exclusive),
+            CatalogChange::Drop(id) => self.lock(*id, LockMode::Exclusive),
+            _ => {}
+        }
+        self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
+        self.changes.push(change);
+        Ok(())
+    }
+
+    fn replace(&mut self, old: Relation, new: Relation) -> Result<()> {
+        self.change(CatalogChange::Replace { old, new })
+    }
+
+    fn defined(&mut self, tag: &'static str) -> Statement {
+        Statement::Define { tag, changes: std::mem::take(&mut self.changes) }
+    }
+
+    fn fresh_object(&self) -> ObjectId {
+        ObjectId(self.environment.fresh_id())
+    }
+
+    /// Where a new relation goes. Creates the session's temporary schema if that is the place.
+    fn place(&mut self, name: &[String], temporary: bool) -> Result<QualifiedName> {
+        let ((schema, name), temp_schema) = (self.split_name(name)?, self.environment.temp_schema());
+        let schema = match schema {
+            Some(schema) if temporary && schema != temp_schema => {
+                return Err(SqlError::new(
+                    SqlState::INVALID_TABLE_DEFINITION,
+                    "cannot create temporary relation in non-temporary schema",
+                ));
+            }
+            Some(schema) => schema,
+            None if temporary => temp_schema.clone(),
+            None => (self.environment.search_path().into_iter().find(|schema| self.catalog.has_schema(schema)))
+                .ok_or_else(|| {
+                    SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
+                })?,
+        };
+        if schema != temp_schema && is_reserved(&schema) {
+            return Err(SqlError::new(
+                SqlState::INSUFFICIENT_PRIVILEGE,
+                format!("permission denied to create \"{schema}.{name}\""),
+            ));
+        }
+        if !self.catalog.has_schema(&schema) {
+            if schema != temp_schema {
+                return Err(no_such_schema(&schema));
+            }
+            self.change(CatalogChange::CreateSchema { name: temp_schema, id: self.fresh_object() })?;
+        }
+        Ok(QualifiedName { schema, name })
+    }
+
+    pub fn create_schema(&mut self, name: &str, if_not_exists: bool) -> Result<Statement> {
+        if is_reserved(name) {
+            return Err(SqlError::new(SqlState::RESERVED_NAME, format!("unacceptable schema name \"{name}\""))
+                .detail("The name is reserved for system schemas."));
+        }
+        if if_not_exists && self.catalog.has_schema(name) {
+            self.notice(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists, skipping"));
+        } else {
+            self.change(CatalogChange::CreateSchema { name: name.to_owned(), id: self.fresh_object() })?;
+        }
+        Ok(self.defined("CREATE SCHEMA"))
+    }
+}
+
+fn is_reserved(schema: &str) -> bool {
+    schema.starts_with("pg_") || schema == "information_schema"
+}

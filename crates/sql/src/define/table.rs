@@ -1,0 +1,215 @@
+//! CREATE TABLE, in all its forms, and TRUNCATE.
+
+use std::sync::Arc;
+
+use model::catalog::{CatalogChange, CheckConstraint, Distribution, QualifiedName, Relation, Table, TableColumn};
+use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
+use sqlparser::ast;
+
+use crate::binder::Binder;
+use crate::query::Rows;
+use crate::relation::SEGMENT_ID;
+use crate::syntax::{
+    CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, syntax_error,
+};
+use crate::write::{check_distinct_columns, row_of};
+use crate::{Statement, WriteVerb};
+
+const MAX_COLUMNS: u16 = 1600;
+
+fn plain_column(name: String, ty: Type) -> ColumnDefinition {
+    ColumnDefinition { name, ty, not_null: false, default: None, checks: Vec::new() }
+}
+
+pub(super) fn check_column_name(name: &str) -> Result<()> {
+    let message = || format!("column name \"{name}\" conflicts with a system column name");
+    if name == SEGMENT_ID { Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message())) } else { Ok(()) }
+}
+
+impl Binder<'_> {
+    pub fn create_table(&mut self, create: &CreateTable) -> Result<Statement> {
+        let CreateTable { name, temporary, if_not_exists, content, distribution } = create;
+        let name = self.place(name, *temporary)?;
+        let tag = if matches!(content, TableContent::Query { .. }) { "CREATE TABLE AS" } else { "CREATE TABLE" };
+        if *if_not_exists && self.catalog.find(&name).is_some() {
+            self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists, skipping", name.name));
+            return Ok(self.defined(tag));
+        }
+        match content {
+            TableContent::Elements(elements) => {
+                let table = self.table_from_elements(name, elements)?;
+                let by_first_column =
+                    Distribution::Hashed(table.columns.iter().take(1).map(|column| column.number).collect());
+                self.create(table, distribution.as_ref(), by_first_column)?;
+                Ok(self.defined(tag))
+            }
+            TableContent::Query { column_names, query, with_data } => {
+                let mut rows = self.query(query)?;
+                if column_names.len() > rows.outputs.len() {
+                    return Err(syntax_error("too many column names were specified"));
+                }
+                rows.outputs.iter_mut().zip(column_names).for_each(|((name, _), given)| name.clone_from(given));
+                match self.create_table_as(name, rows, distribution.as_ref())? {
+                    Statement::Write(write) if !with_data => Ok(Statement::Define { tag, changes: write.changes }),
+                    statement => Ok(statement),
+                }
+            }
+        }
+    }
+
+    /// `SELECT ... INTO`.
+    pub fn create_table_by_select(
+        &mut self,
+        query: &ast::Query,
+        select: &ast::Select,
+        into: &ast::SelectInto,
+    ) -> Result<Statement> {
+        let ast::SelectInto { temporary, unlogged: _, table: _, targets } = into;
+        let name: Name = match targets.as_slice() {
+            [ast::Expr::Identifier(name)] => vec![name.value.clone()],
+            [ast::Expr::CompoundIdentifier(parts)] => parts.iter().map(|part| part.value.clone()).collect(),
+            _ => return Err(syntax_error("syntax error: INTO needs the name of a table")),
+        };
+        let (rows, name) = (self.select_into(query, select)?, self.place(&name, *temporary)?);
+        self.create_table_as(name, rows, None)
+    }
+
+    /// With no distribution given, the rows stay wherever the query left them.
+    fn create_table_as(
+        &mut self,
+        name: QualifiedName,
+        rows: Rows,
+        distribution: Option<&DistributedBy>,
+    ) -> Result<Statement> {
+        let (plan, fields) = self.materialize(rows)?;
+        let columns: Vec<_> = fields
+            .iter()
+            .map(|field| TableElement::Column(plain_column(field.name.clone(), field.column.ty)))
+            .collect();
+        let table = self.table_from_elements(name, &columns)?;
+        let table = self.create(table, distribution, Distribution::Random)?;
+        let (plan, _) = self.store_with_defaults(
+            plan,
+            &table,
+            fields.iter().map(|field| field.column.into()).enumerate().collect(),
+        )?;
+        let count = self.count_rows(plan);
+        self.finish_write(WriteVerb::CreateTableAs, table, count, false)
+    }
+
+    fn table_from_elements(&mut self, name: QualifiedName, elements: &[TableElement]) -> Result<Table> {
+        let mut table = Table {
+            id: self.fresh_object(),
+            name,
+            storage: StorageId(self.environment.fresh_id()),
+            columns: Vec::new(),
+            next_column: ColumnNumber(1),
+            distribution: Distribution::Random,
+            checks: Vec::new(),
+        };
+        let mut checks = Vec::new();
+        for element in elements {
+            match element {
+                TableElement::Column(column) => {
+                    self.add_column(&mut table, column)?;
+                    checks.extend(&column.checks);
+                }
+                TableElement::Check(check) => checks.push(check),
+                TableElement::Like { table: model, defaults, constraints } => {
+                    let model = self.table(model)?;
+                    for column in &model.columns {
+                        let (not_null, default) = (column.not_null, column.default.clone().filter(|_| *defaults));
+                        self.add_column(
+                            &mut table,
+                            &ColumnDefinition { not_null, default, ..plain_column(column.name.clone(), column.ty) },
+                        )?;
+                    }
+                    table.checks.extend(model.checks.iter().filter(|_| *constraints).cloned());
+                }
+            }
+        }
+        if table.columns.is_empty() {
+            return Err(SqlError::unsupported("a table without columns"));
+        }
+        check_distinct_columns(table.columns.iter().map(|column| &column.name))?;
+        checks.into_iter().try_for_each(|check| self.add_check(&mut table, check))?;
+        Ok(table)
+    }
+
+    pub(super) fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
+        let ColumnDefinition { name, ty, not_null, default, checks: _ } = definition;
+        check_column_name(name)?;
+        if table.next_column.0 > MAX_COLUMNS {
+            return Err(SqlError::new(
+                SqlState::TOO_MANY_COLUMNS,
+                format!("tables can have at most {MAX_COLUMNS} columns"),
+            ));
+        }
+        let (number, name, default) = (table.next_column, name.clone(), default.clone());
+        let column = TableColumn { number, name, ty: *ty, not_null: *not_null, default, missing: Value::Null };
+        self.for_stored_text().default_of(&column)?;
+        table.columns.push(column);
+        table.next_column = number.next();
+        Ok(())
+    }
+
+    /// The positions of the columns that a CHECK uses.
+    pub(super) fn columns_checked(&self, table: &Table, sql: &str) -> Result<Vec<usize>> {
+        let mut binder = self.for_stored_text();
+        let values: Vec<_> = table.columns.iter().map(|column| binder.columns.add(&column.name, column.ty)).collect();
+        binder.check_condition(sql, row_of(table, &values))?;
+        Ok((0..values.len()).filter(|position| binder.usage.columns.contains(&values[*position].id)).collect())
+    }
+
+    fn add_check(&mut self, table: &mut Table, check: &CheckDefinition) -> Result<()> {
+        let stem = match self.columns_checked(table, &check.sql)?.as_slice() {
+            [only] => format!("{}_{}_check", table.name.name, table.columns[*only].name),
+            _ => format!("{}_check", table.name.name),
+        };
+        let is_taken = |name: &String| table.checks.iter().any(|check| check.name == *name);
+        let name = match &check.name {
+            Some(name) if is_taken(name) => {
+                return Err(SqlError::new(
+                    SqlState::DUPLICATE_OBJECT,
+                    format!("check constraint \"{name}\" already exists"),
+                ));
+            }
+            Some(name) => name.clone(),
+            None => {
+                let mut numbered = [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
+                numbered.find(|name| !is_taken(name)).expect("numbers do not run out")
+            }
+        };
+        table.checks.push(CheckConstraint { name, sql: check.sql.clone() });
+        Ok(())
+    }
+
+    fn create(&mut self, mut table: Table, given: Option<&DistributedBy>, default: Distribution) -> Result<Arc<Table>> {
+        let number = |name: &String| {
+            let column = table.columns.iter().find(|column| column.name == *name);
+            let missing = || format!("column \"{name}\" named in 'DISTRIBUTED BY' clause does not exist");
+            column.map(|column| column.number).ok_or_else(|| SqlError::new(SqlState::UNDEFINED_COLUMN, missing()))
+        };
+        table.distribution = match given {
+            None => default,
+            Some(DistributedBy::Replicated) => Distribution::Replicated,
+            Some(DistributedBy::Randomly) => Distribution::Random,
+            Some(DistributedBy::Columns(names)) => {
+                check_distinct_columns(names)?;
+                Distribution::Hashed(names.iter().map(number).collect::<Result<_>>()?)
+            }
+        };
+        let table = Arc::new(table);
+        self.change(CatalogChange::Create(Relation::Table(table.clone())))?;
+        Ok(table)
+    }
+
+    pub fn truncate(&mut self, names: &[Name]) -> Result<Statement> {
+        for name in names {
+            let old = self.table(name)?;
+            let new = Table { storage: StorageId(self.environment.fresh_id()), ..Table::clone(&old) };
+            self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
+        }
+        Ok(self.defined("TRUNCATE TABLE"))
+    }
+}

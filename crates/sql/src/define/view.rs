@@ -1,0 +1,66 @@
+//! CREATE VIEW. How a view keeps its meaning is told in [`crate::relation`].
+
+use std::sync::Arc;
+
+use model::catalog::{CatalogChange, Relation, View};
+use model::{Result, SqlError, SqlState};
+
+use crate::Statement;
+use crate::binder::Binder;
+use crate::relation::wrong_kind;
+use crate::scope::Field;
+use crate::syntax::{CreateView, parse_query, syntax_error};
+use crate::write::check_distinct_columns;
+
+impl Binder<'_> {
+    pub fn create_view(&mut self, create: &CreateView) -> Result<Statement> {
+        let CreateView { name, temporary, replace, column_names, sql } = create;
+        let mut binder = self.for_stored_text();
+        let rows = binder.query(&*parse_query(sql)?)?;
+        let (_, mut fields) = binder.materialize(rows)?;
+        if column_names.len() > fields.len() {
+            return Err(syntax_error("CREATE VIEW specifies more column names than columns"));
+        }
+        fields.iter_mut().zip(column_names).for_each(|(field, name)| field.name.clone_from(name));
+        check_distinct_columns(fields.iter().map(|field| &field.name))?;
+
+        // A view of a temporary relation must go when that does.
+        let (references, temp_schema) = (binder.usage.relations, self.environment.temp_schema());
+        let mut referenced = references.iter().filter_map(|reference| self.catalog.get(reference.relation));
+        let is_temporary = *temporary || referenced.any(|relation| relation.name().schema == temp_schema);
+        let name = self.place(name, is_temporary)?;
+        let column_names = fields.iter().map(|field| field.name.clone()).collect();
+        let view = |id| Arc::new(View { id, name: name.clone(), column_names, sql: sql.clone(), references });
+        match self.catalog.find(&name).filter(|_| *replace).cloned() {
+            None => self.change(CatalogChange::Create(Relation::View(view(self.fresh_object()))))?,
+            Some(Relation::Table(_)) => return Err(wrong_kind(&name, "view")),
+            Some(Relation::View(old)) => {
+                self.check_replacement(&old, &fields)?;
+                let new = view(old.id);
+                // This fails if the view would now read itself.
+                self.for_stored_text().expand_view(&new)?;
+                self.replace(Relation::View(old), Relation::View(new))?;
+            }
+        }
+        Ok(self.defined("CREATE VIEW"))
+    }
+
+    /// Other views may read this one, so it can only gain columns at its end.
+    fn check_replacement(&self, old: &Arc<View>, new: &[Field]) -> Result<()> {
+        let invalid = |message: String| Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        let (_, fields) = self.for_stored_text().expand_view(old)?;
+        if new.len() < fields.len() {
+            return invalid("cannot drop columns from view".to_owned());
+        }
+        for ((name, old), new) in old.column_names.iter().zip(fields).zip(new) {
+            let (was, is) = (old.column.ty.to_string(), new.column.ty.to_string());
+            if *name != new.name {
+                return invalid(format!("cannot change name of view column \"{name}\" to \"{}\"", new.name));
+            }
+            if was != is {
+                return invalid(format!("cannot change data type of view column \"{name}\" from {was} to {is}"));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,27 @@
+//! What binding needs from the session.
+
+use model::catalog::{Catalog, QualifiedName};
+use model::{Result, Type, Value};
+
+pub trait Environment {
+    /// At the statement's snapshot, with the transaction's own changes.
+    fn catalog(&self) -> &Catalog;
+    fn context(&self) -> &expr::Context;
+    /// Schema names in order, `$user` resolved. They need not exist.
+    fn search_path(&self) -> Vec<String>;
+    /// This session's schema for temporary tables, which `pg_temp` also names. It is searched first. It may not
+    /// exist yet, and then the statement that needs it creates it.
+    fn temp_schema(&self) -> String;
+    /// A number that the cluster has never used, for an `ObjectId` or a `StorageId`.
+    fn fresh_id(&self) -> u64;
+    /// The value of a function that asks about the session or cluster (`version`, `current_setting`,
+    /// `current_user`, `pg_backend_pid`, ...), given its constant arguments; `None` if there is no such function.
+    fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>>;
+    /// A relation of `pg_catalog` or `information_schema`.
+    fn system_relation(&self, name: &QualifiedName) -> Option<SystemRelation>;
+}
+
+pub struct SystemRelation {
+    pub columns: Vec<(String, Type)>,
+    pub rows: Vec<Vec<Value>>,
+}

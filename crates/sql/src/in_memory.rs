@@ -1,0 +1,80 @@
+//! An environment with no cluster behind it, for tests of the binder and of whatever consumes its plans.
+
+use std::cell::Cell;
+
+use model::catalog::{Catalog, DEFAULT_SCHEMA, QualifiedName};
+use model::{Result, SqlError, Type, Value};
+use plan::logical::Query;
+
+use crate::{Bound, Environment, Parameters, Statement, SystemRelation, bind, parse};
+
+#[derive(Default)]
+pub struct InMemory {
+    pub catalog: Catalog,
+    pub context: expr::Context,
+    ids_used: Cell<u64>,
+}
+
+impl InMemory {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Applies the catalog changes of some statements. No rows are kept.
+    pub fn define(&mut self, sql: &str) -> Result<()> {
+        for parsed in parse(sql)? {
+            let changes = match bind(&parsed, self, Parameters::Values(&[]))?.statement {
+                Statement::Define { changes, .. } => changes,
+                Statement::Write(write) => write.changes,
+                _ => Vec::new(),
+            };
+            self.catalog = self.catalog.with(&changes)?;
+        }
+        Ok(())
+    }
+
+    /// Binds one statement.
+    pub fn bind(&self, sql: &str, parameters: Parameters) -> Result<Bound> {
+        match parse(sql)?.as_slice() {
+            [parsed] => bind(parsed, self, parameters),
+            _ => Err(SqlError::internal("expected exactly one statement")),
+        }
+    }
+
+    /// The plan of one statement that reads or writes rows.
+    pub fn query(&self, sql: &str) -> Result<Query> {
+        let statement = self.bind(sql, Parameters::Values(&[]))?.statement;
+        statement.query().cloned().ok_or_else(|| SqlError::internal("expected a statement that has a plan"))
+    }
+}
+
+impl Environment for InMemory {
+    fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    fn context(&self) -> &expr::Context {
+        &self.context
+    }
+
+    fn search_path(&self) -> Vec<String> {
+        vec![DEFAULT_SCHEMA.to_owned()]
+    }
+
+    fn temp_schema(&self) -> String {
+        "pg_temp_1".to_owned()
+    }
+
+    fn fresh_id(&self) -> u64 {
+        const FIRST_USER_ID: u64 = 16_384;
+        FIRST_USER_ID + self.ids_used.replace(self.ids_used.get() + 1)
+    }
+
+    fn session_function(&self, _: &str, _: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
+        None
+    }
+
+    fn system_relation(&self, _: &QualifiedName) -> Option<SystemRelation> {
+        None
+    }
+}

@@ -1,0 +1,200 @@
+//! WITH, and WITH RECURSIVE.
+//!
+//! Each definition is bound once, and each use becomes a `CteScan`. When the query that they belong to is complete,
+//! their uses have been counted: one used once takes the place of its scan, so that the planner can see through it.
+
+use expr::Column;
+use itertools::Itertools;
+use model::{Result, SqlError, SqlState};
+use plan::logical::{CteId, JoinKind, Logical};
+use sqlparser::ast;
+
+use super::set_operation::is_all;
+use super::{Rows, columns_of, is_unordered};
+use crate::binder::Binder;
+use crate::scope::{Field, Source, refuse, rename_fields};
+use crate::syntax::syntax_error;
+use crate::type_name::unconstrained;
+
+pub(crate) struct Cte {
+    name: String,
+    id: CteId,
+    /// None while its non-recursive term is being bound, where it may not be used.
+    fields: Option<Vec<Field>>,
+}
+
+fn invalid_recursion(name: &str, problem: &str) -> SqlError {
+    SqlError::new(
+        SqlState::INVALID_RECURSION,
+        format!("recursive reference to query \"{name}\" must not appear {problem}"),
+    )
+}
+
+impl Binder<'_> {
+    pub fn with_ctes(
+        &mut self,
+        with: Option<&ast::With>,
+        bind: impl FnOnce(&mut Self) -> Result<Rows>,
+    ) -> Result<Rows> {
+        let Some(ast::With { with_token: _, recursive, cte_tables }) = with else { return bind(self) };
+        if let Some(name) = cte_tables.iter().map(|cte| &cte.alias.name.value).duplicates().next() {
+            let message = format!("WITH query name \"{name}\" specified more than once");
+            return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
+        }
+        let in_scope = self.ctes.len();
+        let mut definitions = Vec::new();
+        for ast::Cte { alias, query, from, materialized, closing_paren_token: _ } in cte_tables {
+            refuse(from.is_some(), "FROM after a WITH query")?;
+            self.count_join()?;
+            let rows = if *recursive { self.recursive_definition(alias, query) } else { self.query(query) }?;
+            let (plan, mut fields) = self.materialize(rows)?;
+            rename_fields(&mut fields, alias, "WITH query")?;
+            let id = self.columns.add_cte();
+            self.ctes.push(Cte { name: alias.name.value.clone(), id, fields: Some(fields) });
+            definitions.push((id, plan, *materialized == Some(ast::CteAsMaterialized::Materialized)));
+        }
+        let mut rows = bind(self)?;
+        rows.plan = self.attach(rows.plan, rows.outputs.iter().map(|(_, output)| output))?;
+        self.ctes.truncate(in_scope);
+        for (id, definition, materialized) in definitions.into_iter().rev() {
+            match count_scans(&rows.plan, id) {
+                0 => {}
+                1 if !materialized && !definition.is_volatile() => inline(&mut rows.plan, id, definition),
+                _ => share(&mut rows.plan, id, definition),
+            }
+        }
+        Ok(rows)
+    }
+
+    pub(super) fn read_cte(&mut self, name: &str) -> Result<Option<(Logical, Source)>> {
+        let Some(cte) = self.ctes.iter().rfind(|cte| cte.name == name) else { return Ok(None) };
+        let defined = cte.fields.as_ref().ok_or_else(|| invalid_recursion(name, "within its non-recursive term"))?;
+        let (mut columns, mut fields) = (Vec::new(), Vec::new());
+        for field in defined {
+            let column = self.columns.add(format!("{name}.{}", field.name), field.column.ty);
+            columns.push((column, field.column.id));
+            fields.push(Field { name: field.name.clone(), column });
+        }
+        Ok(Some((
+            Logical::CteScan { cte: cte.id, columns },
+            Source { name: vec![name.to_owned()], ..Source::anonymous(fields) },
+        )))
+    }
+
+    /// A definition under WITH RECURSIVE, which may turn out not to use itself.
+    fn recursive_definition(&mut self, alias: &ast::TableAlias, query: &ast::Query) -> Result<Rows> {
+        let (name, id, position) = (&alias.name.value, self.columns.add_cte(), self.ctes.len());
+        self.ctes.push(Cte { name: name.clone(), id, fields: None });
+        let rows = match &*query.body {
+            ast::SetExpr::SetOperation { left, op: ast::SetOperator::Union, set_quantifier, right }
+                if is_unordered(query)? =>
+            {
+                self.with_ctes(query.with.as_ref(), |binder| {
+                    let seed = binder.body(left)?;
+                    let fields = binder.working_fields(&seed, alias)?;
+                    binder.ctes[position].fields = Some(fields.clone());
+                    let (step, distinct) = (binder.body(right)?, !is_all(*set_quantifier)?);
+                    match count_scans(&step.plan, id) {
+                        0 => binder.union(vec![seed, step], distinct),
+                        1 => binder.recursive_union(name, id, fields, [seed, step], distinct),
+                        _ => Err(invalid_recursion(name, "more than once")),
+                    }
+                })
+            }
+            _ => self.query(query),
+        };
+        self.ctes.truncate(position);
+        rows
+    }
+
+    /// The seed's columns, without the limits on length or scale that later rounds need not keep to.
+    fn working_fields(&mut self, seed: &Rows, alias: &ast::TableAlias) -> Result<Vec<Field>> {
+        let mut fields = Vec::new();
+        for (name, output) in &seed.outputs {
+            let ty = unconstrained(crate::scalar::resolve_unknown(output.clone())?.ty());
+            fields.push(self.field(name.clone(), ty));
+        }
+        rename_fields(&mut fields, alias, "WITH query")?;
+        Ok(fields)
+    }
+
+    fn recursive_union(
+        &mut self,
+        name: &str,
+        cte: CteId,
+        fields: Vec<Field>,
+        [seed, step]: [Rows; 2],
+        distinct: bool,
+    ) -> Result<Rows> {
+        check_recursion(&step.plan, cte, name)?;
+        if step.outputs.len() != fields.len() {
+            return Err(syntax_error("each UNION query must have the same number of columns"));
+        }
+        for (((_, output), field), number) in step.outputs.iter().zip(&fields).zip(1..) {
+            let (ty, overall) = (field.column.ty, expr::common_type("UNION", &[field.column.ty, output.ty()])?);
+            if unconstrained(overall) != ty {
+                let message = format!(
+                    "recursive query \"{name}\" column {number} has type {ty} in non-recursive term but type {overall} overall"
+                );
+                return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message)
+                    .hint("Cast the output of the non-recursive term to the correct type."));
+            }
+        }
+        let boxed = |(plan, columns): (Logical, Vec<Column>)| (Box::new(plan), columns);
+        let (seed, step) = (boxed(self.conform(seed, &fields)?), boxed(self.conform(step, &fields)?));
+        Ok(Rows::new(Logical::Recursive { cte, columns: columns_of(&fields), seed, step, distinct }, fields))
+    }
+}
+
+/// Refuses a step for which more rows in one round could mean fewer in the next.
+fn check_recursion(step: &Logical, cte: CteId, name: &str) -> Result<()> {
+    let reads = |plan: &Logical| count_scans(plan, cte) > 0;
+    match step {
+        Logical::Join { kind: JoinKind::Single | JoinKind::Mark { .. }, right, .. } if reads(right) => {
+            Err(invalid_recursion(name, "within a subquery"))
+        }
+        Logical::Join { kind: JoinKind::Left, right, .. } if reads(right) => {
+            Err(invalid_recursion(name, "within an outer join"))
+        }
+        Logical::Join { kind: JoinKind::Full, .. } => Err(invalid_recursion(name, "within an outer join")),
+        Logical::Aggregate { aggregates, .. } | Logical::GroupingSets { aggregates, .. } if !aggregates.is_empty() => {
+            Err(invalid_recursion(name, "within an aggregate, INTERSECT or EXCEPT"))
+        }
+        _ => step
+            .inputs()
+            .into_iter()
+            .filter(|input| reads(input))
+            .try_for_each(|input| check_recursion(input, cte, name)),
+    }
+}
+
+fn count_scans(plan: &Logical, id: CteId) -> usize {
+    let mut scans = 0;
+    plan.visit(&mut |node| scans += usize::from(matches!(node, Logical::CteScan { cte, .. } if *cte == id)));
+    scans
+}
+
+fn inline(body: &mut Logical, id: CteId, definition: Logical) {
+    let mut definition = Some(definition);
+    body.visit_mut(&mut |node| {
+        if let Logical::CteScan { cte, columns } = node
+            && let Some(definition) = definition.take_if(|_| *cte == id)
+        {
+            let renamed = columns.iter().map(|(new, old)| (*new, Column { id: *old, ty: new.ty }.into())).collect();
+            *node = definition.project(renamed);
+        }
+    });
+}
+
+/// Puts the `With` beneath the nodes that must stay at the top of a plan, which order or write its rows.
+fn share(body: &mut Logical, cte: CteId, definition: Logical) {
+    match body {
+        Logical::Project { input, .. }
+        | Logical::Sort { input, .. }
+        | Logical::Limit { input, .. }
+        | Logical::Aggregate { input, .. }
+        | Logical::Insert { input, .. }
+        | Logical::Delete { input, .. } => share(input, cte, definition),
+        _ => *body = Logical::With { cte, definition: Box::new(definition), body: Box::new(body.take()) },
+    }
+}

@@ -1,0 +1,270 @@
+//! GROUP BY, grouping sets, and what may be said of a group afterwards.
+//!
+//! Invariant: above the grouping, no expression uses a column of FROM. Each part of an expression that equals a key
+//! is replaced by the key's column, and any column of FROM that is left is an error.
+
+use std::collections::{HashMap, HashSet};
+
+use expr::{Aggregate, Column, ColumnId, CompareOp, Expr};
+use itertools::Itertools;
+use model::{Result, SqlError, SqlState, Type, Value};
+use plan::Window;
+use plan::logical::Logical;
+use sqlparser::ast;
+
+use super::ordering::Targets;
+use crate::binder::Binder;
+use crate::scalar::{Deferred, over_whole_partition, plain_call, resolve_unknown, unnested};
+use crate::scope::{Clause, unqualified_fields};
+use crate::syntax::Marker;
+
+const MAX_SETS: usize = 4096;
+const MAX_CUBE_ELEMENTS: usize = 12;
+
+/// Positions among the keys.
+type Set = Vec<usize>;
+
+pub(super) struct GroupBy {
+    keys: Vec<Expr>,
+    sets: Vec<Set>,
+}
+
+impl Default for GroupBy {
+    fn default() -> Self {
+        Self { keys: Vec::new(), sets: vec![Vec::new()] }
+    }
+}
+
+/// What became of the columns of FROM.
+pub(super) struct Grouped {
+    /// What stands for each key, and for each call of `GROUPING()`.
+    replacements: Vec<(Expr, Expr)>,
+    lost: HashSet<ColumnId>,
+}
+
+fn grouping_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::GROUPING_ERROR, message)
+}
+
+fn integer(value: usize) -> Expr {
+    Expr::Literal(Value::Int(value as i128), Type::Int4)
+}
+
+impl Binder<'_> {
+    pub(super) fn group_by(&mut self, clause: &ast::GroupByExpr, targets: &mut Targets) -> Result<Option<GroupBy>> {
+        let items = match clause {
+            ast::GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items.as_slice(),
+            _ => return Err(SqlError::unsupported("this form of GROUP BY")),
+        };
+        let Some(first) = items.first() else { return Ok(None) };
+        let distinct = Marker::of(first) == Some(Marker::GroupByDistinct);
+        let GroupBy { mut keys, mut sets } = GroupBy::default();
+        for item in &items[usize::from(distinct)..] {
+            let choices = self.grouping_sets(item, &mut keys, targets)?;
+            check_set_count(sets.len() * choices.len())?;
+            let merged = |(set, choice): (&Set, &Set)| set.iter().chain(choice).copied().sorted().dedup().collect();
+            sets = sets.iter().cartesian_product(&choices).map(merged).collect();
+        }
+        if distinct {
+            sets = sets.into_iter().unique().collect();
+        }
+        Ok(Some(GroupBy { keys, sets }))
+    }
+
+    /// The sets that one item of GROUP BY stands for.
+    fn grouping_sets(&mut self, item: &ast::Expr, keys: &mut Vec<Expr>, targets: &mut Targets) -> Result<Vec<Set>> {
+        let (is_cube, elements): (bool, Vec<&[ast::Expr]>) = match item {
+            ast::Expr::GroupingSets(listed) => {
+                let mut sets = Vec::new();
+                for set in listed {
+                    match set.as_slice() {
+                        [only] => sets.extend(self.grouping_sets(only, keys, targets)?),
+                        items => sets.push(self.grouping_set(items, keys, targets)?),
+                    }
+                    check_set_count(sets.len())?;
+                }
+                return Ok(sets);
+            }
+            ast::Expr::Rollup(elements) => (false, elements.iter().map(Vec::as_slice).collect()),
+            ast::Expr::Cube(elements) => (true, elements.iter().map(Vec::as_slice).collect()),
+            // Inside GROUPING SETS, these two are parsed as calls.
+            _ if let Some(args) = plain_call(item, "rollup") => {
+                (false, args.into_iter().map(std::slice::from_ref).collect())
+            }
+            _ if let Some(args) = plain_call(item, "cube") => {
+                (true, args.into_iter().map(std::slice::from_ref).collect())
+            }
+            _ => return Ok(vec![self.grouping_set(std::slice::from_ref(item), keys, targets)?]),
+        };
+        if is_cube && elements.len() > MAX_CUBE_ELEMENTS {
+            return Err(SqlError::new(
+                SqlState::TOO_MANY_COLUMNS,
+                format!("CUBE is limited to {MAX_CUBE_ELEMENTS} elements"),
+            ));
+        }
+        check_set_count(elements.len())?;
+        let elements =
+            elements.into_iter().map(|items| self.grouping_set(items, keys, targets)).collect::<Result<Vec<_>>>()?;
+        Ok(match is_cube {
+            true => elements.into_iter().powerset().map(|chosen| chosen.concat()).collect(),
+            false => (0..=elements.len()).rev().map(|length| elements[..length].concat()).collect(),
+        })
+    }
+
+    fn grouping_set(&mut self, items: &[ast::Expr], keys: &mut Vec<Expr>, targets: &mut Targets) -> Result<Set> {
+        let mut set = Vec::new();
+        for item in items {
+            if let ast::Expr::Tuple(inner) = unnested(item) {
+                set.extend(self.grouping_set(inner, keys, targets)?);
+                continue;
+            }
+            let key = self.grouping_key(item, targets)?;
+            set.push(keys.iter().position(|existing| *existing == key).unwrap_or_else(|| {
+                keys.push(key);
+                keys.len() - 1
+            }));
+        }
+        Ok(set)
+    }
+
+    /// Here, unlike in ORDER BY, a column of FROM wins over an output of the same name.
+    fn grouping_key(&mut self, item: &ast::Expr, targets: &mut Targets) -> Result<Expr> {
+        let is_input = matches!(unnested(item), ast::Expr::Identifier(name)
+            if unqualified_fields(&self.level().sources).any(|field| field.name == name.value));
+        let Some(output) = (if is_input { None } else { targets.output(item, "GROUP BY")? }) else {
+            return resolve_unknown(self.in_clause(Clause::GroupBy, |binder| binder.scalar(item))?);
+        };
+        targets.settle_type(output)?;
+        let key = targets.exprs[output].clone();
+        let used = self.columns_needed_by(&key);
+        let level = self.level();
+        if level
+            .aggregates
+            .iter()
+            .map(|call| call.0)
+            .chain(level.groupings.iter().map(|call| call.0))
+            .any(|column| used.contains(&column.id))
+        {
+            Err(grouping_error("aggregate functions are not allowed in GROUP BY"))
+        } else if level.windows.iter().flat_map(|window| &window.calls).any(|call| used.contains(&call.0.id)) {
+            Err(SqlError::new(SqlState::WINDOWING_ERROR, "window functions are not allowed in GROUP BY"))
+        } else if level.series.as_ref().is_some_and(|series| used.contains(&series.column.id)) {
+            Err(SqlError::unsupported("grouping by a set-returning function"))
+        } else {
+            Ok(key)
+        }
+    }
+
+    pub(super) fn group(
+        &mut self,
+        plan: Logical,
+        GroupBy { keys, sets }: GroupBy,
+        pivots: Vec<(Column, Aggregate)>,
+        aggregates: Vec<(Column, Aggregate)>,
+        groupings: Vec<(Column, Vec<Expr>)>,
+    ) -> Result<(Logical, Grouped)> {
+        let arguments = pivots.iter().chain(&aggregates).flat_map(|(_, aggregate)| aggregate.exprs());
+        let plan = self.attach(plan, keys.iter().chain(arguments))?;
+        let mut lost: HashSet<_> = plan.outputs().into_iter().map(|column| column.id).collect();
+        let mut computed = Vec::new();
+        let mut as_column = |key: &Expr| {
+            key.as_column().filter(|column| lost.contains(&column.id)).unwrap_or_else(|| {
+                let column = self.columns.add(key.to_sql(&|id| self.columns.name(id).to_owned()), key.ty());
+                computed.push((column, key.clone()));
+                column
+            })
+        };
+        let inputs: Vec<_> = keys.iter().map(&mut as_column).collect();
+        let mut plan = plan.extend(computed);
+        if !pivots.is_empty() {
+            let shared = (0..keys.len()).filter(|key| sets.iter().all(|set| set.contains(key)));
+            let calls = pivots.into_iter().map(|(column, pivot)| (column, over_whole_partition(pivot))).collect();
+            let window =
+                Window { partition_by: shared.map(|key| inputs[key].into()).collect(), order_by: Vec::new(), calls };
+            plan = Logical::Window { input: Box::new(plan), window };
+        }
+
+        let (plan, outputs, set_number) = if sets.len() == 1 {
+            (plan.aggregate(inputs.clone(), aggregates), inputs, None)
+        } else {
+            let outputs: Vec<_> = inputs.iter().map(|input| self.columns.add_like(*input)).collect();
+            let (keys, set_number) =
+                (outputs.iter().copied().zip(inputs).collect(), self.columns.add("grouping_set", Type::Int4));
+            let input = Box::new(plan);
+            (
+                Logical::GroupingSets { input, keys, sets: sets.clone(), set_number, aggregates },
+                outputs,
+                Some(set_number),
+            )
+        };
+        lost.retain(|id| outputs.iter().all(|output| output.id != *id));
+        let mut replacements = Vec::new();
+        for (column, args) in groupings {
+            replacements.push((column.into(), grouping_function(&args, &keys, &sets, set_number)?));
+        }
+        replacements.extend(keys.into_iter().zip(outputs.into_iter().map(Expr::Column)));
+        Ok((plan, Grouped { replacements, lost }))
+    }
+
+    pub(super) fn rewrite_over_groups<'e>(
+        &mut self,
+        grouped: &Grouped,
+        exprs: impl IntoIterator<Item = &'e mut Expr>,
+    ) -> Result<()> {
+        let replacement =
+            |part: &Expr| grouped.replacements.iter().find(|(key, _)| key == part).map(|(_, new)| new.clone());
+        for expr in exprs {
+            // `GROUP BY 1` may name a constant. Others that happen to equal it are not keys.
+            match replacement(expr) {
+                Some(whole) => *expr = whole,
+                None => expr.replace(&mut |part| replacement(part).filter(|_| !matches!(part, Expr::Literal(..)))),
+            }
+            for id in expr.columns() {
+                if grouped.lost.contains(&id) {
+                    let name = self.columns.name(id);
+                    return Err(grouping_error(format!(
+                        "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
+                    )));
+                }
+                if let Some(mut deferred) = self.deferred.remove(&id) {
+                    self.rewrite_deferred(grouped, &mut deferred)?;
+                    self.deferred.insert(id, deferred);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A subquery may use only keys that are plain columns.
+    fn rewrite_deferred(&mut self, grouped: &Grouped, deferred: &mut Deferred) -> Result<()> {
+        if let Deferred::Subquery { plan, .. } = deferred {
+            let columns = grouped.replacements.iter().filter_map(|(key, new)| Some((key.as_column()?.id, new.clone())));
+            plan.replace_columns(&columns.collect::<HashMap<_, _>>());
+            if let Some(column) = plan.free_columns().into_iter().find(|column| grouped.lost.contains(&column.id)) {
+                let name = self.columns.name(column.id);
+                return Err(grouping_error(format!("subquery uses ungrouped column \"{name}\" from outer query")));
+            }
+        }
+        self.rewrite_over_groups(grouped, deferred.exprs_mut())
+    }
+}
+
+/// `GROUPING(args)`: a bit for each argument, set where the row's set leaves it out.
+fn grouping_function(args: &[Expr], keys: &[Expr], sets: &[Set], set_number: Option<Column>) -> Result<Expr> {
+    let positions: Option<Vec<_>> = args.iter().map(|arg| keys.iter().position(|key| key == arg)).collect();
+    let positions = positions.ok_or_else(|| {
+        grouping_error("arguments to GROUPING must be grouping expressions of the associated query level")
+    })?;
+    let mask = |set: &Set| positions.iter().fold(0, |mask, key| mask << 1 | usize::from(!set.contains(key)));
+    let Some(set_number) = set_number else { return Ok(integer(0)) };
+    let is_set = |number| Expr::Compare(CompareOp::Eq, Box::new(set_number.into()), Box::new(integer(number)));
+    let branches = sets.iter().enumerate().skip(1).map(|(number, set)| (is_set(number), integer(mask(set)))).collect();
+    Ok(Expr::Case { branches, otherwise: Box::new(integer(mask(&sets[0]))) })
+}
+
+fn check_set_count(count: usize) -> Result<()> {
+    let too_many = || {
+        SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, format!("too many grouping sets present (maximum {MAX_SETS})"))
+    };
+    if count > MAX_SETS { Err(too_many()) } else { Ok(()) }
+}

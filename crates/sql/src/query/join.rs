@@ -1,0 +1,167 @@
+//! JOIN, with ON, USING or NATURAL. A right join is a left join with its sides swapped.
+
+use expr::{Coercion, Column, CompareOp, Expr};
+use itertools::Itertools;
+use model::{Result, SqlError, SqlState};
+use plan::logical::{JoinKind, Logical};
+use sqlparser::ast::{JoinConstraint, JoinOperator};
+
+use super::from::FromItem;
+use crate::binder::Binder;
+use crate::scope::{Clause, Field, Source, check_distinct_names, simple_name, unqualified_fields};
+use crate::syntax::syntax_error;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Preserved {
+    Neither,
+    Left,
+    Right,
+    Both,
+}
+
+/// What a USING list gives.
+struct Using {
+    condition: Expr,
+    merged: Vec<Field>,
+    /// The merged columns that are not simply one side's.
+    computed: Vec<(Column, Expr)>,
+    /// The other columns of both sides.
+    rest: Vec<Field>,
+}
+
+impl Binder<'_> {
+    pub(super) fn join(&mut self, left: FromItem, right: FromItem, operator: &JoinOperator) -> Result<FromItem> {
+        let (preserved, constraint) = match operator {
+            JoinOperator::CrossJoin(none @ JoinConstraint::None) => (Preserved::Neither, none),
+            JoinOperator::Join(on) | JoinOperator::Inner(on) => (Preserved::Neither, on),
+            JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (Preserved::Left, on),
+            JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (Preserved::Right, on),
+            JoinOperator::FullOuter(on) => (Preserved::Both, on),
+            _ => return Err(SqlError::unsupported("this kind of join")),
+        };
+        self.count_join()?;
+        check_distinct_names(&left.sources, &right.sources)?;
+        if matches!(preserved, Preserved::Right | Preserved::Both) && uses_any(right.plan.free_columns(), &left.plan) {
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, "invalid reference to FROM-clause entry")
+                .detail("The combining JOIN type must be INNER or LEFT for a LATERAL reference."));
+        }
+        let mut sources = [left.sources.as_slice(), &right.sources].concat();
+        let names: Vec<String> = match constraint {
+            JoinConstraint::None if !matches!(operator, JoinOperator::CrossJoin(_)) => {
+                return Err(syntax_error("syntax error: JOIN needs ON or USING"));
+            }
+            JoinConstraint::None => Vec::new(),
+            JoinConstraint::On(on) => {
+                let condition = self.seeing(sources.clone(), |binder| binder.condition(Clause::On, on))?;
+                return Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?, sources });
+            }
+            JoinConstraint::Using(names) | JoinConstraint::UsingAlias(names, _) => {
+                names.iter().map(simple_name).try_collect()?
+            }
+            JoinConstraint::Natural => unqualified_fields(&left.sources)
+                .map(|field| field.name.clone())
+                .filter(|name| unqualified_fields(&right.sources).any(|field| field.name == *name))
+                .unique()
+                .collect(),
+        };
+        let Using { condition, merged, computed, rest } =
+            self.using(&names, &left.sources, &right.sources, preserved)?;
+        if !names.is_empty() {
+            sources.retain(|source| !source.name.is_empty());
+            sources.iter_mut().for_each(|source| source.needs_qualifier = true);
+            if let JoinConstraint::UsingAlias(_, alias) = constraint {
+                sources.push(Source {
+                    name: vec![alias.value.clone()],
+                    needs_qualifier: true,
+                    ..Source::anonymous(merged.clone())
+                });
+            }
+            sources.push(Source::anonymous([merged, rest].concat()));
+        }
+        Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?.extend(computed), sources })
+    }
+
+    fn using(&mut self, names: &[String], left: &[Source], right: &[Source], preserved: Preserved) -> Result<Using> {
+        if let Some(name) = names.iter().duplicates().next() {
+            let message = format!("column name \"{name}\" appears more than once in USING clause");
+            return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
+        }
+        let (mut equalities, mut merged, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        for name in names {
+            let (left, right) = (using_column(name, left, "left")?, using_column(name, right, "right")?);
+            self.usage.columns.extend([left.id, right.id]);
+            let ty = expr::common_type("JOIN/USING", &[left.ty, right.ty])?;
+            equalities.push(expr::compare(CompareOp::Eq, left.into(), right.into())?);
+            let coerced = |column: Column| expr::coerce(column.into(), ty, Coercion::Implicit);
+            let value = match preserved {
+                Preserved::Neither if left.ty != ty && right.ty == ty => right.into(),
+                Preserved::Neither | Preserved::Left => coerced(left)?,
+                Preserved::Right => coerced(right)?,
+                Preserved::Both => Expr::Coalesce(vec![coerced(left)?, coerced(right)?]),
+            };
+            let column = value.as_column().unwrap_or_else(|| {
+                computed.push((self.columns.add(name, ty), value));
+                computed[computed.len() - 1].0
+            });
+            merged.push(Field { name: name.clone(), column });
+        }
+        let rest =
+            unqualified_fields(left).chain(unqualified_fields(right)).filter(|field| !names.contains(&field.name));
+        Ok(Using { condition: Expr::all(equalities), merged, computed, rest: rest.cloned().collect() })
+    }
+
+    fn plan_join(&mut self, left: Logical, right: Logical, preserved: Preserved, condition: Expr) -> Result<Logical> {
+        let (kind, mut left, mut right) = match preserved {
+            Preserved::Neither => (JoinKind::Inner, left, right),
+            Preserved::Left => (JoinKind::Left, left, right),
+            Preserved::Right => (JoinKind::Left, right, left),
+            Preserved::Both => (JoinKind::Full, left, right),
+        };
+        let (with_subqueries, mut plain): (Vec<_>, Vec<_>) =
+            condition.into_conjuncts().into_iter().partition(|part| self.has_deferred(part));
+        if kind == JoinKind::Inner {
+            return self.filter(left.join(kind, right, Expr::all(plain)), Expr::all(with_subqueries));
+        }
+        // An outer join cannot be filtered afterwards, so each subquery is computed beside the side that it asks about.
+        let mut about_both = Vec::new();
+        for conjunct in with_subqueries {
+            let mut is_placed = true;
+            for column in self.deferred_in(&conjunct) {
+                let needed = self.columns_needed_by(&column);
+                let asks_about = |side: &Logical| side.outputs().iter().any(|output| needed.contains(&output.id));
+                match (asks_about(&left), asks_about(&right)) {
+                    (true, true) => is_placed = false,
+                    (true, false) => left = self.attach(left, [&column])?,
+                    (false, _) => right = self.attach(right, [&column])?,
+                }
+            }
+            if is_placed { plain.push(conjunct) } else { about_both.push(conjunct) }
+        }
+        if about_both.is_empty() {
+            Ok(left.join(kind, right, Expr::all(plain)))
+        } else if kind == JoinKind::Left {
+            let lateral = self.filter(right, Expr::all([plain, about_both].concat()))?;
+            Ok(left.join(kind, lateral, Expr::TRUE))
+        } else {
+            Err(SqlError::unsupported("FULL JOIN on a subquery about both sides"))
+        }
+    }
+}
+
+fn uses_any(columns: Vec<Column>, plan: &Logical) -> bool {
+    !columns.is_empty() && plan.outputs().iter().any(|output| columns.contains(output))
+}
+
+fn using_column(name: &str, sources: &[Source], side: &str) -> Result<Column> {
+    match unqualified_fields(sources).filter(|field| field.name == name).at_most_one() {
+        Ok(Some(field)) => Ok(field.column),
+        Ok(None) => {
+            let message = format!("column \"{name}\" specified in USING clause does not exist in {side} table");
+            Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))
+        }
+        Err(_) => {
+            let message = format!("common column name \"{name}\" appears more than once in {side} table");
+            Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message))
+        }
+    }
+}

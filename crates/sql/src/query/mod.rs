@@ -1,0 +1,181 @@
+//! Queries to logical plans.
+//!
+//! A query is bound to [`Rows`]: a plan, and an expression for each output. The last projection is left to whoever
+//! uses the rows, because a quoted literal or NULL in a select list takes its type from the UNION or INSERT around it.
+
+mod cte;
+mod from;
+mod grouping;
+mod join;
+mod ordering;
+mod select;
+mod set_operation;
+
+use std::collections::HashSet;
+
+pub(crate) use cte::Cte;
+use expr::{Coercion, Column, Expr};
+pub(crate) use from::check_table_clauses;
+use model::{Result, SqlError, Type};
+use ordering::Ordering;
+use plan::logical::{Logical, Query};
+use sqlparser::ast;
+
+use crate::binder::Binder;
+use crate::scalar::resolve_unknown;
+use crate::scope::{Clause, Field, Level, Source, refuse};
+use crate::syntax::syntax_error;
+
+pub(crate) struct Rows {
+    pub plan: Logical,
+    pub outputs: Vec<(String, Expr)>,
+}
+
+impl Rows {
+    pub fn new(plan: Logical, fields: Vec<Field>) -> Self {
+        Self { plan, outputs: fields.into_iter().map(|field| (field.name, field.column.into())).collect() }
+    }
+}
+
+impl Binder<'_> {
+    pub fn query(&mut self, query: &ast::Query) -> Result<Rows> {
+        self.nested(|binder| {
+            let ordering = Ordering::of(query)?;
+            binder.with_ctes(query.with.as_ref(), |binder| binder.ordered_body(&query.body, &ordering))
+        })
+    }
+
+    fn body(&mut self, body: &ast::SetExpr) -> Result<Rows> {
+        self.nested(|binder| binder.ordered_body(body, &Ordering::default()))
+    }
+
+    fn ordered_body(&mut self, body: &ast::SetExpr, ordering: &Ordering) -> Result<Rows> {
+        let rows = match body {
+            ast::SetExpr::Select(select) => {
+                if select.into.is_some() {
+                    return Err(syntax_error("SELECT ... INTO is not allowed here"));
+                }
+                return self.select(select, ordering);
+            }
+            ast::SetExpr::Query(inner) if inner.with.is_none() && Ordering::of(inner)?.is_empty() => {
+                return self.nested(|binder| binder.ordered_body(&inner.body, ordering));
+            }
+            ast::SetExpr::Query(inner) => self.query(inner)?,
+            ast::SetExpr::SetOperation { .. } => self.set_operations(body)?,
+            ast::SetExpr::Values(values) => self.values(values)?,
+            ast::SetExpr::Table(table) => {
+                let name: Vec<_> =
+                    table.schema_name.iter().chain(&table.table_name).map(|part| part.value.clone()).collect();
+                let (plan, source) = self.read_named(&name, None)?;
+                self.usage.columns.extend(source.fields.iter().map(|field| field.column.id));
+                Rows::new(plan, source.fields)
+            }
+            ast::SetExpr::Insert(_) | ast::SetExpr::Update(_) | ast::SetExpr::Delete(_) | ast::SetExpr::Merge(_) => {
+                return Err(SqlError::unsupported("a data-modifying statement inside another"));
+            }
+        };
+        if ordering.is_empty() {
+            return Ok(rows);
+        }
+        let (plan, fields) = self.materialize(rows)?;
+        let level =
+            Level { sources: vec![Source::anonymous(fields.clone())], clause: Clause::Values, ..Level::default() };
+        self.in_level(level, |binder| {
+            let Rows { plan, outputs } = Rows::new(plan, fields);
+            let targets = binder.targets(outputs, ordering, None)?;
+            binder.deliver(plan, targets, ordering)
+        })
+    }
+
+    /// The plan of `SELECT ... INTO`, whose target the caller has dealt with.
+    pub fn select_into(&mut self, query: &ast::Query, select: &ast::Select) -> Result<Rows> {
+        let ordering = Ordering::of(query)?;
+        self.with_ctes(query.with.as_ref(), |binder| binder.select(select, &ordering))
+    }
+
+    fn values(&mut self, values: &ast::Values) -> Result<Rows> {
+        let rows = self.value_rows(values, |binder, _, value| binder.scalar(value))?;
+        let common_type = |position: usize| {
+            let mut types: Vec<_> = rows.iter().map(|row| row[position].ty()).collect();
+            types.dedup();
+            Ok(resolve_unknown(Expr::null(expr::common_type("VALUES", &types)?))?.ty())
+        };
+        let types = (0..rows[0].len()).map(common_type).collect::<Result<Vec<_>>>()?;
+        let coerce = |row: Vec<Expr>| {
+            row.into_iter().zip(&types).map(|(value, ty)| expr::coerce(value, *ty, Coercion::Implicit)).collect()
+        };
+        let rows = rows.into_iter().map(coerce).collect::<Result<_>>()?;
+        let fields: Vec<_> = types.iter().zip(1..).map(|(ty, n)| self.field(format!("column{n}"), *ty)).collect();
+        Ok(Rows::new(self.plan_values(columns_of(&fields), rows)?, fields))
+    }
+
+    /// Binds each value of a VALUES list, given its position. There is at least one row, and all have one length.
+    pub fn value_rows(
+        &mut self,
+        values: &ast::Values,
+        mut bind: impl FnMut(&mut Self, usize, &ast::Expr) -> Result<Expr>,
+    ) -> Result<Vec<Vec<Expr>>> {
+        let ast::Values { explicit_row, value_keyword, rows } = values;
+        refuse(*explicit_row || *value_keyword || rows.is_empty(), "this form of VALUES")?;
+        if rows.iter().any(|row| row.content.len() != rows[0].content.len()) {
+            return Err(syntax_error("VALUES lists must all be the same length"));
+        }
+        self.in_level(Level { clause: Clause::Values, ..Level::default() }, |binder| {
+            let mut row = |row: &[ast::Expr]| row.iter().enumerate().map(|(n, value)| bind(binder, n, value)).collect();
+            rows.iter().map(|values| row(&values.content)).collect()
+        })
+    }
+
+    /// A row with a subquery needs a join, so it becomes an input of its own.
+    pub fn plan_values(&mut self, columns: Vec<Column>, rows: Vec<Vec<Expr>>) -> Result<Logical> {
+        if !rows.iter().flatten().any(|value| self.has_deferred(value)) {
+            return Ok(Logical::Values { columns, rows });
+        }
+        let input = |row: Vec<Expr>| self.project(Logical::unit(), row.into_iter().map(|value| ("?column?", value)));
+        Ok(Logical::UnionAll { columns, inputs: rows.into_iter().map(input).collect::<Result<_>>()? })
+    }
+
+    /// Computes each expression into a column of its own, and drops all other columns.
+    pub fn project<'n>(
+        &mut self,
+        plan: Logical,
+        exprs: impl IntoIterator<Item = (&'n str, Expr)>,
+    ) -> Result<(Logical, Vec<Column>)> {
+        let exprs: Vec<_> = exprs.into_iter().collect();
+        let plan = self.attach(plan, exprs.iter().map(|(_, expr)| expr))?;
+        let inputs = plan.outputs();
+        let mut unclaimed: HashSet<_> = inputs.iter().copied().collect();
+        let mut name = |(name, expr): (&str, Expr)| {
+            let column = expr.as_column().filter(|column| unclaimed.remove(column));
+            (column.unwrap_or_else(|| self.columns.add(name, expr.ty())), expr)
+        };
+        let exprs: Vec<_> = exprs.into_iter().map(&mut name).collect();
+        let columns: Vec<_> = exprs.iter().map(|(column, _)| *column).collect();
+        Ok((if columns == inputs { plan } else { plan.project(exprs) }, columns))
+    }
+
+    /// Makes the last projection. What is still of unknown type becomes text.
+    pub fn materialize(&mut self, rows: Rows) -> Result<(Logical, Vec<Field>)> {
+        let (names, exprs): (Vec<_>, Vec<_>) = rows.outputs.into_iter().unzip();
+        let exprs = exprs.into_iter().map(resolve_unknown).collect::<Result<Vec<_>>>()?;
+        let (plan, columns) = self.project(rows.plan, names.iter().map(String::as_str).zip(exprs))?;
+        Ok((plan, names.into_iter().zip(columns).map(|(name, column)| Field { name, column }).collect()))
+    }
+
+    /// Ends the statement's plan.
+    pub fn finish(&mut self, rows: Rows) -> Result<Query> {
+        let (root, fields) = self.materialize(rows)?;
+        debug_assert!(fields.iter().all(|field| field.column.ty != Type::Unknown));
+        let outputs = fields.into_iter().map(|field| (field.name, field.column)).collect();
+        Ok(Query { root, outputs, columns: std::mem::take(&mut self.columns) })
+    }
+}
+
+pub(crate) fn columns_of(fields: &[Field]) -> Vec<Column> {
+    fields.iter().map(|field| field.column).collect()
+}
+
+/// Checks that a query has no ORDER BY, LIMIT or the like.
+pub(crate) fn is_unordered(query: &ast::Query) -> Result<bool> {
+    Ok(Ordering::of(query)?.is_empty())
+}

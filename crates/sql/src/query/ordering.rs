@@ -1,0 +1,302 @@
+//! The end of a query: its outputs, DISTINCT, ORDER BY and LIMIT.
+
+use expr::{CompareOp, Expr, SortKey};
+use model::{Result, SqlError, SqlState, Type, Value};
+use plan::logical::Logical;
+use plan::{Frame, Window, WindowCall, WindowFunction};
+use sqlparser::ast;
+
+use super::Rows;
+use crate::binder::Binder;
+use crate::scalar::{is_null, resolve_unknown, unnested};
+use crate::scope::{Clause, refuse};
+use crate::syntax::syntax_error;
+
+/// What follows a query's body.
+#[derive(Default)]
+pub(super) struct Ordering<'a> {
+    order_by: &'a [ast::OrderByExpr],
+    offset: Option<&'a ast::Expr>,
+    limit: Option<ast::Expr>,
+    with_ties: bool,
+}
+
+impl<'a> Ordering<'a> {
+    pub fn of(query: &'a ast::Query) -> Result<Self> {
+        let ast::Query {
+            with: _,
+            body: _,
+            order_by,
+            limit_clause,
+            fetch,
+            locks,
+            for_clause,
+            settings,
+            format_clause,
+            pipe_operators,
+        } = query;
+        refuse(!locks.is_empty(), "locking rows with FOR UPDATE or FOR SHARE")?;
+        let foreign =
+            for_clause.is_some() || settings.is_some() || format_clause.is_some() || !pipe_operators.is_empty();
+        refuse(foreign, "this clause of a query")?;
+        let mut ordering = Ordering::default();
+        match order_by {
+            None => {}
+            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None }) => {
+                ordering.order_by = keys
+            }
+            Some(_) => return Err(SqlError::unsupported("this form of ORDER BY")),
+        }
+        match limit_clause {
+            None => {}
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (ordering.limit, ordering.offset) = (limit.clone(), offset.as_ref().map(|offset| &offset.value));
+            }
+            Some(_) => return Err(syntax_error("LIMIT #,# syntax is not supported")),
+        }
+        if let Some(ast::Fetch { with_ties, percent, quantity }) = fetch {
+            refuse(*percent, "FETCH ... PERCENT")?;
+            let one = || ast::Expr::value(ast::Value::Number("1".to_owned(), false));
+            if ordering.limit.replace(quantity.clone().unwrap_or_else(one)).is_some() {
+                return Err(syntax_error("multiple LIMIT clauses not allowed"));
+            }
+            if *with_ties && ordering.order_by.is_empty() {
+                return Err(syntax_error("WITH TIES cannot be specified without ORDER BY clause"));
+            }
+            ordering.with_ties = *with_ties;
+        }
+        Ok(ordering)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.order_by.is_empty() && self.offset.is_none() && self.limit.is_none()
+    }
+}
+
+/// All that a query computes for each row: its outputs, then what it only sorts by.
+/// Other clauses name these by position, so that `SELECT random() ... ORDER BY 1` draws once.
+pub(super) struct Targets {
+    pub exprs: Vec<Expr>,
+    /// Of the outputs.
+    pub names: Vec<String>,
+    order_by: Vec<TargetKey>,
+    distinct: Distinct,
+}
+
+struct TargetKey {
+    target: usize,
+    descending: bool,
+    nulls_first: bool,
+}
+
+enum Distinct {
+    No,
+    Rows,
+    On(Vec<usize>),
+}
+
+impl Targets {
+    /// The output that an item of `clause` names by its number or its name, if it does.
+    pub fn output(&self, item: &ast::Expr, clause: &str) -> Result<Option<usize>> {
+        match unnested(item) {
+            ast::Expr::Identifier(name) => {
+                let mut matches = (0..self.names.len()).filter(|n| self.names[*n] == name.value);
+                let first = matches.next();
+                if first.is_some_and(|first| matches.any(|other| self.exprs[other] != self.exprs[first])) {
+                    let message = format!("{clause} \"{}\" is ambiguous", name.value);
+                    return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message));
+                }
+                Ok(first)
+            }
+            ast::Expr::Value(value) if matches!(value.value, ast::Value::Placeholder(_)) => Ok(None),
+            constant if is_constant(constant) => match constant.to_string().parse::<i32>() {
+                Ok(number) if (1..=self.names.len() as i32).contains(&number) => Ok(Some(number as usize - 1)),
+                Ok(number) => {
+                    let message = format!("{clause} position {number} is not in select list");
+                    Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message))
+                }
+                Err(_) => Err(syntax_error(format!("non-integer constant in {clause}"))),
+            },
+            _ => Ok(None),
+        }
+    }
+
+    /// Values cannot be compared until they have a type.
+    pub fn settle_type(&mut self, target: usize) -> Result<()> {
+        self.exprs[target] = resolve_unknown(std::mem::replace(&mut self.exprs[target], Expr::TRUE))?;
+        Ok(())
+    }
+}
+
+fn is_constant(expr: &ast::Expr) -> bool {
+    match expr {
+        ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } => {
+            matches!(&**expr, ast::Expr::Value(value) if matches!(value.value, ast::Value::Number(..)))
+        }
+        _ => matches!(expr, ast::Expr::Value(_)),
+    }
+}
+
+/// Whether a key is descending, and whether its NULLs come first.
+fn direction(key: &ast::OrderByExpr) -> Result<(bool, bool)> {
+    let ast::OrderByExpr { expr: _, options: ast::OrderByOptions { sort, nulls_first }, with_fill } = key;
+    refuse(with_fill.is_some(), "WITH FILL")?;
+    let descending = match sort {
+        None | Some(ast::OrderBySort::Asc) => false,
+        Some(ast::OrderBySort::Desc) => true,
+        Some(ast::OrderBySort::Using(operator)) => match operator.to_string().as_str() {
+            "<" => false,
+            ">" => true,
+            other => return Err(SqlError::unsupported(format!("ORDER BY ... USING {other}"))),
+        },
+    };
+    Ok((descending, nulls_first.unwrap_or(descending)))
+}
+
+impl Binder<'_> {
+    /// The ORDER BY of a window or an aggregate, in which numbers and names do not mean outputs.
+    pub fn sort_keys(&mut self, keys: &[ast::OrderByExpr]) -> Result<Vec<SortKey>> {
+        let bind = |key: &ast::OrderByExpr| {
+            let (descending, nulls_first) = direction(key)?;
+            Ok(SortKey { expr: resolve_unknown(self.scalar(&key.expr)?)?, descending, nulls_first })
+        };
+        keys.iter().map(bind).collect()
+    }
+
+    pub(super) fn targets(
+        &mut self,
+        outputs: Vec<(String, Expr)>,
+        ordering: &Ordering,
+        distinct: Option<&ast::Distinct>,
+    ) -> Result<Targets> {
+        let (names, exprs) = outputs.into_iter().unzip();
+        let mut targets = Targets { exprs, names, order_by: Vec::new(), distinct: Distinct::No };
+        for key in ordering.order_by {
+            let (target, (descending, nulls_first)) =
+                (self.target(&mut targets, &key.expr, "ORDER BY")?, direction(key)?);
+            if targets.order_by.iter().all(|earlier| earlier.target != target) {
+                targets.order_by.push(TargetKey { target, descending, nulls_first });
+            }
+        }
+        let invalid = |message: &str| Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        targets.distinct = match distinct {
+            None | Some(ast::Distinct::All) => Distinct::No,
+            Some(ast::Distinct::Distinct) if targets.names.is_empty() => {
+                return Err(syntax_error("SELECT DISTINCT must have at least one column"));
+            }
+            Some(ast::Distinct::Distinct) if targets.exprs.len() > targets.names.len() => {
+                return invalid("for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+            }
+            Some(ast::Distinct::Distinct) => {
+                (0..targets.exprs.len()).try_for_each(|target| targets.settle_type(target))?;
+                Distinct::Rows
+            }
+            Some(ast::Distinct::On(items)) => {
+                let on = items.iter().map(|item| self.target(&mut targets, item, "DISTINCT ON"));
+                let on = on.collect::<Result<Vec<_>>>()?;
+                let leading: Vec<_> =
+                    targets.order_by.iter().map(|key| key.target).take_while(|key| on.contains(key)).collect();
+                if leading.len() < targets.order_by.len() && on.iter().any(|target| !leading.contains(target)) {
+                    return invalid("SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+                }
+                Distinct::On(on)
+            }
+        };
+        Ok(targets)
+    }
+
+    fn target(&mut self, targets: &mut Targets, item: &ast::Expr, clause: &str) -> Result<usize> {
+        let target = match targets.output(item, clause)? {
+            Some(output) => output,
+            None => {
+                let expr = self.scalar(item)?;
+                targets.exprs.iter().position(|existing| *existing == expr).unwrap_or_else(|| {
+                    targets.exprs.push(expr);
+                    targets.exprs.len() - 1
+                })
+            }
+        };
+        targets.settle_type(target)?;
+        Ok(target)
+    }
+
+    pub(super) fn deliver(&mut self, plan: Logical, targets: Targets, ordering: &Ordering) -> Result<Rows> {
+        let Targets { mut exprs, names, order_by, distinct } = targets;
+        let typed: Vec<_> = (0..exprs.len()).filter(|target| exprs[*target].ty() != Type::Unknown).collect();
+        let name = |target: usize| names.get(target).map_or("?column?", String::as_str);
+        let computed = typed.iter().map(|target| (name(*target), std::mem::replace(&mut exprs[*target], Expr::TRUE)));
+        let (mut plan, columns) = self.project(plan, computed)?;
+        typed.into_iter().zip(&columns).for_each(|(target, column)| exprs[target] = Expr::Column(*column));
+
+        let sort_key = |key: &TargetKey| SortKey {
+            expr: exprs[key.target].clone(),
+            descending: key.descending,
+            nulls_first: key.nulls_first,
+        };
+        let keys: Vec<_> = order_by.iter().map(sort_key).collect();
+        match distinct {
+            Distinct::No => {}
+            Distinct::Rows => plan = plan.aggregate(columns, Vec::new()),
+            Distinct::On(on) => {
+                let within = order_by.iter().filter(|key| !on.contains(&key.target)).map(sort_key).collect();
+                let partition_by = on.iter().map(|target| exprs[*target].clone()).collect();
+                let (numbered, place) = self.number_rows(plan, WindowFunction::RowNumber, partition_by, within);
+                plan = numbered.filter(expr::compare(CompareOp::LtEq, place, Expr::bigint(1))?);
+            }
+        }
+        Ok(Rows { plan: self.sort_and_limit(plan, keys, ordering)?, outputs: names.into_iter().zip(exprs).collect() })
+    }
+
+    fn sort_and_limit(&mut self, plan: Logical, keys: Vec<SortKey>, ordering: &Ordering) -> Result<Logical> {
+        let mut count = |clause, count: Option<&ast::Expr>| {
+            count.map_or(Ok(Expr::null(Type::Int8)), |count| self.count(clause, count))
+        };
+        let (offset, limit) = (count(Clause::Offset, ordering.offset)?, count(Clause::Limit, ordering.limit.as_ref())?);
+        let known_offset = self.row_count(&offset, Clause::Offset, SqlState::INVALID_ROW_COUNT_IN_OFFSET)?;
+        let known_limit = self.row_count(&limit, Clause::Limit, SqlState::INVALID_ROW_COUNT_IN_LIMIT)?;
+        let sorted =
+            |plan| if keys.is_empty() { plan } else { Logical::Sort { input: Box::new(plan), keys: keys.clone() } };
+        match (known_offset, known_limit) {
+            (Some(None), Some(None)) => Ok(sorted(plan)),
+            (Some(offset), Some(limit)) if !ordering.with_ties => {
+                Ok(Logical::Limit { input: Box::new(sorted(plan)), offset: offset.unwrap_or(0), limit })
+            }
+            // A count from a subquery or an outer row, or WITH TIES: number the rows, and compare.
+            _ => {
+                let offset = Expr::Coalesce(vec![offset, Expr::bigint(0)]);
+                let (plan, number) = self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), keys.clone());
+                let (plan, place) = match ordering.with_ties {
+                    true => self.number_rows(plan, WindowFunction::Rank, Vec::new(), keys.clone()),
+                    false => (plan, number.clone()),
+                };
+                let is_within =
+                    expr::compare(CompareOp::LtEq, expr::call("-", vec![place, offset.clone()])?, limit.clone())?;
+                let is_kept = Expr::And(vec![
+                    expr::compare(CompareOp::Gt, number, offset)?,
+                    Expr::Or(vec![is_null(limit), is_within]),
+                ]);
+                Ok(sorted(self.filter(plan, is_kept)?))
+            }
+        }
+    }
+
+    /// The value of LIMIT or OFFSET, if it is known now. NULL means that there is none.
+    fn row_count(&mut self, count: &Expr, clause: Clause, negative: SqlState) -> Result<Option<Option<u64>>> {
+        let unsigned = |count| {
+            u64::try_from(count).map_err(|_| SqlError::new(negative, format!("{} must not be negative", clause.name())))
+        };
+        self.constant(count)?.map(|value: Value| value.as_int().map(unsigned).transpose()).transpose()
+    }
+
+    pub(super) fn number_rows(
+        &mut self,
+        plan: Logical,
+        function: WindowFunction,
+        partition_by: Vec<Expr>,
+        order_by: Vec<SortKey>,
+    ) -> (Logical, Expr) {
+        let number = self.columns.add("row_number", Type::Int8);
+        let calls = vec![(number, WindowCall { function, frame: Frame::default() })];
+        (Logical::Window { input: Box::new(plan), window: Window { partition_by, order_by, calls } }, number.into())
+    }
+}

@@ -1,0 +1,135 @@
+//! One SELECT, in the order in which SQL evaluates it.
+//!
+//! The select list, HAVING and ORDER BY are first bound as if over the rows of FROM. An aggregate, window function or
+//! subquery in them becomes a column that nothing makes yet, and is noted in the [`Level`]. Only then is it known
+//! whether the query groups, and the plan is built upwards: WHERE, grouping, HAVING, windows, series, and the rest.
+
+use expr::Expr;
+use model::{Result, SqlError, SqlState};
+use plan::logical::Logical;
+use sqlparser::ast;
+
+use super::Rows;
+use super::ordering::Ordering;
+use crate::binder::Binder;
+use crate::scope::{Clause, Field, Level, name_parts, refuse, unqualified_fields};
+use crate::syntax::syntax_error;
+
+const MAX_OUTPUTS: usize = 1664;
+
+impl Binder<'_> {
+    pub(super) fn select(&mut self, select: &ast::Select, ordering: &Ordering) -> Result<Rows> {
+        check_dialect(select)?;
+        self.in_level(Level::default(), |binder| {
+            let plan = binder.from_list(None, &select.from)?;
+            let mut plan = binder.where_clause(plan, select.selection.as_ref())?;
+
+            binder.level().clause = Clause::Select;
+            binder.define_windows(&select.named_window)?;
+            let outputs = binder.select_list(&select.projection)?;
+            let having = select.having.as_ref().map(|having| binder.condition(Clause::Having, having));
+            let mut having = having.transpose()?;
+            let mut targets = binder.targets(outputs, ordering, select.distinct.as_ref())?;
+            let group_by = binder.group_by(&select.group_by, &mut targets)?;
+
+            let Level { aggregates, pivots, groupings, window_pivots, windows, mut series, .. } =
+                std::mem::take(binder.level());
+            let mut windows = [window_pivots, windows].concat();
+            if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
+                let grouped;
+                (plan, grouped) = binder.group(plan, group_by.unwrap_or_default(), pivots, aggregates, groupings)?;
+                let later = (targets.exprs.iter_mut().chain(&mut having))
+                    .chain(windows.iter_mut().flat_map(|window| window.exprs_mut()))
+                    .chain(
+                        series.iter_mut().flat_map(|series| [&mut series.start, &mut series.stop, &mut series.step]),
+                    );
+                binder.rewrite_over_groups(&grouped, later)?;
+            }
+            plan = binder.filter(plan, having.unwrap_or(Expr::TRUE))?;
+            for window in windows {
+                plan = Logical::Window { input: Box::new(binder.attach(plan, window.exprs())?), window };
+            }
+            if let Some(series) = series {
+                plan = binder.plan_series(plan, series)?;
+            }
+            binder.deliver(plan, targets, ordering)
+        })
+    }
+
+    pub fn where_clause(&mut self, plan: Logical, condition: Option<&ast::Expr>) -> Result<Logical> {
+        let Some(condition) = condition else { return Ok(plan) };
+        let condition = self.condition(Clause::Where, condition)?;
+        self.filter(plan, condition)
+    }
+
+    /// Conjuncts without subqueries go first, so that no subquery is asked about a row that they reject.
+    pub fn filter(&mut self, plan: Logical, predicate: Expr) -> Result<Logical> {
+        let (later, first): (Vec<_>, Vec<_>) =
+            predicate.into_conjuncts().into_iter().partition(|part| self.has_deferred(part));
+        let mut plan = plan.filter(Expr::all(first));
+        for conjunct in later {
+            plan = self.attach(plan, [&conjunct])?.filter(conjunct);
+        }
+        Ok(plan)
+    }
+
+    pub fn select_list(&mut self, items: &[ast::SelectItem]) -> Result<Vec<(String, Expr)>> {
+        let mut outputs = Vec::new();
+        for item in items {
+            match item {
+                ast::SelectItem::UnnamedExpr(item) => {
+                    let bound = self.scalar(item)?;
+                    outputs.push((self.output_name(item, &bound), bound));
+                }
+                ast::SelectItem::ExprWithAlias { expr, alias } => {
+                    outputs.push((alias.value.clone(), self.scalar(expr)?))
+                }
+                ast::SelectItem::Wildcard(options) => {
+                    let sources = &self.level().sources;
+                    if sources.is_empty() {
+                        return Err(syntax_error("SELECT * with no tables specified is not valid"));
+                    }
+                    let fields = unqualified_fields(sources).cloned().collect();
+                    outputs.extend(self.wildcard(fields, options)?);
+                }
+                ast::SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
+                    let fields = self.source(&name_parts(name)?)?.1.fields.clone();
+                    outputs.extend(self.wildcard(fields, options)?);
+                }
+                ast::SelectItem::QualifiedWildcard(..) | ast::SelectItem::ExprWithAliases { .. } => {
+                    return Err(SqlError::unsupported("expanding a composite value"));
+                }
+            }
+            if outputs.len() > MAX_OUTPUTS {
+                let message = format!("target lists can have at most {MAX_OUTPUTS} entries");
+                return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
+            }
+        }
+        Ok(outputs)
+    }
+
+    fn wildcard(
+        &mut self,
+        fields: Vec<Field>,
+        options: &ast::WildcardAdditionalOptions,
+    ) -> Result<Vec<(String, Expr)>> {
+        refuse(*options != ast::WildcardAdditionalOptions::default(), "an option after *")?;
+        self.usage.columns.extend(fields.iter().map(|field| field.column.id));
+        Ok(fields.into_iter().map(|field| (field.name, field.column.into())).collect())
+    }
+}
+
+/// Refuses the clauses of other dialects.
+fn check_dialect(select: &ast::Select) -> Result<()> {
+    #[rustfmt::skip]
+    let ast::Select {
+        distinct: _, projection: _, into: _, from: _, selection: _, group_by: _, having: _, named_window: _,
+        select_token: _, optimizer_hints: _, top_before_distinct: _, window_before_qualify: _,
+        select_modifiers, top, exclude, lateral_views, prewhere, connect_by, cluster_by, distribute_by, sort_by, qualify,
+        value_table_mode, flavor,
+    } = select;
+    let present = [select_modifiers.is_some(), top.is_some(), exclude.is_some(), prewhere.is_some(), qualify.is_some()];
+    let lengths = [lateral_views.len(), connect_by.len(), cluster_by.len(), distribute_by.len(), sort_by.len()];
+    let is_standard = value_table_mode.is_none() && *flavor == ast::SelectFlavor::Standard;
+    refuse(present.contains(&true) || lengths != [0; 5] || !is_standard, "this clause of SELECT")
+}

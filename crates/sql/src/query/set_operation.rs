@@ -1,0 +1,115 @@
+//! UNION, INTERSECT and EXCEPT, all built from `UnionAll` and grouping.
+//!
+//! INTERSECT and EXCEPT tag each row with its side and count the tags of each distinct row. The ALL forms then repeat
+//! the row as often as those counts say. A chain of UNIONs becomes one node, however long it is.
+
+use expr::{Aggregate, AggregateFunction, Coercion, Column, CompareOp, Expr};
+use itertools::Itertools;
+use model::{Result, SqlError, Type, Value};
+use plan::logical::{Logical, Series};
+use sqlparser::ast::{self, SetOperator, SetQuantifier};
+
+use super::{Rows, columns_of};
+use crate::binder::Binder;
+use crate::scalar::resolve_unknown;
+use crate::scope::Field;
+use crate::syntax::syntax_error;
+
+/// Whether an operation keeps duplicates.
+pub(super) fn is_all(quantifier: SetQuantifier) -> Result<bool> {
+    match quantifier {
+        SetQuantifier::All => Ok(true),
+        SetQuantifier::None | SetQuantifier::Distinct => Ok(false),
+        _ => Err(SqlError::unsupported("BY NAME")),
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn set_operations(&mut self, mut first: &ast::SetExpr) -> Result<Rows> {
+        let mut steps = Vec::new();
+        while let ast::SetExpr::SetOperation { left, op, set_quantifier, right } = first {
+            steps.push((*op, is_all(*set_quantifier)?, &**right));
+            first = left;
+        }
+        // The operations so far are the union of `arms`.
+        let (mut arms, mut distinct) = (vec![self.body(first)?], false);
+        for (operator, all, right) in steps.into_iter().rev() {
+            let right = self.body(right)?;
+            if operator == SetOperator::Union && !(all && distinct) {
+                distinct = !all;
+                arms.push(right);
+                continue;
+            }
+            self.count_join()?;
+            let left = self.union(std::mem::take(&mut arms), std::mem::take(&mut distinct))?;
+            arms = match operator {
+                SetOperator::Union => vec![left, right],
+                _ => vec![self.compare_counts(left, right, operator, all)?],
+            };
+        }
+        self.union(arms, distinct)
+    }
+
+    pub(super) fn union(&mut self, mut arms: Vec<Rows>, distinct: bool) -> Result<Rows> {
+        if arms.len() == 1 {
+            return Ok(arms.remove(0));
+        }
+        let (plan, fields) = self.concatenate(arms, "UNION")?;
+        if distinct && fields.is_empty() {
+            return Ok(Rows::new(Logical::Limit { input: Box::new(plan), offset: 0, limit: Some(1) }, fields));
+        }
+        Ok(Rows::new(if distinct { plan.aggregate(columns_of(&fields), Vec::new()) } else { plan }, fields))
+    }
+
+    fn concatenate(&mut self, arms: Vec<Rows>, operation: &str) -> Result<(Logical, Vec<Field>)> {
+        if !arms.iter().map(|arm| arm.outputs.len()).all_equal() {
+            return Err(syntax_error(format!("each {operation} query must have the same number of columns")));
+        }
+        let mut fields = Vec::new();
+        for (position, (name, _)) in arms[0].outputs.iter().enumerate() {
+            let types: Vec<_> = arms.iter().map(|arm| arm.outputs[position].1.ty()).dedup().collect();
+            let ty = resolve_unknown(Expr::null(expr::common_type(operation, &types)?))?.ty();
+            fields.push(self.field(name.clone(), ty));
+        }
+        let inputs = arms.into_iter().map(|arm| self.conform(arm, &fields)).try_collect()?;
+        Ok((Logical::UnionAll { columns: columns_of(&fields), inputs }, fields))
+    }
+
+    /// Gives an arm the types of `fields`.
+    pub(super) fn conform(&mut self, arm: Rows, fields: &[Field]) -> Result<(Logical, Vec<Column>)> {
+        let mut exprs = Vec::new();
+        for ((_, output), field) in arm.outputs.into_iter().zip(fields) {
+            exprs.push((field.name.as_str(), expr::coerce(output, field.column.ty, Coercion::Implicit)?));
+        }
+        self.project(arm.plan, exprs)
+    }
+
+    fn compare_counts(&mut self, mut left: Rows, mut right: Rows, operator: SetOperator, all: bool) -> Result<Rows> {
+        left.outputs.push(("side".to_owned(), Expr::TRUE));
+        right.outputs.push(("side".to_owned(), Expr::Literal(Value::Null, Type::Bool)));
+        let (plan, mut fields) = self.concatenate(vec![left, right], &operator.to_string())?;
+        let side = fields.pop().expect("a tag was added").column;
+
+        let (in_both, in_left) = (self.columns.add("rows", Type::Int8), self.columns.add("left_rows", Type::Int8));
+        let count_left = Aggregate::new(AggregateFunction::Count, vec![side.into()], Type::Int8);
+        let plan = plan.aggregate(columns_of(&fields), vec![(in_both, Aggregate::count_rows()), (in_left, count_left)]);
+        let (in_right, in_left) = (expr::call("-", vec![in_both.into(), in_left.into()])?, Expr::Column(in_left));
+        let copies = match operator {
+            SetOperator::Intersect => expr::call("least", vec![in_left, in_right])?,
+            _ if all => expr::call("-", vec![in_left, in_right])?,
+            _ => return Ok(Rows::new(plan.filter(only_left(in_left, in_right)?), fields)),
+        };
+        let mut plan = plan.filter(expr::compare(CompareOp::Gt, copies.clone(), Expr::bigint(0))?);
+        if all {
+            let column = self.columns.add("copy", Type::Int8);
+            plan =
+                self.plan_series(plan, Series { column, start: Expr::bigint(1), stop: copies, step: Expr::bigint(1) })?;
+        }
+        Ok(Rows::new(plan, fields))
+    }
+}
+
+fn only_left(in_left: Expr, in_right: Expr) -> Result<Expr> {
+    let against_zero = |op, count| expr::compare(op, count, Expr::bigint(0));
+    Ok(Expr::And(vec![against_zero(CompareOp::Gt, in_left)?, against_zero(CompareOp::Eq, in_right)?]))
+}

@@ -1,0 +1,189 @@
+//! Which relation a name means, and the plan that reads it.
+//!
+//! A view is kept as text and bound again at each use. So that it means what it meant when it was made, whatever
+//! has been renamed or added since, it also keeps what each of its names referred to, and the columns that each had.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use expr::{Column, ColumnId};
+use model::catalog::{QualifiedName, Relation, Table, View, ViewReference};
+use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type};
+use plan::logical::{Logical, Scan, ScanColumn};
+
+use crate::binder::Binder;
+use crate::scope::{Field, Source};
+use crate::syntax::parse_query;
+
+pub(crate) const SEGMENT_ID: &str = "gp_segment_id";
+
+/// What the statement's own text names, leaving aside what the views in it name.
+#[derive(Default)]
+pub(crate) struct Usage {
+    pub relations: Vec<ViewReference>,
+    pub columns: HashSet<ColumnId>,
+    stored_as: HashMap<ColumnId, (ObjectId, ColumnNumber)>,
+}
+
+impl Usage {
+    pub fn includes(&self, table: ObjectId, column: ColumnNumber) -> bool {
+        self.columns.iter().any(|id| self.stored_as.get(id) == Some(&(table, column)))
+    }
+}
+
+pub(crate) fn no_such_relation(name: &[String]) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_TABLE, format!("relation \"{}\" does not exist", name.join(".")))
+}
+
+pub(crate) fn wrong_kind(name: &QualifiedName, wanted: &str) -> SqlError {
+    SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a {wanted}", name.name))
+}
+
+impl Binder<'_> {
+    /// A name's schema, if it has one, and its last part.
+    pub fn split_name(&self, name: &[String]) -> Result<(Option<String>, String)> {
+        match name {
+            [name] => Ok((None, name.clone())),
+            [schema, name] if schema == "pg_temp" => Ok((Some(self.environment.temp_schema()), name.clone())),
+            [schema, name] => Ok((Some(schema.clone()), name.clone())),
+            [database, rest @ ..] if rest.len() == 2 && self.is_current_database(database) => self.split_name(rest),
+            _ => Err(SqlError::unsupported(format!("the cross-database reference \"{}\"", name.join(".")))),
+        }
+    }
+
+    fn is_current_database(&self, name: &str) -> bool {
+        let current = self.environment.session_function("current_database", &[]);
+        matches!(current, Some(Ok((model::Value::Text(current), _))) if current == name)
+    }
+
+    /// What a name could mean, in the order in which to try.
+    fn candidates(&self, name: &[String]) -> Result<impl Iterator<Item = QualifiedName> + use<>> {
+        let (schema, name) = self.split_name(name)?;
+        let schemas = schema.map(|schema| vec![schema]).unwrap_or_else(|| {
+            [vec![self.environment.temp_schema(), "pg_catalog".to_owned()], self.environment.search_path()].concat()
+        });
+        Ok(schemas.into_iter().map(move |schema| QualifiedName { schema, name: name.clone() }))
+    }
+
+    pub fn find_relation(&self, name: &[String]) -> Result<Option<Relation>> {
+        Ok(self.candidates(name)?.find_map(|candidate| self.catalog.find(&candidate).cloned()))
+    }
+
+    pub fn table(&self, name: &[String]) -> Result<Arc<Table>> {
+        match self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? {
+            Relation::Table(table) => Ok(table),
+            Relation::View(view) => Err(wrong_kind(&view.name, "table")),
+        }
+    }
+
+    /// Reads a table, view or system relation.
+    pub fn read_relation(&mut self, name: &[String], alias: Option<&str>) -> Result<(Logical, Source)> {
+        let enclosing = self.views.last().cloned();
+        if let Some(reference) = enclosing.iter().flat_map(|view| &view.references).find(|r| r.spelling == name) {
+            let relation = self.catalog.get(reference.relation).cloned().ok_or_else(|| no_such_relation(name))?;
+            return self.read_as_referenced(&relation, reference, alias);
+        }
+        for candidate in self.candidates(name)? {
+            if let Some(relation) = self.catalog.find(&candidate).filter(|_| enclosing.is_none()).cloned() {
+                let reference =
+                    ViewReference { spelling: name.to_vec(), relation: relation.id(), columns: columns_of(&relation) };
+                if !self.usage.relations.contains(&reference) {
+                    self.usage.relations.push(reference.clone());
+                }
+                return self.read_as_referenced(&relation, &reference, alias);
+            }
+            if let Some(system) = self.environment.system_relation(&candidate) {
+                let fields: Vec<_> = system.columns.into_iter().map(|(name, ty)| self.field(name, ty)).collect();
+                let plan = Logical::constant(fields.iter().map(|field| field.column).collect(), system.rows);
+                return Ok((
+                    plan,
+                    Source { name: vec![candidate.schema, candidate.name], ..Source::anonymous(fields) },
+                ));
+            }
+        }
+        Err(no_such_relation(name))
+    }
+
+    fn read_as_referenced(
+        &mut self,
+        relation: &Relation,
+        reference: &ViewReference,
+        alias: Option<&str>,
+    ) -> Result<(Logical, Source)> {
+        let (plan, mut source) = match relation {
+            Relation::Table(table) => {
+                let (scan, source) = self.scan(table, &reference.columns, alias);
+                (Logical::Scan(scan), source)
+            }
+            Relation::View(view) => {
+                let (plan, fields) = self.expand_view(view)?;
+                let renamed = |(field, (_, name)): (Field, &(_, String))| Field { name: name.clone(), ..field };
+                (plan, Source::anonymous(fields.into_iter().zip(&reference.columns).map(renamed).collect()))
+            }
+        };
+        source.name = match reference.spelling.as_slice() {
+            [name] => vec![relation.name().schema.clone(), name.clone()],
+            qualified => qualified.to_vec(),
+        };
+        Ok((plan, source))
+    }
+
+    /// Scans a table, whose columns go by these names.
+    pub fn scan(
+        &mut self,
+        table: &Arc<Table>,
+        names: &[(ColumnNumber, String)],
+        alias: Option<&str>,
+    ) -> (Scan, Source) {
+        let alias = alias.unwrap_or(&table.name.name).to_owned();
+        let segment_id = self.columns.add(format!("{alias}.{SEGMENT_ID}"), Type::Int4);
+        let (mut columns, mut fields) = (Vec::new(), Vec::new());
+        for (number, name) in names {
+            // A view does not use a column that has been dropped, but a list of aliases still counts it.
+            let mut column = segment_id;
+            if let Some(stored) = table.columns.iter().find(|stored| stored.number == *number) {
+                column = self.columns.add(format!("{alias}.{name}"), stored.ty);
+                columns.push((column, ScanColumn::Stored(stored.clone())));
+                if self.views.len() <= 1 {
+                    self.usage.stored_as.insert(column.id, (table.id, *number));
+                }
+            }
+            fields.push(Field { name: name.clone(), column });
+        }
+        columns.push((segment_id, ScanColumn::SegmentId));
+        let hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
+        let name = vec![table.name.schema.clone(), table.name.name.clone()];
+        (Scan { table: table.clone(), alias, columns }, Source { name, fields, hidden, needs_qualifier: false })
+    }
+
+    pub fn expand_view(&mut self, view: &Arc<View>) -> Result<(Logical, Vec<Field>)> {
+        if self.views.iter().any(|enclosing| enclosing.id == view.id) {
+            let message = format!("infinite recursion detected in rules for relation \"{}\"", view.name.name);
+            return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+        }
+        let query = parse_query(&view.sql)?;
+        let outer = (
+            std::mem::take(&mut self.levels),
+            std::mem::take(&mut self.ctes),
+            std::mem::take(&mut self.referenced_levels),
+        );
+        self.views.push(view.clone());
+        let rows = self.query(&query).and_then(|rows| self.materialize(rows));
+        self.views.pop();
+        (self.levels, self.ctes, self.referenced_levels) = outer;
+        rows
+    }
+
+    pub fn field(&mut self, name: String, ty: Type) -> Field {
+        let column: Column = self.columns.add(name.as_str(), ty);
+        Field { name, column }
+    }
+}
+
+/// A view's columns are numbered by position, since it can only gain more at the end.
+pub(crate) fn columns_of(relation: &Relation) -> Vec<(ColumnNumber, String)> {
+    match relation {
+        Relation::Table(table) => table.columns.iter().map(|column| (column.number, column.name.clone())).collect(),
+        Relation::View(view) => (0..).map(ColumnNumber).zip(view.column_names.iter().cloned()).collect(),
+    }
+}

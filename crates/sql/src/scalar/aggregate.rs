@@ -1,0 +1,254 @@
+//! SQL's aggregates, spelled with the few that the executor has.
+//!
+//! `avg(x)` becomes `sum(x) / count(x)`. Each of those is requested through a [`Request`], which adds it to the
+//! query's grouping or window unless an equal one is there already, and answers with the column that will hold it.
+
+use expr::{Aggregate, AggregateFunction, Coercion, Column, Expr, SortKey};
+use model::{Result, SqlError, SqlState, Type};
+use plan::WindowFunction;
+
+use super::function::{Call, no_such_function, wrong_use};
+use super::window::{Over, over_whole_partition};
+use super::{coerce_or, resolve_unknown, statistics};
+use crate::binder::Binder;
+use crate::scope::{Clause, refuse};
+
+const PLAIN: [&str; 11] =
+    ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "string_agg"];
+const ORDERED_SET: [&str; 3] = ["percentile_cont", "percentile_disc", "mode"];
+const MISSING: [&str; 8] =
+    ["array_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg", "xmlagg", "bit_xor", "range_agg"];
+const MAX_GROUPING_ARGUMENTS: usize = 31;
+
+pub(super) fn is_aggregate(name: &str) -> bool {
+    [&PLAIN[..], &ORDERED_SET, &MISSING, &statistics::OF_ONE, &statistics::OF_TWO]
+        .iter()
+        .any(|names| names.contains(&name))
+}
+
+/// One call of an SQL aggregate, while it is being spelled out.
+pub(super) struct Request<'b, 'a> {
+    pub binder: &'b mut Binder<'a>,
+    pub distinct: bool,
+    pub filter: Option<Expr>,
+    place: Place,
+}
+
+enum Place {
+    /// In the grouping of this level.
+    Group(usize),
+    Window(Over),
+}
+
+impl Request<'_, '_> {
+    fn add(&mut self, function: AggregateFunction, args: Vec<Expr>, order_by: Vec<SortKey>, ty: Type) -> Expr {
+        let aggregate =
+            Aggregate { function, args, distinct: self.distinct, filter: self.filter.clone(), order_by, ty };
+        let name = format!("{function:?}").to_lowercase();
+        match &self.place {
+            Place::Window(over) => self.binder.add_window_call(over, &name, WindowFunction::Aggregate(aggregate), ty),
+            Place::Group(level) => {
+                let aggregates = &mut self.binder.levels[*level].aggregates;
+                let existing = aggregates.iter().find(|(_, other)| *other == aggregate).map(|(column, _)| *column);
+                Expr::Column(existing.unwrap_or_else(|| {
+                    aggregates.push((self.binder.columns.add(name, ty), aggregate));
+                    aggregates[aggregates.len() - 1].0
+                }))
+            }
+        }
+    }
+
+    pub fn count(&mut self, args: Vec<Expr>) -> Expr {
+        self.add(AggregateFunction::Count, args, Vec::new(), Type::Int8)
+    }
+
+    /// The sum of a number or an interval, in PostgreSQL's type for it.
+    pub fn sum(&mut self, value: Expr) -> Expr {
+        let ty = match value.ty() {
+            Type::Int2 | Type::Int4 => Type::Int8,
+            Type::Int8 => Type::Decimal { precision: Type::MAX_PRECISION, scale: 0 },
+            Type::Decimal { scale, .. } => Type::Decimal { precision: Type::MAX_PRECISION, scale },
+            other => other,
+        };
+        self.add(AggregateFunction::Sum, vec![value], Vec::new(), ty)
+    }
+
+    /// The least value in the row's group or partition, as a column that other aggregates' arguments may use.
+    pub fn pivot(&mut self, value: Expr) -> Expr {
+        let ty = value.ty();
+        let least =
+            Aggregate { filter: self.filter.clone(), ..Aggregate::new(AggregateFunction::Min, vec![value], ty) };
+        let column: Column = self.binder.columns.add("pivot", ty);
+        match &self.place {
+            Place::Group(level) => {
+                let pivots = &mut self.binder.levels[*level].pivots;
+                if let Some((existing, _)) = pivots.iter().find(|(_, other)| *other == least) {
+                    return Expr::Column(*existing);
+                }
+                pivots.push((column, least));
+            }
+            Place::Window(over) => {
+                let calls = vec![(column, over_whole_partition(least))];
+                let window = plan::Window { partition_by: over.partition_by.clone(), order_by: Vec::new(), calls };
+                self.binder.level().window_pivots.push(window);
+            }
+        }
+        column.into()
+    }
+
+    fn plain(&mut self, name: &str, args: Vec<Expr>, order_by: Vec<SortKey>) -> Result<Expr> {
+        use AggregateFunction::{BitAnd, BitOr, Max, Min, StringAgg};
+        let missing = no_such_function(name, &args);
+        let to = |arg: &Expr, ty| coerce_or(arg.clone(), ty, Coercion::Implicit, |_| missing.clone());
+        let is_summable = |ty: Type| ty.is_exact_number() || matches!(ty, Type::Float4 | Type::Float8 | Type::Interval);
+        let (function, arg) = match (name, args.as_slice()) {
+            ("count", []) => return Ok(self.count(Vec::new())),
+            ("count", [arg]) => return Ok(self.count(vec![resolve_unknown(arg.clone())?])),
+            ("sum" | "avg", [arg]) if arg.ty() == Type::Unknown => {
+                return Err(SqlError::new(
+                    SqlState::AMBIGUOUS_FUNCTION,
+                    format!("function {name}(unknown) is not unique"),
+                ));
+            }
+            ("sum", [arg]) if is_summable(arg.ty()) => return Ok(self.sum(arg.clone())),
+            ("avg", [arg]) if is_summable(arg.ty()) => return self.average(arg.clone()),
+            ("string_agg", [text, delimiter]) => {
+                let args = vec![to(text, Type::Text)?, to(delimiter, Type::Text)?];
+                return Ok(self.add(StringAgg, args, order_by, Type::Text));
+            }
+            ("min" | "max", [arg]) if !matches!(arg.ty(), Type::Bool | Type::Uuid | Type::Bytea) => {
+                let arg = if matches!(arg.ty(), Type::Unknown | Type::Varchar(_)) {
+                    to(arg, Type::Text)?
+                } else {
+                    arg.clone()
+                };
+                (if name == "min" { Min } else { Max }, arg)
+            }
+            ("bool_and" | "every", [arg]) => (Min, to(arg, Type::Bool)?),
+            ("bool_or", [arg]) => (Max, to(arg, Type::Bool)?),
+            ("bit_and", [arg]) if arg.ty().is_integer() => (BitAnd, arg.clone()),
+            ("bit_or", [arg]) if arg.ty().is_integer() => (BitOr, arg.clone()),
+            (_, [arg]) if statistics::OF_ONE.contains(&name) && is_number(arg) => {
+                return self.spread(name, arg.clone());
+            }
+            (_, [y, x]) if statistics::OF_TWO.contains(&name) && is_number(y) && is_number(x) => {
+                return self.regression(name, y.clone(), x.clone());
+            }
+            _ => return Err(missing),
+        };
+        // Repeats change none of these.
+        self.distinct = false;
+        let ty = arg.ty();
+        Ok(self.add(function, vec![arg], Vec::new(), ty))
+    }
+
+    fn average(&mut self, value: Expr) -> Result<Expr> {
+        let value = self.binder.evaluated_once(value);
+        let value =
+            if value.ty() == Type::Float4 { expr::coerce(value, Type::Float8, Coercion::Implicit)? } else { value };
+        let count = self.binder.copy_of(&value).map(|value| self.count(vec![value]))?;
+        let mut sum = self.sum(value);
+        if sum.ty().is_integer() {
+            sum = statistics::as_decimal(sum)?;
+        }
+        // With no rows the sum is NULL, and so is the quotient.
+        expr::call("/", vec![sum, count])
+    }
+
+    fn ordered_set(&mut self, name: &str, mut args: Vec<Expr>, mut key: SortKey) -> Result<Expr> {
+        let missing = no_such_function(name, &[args.as_slice(), &[key.expr.clone()]].concat());
+        let to = |arg, ty| coerce_or(arg, ty, Coercion::Implicit, |_| missing.clone());
+        let function = match (name, args.len()) {
+            ("mode", 0) => AggregateFunction::Mode,
+            ("percentile_disc", 1) => AggregateFunction::PercentileDisc,
+            ("percentile_cont", 1) => AggregateFunction::PercentileCont,
+            _ => return Err(missing),
+        };
+        if function == AggregateFunction::PercentileCont && key.expr.ty() != Type::Interval {
+            key.expr = to(key.expr, Type::Float8)?;
+        }
+        args = args.into_iter().map(|fraction| to(fraction, Type::Float8)).collect::<Result<_>>()?;
+        let ty = key.expr.ty();
+        Ok(self.add(function, args, vec![key], ty))
+    }
+}
+
+fn is_number(arg: &Expr) -> bool {
+    arg.ty().is_exact_number() || matches!(arg.ty(), Type::Float4 | Type::Float8 | Type::Unknown)
+}
+
+impl Binder<'_> {
+    pub(super) fn aggregate(&mut self, call: &Call) -> Result<Expr> {
+        check_syntax(call)?;
+        let first_reference = self.referenced_levels.len();
+        let clause = if call.over.is_some() { Clause::WindowArgument } else { Clause::AggregateArgument };
+        let keys = if call.within_group.is_empty() { call.order_by } else { call.within_group };
+        let (args, mut order_by) =
+            self.in_clause(clause, |binder| Ok((binder.scalars(call.args.iter().copied())?, binder.sort_keys(keys)?)))?;
+        let filter = call.filter.map(|filter| self.condition(Clause::Filter, filter)).transpose()?;
+        if call.distinct && order_by.iter().any(|key| !args.contains(&key.expr)) {
+            let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        let filter = filter.map(|filter| self.evaluated_once(filter));
+        let place = match call.over {
+            Some(over) => Place::Window(self.over(over)?),
+            None => Place::Group(self.aggregate_level(first_reference, "aggregate functions")?),
+        };
+        let mut request = Request { binder: self, distinct: call.distinct, filter, place };
+        match call.within_group {
+            [] => request.plain(&call.name, args, order_by),
+            [_] => request.ordered_set(&call.name, args, order_by.remove(0)),
+            _ => Err(no_such_function(&call.name, &args)),
+        }
+    }
+
+    pub(super) fn grouping_call(&mut self, args: &[&sqlparser::ast::Expr]) -> Result<Expr> {
+        refuse(args.len() > MAX_GROUPING_ARGUMENTS, "GROUPING with more than 31 arguments")?;
+        let first_reference = self.referenced_levels.len();
+        let args = self.in_clause(Clause::AggregateArgument, |binder| binder.scalars(args.iter().copied()))?;
+        let level = self.aggregate_level(first_reference, "grouping operations")?;
+        let groupings = &mut self.levels[level].groupings;
+        let existing = groupings.iter().find(|(_, other)| *other == args).map(|(column, _)| *column);
+        Ok(Expr::Column(existing.unwrap_or_else(|| {
+            groupings.push((self.columns.add("grouping", Type::Int4), args));
+            groupings[groupings.len() - 1].0
+        })))
+    }
+
+    /// An aggregate belongs to the innermost query whose columns it uses, which need not be the one that it is in.
+    fn aggregate_level(&self, first_reference: usize, what: &str) -> Result<usize> {
+        let current = self.levels.len() - 1;
+        let referenced = self.referenced_levels[first_reference..].iter().copied();
+        let level = referenced.filter(|level| *level <= current).max().unwrap_or(current);
+        let message = match self.levels[level].clause {
+            Clause::Select | Clause::Having | Clause::WindowArgument | Clause::WindowDefinition => return Ok(level),
+            Clause::AggregateArgument => "aggregate function calls cannot be nested".to_owned(),
+            clause => format!("{what} are not allowed in {}", clause.name()),
+        };
+        Err(SqlError::new(SqlState::GROUPING_ERROR, message))
+    }
+}
+
+fn check_syntax(call: &Call) -> Result<()> {
+    let name = call.name.as_str();
+    refuse(MISSING.contains(&name), &format!("aggregate function {name}"))?;
+    let is_ordered_set = ORDERED_SET.contains(&name);
+    if is_ordered_set && call.within_group.is_empty() {
+        return Err(wrong_use(format!("WITHIN GROUP is required for ordered-set aggregate {name}")));
+    }
+    if !is_ordered_set && !call.within_group.is_empty() {
+        return Err(wrong_use(format!("{name} is not an ordered-set aggregate, so it cannot have WITHIN GROUP")));
+    }
+    if is_ordered_set && (call.distinct || !call.order_by.is_empty()) {
+        return Err(crate::syntax::syntax_error("cannot use DISTINCT or ORDER BY with WITHIN GROUP"));
+    }
+    if name == "count" && call.args.is_empty() && !call.star {
+        return Err(wrong_use("count(*) must be used to call a parameterless aggregate function".to_owned()));
+    }
+    if call.star && call.distinct {
+        return Err(crate::syntax::syntax_error("syntax error at or near \"*\""));
+    }
+    let is_ordered = call.distinct || is_ordered_set || !call.order_by.is_empty();
+    refuse(call.over.is_some() && is_ordered, "a window function with DISTINCT, ORDER BY or WITHIN GROUP")
+}

@@ -1,0 +1,315 @@
+//! Comparisons of values and of rows: the operators, BETWEEN, IN, ANY and ALL.
+//!
+//! A row is never a value here. It is a list of expressions, and a comparison of two is spelled out field by field.
+
+use expr::{CompareOp, Expr};
+use itertools::Itertools;
+use model::{Result, SqlError, SqlState, Type, Value};
+use sqlparser::ast;
+
+use super::literal::quoted;
+use super::{is_null, not, not_if, plain_call, resolve_unknown, unnested};
+use crate::binder::Binder;
+use crate::syntax::{Marker, syntax_error, too_complex};
+
+/// Each further field of `<` between rows nests the expression, and repeats all before it.
+const MAX_ORDERED_FIELDS: usize = 100;
+
+pub(super) fn compare_op(symbol: &str) -> Option<CompareOp> {
+    Some(match symbol {
+        "=" => CompareOp::Eq,
+        "<>" | "!=" => CompareOp::NotEq,
+        "<" => CompareOp::Lt,
+        "<=" => CompareOp::LtEq,
+        ">" => CompareOp::Gt,
+        ">=" => CompareOp::GtEq,
+        _ => return None,
+    })
+}
+
+fn any(mut parts: Vec<Expr>) -> Expr {
+    if parts.len() > 1 { Expr::Or(parts) } else { parts.pop().unwrap_or(Expr::FALSE) }
+}
+
+/// The fields of `(a, b)` or `ROW(a, b)`.
+pub(crate) fn row_fields(expr: &ast::Expr) -> Option<Vec<&ast::Expr>> {
+    match unnested(expr) {
+        ast::Expr::Tuple(fields) => Some(fields.iter().collect()),
+        other => plain_call(other, "row"),
+    }
+}
+
+impl Binder<'_> {
+    /// A row's fields, a subquery's columns, or else one value.
+    pub fn row(&mut self, expr: &ast::Expr) -> Result<Vec<Expr>> {
+        match (row_fields(expr), unnested(expr)) {
+            (Some(fields), _) => self.scalars(fields),
+            (None, ast::Expr::Subquery(query)) => self.subquery_row(query),
+            (None, _) => Ok(vec![self.scalar(expr)?]),
+        }
+    }
+
+    pub(super) fn comparison(&mut self, op: CompareOp, left: &ast::Expr, right: &ast::Expr) -> Result<Expr> {
+        if row_fields(left).is_none() {
+            return expr::compare(op, self.scalar(left)?, self.scalar(right)?);
+        }
+        let (left, right) = (self.row(left)?, self.row(right)?);
+        self.compare_rows(op, left, right)
+    }
+
+    fn compare_rows(&mut self, op: CompareOp, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
+        if left.len() != right.len() || left.is_empty() {
+            return Err(syntax_error("unequal number of entries in row expressions"));
+        }
+        let mut pairs = left.into_iter().zip(right);
+        let strict = match op {
+            CompareOp::Eq | CompareOp::NotDistinct => {
+                return Ok(Expr::all(pairs.map(|(a, b)| expr::compare(op, a, b)).try_collect()?));
+            }
+            CompareOp::NotEq => return Ok(any(pairs.map(|(a, b)| expr::compare(op, a, b)).try_collect()?)),
+            _ if pairs.len() > MAX_ORDERED_FIELDS => return Err(too_complex()),
+            CompareOp::Lt | CompareOp::LtEq => CompareOp::Lt,
+            CompareOp::Gt | CompareOp::GtEq => CompareOp::Gt,
+        };
+        let (a, b) = pairs.next_back().expect("rows are not empty");
+        pairs.try_rfold(expr::compare(op, a, b)?, |rest, (a, b)| {
+            let decided = expr::compare(strict, self.copy_of(&a)?, self.copy_of(&b)?)?;
+            Ok(Expr::Or(vec![decided, Expr::And(vec![expr::compare(CompareOp::Eq, a, b)?, rest])]))
+        })
+    }
+
+    fn copy_of_row(&mut self, row: &[Expr]) -> Result<Vec<Expr>> {
+        row.iter().map(|field| self.copy_of(field)).collect()
+    }
+
+    /// A row IS NULL when all its fields are, and IS NOT NULL when none is.
+    pub(super) fn null_test(&mut self, operand: &ast::Expr, negated: bool) -> Result<Expr> {
+        let fields = self.scalars(row_fields(operand).unwrap_or_else(|| vec![operand]))?;
+        let test = |field| resolve_unknown(field).map(|field| not_if(negated, is_null(field)));
+        Ok(Expr::all(fields.into_iter().map(test).try_collect()?))
+    }
+
+    pub(super) fn between(
+        &mut self,
+        value: &ast::Expr,
+        low: &ast::Expr,
+        high: &ast::Expr,
+        negated: bool,
+    ) -> Result<Expr> {
+        let (symmetric, low) = match low {
+            ast::Expr::Tuple(parts)
+                if let [marker, low] = parts.as_slice()
+                    && Marker::of(marker).is_some() =>
+            {
+                (true, low)
+            }
+            _ => (false, low),
+        };
+        let (value, low, high) = (self.row(value)?, self.row(low)?, self.row(high)?);
+        let mut within = |low: &[Expr], high: &[Expr]| {
+            let mut against = |op, bound: &[Expr]| {
+                let (value, bound) = (self.copy_of_row(&value)?, self.copy_of_row(bound)?);
+                self.compare_rows(op, value, bound)
+            };
+            Ok::<_, SqlError>(match negated {
+                false => Expr::And(vec![against(CompareOp::GtEq, low)?, against(CompareOp::LtEq, high)?]),
+                true => Expr::Or(vec![against(CompareOp::Lt, low)?, against(CompareOp::Gt, high)?]),
+            })
+        };
+        let forwards = within(&low, &high)?;
+        Ok(match (symmetric, negated) {
+            (false, _) => forwards,
+            (true, false) => Expr::Or(vec![forwards, within(&high, &low)?]),
+            (true, true) => Expr::And(vec![forwards, within(&high, &low)?]),
+        })
+    }
+
+    pub(super) fn membership(&mut self, value: &ast::Expr, target: &ast::InTarget) -> Result<Expr> {
+        match target {
+            ast::InTarget::Subquery(query) => self.quantified_subquery(value, "=", query, false),
+            ast::InTarget::List(items)
+                if let [only] = items.as_slice()
+                    && let ast::Expr::Subquery(query) = unnested(only) =>
+            {
+                self.quantified_subquery(value, "=", query, false)
+            }
+            ast::InTarget::List(items) if row_fields(value).is_some() => {
+                let value = self.row(value)?;
+                let equal = |item| {
+                    let (value, item) = (self.copy_of_row(&value)?, self.row(item)?);
+                    self.compare_rows(CompareOp::Eq, value, item)
+                };
+                Ok(any(items.iter().map(equal).try_collect()?))
+            }
+            ast::InTarget::List(items) => {
+                let (value, items) = (self.scalar(value)?, self.scalars(items)?);
+                self.in_list(value, items)
+            }
+            ast::InTarget::Unnest(_) | ast::InTarget::Table { .. } => Err(SqlError::unsupported("this form of IN")),
+        }
+    }
+
+    /// Each item is compared as `=` would compare it. The constants that need the same cast of `value` share a list.
+    fn in_list(&mut self, value: Expr, items: Vec<Expr>) -> Result<Expr> {
+        let value = self.evaluated_once(value);
+        let (mut lists, mut others): (Vec<(Box<Expr>, Vec<Expr>)>, _) = (Vec::new(), Vec::new());
+        let is_single = items.len() == 1;
+        for item in items {
+            match expr::compare(CompareOp::Eq, self.copy_of(&value)?, item)? {
+                Expr::Compare(CompareOp::Eq, value, item) if !is_single && item.columns().is_empty() => {
+                    match lists.iter_mut().find(|(sought, _)| *sought == value) {
+                        Some((_, list)) => list.push(*item),
+                        None => lists.push((value, vec![*item])),
+                    }
+                }
+                other => others.push(other),
+            }
+        }
+        Ok(any(lists.into_iter().map(|(sought, list)| Expr::InList(sought, list)).chain(others).collect()))
+    }
+
+    /// `value op ANY (...)`, or ALL. There are no array values, but an array that is written out is a list.
+    pub(super) fn quantified(&mut self, value: &ast::Expr, symbol: &str, set: &ast::Expr, all: bool) -> Result<Expr> {
+        if let ast::Expr::Subquery(query) = unnested(set) {
+            return self.quantified_subquery(value, symbol, query, all);
+        }
+        let value = self.scalar(value)?;
+        let Some(items) = self.array_items(set)? else { return Ok(Expr::null(Type::Bool)) };
+        match (compare_op(symbol), all) {
+            (Some(CompareOp::Eq), false) => self.in_list(value, items),
+            (Some(CompareOp::NotEq), true) => self.in_list(value, items).map(not),
+            _ => {
+                let value = self.evaluated_once(value);
+                let test = |item| {
+                    let value = self.copy_of(&value)?;
+                    self.apply(symbol, vec![value], vec![item])
+                };
+                let tests = items.into_iter().map(test).try_collect()?;
+                Ok(if all { Expr::all(tests) } else { any(tests) })
+            }
+        }
+    }
+
+    /// The items of an array, or none if it is NULL.
+    fn array_items(&mut self, array: &ast::Expr) -> Result<Option<Vec<Expr>>> {
+        match unnested(array) {
+            ast::Expr::Array(ast::Array { elem, named: true }) => self.scalars(elem).map(Some),
+            ast::Expr::Cast { expr, data_type: ast::DataType::Array(element), .. } => {
+                let ast::ArrayElemTypeDef::SquareBracket(element, _) = element else {
+                    return Err(SqlError::unsupported("an array"));
+                };
+                let items = self.nested(|binder| binder.array_items(expr))?;
+                items.map(|items| items.into_iter().map(|item| self.cast(item, element)).collect()).transpose()
+            }
+            other => match self.scalar(other)? {
+                Expr::Literal(Value::Null, _) | Expr::Parameter(..) => Ok(None),
+                Expr::Literal(Value::Text(text), _) => array_literal(&text).map(Some),
+                _ => Err(SqlError::unsupported("an array that is not written out")),
+            },
+        }
+    }
+
+    fn quantified_subquery(&mut self, value: &ast::Expr, symbol: &str, query: &ast::Query, all: bool) -> Result<Expr> {
+        let value = self.scalars(row_fields(value).unwrap_or_else(|| vec![value]))?;
+        let value: Vec<_> = value.into_iter().map(|field| self.evaluated_once(field)).collect();
+        let (plan, columns) = self.subquery(query)?;
+        if columns.len() != value.len() {
+            let amount = if columns.len() > value.len() { "many" } else { "few" };
+            return Err(syntax_error(format!("subquery has too {amount} columns")));
+        }
+        // `a op ALL (...)` is `NOT (NOT (a op b) for ANY b)`.
+        let columns = columns.into_iter().map(Expr::Column).collect();
+        let test = match compare_op(symbol).filter(|_| all) {
+            Some(op) => self.compare_rows(opposite(op), value, columns)?,
+            None => not_if(all, self.apply(symbol, value, columns)?),
+        };
+        Ok(not_if(all, self.mark(plan, test)))
+    }
+
+    fn apply(&mut self, symbol: &str, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
+        match compare_op(symbol) {
+            Some(op) => self.compare_rows(op, left, right),
+            None => expr::call(symbol, [left, right].concat()),
+        }
+    }
+
+    /// Whether two periods, each given by its ends or by its start and length, share a moment.
+    pub(super) fn overlaps(&mut self, left: &ast::Expr, right: &ast::Expr) -> Result<Expr> {
+        let mut period = |row: &ast::Expr| {
+            let [start, end] = <[Expr; 2]>::try_from(self.row(row)?)
+                .map_err(|_| syntax_error("wrong number of parameters in OVERLAPS expression"))?;
+            let end = if end.ty() == Type::Interval { expr::call("+", vec![self.copy_of(&start)?, end])? } else { end };
+            // As in PostgreSQL, a period with one NULL end starts at the other.
+            let ends = [start, end];
+            let both_known = not(Expr::Or(self.copy_of_row(&ends)?.into_iter().map(is_null).collect()));
+            let (first, last) =
+                (expr::call("least", self.copy_of_row(&ends)?)?, expr::call("greatest", ends.to_vec())?);
+            let otherwise = Box::new(Expr::null(last.ty()));
+            Ok::<_, SqlError>((first, Expr::Case { branches: vec![(both_known, last)], otherwise }))
+        };
+        let ((start1, end1), (start2, end2)) = (period(left)?, period(right)?);
+        let compare = |op, a: &Expr, b: &Expr| expr::compare(op, a.clone(), b.clone());
+        let ends_known =
+            Expr::Or(vec![compare(CompareOp::Eq, &end1, &end2)?, compare(CompareOp::NotEq, &end1, &end2)?]);
+        let starts_within = |start, other_end, own_end| {
+            Ok::<_, SqlError>(Expr::Or(vec![
+                compare(CompareOp::Lt, start, other_end)?,
+                compare(CompareOp::Lt, own_end, other_end)?,
+            ]))
+        };
+        let branches = vec![
+            (compare(CompareOp::Gt, &start1, &start2)?, starts_within(&start1, &end2, &end1)?),
+            (compare(CompareOp::Lt, &start1, &start2)?, starts_within(&start2, &end1, &end2)?),
+            (compare(CompareOp::Eq, &start1, &start2)?, ends_known),
+        ];
+        self.copy_of(&Expr::Case { branches, otherwise: Box::new(Expr::null(Type::Bool)) })
+    }
+}
+
+fn opposite(op: CompareOp) -> CompareOp {
+    match op {
+        CompareOp::Eq | CompareOp::NotDistinct => CompareOp::NotEq,
+        CompareOp::NotEq => CompareOp::Eq,
+        CompareOp::Lt => CompareOp::GtEq,
+        CompareOp::LtEq => CompareOp::Gt,
+        CompareOp::Gt => CompareOp::LtEq,
+        CompareOp::GtEq => CompareOp::Lt,
+    }
+}
+
+/// The items of `'{a, "b c", NULL}'`, as quoted literals.
+fn array_literal(text: &str) -> Result<Vec<Expr>> {
+    let malformed =
+        || SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, format!("malformed array literal: \"{text}\""));
+    let inside = text.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).ok_or_else(malformed)?;
+    let (mut items, mut rest) = (Vec::new(), inside.trim());
+    while !rest.is_empty() {
+        if let Some(after_quote) = rest.strip_prefix('"') {
+            let (mut item, mut characters) = (String::new(), after_quote.chars());
+            loop {
+                match characters.next().ok_or_else(malformed)? {
+                    '"' => break,
+                    '\\' => item.extend(characters.next()),
+                    other => item.push(other),
+                }
+            }
+            items.push(quoted(item));
+            rest = characters.as_str().trim_start();
+        } else {
+            let item;
+            (item, rest) = rest.split_at(rest.find(',').unwrap_or(rest.len()));
+            match item.trim_end() {
+                "" => return Err(malformed()),
+                nested if nested.contains(['{', '}', '"', '\\']) => {
+                    return Err(SqlError::unsupported("this array literal"));
+                }
+                null if null.eq_ignore_ascii_case("null") => items.push(Expr::null(Type::Unknown)),
+                item => items.push(quoted(item)),
+            }
+        }
+        if !rest.is_empty() {
+            rest = rest.strip_prefix(',').map(str::trim_start).filter(|rest| !rest.is_empty()).ok_or_else(malformed)?;
+        }
+    }
+    Ok(items)
+}

@@ -1,0 +1,260 @@
+//! Calls: which kind of function a name is, and the functions that SQL gives syntax of their own.
+
+use expr::{Coercion, Expr};
+use model::{Result, SqlError, SqlState, Type, Value};
+use plan::logical::Series;
+use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
+
+use super::literal::{digits, quoted, round_time};
+use super::{aggregate, resolve_unknown, unify, window};
+use crate::binder::Binder;
+use crate::scope::{Clause, name_parts, refuse};
+use crate::type_name;
+
+/// Words that PostgreSQL never takes for a column's name, and `sqlparser` may.
+const RESERVED: &str = "all and any array as asc both case cast check collate column constraint create desc distinct do \
+    else end except fetch for foreign from grant group having in intersect into lateral leading limit not offset on \
+    only or order primary references returning select some table then to trailing union unique using when where window with";
+
+pub(super) fn is_reserved(name: &ast::Ident) -> bool {
+    name.quote_style.is_none() && RESERVED.split_whitespace().any(|word| word == name.value)
+}
+
+/// A call, with everything that may hang on it.
+pub(super) struct Call<'a> {
+    pub name: String,
+    pub args: Vec<&'a ast::Expr>,
+    pub star: bool,
+    pub distinct: bool,
+    pub order_by: &'a [ast::OrderByExpr],
+    pub within_group: &'a [ast::OrderByExpr],
+    pub filter: Option<&'a ast::Expr>,
+    pub over: Option<&'a ast::WindowType>,
+}
+
+impl<'a> Call<'a> {
+    fn of(function: &'a ast::Function) -> Result<Self> {
+        let ast::Function { name, uses_odbc_syntax, parameters, args, within_group, filter, null_treatment, over } =
+            function;
+        refuse(
+            *uses_odbc_syntax || *parameters != FunctionArguments::None || null_treatment.is_some(),
+            "this form of call",
+        )?;
+        let (name, filter, over) = (function_name(name)?, filter.as_deref(), over.as_ref());
+        let mut call =
+            Call { name, args: Vec::new(), star: false, distinct: false, order_by: &[], within_group, filter, over };
+        match args {
+            FunctionArguments::None => {}
+            FunctionArguments::Subquery(_) => return Err(SqlError::unsupported("an array")),
+            FunctionArguments::List(ast::FunctionArgumentList { duplicate_treatment, args, clauses }) => {
+                call.distinct = *duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
+                call.star = matches!(args.as_slice(), [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]);
+                call.args = if call.star { Vec::new() } else { positional(args)? };
+                match clauses.as_slice() {
+                    [] => {}
+                    [FunctionArgumentClause::OrderBy(keys)] => call.order_by = keys,
+                    _ => return Err(SqlError::unsupported("this form of call")),
+                }
+            }
+        }
+        Ok(call)
+    }
+
+    /// The first of its parts that only an aggregate may have.
+    pub fn aggregate_syntax(&self) -> Option<&'static str> {
+        let parts = [
+            (self.star, "*"),
+            (self.distinct, "DISTINCT"),
+            (!self.order_by.is_empty(), "ORDER BY"),
+            (!self.within_group.is_empty(), "WITHIN GROUP"),
+            (self.filter.is_some(), "FILTER"),
+        ];
+        parts.into_iter().find_map(|(present, part)| present.then_some(part))
+    }
+}
+
+pub(crate) fn function_name(name: &ast::ObjectName) -> Result<String> {
+    let parts = name_parts(name)?;
+    Ok(parts.strip_prefix(&["pg_catalog".to_owned()]).filter(|rest| !rest.is_empty()).unwrap_or(&parts).join("."))
+}
+
+pub(crate) fn positional(args: &[FunctionArg]) -> Result<Vec<&ast::Expr>> {
+    args.iter()
+        .map(|arg| match arg {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr),
+            FunctionArg::Unnamed(_) => Err(SqlError::unsupported("a whole row as an argument")),
+            FunctionArg::Named { .. } | FunctionArg::ExprNamed { .. } => Err(SqlError::unsupported("a named argument")),
+        })
+        .collect()
+}
+
+/// The arguments, if this is a call of `name` with nothing else attached.
+pub(crate) fn plain_call<'a>(expr: &'a ast::Expr, name: &str) -> Option<Vec<&'a ast::Expr>> {
+    let ast::Expr::Function(function) = expr else { return None };
+    let call = Call::of(function).ok()?;
+    (call.name == name && call.aggregate_syntax().is_none() && call.over.is_none()).then_some(call.args)
+}
+
+pub(super) fn no_such_function(name: &str, args: &[Expr]) -> SqlError {
+    let types: Vec<_> = args.iter().map(|arg| arg.ty().to_string()).collect();
+    SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("function {name}({}) does not exist", types.join(", ")))
+        .hint("No function matches the given name and argument types. You might need to add explicit type casts.")
+}
+
+pub(super) fn wrong_use(message: String) -> SqlError {
+    SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
+}
+
+pub(super) fn trim_function(side: Option<ast::TrimWhereField>) -> &'static str {
+    match side {
+        None | Some(ast::TrimWhereField::Both) => "btrim",
+        Some(ast::TrimWhereField::Leading) => "ltrim",
+        Some(ast::TrimWhereField::Trailing) => "rtrim",
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn function(&mut self, function: &ast::Function) -> Result<Expr> {
+        let call = Call::of(function)?;
+        let name = call.name.as_str();
+        if aggregate::is_aggregate(name) {
+            return self.aggregate(&call);
+        }
+        if window::is_window_function(name) {
+            return self.window_function(&call);
+        }
+        if let Some(part) = call.aggregate_syntax().or(call.over.map(|_| "OVER")) {
+            let args = self.scalars(call.args)?;
+            self.scalar_function(name, args)?;
+            return Err(wrong_use(format!("{part} specified, but {name} is not an aggregate function")));
+        }
+        match (name, call.args.as_slice()) {
+            ("grouping", [_, ..]) => self.grouping_call(&call.args),
+            ("row", _) => Err(SqlError::unsupported("a row as a value")),
+            ("generate_series", _) => {
+                let args = self.scalars(call.args)?;
+                self.series_in_select_list(args)
+            }
+            ("current_timestamp" | "localtimestamp", [precision])
+                if let Some(Ok(digits)) = digits(precision).map(str::parse::<u8>) =>
+            {
+                let now = self.scalar_function(name, Vec::new())?;
+                if digits < 6 { round_time(now, digits) } else { Ok(now) }
+            }
+            _ => {
+                let args = self.scalars(call.args)?;
+                self.scalar_function(name, args)
+            }
+        }
+    }
+
+    pub fn scalar_function(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
+        match (name, args.as_slice()) {
+            ("coalesce", [_, ..]) => return Ok(Expr::Coalesce(unify("COALESCE", args)?)),
+            ("pg_typeof", [arg]) => return resolve_unknown(quoted(arg.ty().to_string())),
+            ("user", []) => return self.scalar_function("current_user", args),
+            ("current_catalog", []) => return self.scalar_function("current_database", args),
+            ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "date" | "timestamptz", [_]) => {
+                return expr::coerce(args.remove(0), type_name::by_name(name, &[])?.ty, Coercion::Explicit);
+            }
+            _ => {}
+        }
+        let is_constant = args.iter().all(|arg| arg.columns().is_empty());
+        let constants = is_constant.then(|| args.clone());
+        match (expr::call(name, args), constants) {
+            (Err(error), Some(args))
+                if matches!(error.state, SqlState::UNDEFINED_FUNCTION | SqlState::FEATURE_NOT_SUPPORTED) =>
+            {
+                self.session_function(name, args)?.ok_or(error)
+            }
+            (called, _) => called,
+        }
+    }
+
+    fn session_function(&mut self, name: &str, args: Vec<Expr>) -> Result<Option<Expr>> {
+        let mut values = Vec::new();
+        for arg in args {
+            values.push((self.constant(&arg)?.unwrap_or(Value::Null), arg.ty()));
+        }
+        let result = self.environment.session_function(name, &values).transpose()?;
+        Ok(result.map(|(value, ty)| Expr::Literal(value, ty)))
+    }
+
+    pub(super) fn special_function(&mut self, node: &ast::Expr) -> Result<Expr> {
+        use ast::Expr as Node;
+        match node {
+            Node::Extract { field, syntax: ast::ExtractSyntax::From, expr } => {
+                let field = match field {
+                    ast::DateTimeField::Custom(name) => name.value.clone(),
+                    known => known.to_string(),
+                };
+                expr::call("extract", vec![quoted(field.to_lowercase()), self.scalar(expr)?])
+            }
+            Node::AtTimeZone { timestamp, time_zone } => self.call("timezone", [&**time_zone, timestamp]),
+            Node::Position { expr, r#in } => self.call("position", [&**r#in, expr]),
+            Node::Substring { expr, substring_from, substring_for, special: _, shorthand: _ } => {
+                let mut args =
+                    self.scalars([expr].into_iter().chain(substring_from).chain(substring_for).map(|arg| &**arg))?;
+                if substring_from.is_none() && substring_for.is_some() {
+                    args.insert(1, expr::number_literal("1")?);
+                }
+                expr::call("substring", args)
+            }
+            Node::Trim { trim_where, trim_what, expr, trim_characters } => {
+                let characters = trim_what.as_deref().into_iter().chain(trim_characters.iter().flatten());
+                self.call(trim_function(*trim_where), [&**expr].into_iter().chain(characters))
+            }
+            Node::Overlay { expr, overlay_what, overlay_from, overlay_for } => self
+                .call("overlay", [expr, overlay_what, overlay_from].into_iter().chain(overlay_for).map(|arg| &**arg)),
+            Node::Tuple(_) => Err(SqlError::unsupported("a row as a value")),
+            Node::Array(_) => Err(SqlError::unsupported("an array")),
+            Node::CompoundFieldAccess { .. } => Err(SqlError::unsupported("a subscript or field selection")),
+            _ => Err(SqlError::unsupported("this kind of expression")),
+        }
+    }
+
+    pub fn series(&mut self, mut args: Vec<Expr>) -> Result<Series> {
+        let missing = no_such_function("generate_series", &args);
+        let types: Vec<_> = args.iter().map(Expr::ty).collect();
+        let (ty, step_type) = match *types.as_slice() {
+            [start, stop, step] if step == Type::Interval || [start, stop].iter().any(|ty| is_moment(*ty)) => {
+                let is_local = types.contains(&Type::Timestamp) && !types.contains(&Type::TimestampTz);
+                (if is_local { Type::Timestamp } else { Type::TimestampTz }, Type::Interval)
+            }
+            [_, _] | [_, _, _] => match expr::common_type("generate_series", &types) {
+                Ok(Type::Int2) => (Type::Int4, Type::Int4),
+                Ok(ty) if ty.is_exact_number() => (ty, ty),
+                _ => return Err(missing),
+            },
+            _ => return Err(missing),
+        };
+        if args.len() == 2 {
+            args.push(expr::number_literal("1")?);
+        }
+        let mut args = args.into_iter().zip([ty, ty, step_type]);
+        let mut next = || {
+            let (arg, ty) = args.next().expect("there are three arguments");
+            super::coerce_or(arg, ty, Coercion::Implicit, |_| missing.clone())
+        };
+        Ok(Series { start: next()?, stop: next()?, step: next()?, column: self.columns.add("generate_series", ty) })
+    }
+
+    fn series_in_select_list(&mut self, args: Vec<Expr>) -> Result<Expr> {
+        let series = self.series(args)?;
+        let level = self.level();
+        if level.clause != Clause::Select {
+            let message = format!("set-returning functions are not allowed in {}", level.clause.name());
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        let existing = level.series.get_or_insert_with(|| series.clone());
+        refuse(
+            *existing != Series { column: existing.column, ..series },
+            "more than one set-returning function in a select list",
+        )?;
+        Ok(existing.column.into())
+    }
+}
+
+fn is_moment(ty: Type) -> bool {
+    matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz)
+}

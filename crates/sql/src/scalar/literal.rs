@@ -1,0 +1,114 @@
+//! Literals and casts.
+
+use expr::{Coercion, Expr};
+use model::{Result, SqlError, SqlState, Type, Value};
+use sqlparser::ast::{self, DateTimeField};
+
+use crate::binder::Binder;
+use crate::scope::refuse;
+use crate::type_name;
+
+pub(super) fn digits(expr: &ast::Expr) -> Option<&str> {
+    match expr {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, false), .. }) => Some(digits),
+        _ => None,
+    }
+}
+
+/// A quoted literal, whose type its context decides.
+pub(super) fn quoted(text: impl Into<String>) -> Expr {
+    Expr::Literal(Value::Text(text.into()), Type::Unknown)
+}
+
+impl Binder<'_> {
+    pub(super) fn literal(&mut self, value: &ast::Value) -> Result<Expr> {
+        match value {
+            ast::Value::Number(digits, false) => expr::number_literal(digits),
+            ast::Value::SingleQuotedString(text)
+            | ast::Value::EscapedStringLiteral(text)
+            | ast::Value::UnicodeStringLiteral(text)
+            | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, tag: _ }) => Ok(quoted(text)),
+            ast::Value::NationalStringLiteral(text) => expr::coerce(quoted(text), Type::Char(None), Coercion::Explicit),
+            ast::Value::Boolean(value) => Ok(Expr::Literal(Value::Bool(*value), Type::Bool)),
+            ast::Value::Null => Ok(Expr::null(Type::Unknown)),
+            ast::Value::Placeholder(spelling) => self.parameter(spelling),
+            _ => Err(SqlError::unsupported(format!("the literal {value}"))),
+        }
+    }
+
+    /// `type 'text'`. Unlike in a cast, `char` here has no length.
+    pub(super) fn typed_literal(&mut self, text: Expr, data_type: &ast::DataType) -> Result<Expr> {
+        match data_type {
+            _ if text.ty() != Type::Unknown => {
+                Err(crate::syntax::syntax_error(format!("syntax error after \"{data_type}\"")))
+            }
+            ast::DataType::Char(None) | ast::DataType::Character(None) => {
+                expr::coerce(text, Type::Char(None), Coercion::Explicit)
+            }
+            _ => self.cast(text, data_type),
+        }
+    }
+
+    pub(super) fn cast(&mut self, input: Expr, data_type: &ast::DataType) -> Result<Expr> {
+        if let Expr::Literal(Value::Text(name), _) = &input
+            && matches!(data_type.to_string().as_str(), "regclass" | "pg_catalog.regclass")
+        {
+            return self.relation_id(name);
+        }
+        let target = type_name::resolve(data_type)?;
+        let cast = expr::coerce(input, target.ty, Coercion::Explicit)?;
+        match target.second_digits {
+            None => Ok(cast),
+            Some(digits) => round_time(cast, digits),
+        }
+    }
+
+    /// `'name'::regclass`, as the number by which the system relations know it.
+    fn relation_id(&mut self, text: &str) -> Result<Expr> {
+        let id = match text.parse::<u32>() {
+            Ok(id) => id.into(),
+            Err(_) => {
+                let name = crate::syntax::parse_name(text)?;
+                self.find_relation(&name)?.ok_or_else(|| crate::relation::no_such_relation(&name))?.id().0
+            }
+        };
+        Ok(Expr::Literal(Value::Int(id.into()), Type::Int8))
+    }
+
+    /// `INTERVAL 'text' [field [TO field]]`. The last field is the unit of a bare number, and all finer ones are cut.
+    pub(super) fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
+        let ast::Interval { value, leading_field, leading_precision, last_field, fractional_seconds_precision } =
+            interval;
+        refuse(leading_precision.is_some() || fractional_seconds_precision.is_some(), "an interval's precision")?;
+        let Expr::Literal(Value::Text(text), Type::Unknown) = self.scalar(value)? else {
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, "syntax error: INTERVAL needs a quoted literal"));
+        };
+        let read = |text: String| expr::coerce(quoted(text), Type::Interval, Coercion::Explicit);
+        let Some(finest) = last_field.as_ref().or(leading_field.as_ref()) else { return read(text) };
+        let (text, unit) = (text.trim(), finest.to_string().to_lowercase());
+        let value = match text.rsplit(' ').next().is_some_and(|last| last.parse::<f64>().is_ok()) {
+            true if *finest == DateTimeField::Hour && text.split(' ').count() == 2 => read(format!("{text}:00"))?,
+            true => read(format!("{text} {unit}"))?,
+            false
+                if *leading_field == Some(DateTimeField::Minute)
+                    && last_field.is_some()
+                    && text.matches(':').count() == 1 =>
+            {
+                read(text.strip_prefix('-').map_or_else(|| format!("0:{text}"), |rest| format!("-0:{rest}")))?
+            }
+            false => read(text.to_owned())?,
+        };
+        let is_exact = *finest == DateTimeField::Second || text.parse::<i64>().is_ok();
+        if is_exact { Ok(value) } else { expr::call("date_trunc", vec![quoted(unit), value]) }
+    }
+}
+
+pub(super) fn round_time(time: Expr, digits: u8) -> Result<Expr> {
+    let (unit, half) = match digits {
+        0 if time.ty() != Type::Time => ("second", "500 ms"),
+        3 if time.ty() != Type::Time => ("milliseconds", "500 us"),
+        _ => return Err(SqlError::unsupported(format!("{} with a precision of {digits}", time.ty()))),
+    };
+    let half = expr::coerce(quoted(half), Type::Interval, Coercion::Explicit)?;
+    expr::call("date_trunc", vec![quoted(unit), expr::call("+", vec![time, half])?])
+}

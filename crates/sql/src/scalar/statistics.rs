@@ -1,0 +1,153 @@
+//! Variance, covariance, correlation and regression, from sums that can be added up on every segment.
+//!
+//! All rest on the co-moment `n·Σxy − Σx·Σy`. For integers and decimals it is computed exactly. For floats that
+//! subtraction would cancel every digit when the values are large and close together, as times are. The co-moment
+//! does not change when a constant is taken from every value, so floats are first reduced by their group's minimum.
+
+use expr::{Coercion, CompareOp, Expr};
+use model::{Result, Type, Value};
+
+use super::aggregate::Request;
+use super::{is_null, not};
+use crate::scope::refuse;
+
+pub(super) const OF_ONE: [&str; 6] = ["variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop"];
+pub(super) const OF_TWO: [&str; 12] = [
+    "corr",
+    "covar_pop",
+    "covar_samp",
+    "regr_avgx",
+    "regr_avgy",
+    "regr_count",
+    "regr_intercept",
+    "regr_r2",
+    "regr_slope",
+    "regr_sxx",
+    "regr_sxy",
+    "regr_syy",
+];
+
+/// Squares of values with more places than this would leave too few of numeric's 38 digits for their sum.
+const MAX_PLACES: &str = "10";
+
+/// An integer as a decimal just wide enough, so that its products and quotients are numeric.
+pub(super) fn as_decimal(value: Expr) -> Result<Expr> {
+    let precision = match value.ty() {
+        Type::Int2 => 5,
+        Type::Int4 => 10,
+        Type::Int8 => 19,
+        _ => return Ok(value),
+    };
+    expr::coerce(value, Type::Decimal { precision, scale: 0 }, Coercion::Explicit)
+}
+
+fn float(value: Expr) -> Result<Expr> {
+    expr::coerce(value, Type::Float8, Coercion::Implicit)
+}
+
+fn apply(operator: &str, left: &Expr, right: &Expr) -> Result<Expr> {
+    expr::call(operator, vec![left.clone(), right.clone()])
+}
+
+/// `value` where `condition` holds, and otherwise NULL.
+fn only_if(condition: Expr, value: Expr) -> Expr {
+    let otherwise = Box::new(Expr::null(value.ty()));
+    Expr::Case { branches: vec![(condition, value)], otherwise }
+}
+
+fn exceeds(value: &Expr, bound: i64) -> Result<Expr> {
+    expr::compare(CompareOp::Gt, value.clone(), Expr::bigint(bound))
+}
+
+impl Request<'_, '_> {
+    /// The values from which to compute co-moments.
+    fn centred(&mut self, value: Expr, exactly: bool) -> Result<Expr> {
+        if exactly {
+            return as_decimal(value);
+        }
+        let value = float(value)?;
+        let pivot = self.pivot(value.clone());
+        apply("-", &value, &pivot)
+    }
+
+    fn co_moment(&mut self, count: &Expr, x: &Expr, y: &Expr) -> Result<Expr> {
+        let (products, sum_x, sum_y) = (self.sum(apply("*", x, y)?), self.sum(x.clone()), self.sum(y.clone()));
+        let moment = apply("-", &apply("*", count, &products)?, &apply("*", &sum_x, &sum_y)?)?;
+        match x == y && x.ty() == Type::Float8 {
+            // Rounding must not make it negative.
+            true => expr::call("abs", vec![moment]),
+            false => Ok(moment),
+        }
+    }
+
+    /// Variance or standard deviation: numeric for exact values, as in PostgreSQL.
+    pub fn spread(&mut self, name: &str, value: Expr) -> Result<Expr> {
+        refuse(self.distinct, &format!("{name} with DISTINCT"))?;
+        let mut value = self.binder.evaluated_once(value);
+        self.binder.copy_of(&value)?;
+        if value.ty() == Type::Numeric {
+            let places =
+                apply("least", &expr::call("scale", vec![value.clone()])?, &expr::number_literal(MAX_PLACES)?)?;
+            value = apply("round", &value, &places)?;
+        }
+        let is_exact = value.ty().is_exact_number();
+        let value = self.centred(value, is_exact)?;
+        let (count, lost_freedom) = (self.count(vec![value.clone()]), i64::from(!name.ends_with("_pop")));
+        let divisor = apply("*", &as_decimal(count.clone())?, &apply("-", &count, &Expr::bigint(lost_freedom))?)?;
+        let variance = apply("/", &self.co_moment(&count, &value, &value)?, &divisor)?;
+        let result = if name.starts_with("stddev") { expr::call("sqrt", vec![variance])? } else { variance };
+        Ok(only_if(exceeds(&count, lost_freedom)?, result))
+    }
+
+    /// The functions of pairs, which count only rows that have both values, and give floats.
+    pub fn regression(&mut self, name: &str, y: Expr, x: Expr) -> Result<Expr> {
+        refuse(self.distinct, &format!("{name} with DISTINCT"))?;
+        let is_narrow =
+            |value: &Expr| matches!(value.ty(), Type::Int2 | Type::Int4 | Type::Decimal { precision: ..=12, .. });
+        let is_exact = is_narrow(&x) && is_narrow(&y);
+        let mut prepare = |value: Expr| {
+            let value = self.binder.copy_of(&if is_exact { value } else { float(value)? })?;
+            Ok::<_, model::SqlError>(self.binder.evaluated_once(value))
+        };
+        let (y, x) = (prepare(y)?, prepare(x)?);
+        let known = [&y, &x].map(|value| not(is_null(value.clone())));
+        self.filter = Some(Expr::all(self.filter.take().into_iter().chain(known).collect()));
+
+        let count = self.count(Vec::new());
+        let n = float(count.clone())?;
+        let mean = |request: &mut Self, value: &Expr| apply("/", &float(request.sum(value.clone()))?, &n);
+        let moment = |request: &mut Self, a: &Expr, b: &Expr| {
+            let (a, b) = (request.centred(a.clone(), is_exact)?, request.centred(b.clone(), is_exact)?);
+            float(request.co_moment(&count, &a, &b)?)
+        };
+        let slope = |request: &mut Self| {
+            let xx = moment(request, &x, &x)?;
+            Ok::<_, model::SqlError>(only_if(exceeds(&xx, 0)?, apply("/", &moment(request, &x, &y)?, &xx)?))
+        };
+        match name {
+            "regr_count" => Ok(count.clone()),
+            "regr_avgx" => mean(self, &x),
+            "regr_avgy" => mean(self, &y),
+            "regr_sxx" => apply("/", &moment(self, &x, &x)?, &n),
+            "regr_syy" => apply("/", &moment(self, &y, &y)?, &n),
+            "regr_sxy" => apply("/", &moment(self, &x, &y)?, &n),
+            "covar_pop" => apply("/", &moment(self, &x, &y)?, &apply("*", &n, &n)?),
+            "covar_samp" => {
+                let divisor = apply("*", &n, &apply("-", &n, &Expr::bigint(1))?)?;
+                Ok(only_if(exceeds(&count, 1)?, apply("/", &moment(self, &x, &y)?, &divisor)?))
+            }
+            "regr_slope" => slope(self),
+            "regr_intercept" => apply("-", &mean(self, &y)?, &apply("*", &slope(self)?, &mean(self, &x)?)?),
+            _ => {
+                let (xx, yy, xy) = (moment(self, &x, &x)?, moment(self, &y, &y)?, moment(self, &x, &y)?);
+                let both = apply("*", &xx, &yy)?;
+                if name == "corr" {
+                    return Ok(only_if(exceeds(&both, 0)?, apply("/", &xy, &expr::call("sqrt", vec![both.clone()])?)?));
+                }
+                let explained = only_if(exceeds(&yy, 0)?, apply("/", &apply("*", &xy, &xy)?, &both)?);
+                let one = Expr::Literal(Value::Float(1.0), Type::Float8);
+                Ok(only_if(exceeds(&xx, 0)?, Expr::Coalesce(vec![explained, one])))
+            }
+        }
+    }
+}

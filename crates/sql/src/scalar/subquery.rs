@@ -1,0 +1,177 @@
+//! Subqueries in expressions.
+//!
+//! An expression holds no plans. A subquery is bound to a column, and its plan is set aside as [`Deferred`]. Whoever
+//! puts an expression into a plan first calls [`Binder::attach`], which joins in what that expression waits for. So a
+//! subquery lands just beneath its first use: under the grouping if it is in an aggregate's argument, and over it
+//! if it is in HAVING.
+
+use std::collections::BTreeSet;
+
+use expr::{Column, ColumnId, Expr};
+use model::{Result, SqlError, Type};
+use plan::logical::{JoinKind, Logical};
+use sqlparser::ast;
+
+use super::not;
+use crate::binder::Binder;
+use crate::query::columns_of;
+use crate::scope::Clause;
+
+/// How to make a column that an expression already uses.
+pub(crate) enum Deferred {
+    Subquery {
+        kind: JoinKind,
+        plan: Logical,
+        condition: Expr,
+    },
+    /// A later column of the subquery whose first column this is.
+    Alongside(Expr),
+    /// A volatile value that is used more than once.
+    Computed(Column, Expr),
+}
+
+impl Deferred {
+    /// What must be computed first.
+    fn exprs(&self) -> Vec<&Expr> {
+        match self {
+            Deferred::Subquery { kind: JoinKind::Mark { test, .. }, condition, .. } => vec![condition, test],
+            Deferred::Subquery { condition: expr, .. } | Deferred::Alongside(expr) | Deferred::Computed(_, expr) => {
+                vec![expr]
+            }
+        }
+    }
+
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        match self {
+            Deferred::Subquery { kind: JoinKind::Mark { test, .. }, condition, .. } => vec![condition, test],
+            Deferred::Subquery { condition: expr, .. } | Deferred::Alongside(expr) | Deferred::Computed(_, expr) => {
+                vec![expr]
+            }
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn subquery(&mut self, query: &ast::Query) -> Result<(Logical, Vec<Column>)> {
+        let (plan, fields) = self.named_subquery(query)?;
+        Ok((plan, columns_of(&fields)))
+    }
+
+    fn named_subquery(&mut self, query: &ast::Query) -> Result<(Logical, Vec<crate::scope::Field>)> {
+        if let clause @ (Clause::Check | Clause::Default | Clause::Argument) = self.level().clause {
+            return Err(SqlError::unsupported(format!("a subquery in {}", clause.name())));
+        }
+        self.count_join()?;
+        let rows = self.query(query)?;
+        self.materialize(rows)
+    }
+
+    /// The columns of a subquery that may have one row at most.
+    pub(super) fn subquery_row(&mut self, query: &ast::Query) -> Result<Vec<Expr>> {
+        let (plan, fields) = self.named_subquery(query)?;
+        // Fresh columns, which carry the outputs' names.
+        let renamed: Vec<_> =
+            fields.iter().map(|field| (self.columns.add(&field.name, field.column.ty), field.column.into())).collect();
+        let columns: Vec<Column> = renamed.iter().map(|(column, _)| *column).collect();
+        if let [first, rest @ ..] = columns.as_slice() {
+            let subquery =
+                Deferred::Subquery { kind: JoinKind::Single, plan: plan.project(renamed), condition: Expr::TRUE };
+            self.deferred.insert(first.id, subquery);
+            self.deferred.extend(rest.iter().map(|column| (column.id, Deferred::Alongside((*first).into()))));
+        }
+        Ok(columns.into_iter().map(Expr::Column).collect())
+    }
+
+    pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
+        let (plan, _) = self.subquery(query)?;
+        Ok(self.mark(plan, Expr::TRUE))
+    }
+
+    pub(super) fn mark(&mut self, plan: Logical, test: Expr) -> Expr {
+        let mark = self.columns.add("subquery", Type::Bool);
+        self.deferred
+            .insert(mark.id, Deferred::Subquery { kind: JoinKind::Mark { mark, test }, plan, condition: Expr::TRUE });
+        mark.into()
+    }
+
+    /// An expression that can be repeated and still give one value for each row.
+    pub(super) fn evaluated_once(&mut self, expr: Expr) -> Expr {
+        if !expr.is_volatile() {
+            return expr;
+        }
+        let column = self.columns.add("?column?", expr.ty());
+        self.deferred.insert(column.id, Deferred::Computed(column, expr));
+        column.into()
+    }
+
+    /// A scalar subquery in a branch of CASE must not fail for having two rows unless the branch is taken. So it is
+    /// joined only to the rows that take it.
+    pub(super) fn guard_subqueries(&mut self, case: &Expr) -> Result<()> {
+        let Expr::Case { branches, otherwise } = case else { return Ok(()) };
+        if !self.has_deferred(case) || branches.iter().any(|(when, _)| when.is_volatile()) {
+            return Ok(());
+        }
+        let results = branches.iter().map(|(when, then)| (Some(when), then)).chain([(None, &**otherwise)]);
+        for (position, (when, then)) in results.enumerate() {
+            for id in then.columns() {
+                if !matches!(self.deferred.get(&id), Some(Deferred::Subquery { kind: JoinKind::Single, plan, .. }) if !plan.has_at_most_one_row())
+                {
+                    continue;
+                }
+                let passed_over = branches[..position]
+                    .iter()
+                    .map(|(earlier, _)| Expr::Coalesce(vec![not(earlier.clone()), Expr::TRUE]));
+                let guard = self.copy_of(&Expr::all(passed_over.chain(when.cloned()).collect()))?;
+                if let Some(Deferred::Subquery { condition, .. }) = self.deferred.get_mut(&id) {
+                    *condition = Expr::all([guard.into_conjuncts(), condition.clone().into_conjuncts()].concat());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_deferred(&self, expr: &Expr) -> bool {
+        !self.deferred_in(expr).is_empty()
+    }
+
+    pub fn deferred_in(&self, expr: &Expr) -> Vec<Expr> {
+        let mut found = Vec::new();
+        if !self.deferred.is_empty() {
+            expr.visit(&mut |part| {
+                found.extend(part.as_column().filter(|column| self.deferred.contains_key(&column.id)).map(Expr::Column))
+            });
+        }
+        found
+    }
+
+    /// The columns that an expression uses, and those that its subqueries use from outside.
+    pub fn columns_needed_by(&self, expr: &Expr) -> BTreeSet<ColumnId> {
+        let mut needed = expr.columns();
+        let mut pending: Vec<_> = needed.iter().copied().collect();
+        while let Some(id) = pending.pop() {
+            let Some(deferred) = self.deferred.get(&id) else { continue };
+            if let Deferred::Subquery { plan, .. } = deferred {
+                needed.extend(plan.free_columns().into_iter().map(|column| column.id));
+            }
+            pending.extend(deferred.exprs().into_iter().flat_map(Expr::columns).filter(|id| needed.insert(*id)));
+        }
+        needed
+    }
+
+    /// Adds to a plan the columns that these expressions are waiting for.
+    pub fn attach<'e>(&mut self, mut plan: Logical, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Logical> {
+        if self.deferred.is_empty() {
+            return Ok(plan);
+        }
+        for id in exprs.into_iter().flat_map(Expr::columns) {
+            let Some(deferred) = self.deferred.remove(&id) else { continue };
+            plan = self.nested(|binder| binder.attach(plan, deferred.exprs()))?;
+            plan = match deferred {
+                Deferred::Subquery { kind, plan: subquery, condition } => plan.join(kind, subquery, condition),
+                Deferred::Alongside(_) => plan,
+                Deferred::Computed(column, expr) => plan.extend(vec![(column, expr)]),
+            };
+        }
+        Ok(plan)
+    }
+}

@@ -1,0 +1,287 @@
+//! Window functions, their windows and their frames. Calls with the same partitioning and order share a node.
+
+use expr::{Aggregate, Coercion, CompareOp, Expr, SortKey};
+use model::{Result, SqlError, SqlState, Type, Value};
+use plan::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};
+use sqlparser::ast::{self, WindowFrameBound};
+
+use super::function::{Call, no_such_function, wrong_use};
+use super::{coerce_or, resolve_unknown, unify};
+use crate::binder::Binder;
+use crate::scope::{Clause, refuse};
+use crate::syntax::Marker;
+
+const FUNCTIONS: [&str; 11] = [
+    "row_number",
+    "rank",
+    "dense_rank",
+    "percent_rank",
+    "cume_dist",
+    "ntile",
+    "lag",
+    "lead",
+    "first_value",
+    "last_value",
+    "nth_value",
+];
+
+pub(super) fn is_window_function(name: &str) -> bool {
+    FUNCTIONS.contains(&name)
+}
+
+/// What follows OVER.
+pub(super) struct Over {
+    pub partition_by: Vec<Expr>,
+    order_by: Vec<SortKey>,
+    frame: Frame,
+}
+
+pub(crate) fn over_whole_partition(aggregate: Aggregate) -> WindowCall {
+    let frame = Frame { units: FrameUnits::Rows, end: FrameBound::Unbounded, ..Frame::default() };
+    WindowCall { function: WindowFunction::Aggregate(aggregate), frame }
+}
+
+fn windowing_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::WINDOWING_ERROR, message)
+}
+
+/// A window's EXCLUDE clause, and what it is really partitioned by.
+fn split_exclusion(window: &ast::WindowSpec) -> (FrameExclusion, &[ast::Expr]) {
+    match window.partition_by.first().and_then(Marker::of) {
+        Some(Marker::Exclude(exclusion)) => (exclusion, &window.partition_by[1..]),
+        _ => (FrameExclusion::NoOthers, &window.partition_by),
+    }
+}
+
+impl Binder<'_> {
+    pub fn define_windows(&mut self, definitions: &[ast::NamedWindowDefinition]) -> Result<()> {
+        for ast::NamedWindowDefinition(name, definition) in definitions {
+            if self.named_window(name).is_ok() {
+                return Err(windowing_error(format!("window \"{}\" is already defined", name.value)));
+            }
+            let window = match definition {
+                ast::NamedWindowExpr::NamedWindow(other) => self.named_window(other)?,
+                ast::NamedWindowExpr::WindowSpec(window) => self.inherit(window)?,
+            };
+            self.level().named_windows.push((name.value.clone(), window));
+        }
+        Ok(())
+    }
+
+    fn named_window(&mut self, name: &ast::Ident) -> Result<ast::WindowSpec> {
+        let found = self.level().named_windows.iter().find(|(defined, _)| *defined == name.value);
+        let missing = || SqlError::new(SqlState::UNDEFINED_OBJECT, format!("window \"{}\" does not exist", name.value));
+        found.map(|(_, window)| window.clone()).ok_or_else(missing)
+    }
+
+    /// Fills in what a window takes from the one that it names.
+    fn inherit(&mut self, window: &ast::WindowSpec) -> Result<ast::WindowSpec> {
+        let Some(name) = &window.window_name else { return Ok(window.clone()) };
+        let (base, name) = (self.named_window(name)?, &name.value);
+        if !split_exclusion(window).1.is_empty() {
+            Err(windowing_error(format!("cannot override PARTITION BY clause of window \"{name}\"")))
+        } else if !window.order_by.is_empty() && !base.order_by.is_empty() {
+            Err(windowing_error(format!("cannot override ORDER BY clause of window \"{name}\"")))
+        } else if base.window_frame.is_some() {
+            Err(windowing_error(format!("cannot copy window \"{name}\" because it has a frame clause")))
+        } else {
+            Ok(ast::WindowSpec {
+                window_name: None,
+                partition_by: [window.partition_by.clone(), base.partition_by].concat(),
+                order_by: [window.order_by.clone(), base.order_by].concat(),
+                window_frame: window.window_frame.clone(),
+            })
+        }
+    }
+
+    pub(super) fn window_function(&mut self, call: &Call) -> Result<Expr> {
+        let name = call.name.as_str();
+        refuse(!call.within_group.is_empty(), &format!("{name} as a hypothetical-set aggregate"))?;
+        let over = call.over.ok_or_else(|| wrong_use(format!("window function {name} requires an OVER clause")))?;
+        if let Some(part) = call.aggregate_syntax() {
+            return Err(SqlError::unsupported(format!("{part} for a window function that is not an aggregate")));
+        }
+        let args = self.in_clause(Clause::WindowArgument, |binder| binder.scalars(call.args.iter().copied()))?;
+        let missing = no_such_function(name, &args);
+        let integer = |arg: &Expr| coerce_or(arg.clone(), Type::Int4, Coercion::Implicit, |_| missing.clone());
+        let typed = |arg: &Expr| resolve_unknown(arg.clone()).map(|arg| (arg.ty(), arg));
+        let (ty, function) = match (name, args.as_slice()) {
+            ("row_number", []) => (Type::Int8, WindowFunction::RowNumber),
+            ("rank", []) => (Type::Int8, WindowFunction::Rank),
+            ("dense_rank", []) => (Type::Int8, WindowFunction::DenseRank),
+            ("percent_rank", []) => (Type::Float8, WindowFunction::PercentRank),
+            ("cume_dist", []) => (Type::Float8, WindowFunction::CumeDist),
+            ("ntile", [buckets]) => (Type::Int4, WindowFunction::Ntile(integer(buckets)?)),
+            ("first_value", [value]) => typed(value).map(|(ty, value)| (ty, WindowFunction::FirstValue(value)))?,
+            ("last_value", [value]) => typed(value).map(|(ty, value)| (ty, WindowFunction::LastValue(value)))?,
+            ("nth_value", [value, n]) => {
+                let (ty, value) = typed(value)?;
+                (ty, WindowFunction::NthValue(value, integer(n)?))
+            }
+            ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
+                let offset = rest.first().map_or_else(|| expr::number_literal("1"), integer)?;
+                let default = rest.get(1).cloned().unwrap_or_else(|| Expr::null(value.ty()));
+                let both = unify(name, vec![value.clone(), default])?;
+                let [value, default] = <[Expr; 2]>::try_from(both).map_err(|_| missing.clone())?;
+                match name {
+                    "lag" => (value.ty(), WindowFunction::Lag { value, offset, default }),
+                    _ => (value.ty(), WindowFunction::Lead { value, offset, default }),
+                }
+            }
+            _ => return Err(missing),
+        };
+        let over = self.over(over)?;
+        Ok(self.add_window_call(&over, name, function, ty))
+    }
+
+    pub(super) fn add_window_call(&mut self, over: &Over, name: &str, function: WindowFunction, ty: Type) -> Expr {
+        let (call, column) = (WindowCall { function, frame: over.frame.clone() }, self.columns.add(name, ty));
+        let windows = &mut self.level().windows;
+        match windows
+            .iter_mut()
+            .find(|window| window.partition_by == over.partition_by && window.order_by == over.order_by)
+        {
+            Some(window) => match window.calls.iter().find(|(_, other)| *other == call) {
+                Some((existing, _)) => return Expr::Column(*existing),
+                None => window.calls.push((column, call)),
+            },
+            None => {
+                let (partition_by, order_by) = (over.partition_by.clone(), over.order_by.clone());
+                windows.push(Window { partition_by, order_by, calls: vec![(column, call)] });
+            }
+        }
+        column.into()
+    }
+
+    pub(super) fn over(&mut self, over: &ast::WindowType) -> Result<Over> {
+        match self.level().clause {
+            Clause::Select => self.count_join()?,
+            Clause::WindowArgument => return Err(windowing_error("window function calls cannot be nested")),
+            Clause::AggregateArgument => {
+                return Err(SqlError::new(
+                    SqlState::GROUPING_ERROR,
+                    "aggregate function calls cannot contain window function calls",
+                ));
+            }
+            clause => return Err(windowing_error(format!("window functions are not allowed in {}", clause.name()))),
+        }
+        let window = match over {
+            ast::WindowType::NamedWindow(name) => self.named_window(name)?,
+            ast::WindowType::WindowSpec(window) => self.inherit(window)?,
+        };
+        self.in_clause(Clause::WindowDefinition, |binder| {
+            let (exclusion, partition_by) = split_exclusion(&window);
+            let partition_by = binder.scalars(partition_by)?.into_iter().map(resolve_unknown).collect::<Result<_>>()?;
+            let mut order_by = binder.sort_keys(&window.order_by)?;
+            let frame = window.window_frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
+            Ok(Over { partition_by, order_by, frame: Frame { exclusion, ..frame.unwrap_or_default() } })
+        })
+    }
+
+    fn frame(&mut self, frame: &ast::WindowFrame, order_by: &mut [SortKey]) -> Result<Frame> {
+        let ast::WindowFrame { units, start_bound: start, end_bound } = frame;
+        let end = end_bound.as_ref().unwrap_or(&WindowFrameBound::CurrentRow);
+        check_bounds(start, end)?;
+        let units = match units {
+            ast::WindowFrameUnits::Rows => FrameUnits::Rows,
+            ast::WindowFrameUnits::Range => FrameUnits::Range,
+            ast::WindowFrameUnits::Groups if order_by.is_empty() => {
+                return Err(windowing_error("GROUPS mode requires an ORDER BY clause"));
+            }
+            ast::WindowFrameUnits::Groups => FrameUnits::Groups,
+        };
+        let mut bind = |bound: &WindowFrameBound, which: &str| match bound {
+            WindowFrameBound::CurrentRow => Ok(FrameBound::CurrentRow),
+            WindowFrameBound::Preceding(None) | WindowFrameBound::Following(None) => Ok(FrameBound::Unbounded),
+            WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) => {
+                let is_before = matches!(bound, WindowFrameBound::Preceding(_));
+                match (units, &*order_by) {
+                    (FrameUnits::Range, [key]) => {
+                        self.range_bound(key, offset, is_before, which).map(FrameBound::Value)
+                    }
+                    (FrameUnits::Range, _) => Err(windowing_error(
+                        "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column",
+                    )),
+                    _ => {
+                        let count = self.count(Clause::WindowDefinition, offset)?;
+                        let count = self.frame_offset(&count, which)?.as_int().unwrap_or(0) as i64;
+                        Ok(FrameBound::Offset(if is_before { -count } else { count }))
+                    }
+                }
+            }
+        };
+        let (mut start, mut end) = (bind(start, "starting")?, bind(end, "ending")?);
+
+        // The key and its bounds must have one type, and a date less an interval is a timestamp.
+        let mut values: Vec<&mut Expr> = [&mut start, &mut end]
+            .into_iter()
+            .filter_map(|bound| if let FrameBound::Value(value) = bound { Some(value) } else { None })
+            .collect();
+        if let ([key], false) = (order_by, values.is_empty()) {
+            key.expr = widened(key.expr.clone())?;
+            values.push(&mut key.expr);
+            let unified = unify("RANGE", values.iter().map(|value| Expr::clone(value)).collect())?;
+            values.into_iter().zip(unified).for_each(|(value, unified)| *value = unified);
+        }
+        Ok(Frame { units, start, end, exclusion: FrameExclusion::NoOthers })
+    }
+
+    fn range_bound(&mut self, key: &SortKey, offset: &ast::Expr, is_before: bool, which: &str) -> Result<Expr> {
+        let (key_type, offset) = (key.expr.ty(), self.standalone(Clause::WindowDefinition, offset)?);
+        let unsupported = |rest: String| {
+            SqlError::unsupported(format!("RANGE with offset PRECEDING/FOLLOWING for column type {key_type}{rest}"))
+        };
+        let offset_type = match key_type {
+            Type::Int2 | Type::Int4 | Type::Int8 => Type::Int8,
+            Type::Decimal { .. } if offset.ty().is_exact_number() => offset.ty(),
+            Type::Decimal { .. } | Type::Numeric => Type::Numeric,
+            Type::Float4 | Type::Float8 => Type::Float8,
+            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => Type::Interval,
+            _ => return Err(unsupported(String::new())),
+        };
+        let offset =
+            coerce_or(offset, offset_type, Coercion::Implicit, |ty| unsupported(format!(" and offset type {ty}")))?;
+        self.frame_offset(&offset, which)?;
+        expr::call(if is_before == key.descending { "+" } else { "-" }, vec![widened(key.expr.clone())?, offset])
+    }
+
+    /// The value of an offset, which must be a constant that is not negative.
+    fn frame_offset(&mut self, offset: &Expr, which: &str) -> Result<Value> {
+        match self.constant(offset)? {
+            None if offset.columns().is_empty() => Ok(Value::Null),
+            None => Err(SqlError::unsupported("a frame offset that is not a constant")),
+            Some(Value::Null) => {
+                Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, format!("frame {which} offset must not be null")))
+            }
+            Some(value) => {
+                match self.constant(&expr::compare(CompareOp::Lt, offset.clone(), super::literal::quoted("0"))?)? {
+                    Some(Value::Bool(true)) => Err(SqlError::new(
+                        SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+                        format!("frame {which} offset must not be negative"),
+                    )),
+                    _ => Ok(value),
+                }
+            }
+        }
+    }
+}
+
+/// A key in a type in which an offset neither overflows easily nor wraps round at midnight.
+fn widened(key: Expr) -> Result<Expr> {
+    match key.ty() {
+        Type::Int2 | Type::Int4 => expr::coerce(key, Type::Int8, Coercion::Explicit),
+        Type::Time => expr::coerce(key, Type::Interval, Coercion::Explicit),
+        _ => Ok(key),
+    }
+}
+
+fn check_bounds(start: &WindowFrameBound, end: &WindowFrameBound) -> Result<()> {
+    use WindowFrameBound::{CurrentRow, Following, Preceding};
+    Err(windowing_error(match (start, end) {
+        (Following(None), _) => "frame start cannot be UNBOUNDED FOLLOWING",
+        (_, Preceding(None)) => "frame end cannot be UNBOUNDED PRECEDING",
+        (CurrentRow, Preceding(_)) => "frame starting from current row cannot have preceding rows",
+        (Following(_), Preceding(_) | CurrentRow) => "frame starting from following row cannot have preceding rows",
+        _ => return Ok(()),
+    }))
+}

@@ -1,0 +1,250 @@
+//! Which column a name means.
+//!
+//! Each query being bound has a [`Level`], which lists the FROM items visible at the moment. A name is sought in the
+//! innermost level first. A column found further out makes the inner query correlated, and that needs no marking:
+//! its plan just uses a column that it does not make.
+
+use expr::{Aggregate, Column, Expr};
+use model::{Result, SqlError, SqlState};
+use plan::Window;
+use plan::logical::Series;
+use sqlparser::ast;
+
+use crate::binder::Binder;
+use crate::syntax::{Name, syntax_error};
+
+#[derive(Clone)]
+pub(crate) struct Field {
+    pub name: String,
+    pub column: Column,
+}
+
+/// A FROM item.
+#[derive(Clone, Default)]
+pub(crate) struct Source {
+    /// What may qualify its columns: its alias, or its schema and name. A join has none unless it is given one.
+    pub name: Name,
+    pub fields: Vec<Field>,
+    /// Found by name, but not by `*`.
+    pub hidden: Vec<Field>,
+    /// Set under a join with USING, which offers the columns itself.
+    pub needs_qualifier: bool,
+}
+
+/// The part of a statement that an expression is in, which decides what it may contain.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Clause {
+    #[default]
+    From,
+    Select,
+    On,
+    Where,
+    GroupBy,
+    Having,
+    Limit,
+    Offset,
+    Values,
+    Set,
+    Returning,
+    Check,
+    Default,
+    Argument,
+    Filter,
+    AggregateArgument,
+    WindowArgument,
+    WindowDefinition,
+}
+
+impl Clause {
+    pub fn name(self) -> &'static str {
+        match self {
+            Clause::Select => "SELECT",
+            Clause::From => "FROM",
+            Clause::On => "JOIN conditions",
+            Clause::Where => "WHERE",
+            Clause::GroupBy => "GROUP BY",
+            Clause::Having => "HAVING",
+            Clause::Limit => "LIMIT",
+            Clause::Offset => "OFFSET",
+            Clause::Values => "VALUES",
+            Clause::Set => "UPDATE",
+            Clause::Returning => "RETURNING",
+            Clause::Check => "check constraints",
+            Clause::Default => "DEFAULT expressions",
+            Clause::Argument => "EXECUTE parameters",
+            Clause::Filter => "FILTER",
+            Clause::AggregateArgument => "aggregate function calls",
+            Clause::WindowArgument => "window function calls",
+            Clause::WindowDefinition => "window definitions",
+        }
+    }
+}
+
+/// One query: what its expressions can see, and what they have asked to be computed across its rows.
+#[derive(Default)]
+pub(crate) struct Level {
+    pub sources: Vec<Source>,
+    pub clause: Clause,
+    pub aggregates: Vec<(Column, Aggregate)>,
+    /// Aggregates whose result each row of a group needs, before the others can be computed.
+    pub pivots: Vec<(Column, Aggregate)>,
+    /// The calls of `GROUPING()`.
+    pub groupings: Vec<(Column, Vec<Expr>)>,
+    pub named_windows: Vec<(String, ast::WindowSpec)>,
+    /// As `pivots`, for `windows`.
+    pub window_pivots: Vec<Window>,
+    pub windows: Vec<Window>,
+    /// A `generate_series` in the select list.
+    pub series: Option<Series>,
+}
+
+impl Source {
+    pub fn anonymous(fields: Vec<Field>) -> Self {
+        Self { fields, ..Self::default() }
+    }
+
+    /// Applies `AS name (columns)`.
+    pub fn aliased(mut self, alias: Option<&ast::TableAlias>) -> Result<Self> {
+        let Some(alias) = alias else { return Ok(self) };
+        self.name = vec![alias.name.value.clone()];
+        rename_fields(&mut self.fields, alias, "table")?;
+        Ok(self)
+    }
+}
+
+pub(crate) fn rename_fields(fields: &mut [Field], alias: &ast::TableAlias, kind: &str) -> Result<()> {
+    let ast::TableAlias { explicit: _, name, columns, at } = alias;
+    refuse(at.is_some() || columns.iter().any(|column| column.data_type.is_some()), "a column definition list")?;
+    if columns.len() > fields.len() {
+        let (name, available, specified) = (&name.value, fields.len(), columns.len());
+        let message = format!("{kind} \"{name}\" has {available} columns available but {specified} columns specified");
+        return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+    }
+    fields.iter_mut().zip(columns).for_each(|(field, column)| field.name.clone_from(&column.name.value));
+    Ok(())
+}
+
+/// What `*` means.
+pub(crate) fn unqualified_fields(sources: &[Source]) -> impl Iterator<Item = &Field> {
+    sources.iter().filter(|source| !source.needs_qualifier).flat_map(|source| &source.fields)
+}
+
+pub(crate) fn check_distinct_names(left: &[Source], right: &[Source]) -> Result<()> {
+    let clash = |a: &Name, b: &Name| !a.is_empty() && !b.is_empty() && (a.ends_with(b) || b.ends_with(a));
+    match right.iter().find(|source| left.iter().any(|other| clash(&source.name, &other.name))) {
+        Some(Source { name, .. }) => {
+            let message = format!("table name \"{}\" specified more than once", name[name.len() - 1]);
+            Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message))
+        }
+        None => Ok(()),
+    }
+}
+
+impl Binder<'_> {
+    pub fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("expressions are bound inside a level")
+    }
+
+    pub fn in_level<T>(&mut self, level: Level, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.levels.push(level);
+        let bound = bind(self);
+        self.levels.pop();
+        bound
+    }
+
+    pub fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let outer = std::mem::replace(&mut self.level().clause, clause);
+        let bound = bind(self);
+        self.level().clause = outer;
+        bound
+    }
+
+    /// Binds with these FROM items in place of the current level's.
+    pub fn seeing<T>(&mut self, sources: Vec<Source>, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let others = std::mem::replace(&mut self.level().sources, sources);
+        let bound = bind(self);
+        self.level().sources = others;
+        bound
+    }
+
+    /// Binds an expression in a level of its own, with no FROM items.
+    pub fn standalone(&mut self, clause: Clause, expr: &ast::Expr) -> Result<Expr> {
+        self.in_level(Level { clause, ..Level::default() }, |binder| binder.scalar(expr))
+    }
+
+    pub fn column(&mut self, qualifier: &[String], name: &str) -> Result<Column> {
+        let found = if qualifier.is_empty() {
+            let mut levels = self.levels.iter().enumerate().rev();
+            levels.find_map(|(depth, level)| {
+                let sources = level.sources.iter().filter(|source| !source.needs_qualifier);
+                find_field(sources, name).map(|found| found.map(|column| (depth, column))).transpose()
+            })
+        } else {
+            let (depth, source) = self.source(qualifier)?;
+            find_field([source].into_iter(), name)?.map(|column| Ok((depth, column)))
+        };
+        let (depth, column) = found.unwrap_or_else(|| {
+            if qualifier.is_empty() && self.source(&[name.to_owned()]).is_ok() {
+                return Err(SqlError::unsupported("a reference to a whole row"));
+            }
+            let spelling = qualifier.last().map_or_else(|| format!("\"{name}\""), |table| format!("{table}.{name}"));
+            Err(SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {spelling} does not exist")))
+        })?;
+        self.referenced_levels.push(depth);
+        self.usage.columns.insert(column.id);
+        Ok(column)
+    }
+
+    /// The FROM item of this name, and its level.
+    pub fn source(&self, name: &[String]) -> Result<(usize, &Source)> {
+        let table = &name[name.len() - 1];
+        for (depth, level) in self.levels.iter().enumerate().rev() {
+            let mut matches = level.sources.iter().filter(|source| source.name.ends_with(name));
+            match (matches.next(), matches.next()) {
+                (None, _) => {}
+                (Some(source), None) => return Ok((depth, source)),
+                _ => {
+                    return Err(SqlError::new(
+                        SqlState::AMBIGUOUS_ALIAS,
+                        format!("table reference \"{table}\" is ambiguous"),
+                    ));
+                }
+            }
+        }
+        Err(SqlError::new(SqlState::UNDEFINED_TABLE, format!("missing FROM-clause entry for table \"{table}\"")))
+    }
+}
+
+fn find_field<'a>(sources: impl Iterator<Item = &'a Source>, name: &str) -> Result<Option<Column>> {
+    let mut matches =
+        sources.flat_map(|source| source.fields.iter().chain(&source.hidden)).filter(|field| field.name == name);
+    match (matches.next(), matches.next()) {
+        (_, Some(_)) => {
+            Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous")))
+        }
+        (found, None) => Ok(found.map(|field| field.column)),
+    }
+}
+
+pub(crate) fn name_parts(name: &ast::ObjectName) -> Result<Name> {
+    let part = |part: &ast::ObjectNamePart| part.as_ident().map(|ident| ident.value.clone());
+    let parts: Option<Name> = name.0.iter().map(part).collect();
+    parts.filter(|parts| !parts.is_empty()).ok_or_else(|| syntax_error(format!("syntax error at or near \"{name}\"")))
+}
+
+/// A name that may not have dots.
+pub(crate) fn simple_name(name: &ast::ObjectName) -> Result<String> {
+    let [name] = name_parts(name)?.try_into().map_err(|_| syntax_error("syntax error at or near \".\""))?;
+    Ok(name)
+}
+
+pub(crate) fn refuse(present: bool, what: &str) -> Result<()> {
+    if present { Err(SqlError::unsupported(what)) } else { Ok(()) }
+}
+
+/// Spells a name so that it is not folded or split when read back.
+pub fn quote_identifier(name: &str) -> String {
+    let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase() || first == '_')
+        && name.chars().all(|rest| rest.is_ascii_lowercase() || rest.is_ascii_digit() || rest == '_');
+    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}

@@ -1,0 +1,146 @@
+//! Statements as they were written, before their names are looked up.
+
+use model::{LockMode, Type};
+use sqlparser::ast;
+
+use crate::Statement;
+
+/// The dotted parts of a name.
+pub(crate) type Name = Vec<String>;
+
+pub(crate) enum Command {
+    /// A query, INSERT, UPDATE or DELETE.
+    Query(Box<ast::Query>),
+    /// Needs no binding.
+    Session(Box<Statement>),
+    Explain {
+        command: Box<Command>,
+        analyze: bool,
+        costs: bool,
+    },
+    Declare {
+        cursor: String,
+        query: Box<ast::Query>,
+        hold: bool,
+    },
+    Execute {
+        name: String,
+        arguments: Vec<ast::Expr>,
+    },
+    Copy(Copy),
+    /// No names means every table.
+    Analyze(Vec<Name>),
+    Vacuum(Vec<Name>),
+    Lock(Vec<Name>, Option<LockMode>),
+    CreateSchema {
+        name: String,
+        if_not_exists: bool,
+    },
+    CreateTable(CreateTable),
+    CreateView(CreateView),
+    Alter {
+        kind: ObjectKind,
+        name: Name,
+        if_exists: bool,
+        actions: Vec<Alteration>,
+    },
+    Drop {
+        kind: ObjectKind,
+        names: Vec<Name>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    Truncate(Vec<Name>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ObjectKind {
+    Table,
+    View,
+    Schema,
+}
+
+impl ObjectKind {
+    pub fn noun(self) -> &'static str {
+        match self {
+            ObjectKind::Table => "table",
+            ObjectKind::View => "view",
+            ObjectKind::Schema => "schema",
+        }
+    }
+}
+
+pub(crate) struct Copy {
+    pub rows: CopyRows,
+    pub options: Vec<(String, OptionValue)>,
+}
+
+pub(crate) enum CopyRows {
+    IntoTable(Name, Vec<String>),
+    OutOfTable(Name, Vec<String>),
+    OutOfQuery(Box<ast::Query>),
+}
+
+pub(crate) enum OptionValue {
+    None,
+    One(String),
+    Names(Vec<String>),
+    Star,
+}
+
+pub(crate) struct CreateTable {
+    pub name: Name,
+    pub temporary: bool,
+    pub if_not_exists: bool,
+    pub content: TableContent,
+    pub distribution: Option<DistributedBy>,
+}
+
+pub(crate) enum TableContent {
+    Elements(Vec<TableElement>),
+    Query { column_names: Vec<String>, query: Box<ast::Query>, with_data: bool },
+}
+
+pub(crate) enum TableElement {
+    Column(ColumnDefinition),
+    Check(CheckDefinition),
+    Like { table: Name, defaults: bool, constraints: bool },
+}
+
+pub(crate) struct ColumnDefinition {
+    pub name: String,
+    pub ty: Type,
+    pub not_null: bool,
+    pub default: Option<String>,
+    pub checks: Vec<CheckDefinition>,
+}
+
+pub(crate) struct CheckDefinition {
+    pub name: Option<String>,
+    pub sql: String,
+}
+
+pub(crate) enum DistributedBy {
+    Columns(Vec<String>),
+    Replicated,
+    Randomly,
+}
+
+pub(crate) struct CreateView {
+    pub name: Name,
+    pub temporary: bool,
+    pub replace: bool,
+    pub column_names: Vec<String>,
+    pub sql: String,
+}
+
+pub(crate) enum Alteration {
+    Rename(String),
+    SetSchema(String),
+    AddColumn { column: ColumnDefinition, if_not_exists: bool },
+    DropColumn { name: String, if_exists: bool, cascade: bool },
+    RenameColumn { old: String, new: String },
+    SetDefault { column: String, default: Option<String> },
+    DropNotNull(String),
+    DropConstraint { name: String, if_exists: bool },
+}

@@ -1,0 +1,111 @@
+//! Text to syntax trees.
+//!
+//! Queries, INSERT, UPDATE and DELETE are parsed by `sqlparser`, after [`tokens`] has respelled what it would
+//! misread. Every other statement is short and flat, and Greenplum's differ from anything that `sqlparser` knows, so
+//! those are parsed here, into a [`Command`] that has room only for what Ledgerline implements.
+//!
+//! Invariant: names in a tree are folded to lower case unless they were quoted.
+
+mod command;
+mod cursor;
+mod definition;
+mod session;
+mod tokens;
+mod utility;
+
+use std::fmt;
+use std::sync::Arc;
+
+pub(crate) use command::*;
+use cursor::Cursor;
+use model::{Result, SqlError, SqlState};
+use sqlparser::ast;
+use sqlparser::tokenizer::Token;
+pub(crate) use tokens::{Marker, byte_range};
+
+use crate::Statement;
+
+/// One statement whose syntax is good. Cheap to clone.
+#[derive(Clone)]
+pub struct Parsed(Arc<Tree>);
+
+struct Tree {
+    command: Command,
+    /// No path from the root is longer.
+    depth: usize,
+}
+
+/// Splits and parses a query string. Empty statements are left out.
+pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
+    let mut tokens = tokens::tokenize(sql)?.into_iter();
+    let mut statements = Vec::new();
+    while tokens.len() > 0 {
+        let statement: Vec<_> = tokens.by_ref().take_while(|token| token.token != Token::SemiColon).collect();
+        if !statement.is_empty() {
+            let depth = tokens::depth_bound(&statement)?;
+            let command = with_stack_for(depth, || Cursor::new(sql, statement, depth).whole(Cursor::command))?;
+            statements.push(Parsed::new(command, depth));
+        }
+    }
+    Ok(statements)
+}
+
+/// Parses a stored DEFAULT or CHECK expression.
+pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
+    Cursor::new(sql, tokens::tokenize(sql)?, 0).whole(Cursor::expr)
+}
+
+/// Parses a stored view.
+pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
+    Cursor::new(sql, tokens::tokenize(sql)?, 0).whole(Cursor::query)
+}
+
+/// Parses a name that was given as a string.
+pub(crate) fn parse_name(text: &str) -> Result<Name> {
+    Cursor::new(text, tokens::tokenize(text)?, 0).whole(Cursor::name)
+}
+
+pub(crate) fn syntax_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::SYNTAX_ERROR, message)
+}
+
+pub(crate) fn too_complex() -> SqlError {
+    SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "statement is too complex")
+        .hint("Nest it less deeply, or keep parts of it in temporary tables.")
+}
+
+impl Parsed {
+    fn new(command: Command, depth: usize) -> Self {
+        Self(Arc::new(Tree { command, depth }))
+    }
+
+    pub(crate) fn command(&self) -> &Command {
+        &self.0.command
+    }
+
+    /// The statement, if it is one that names no table (BEGIN, SET, FETCH, ...) and so needs no snapshot to bind.
+    pub fn as_session_statement(&self) -> Option<Statement> {
+        if let Command::Session(statement) = self.command() { Some(Statement::clone(statement)) } else { None }
+    }
+}
+
+impl fmt::Debug for Parsed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Parsed")
+    }
+}
+
+/// A chain such as `a OR b OR ...` is a tree as deep as it is long, and any thread may be the one to drop it.
+impl Drop for Tree {
+    fn drop(&mut self) {
+        let command = std::mem::replace(&mut self.command, Command::Analyze(Vec::new()));
+        with_stack_for(self.depth, || drop(command));
+    }
+}
+
+fn with_stack_for<T>(depth: usize, work: impl FnOnce() -> T) -> T {
+    const BYTES_PER_LEVEL: usize = 512;
+    const BASE_BYTES: usize = 256 << 10;
+    let bytes = BASE_BYTES + depth * BYTES_PER_LEVEL;
+    stacker::maybe_grow(bytes, 2 * bytes, work)
+}
