@@ -1,0 +1,135 @@
+//! The coordinators' log survives what plain Raft does not: a member that forgets.
+
+use std::fs;
+use std::time::Duration;
+
+use testbed::{Cluster, Role, Session, Status, eventually};
+
+use crate::LEDGERLINE;
+
+/// Long enough for two elections, were the survivors willing to hold one.
+const TWO_ELECTIONS: Duration = Duration::from_secs(7);
+
+fn coordinator_on(status: &Status, host: &str) -> testbed::Process {
+    status
+        .select(|process| process.host == host && matches!(process.role, Role::Coordinator | Role::Standby))
+        .0
+        .remove(0)
+}
+
+/// Kills a host's coordinator, and changes its folder before the host can start it again.
+fn tamper_with_coordinator(status: &Status, host: &str, change: impl FnOnce(&std::path::Path)) {
+    let (supervisor, coordinator) =
+        (status.select(|p| p.host == host && p.role == Role::Host), coordinator_on(status, host));
+    supervisor.pause();
+    coordinator.alone().kill();
+    change(&coordinator.dir);
+    supervisor.resume();
+}
+
+#[tokio::test]
+async fn a_member_that_forgot_a_commit_does_not_outvote_the_one_that_has_it() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let status = cluster.status().await;
+    let leader = status.one(Role::Coordinator).clone();
+    let [laggard, forgetful] = status.select(|process| process.role == Role::Standby).0.try_into().unwrap();
+    let laggards_supervisor = status.select(|process| process.host == laggard.host && process.role == Role::Host);
+    let session = cluster.connect().await;
+    laggards_supervisor.pause();
+    laggard.alone().kill();
+    session.run("CREATE TABLE only_two_know (n int)").await;
+
+    // The two that are left now make a majority, and neither has the commit.
+    leader.alone().pause();
+    tamper_with_coordinator(&status, &forgetful.host, |dir| fs::remove_dir_all(dir).unwrap());
+    laggards_supervisor.resume();
+    tokio::time::sleep(TWO_ELECTIONS).await;
+    assert_eq!(cluster.status().await.term, None);
+
+    leader.alone().resume();
+    cluster.await_health().await;
+    assert_eq!(cluster.connect().await.value("SELECT count(*) FROM only_two_know").await, "0");
+}
+
+#[tokio::test]
+async fn a_restart_beside_a_dead_member_waits_until_that_is_declared_lost() {
+    let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
+    cluster.connect().await.run("CREATE TABLE t AS SELECT generate_series(1, 100) AS n").await;
+    let refusal = cluster.ledgerline(&["declare-lost", "--host=h2"]).await.unwrap_err();
+    assert!(refusal.contains("is running"), "{refusal}");
+
+    let status = cluster.status().await;
+    status.on_host("h2").kill();
+    fs::remove_dir_all(cluster.dir().join("h2")).unwrap();
+    coordinator_on(&status, "h0").alone().kill();
+    tokio::time::sleep(TWO_ELECTIONS).await;
+    assert_eq!(cluster.status().await.term, None);
+
+    cluster.ledgerline(&["declare-lost", "--host=h2"]).await.unwrap();
+    let status = cluster.await_status("writes are taken", |status| status.takes_writes).await;
+    coordinator_on(&status, "h1").alone().kill();
+    cluster.await_status("the declaration outlasts a restart", |status| status.takes_writes).await;
+
+    cluster.up().await;
+    cluster.await_health().await;
+    assert_eq!(cluster.connect().await.value("SELECT sum(n) FROM t").await, "5050");
+}
+
+#[tokio::test]
+async fn a_damaged_log_is_replaced_from_the_others_even_after_it_has_been_purged() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t (n int) DISTRIBUTED BY (n)").await;
+    // One standby falls so far behind that it needs a snapshot.
+    let laggard = cluster.status().await.one(Role::Standby).alone();
+    laggard.pause();
+    for n in 0..1500 {
+        session.run(&format!("INSERT INTO t VALUES ({n})")).await;
+    }
+    laggard.resume();
+
+    for host in ["h0", "h1", "h2"] {
+        tamper_with_coordinator(&cluster.await_health().await, host, |dir| {
+            let mut bytes = fs::read(dir.join("raft.redb")).unwrap();
+            bytes.iter_mut().skip(4096).step_by(61).for_each(|byte| *byte ^= 0x55);
+            fs::write(dir.join("raft.redb"), bytes).unwrap();
+        });
+    }
+    cluster.await_health().await;
+    assert_eq!(cluster.connect().await.value("SELECT count(*) FROM t").await, "1500");
+}
+
+#[tokio::test]
+async fn a_leader_that_slept_through_an_election_does_not_answer_from_the_past() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let before = cluster.connect().await;
+    before.run("CREATE TABLE t AS SELECT 1 AS n").await;
+    let sleeper = cluster.status().await.one(Role::Coordinator).alone();
+    sleeper.pause();
+    eventually("a new leader commits", async || {
+        Session::open(&cluster.dsn()).await.ok()?.try_rows("UPDATE t SET n = 2").await.ok()
+    })
+    .await;
+
+    // The query is waiting in its socket when it wakes.
+    let wake = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        sleeper.resume();
+    };
+    let (answer, ()) = tokio::join!(before.try_rows("SELECT n FROM t"), wake);
+    assert!(answer.as_ref().ok().is_none_or(|rows| rows == &["2"]), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_leader_without_a_majority_refuses_until_it_has_one() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t AS SELECT 1 AS n").await;
+    let standbys = cluster.status().await.select(|process| process.role == Role::Standby);
+    standbys.pause();
+    let refusal = session.error("SELECT n FROM t").await;
+    assert!(refusal.starts_with("57P03") || refusal.starts_with("57P01"), "{refusal}");
+    standbys.resume();
+    cluster.await_health().await;
+    assert_eq!(cluster.connect().await.value("SELECT n FROM t").await, "1");
+}

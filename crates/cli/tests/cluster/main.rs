@@ -1,0 +1,9 @@
+//! Tests that start real clusters: the commands, and the promises under faults.
+
+mod commands;
+mod coordinators;
+mod failover;
+mod restart;
+mod workload;
+
+const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");

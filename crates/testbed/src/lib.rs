@@ -1,0 +1,23 @@
+//! Starts real clusters for tests, and breaks them.
+//!
+//! ```ignore
+//! let cluster = Cluster::start(env!("CARGO_BIN_EXE_ledgerline"), 4, 2).await;
+//! let session = cluster.connect().await;
+//! session.run("CREATE TABLE t AS SELECT generate_series(1, 100) AS n").await;
+//! cluster.status().await.on_host("h3").kill();
+//! assert_eq!(session.value("SELECT sum(n) FROM t").await, "5050");
+//! ```
+//!
+//! It knows only what an operator does: the commands, the status report, signals and folders. Being for tests, it
+//! panics where anything goes wrong.
+//!
+//! Invariant: a cluster's processes and folder are gone once its test has ended, even if the test was killed.
+
+mod cluster;
+mod ports;
+mod session;
+mod status;
+
+pub use cluster::{Cluster, eventually};
+pub use session::{Session, sqlstate};
+pub use status::{Process, Processes, Role, Status};

@@ -1,0 +1,121 @@
+//! The report of `ledgerline status --json`, and what can be done to the processes that it names.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Status {
+    pub dsn: String,
+    pub healthy: bool,
+    pub takes_writes: bool,
+    pub term: Option<u64>,
+    pub epoch: u64,
+    pub processes: Vec<Process>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Host,
+    Coordinator,
+    Standby,
+    Primary,
+    Mirror,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Process {
+    pub role: Role,
+    pub host: String,
+    pub segment: Option<u16>,
+    pub pid: Option<i32>,
+    pub dir: PathBuf,
+    pub memory_cap_bytes: u64,
+}
+
+impl Status {
+    pub fn select(&self, wanted: impl Fn(&Process) -> bool) -> Processes {
+        Processes(self.processes.iter().filter(|process| wanted(process)).cloned().collect())
+    }
+
+    pub fn all(&self) -> Processes {
+        self.select(|_| true)
+    }
+
+    pub fn on_host(&self, host: &str) -> Processes {
+        self.select(|process| process.host == host)
+    }
+
+    pub fn copies_of(&self, segment: u16) -> Processes {
+        self.select(|process| process.segment == Some(segment))
+    }
+
+    /// The first process with this role.
+    pub fn one(&self, role: Role) -> &Process {
+        self.processes.iter().find(|process| process.role == role).unwrap_or_else(|| panic!("there is no {role:?}"))
+    }
+
+    /// Also fails if any of them has died since this report, as its peak would then be unknown.
+    pub fn assert_within_memory_caps(&self) {
+        for process in &self.processes {
+            let peak = process.peak_memory_bytes().unwrap_or_else(|| panic!("{process:?} has died"));
+            assert!(peak <= process.memory_cap_bytes, "{process:?} peaked at {} MiB", peak >> 20);
+        }
+    }
+}
+
+impl Process {
+    /// VmHWM.
+    pub fn peak_memory_bytes(&self) -> Option<u64> {
+        let kib = self.kernel_says("VmHWM:")?.strip_suffix(" kB")?.parse::<u64>().ok()?;
+        Some(kib << 10)
+    }
+
+    pub fn is_running(&self) -> bool {
+        // The first thread of a killed process may be a zombie while others still hold its files.
+        self.kernel_says("State:").is_some_and(|state| !state.starts_with('Z'))
+            || self.kernel_says("Threads:").is_some_and(|threads| threads != "1")
+    }
+
+    pub fn alone(&self) -> Processes {
+        Processes(vec![self.clone()])
+    }
+
+    fn kernel_says(&self, field: &str) -> Option<String> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid?)).ok()?;
+        Some(status.lines().find_map(|line| line.strip_prefix(field))?.trim().to_owned())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Processes(pub Vec<Process>);
+
+impl Processes {
+    /// `kill -9`. Returns once they have gone. A host process that lives on starts its children again.
+    pub fn kill(&self) {
+        self.signal(Signal::SIGKILL);
+        while self.0.iter().any(Process::is_running) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    pub fn pause(&self) {
+        self.signal(Signal::SIGSTOP);
+    }
+
+    pub fn resume(&self) {
+        self.signal(Signal::SIGCONT);
+    }
+
+    fn signal(&self, signal: Signal) {
+        assert!(!self.0.is_empty(), "no process was selected");
+        for pid in self.0.iter().filter_map(|process| process.pid) {
+            // Children die with their host, so some may have gone already.
+            let _ = kill(Pid::from_raw(pid), signal);
+        }
+    }
+}
