@@ -1,58 +1,31 @@
 //! COPY's text, CSV and binary formats.
+//!
+//! One client stream feeds the whole cluster, so the coordinator must do as little as it can for each byte. Its
+//! [`Splitter`] only finds where rows end; the pieces go to the segments, whose [`Parser`]s do the real work.
 
-use expr::Context;
-use model::{Batch, Result, Type};
-use plan::CopyOptions;
-use plan::logical::CopyIn;
+mod marks;
+mod parser;
+mod splitter;
+mod writer;
 
-/// Cuts a client's stream into pieces at row ends: one-row batches of (first line number `Int8`, piece `Bytea`).
-pub struct Splitter {}
+pub use parser::Parser;
+pub use splitter::{PIECE_BYTES, Splitter};
+pub use writer::RowWriter;
 
-impl Splitter {
-    pub fn new(_options: &CopyOptions) -> Self {
-        todo!()
-    }
+use model::{SqlError, SqlState};
 
-    pub fn push(&mut self, _data: &[u8]) -> Result<Option<Batch>> {
-        todo!()
-    }
+/// The binary format begins with this, then a word of flags, then the length of an extension.
+const SIGNATURE: &[u8; 11] = b"PGCOPY\n\xff\r\n\0";
+/// In the binary format, the length of a NULL; and in place of a row's number of fields, the end of the data.
+const ABSENT: i16 = -1;
+/// The control characters that the text format spells as a backslash and a letter.
+const CONTROLS: [(u8, u8); 6] = [(8, b'b'), (9, b't'), (10, b'n'), (11, b'v'), (12, b'f'), (13, b'r')];
 
-    pub fn finish(self) -> Result<Option<Batch>> {
-        todo!()
-    }
+#[cold]
+fn bad_format(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
 }
 
-/// Turns a piece into rows.
-pub struct Parser {}
-
-impl Parser {
-    pub fn new(_copy: &CopyIn, _context: &Context) -> Result<Self> {
-        todo!()
-    }
-
-    pub fn parse(&mut self, _first_line: i64, _piece: &[u8]) -> Result<Batch> {
-        todo!()
-    }
-}
-
-/// Spells rows for COPY TO.
-pub struct RowWriter {}
-
-impl RowWriter {
-    pub fn new(_options: &CopyOptions, _columns: &[(String, Type)], _context: &Context) -> Self {
-        todo!()
-    }
-
-    pub fn header(&self) -> Option<Vec<u8>> {
-        todo!()
-    }
-
-    /// Calls `emit` once for each row.
-    pub fn write(&self, _batch: &Batch, _emit: &mut dyn FnMut(&[u8])) -> Result<()> {
-        todo!()
-    }
-
-    pub fn trailer(&self) -> Option<Vec<u8>> {
-        todo!()
-    }
+fn count_of(wanted: u8, bytes: &[u8]) -> usize {
+    memchr::memchr_iter(wanted, bytes).count()
 }

@@ -1,0 +1,243 @@
+//! Turns a piece of COPY data into a batch.
+//!
+//! Nearly every field runs plainly from one delimiter to the next, and is read where it lies. Only one with a quote or
+//! a backslash is decoded byte by byte. Lines are not counted until an error needs its line's number.
+
+use expr::{Context, Format, ValueReader};
+use model::{Batch, Result, SqlError};
+use plan::logical::CopyIn;
+use plan::{CopyFormat, CopyOptions};
+
+use crate::marks::Marks;
+use crate::{ABSENT, bad_format, count_of};
+
+/// After an error it holds part of a row, and must not be used again.
+pub struct Parser {
+    table: String,
+    options: CopyOptions,
+    columns: Vec<Column>,
+    decoded: Vec<u8>,
+}
+
+struct Column {
+    name: String,
+    reader: ValueReader,
+    /// Whether the spelling of NULL means NULL when it is bare, and when it is quoted.
+    is_null_if: [bool; 2],
+}
+
+/// An error, and where it was met.
+struct Fault {
+    error: SqlError,
+    position: usize,
+    /// The column and its value, if the row as a whole is not at fault.
+    field: Option<(usize, String)>,
+}
+
+impl Parser {
+    pub fn new(copy: &CopyIn, context: &Context) -> Result<Self> {
+        let options = &copy.options;
+        let format = if options.format == CopyFormat::Binary { Format::Binary } else { Format::Text };
+        let columns = copy.columns.iter().enumerate().map(|(position, (column, name))| {
+            let is_null_if = [!options.force_not_null.contains(&position), options.force_null.contains(&position)];
+            Ok(Column { name: name.clone(), reader: ValueReader::new(column.ty, format, context)?, is_null_if })
+        });
+        let columns = columns.collect::<Result<_>>()?;
+        Ok(Self { table: copy.table_name.clone(), options: options.clone(), columns, decoded: Vec::new() })
+    }
+
+    pub fn parse(&mut self, first_line: i64, piece: &[u8]) -> Result<Batch> {
+        let rows = match self.options.format {
+            CopyFormat::Binary => self.parse_binary(first_line, piece)?,
+            _ => self.parse_text(piece).map_err(|fault| self.locate(fault, first_line, piece))?,
+        };
+        Ok(Batch::new(self.columns.iter_mut().map(|column| column.reader.finish()).collect(), rows))
+    }
+
+    fn parse_text(&mut self, piece: &[u8]) -> Result<usize, Fault> {
+        let text = ValueReader::check_encoding(piece).map_err(|error| {
+            let valid = std::str::from_utf8(piece).map_or_else(|error| error.valid_up_to(), str::len);
+            Fault { error, position: memchr::memchr(0, &piece[..valid]).unwrap_or(valid), field: None }
+        })?;
+        let Self { options, columns, decoded, .. } = self;
+        let lines = count_of(b'\n', piece) + 1;
+        let expected_rows = lines.min(piece.len() / columns.len().max(1) + 1);
+        columns.iter_mut().for_each(|column| _ = column.reader.finish_and_reserve(expected_rows));
+
+        let (is_csv, delimiter, null) = (options.format == CopyFormat::Csv, options.delimiter, options.null.as_bytes());
+        let mut marks = Marks::new(piece, [delimiter, b'\n', b'\r', if is_csv { options.quote } else { b'\\' }]);
+        let ends_field = |at: usize| match piece[at..] {
+            [] | [b'\r', b'\n', ..] => true,
+            [byte, ..] => byte == delimiter || byte == b'\n',
+        };
+        let (mut position, mut rows) = (0, 0);
+        while position < piece.len() {
+            let row_fault = |position, error| Fault { error, position, field: None };
+            for (index, column) in columns.iter_mut().enumerate() {
+                if index > 0 {
+                    if piece.get(position) != Some(&delimiter) {
+                        return Err(row_fault(
+                            position,
+                            bad_format(format!("missing data for column \"{}\"", column.name)),
+                        ));
+                    }
+                    position += 1;
+                }
+                let start = position;
+                position = marks.next(start);
+                let fault =
+                    |error, position, value: &[u8]| Fault { error, position, field: Some((index, excerpt(value))) };
+                if ends_field(position) {
+                    let value = &piece[start..position];
+                    match text.get(start..position) {
+                        _ if is_same(value, null) && column.is_null_if[0] => column.reader.push(None),
+                        Some(value) => column.reader.push_checked_text(value),
+                        None => column.reader.push(Some(value)),
+                    }
+                    .map_err(|error| fault(error, position, value))?;
+                    continue;
+                }
+                decoded.clear();
+                let length = match is_csv {
+                    true => unquote(&piece[start..], options, decoded),
+                    false => unescape(&piece[start..], delimiter, decoded),
+                };
+                position = start + length.map_err(|error| row_fault(start, error))?;
+                let is_null =
+                    if is_csv { column.is_null_if[1] && decoded == null } else { &piece[start..position] == null };
+                column.reader.push((!is_null).then_some(decoded)).map_err(|error| fault(error, position, decoded))?;
+            }
+            position += match piece[position..] {
+                [] | [b'\n', ..] => 1,
+                [b'\r', b'\n', ..] => 2,
+                _ => return Err(row_fault(position, bad_format("extra data after last expected column"))),
+            };
+            rows += 1;
+        }
+        Ok(rows)
+    }
+
+    fn locate(&self, Fault { error, position, field }: Fault, first_line: i64, piece: &[u8]) -> SqlError {
+        let (before, after) = piece.split_at(position);
+        let place = format!("COPY {}, line {}", self.table, first_line + count_of(b'\n', before) as i64);
+        error.context(match field {
+            Some((column, value)) => format!("{place}, column {}: \"{value}\"", self.columns[column].name),
+            None => {
+                let start = memchr::memrchr(b'\n', before).map_or(0, |line_feed| line_feed + 1);
+                let line = &piece[start..position + memchr::memchr2(b'\r', b'\n', after).unwrap_or(after.len())];
+                if ValueReader::check_encoding(line).is_ok() {
+                    format!("{place}: \"{}\"", excerpt(line))
+                } else {
+                    place
+                }
+            }
+        })
+    }
+
+    fn parse_binary(&mut self, first_line: i64, mut rest: &[u8]) -> Result<usize> {
+        fn take<'a>(rest: &mut &'a [u8], length: usize) -> Result<&'a [u8]> {
+            rest.split_off(..length).ok_or_else(|| bad_format("unexpected EOF in COPY data"))
+        }
+        fn integer(rest: &mut &[u8], length: usize) -> Result<i32> {
+            let bytes = take(rest, length)?;
+            Ok(bytes[1..].iter().fold((bytes[0] as i8).into(), |value: i32, &byte| value << 8 | i32::from(byte)))
+        }
+        let (mut rows, expected) = (0, self.columns.len());
+        while !rest.is_empty() {
+            let place = || format!("COPY {}, line {}", self.table, first_line + rows as i64);
+            let count = integer(&mut rest, 2).map_err(|error| error.context(place()))?;
+            if count != expected as i32 {
+                return Err(bad_format(format!("row field count is {count}, expected {expected}")).context(place()));
+            }
+            for column in &mut self.columns {
+                let value = integer(&mut rest, 4)
+                    .and_then(|length| (length != ABSENT.into()).then(|| take(&mut rest, length as usize)).transpose());
+                let pushed = value.and_then(|value| column.reader.push(value));
+                pushed.map_err(|error| error.context(format!("{}, column {}", place(), column.name)))?;
+            }
+            rows += 1;
+        }
+        Ok(rows)
+    }
+}
+
+/// `==` without the call to `memcmp`, which is dear for a byte or two.
+#[inline]
+fn is_same(a: &[u8], b: &[u8]) -> bool {
+    a.len() == b.len() && a.iter().zip(b).all(|(a, b)| a == b)
+}
+
+#[cold]
+fn excerpt(bytes: &[u8]) -> String {
+    const SHOWN: usize = 100;
+    let shown = String::from_utf8_lossy(&bytes[..bytes.len().min(SHOWN)]).replace('\0', "");
+    if bytes.len() > SHOWN { shown + "..." } else { shown }
+}
+
+/// Decodes the CSV field at the start of the bytes, and returns how many it took.
+fn unquote(bytes: &[u8], options: &CopyOptions, decoded: &mut Vec<u8>) -> Result<usize> {
+    let (quote, escape, mut position) = (options.quote, options.escape, 0);
+    loop {
+        match bytes[position..] {
+            [] | [b'\n', ..] | [b'\r', b'\n', ..] => return Ok(position),
+            [b'\r', ..] => {
+                return Err(bad_format("unquoted carriage return found in data")
+                    .hint("Use quoted CSV field to represent carriage return."));
+            }
+            [byte, ..] if byte == options.delimiter => return Ok(position),
+            [byte, ..] if byte != quote => decoded.push(byte),
+            _ => loop {
+                let rest = &bytes[position + 1..];
+                let plain =
+                    memchr::memchr2(quote, escape, rest).ok_or_else(|| bad_format("unterminated CSV quoted field"))?;
+                decoded.extend_from_slice(&rest[..plain]);
+                position += plain + 1;
+                match rest[plain..] {
+                    [first, next, ..] if first == escape && (next == quote || next == escape) => {
+                        decoded.push(next);
+                        position += 1;
+                    }
+                    [first, ..] if first != quote => decoded.push(first),
+                    _ => break,
+                }
+            },
+        }
+        position += 1;
+    }
+}
+
+/// Decodes the text-format field at the start of the bytes, and returns how many it took.
+fn unescape(bytes: &[u8], delimiter: u8, decoded: &mut Vec<u8>) -> Result<usize> {
+    let number = |digits: &[u8], radix: u32, most: usize| {
+        let digits = digits.iter().take(most).map_while(|&digit| char::from(digit).to_digit(radix));
+        digits.fold((0_u8, 0), |(value, count), digit| ((u32::from(value) * radix + digit) as u8, count + 1))
+    };
+    let mut position = 0;
+    loop {
+        let (byte, length) = match bytes[position..] {
+            [] | [b'\n', ..] | [b'\r', b'\n', ..] => return Ok(position),
+            [b'\\'] => return Ok(position + 1),
+            [b'\r', ..] => {
+                return Err(bad_format("literal carriage return found in data")
+                    .hint("Use \"\\r\" to represent carriage return."));
+            }
+            [b'\\', b'.', ..] => return Err(bad_format("end-of-copy marker corrupt")),
+            [b'\\', b'0'..=b'7', ..] => {
+                let (value, digits) = number(&bytes[position + 1..], 8, 3);
+                (value, 1 + digits)
+            }
+            [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => {
+                let (value, digits) = number(&bytes[position + 2..], 16, 2);
+                (value, 2 + digits)
+            }
+            [b'\\', letter, ..] => {
+                let control = crate::CONTROLS.iter().find(|&&(_, known)| known == letter);
+                (control.map_or(letter, |&(control, _)| control), 2)
+            }
+            [byte, ..] if byte == delimiter => return Ok(position),
+            [byte, ..] => (byte, 1),
+        };
+        decoded.push(byte);
+        position += length;
+    }
+}

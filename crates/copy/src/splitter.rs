@@ -1,0 +1,231 @@
+//! Cuts a client's stream into pieces that can be parsed apart from one another.
+//!
+//! Invariant: a piece is whole rows and nothing else, with no header, trailer or end marker. So each begins outside
+//! any quotes, and a line feed ends a row exactly when an even number of quotes precede it. Counting is far quicker
+//! than walking the rows, which is needed only for an unusual ESCAPE or near something that looks like the end marker.
+
+use std::sync::Arc;
+
+use arrow::array::{BinaryArray, Int64Array};
+use arrow::buffer::OffsetBuffer;
+use memchr::{memchr2, memchr3, memmem, memrchr};
+use model::{Batch, Result, SqlError, SqlState};
+use plan::{CopyFormat, CopyOptions};
+
+use crate::{ABSENT, SIGNATURE, bad_format, count_of};
+
+/// A piece is about this large, provided that no more than this is pushed at a time.
+pub const PIECE_BYTES: usize = 256 << 10;
+const MAX_ROW_BYTES: usize = 8 << 20;
+
+/// Its pieces are batches of one row: the number of the first line, and the bytes.
+pub struct Splitter {
+    options: CopyOptions,
+    /// Starts at the start of a row.
+    pending: Vec<u8>,
+    /// It doubles while a row does not end, so that a long row is not searched again for every message.
+    cut_at: usize,
+    line: i64,
+    awaits_header: bool,
+    has_ended: bool,
+}
+
+/// How far something extends from the start of the bytes.
+enum Extent {
+    Rows(usize),
+    /// The data ends after this many bytes.
+    Last(usize),
+    Incomplete,
+}
+
+impl Splitter {
+    pub fn new(options: &CopyOptions) -> Self {
+        let awaits_header = options.header || options.format == CopyFormat::Binary;
+        Self {
+            options: options.clone(),
+            pending: Vec::new(),
+            cut_at: PIECE_BYTES,
+            line: 1,
+            awaits_header,
+            has_ended: false,
+        }
+    }
+
+    pub fn push(&mut self, data: &[u8]) -> Result<Option<Batch>> {
+        if self.has_ended {
+            return self.after_end(data).map(|()| None);
+        }
+        self.pending.extend_from_slice(data);
+        if self.pending.len() < self.cut_at {
+            return Ok(None);
+        }
+        let piece = self.cut(false)?;
+        if self.pending.len() > MAX_ROW_BYTES {
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "row is too big")
+                .detail(format!("A row of COPY data may take up to {MAX_ROW_BYTES} bytes."))
+                .hint("Look for a quote that is never closed, or split the value over several rows.")
+                .context(format!("COPY, line {}", self.line)));
+        }
+        self.cut_at = (self.pending.len() * 2).clamp(PIECE_BYTES, MAX_ROW_BYTES + 1);
+        Ok(piece)
+    }
+
+    pub fn finish(mut self) -> Result<Option<Batch>> {
+        if self.has_ended { Ok(None) } else { self.cut(true) }
+    }
+
+    fn after_end(&self, data: &[u8]) -> Result<()> {
+        match self.options.format {
+            CopyFormat::Binary if !data.is_empty() => Err(bad_format("received copy data after EOF marker")),
+            _ => Ok(()),
+        }
+    }
+
+    fn cut(&mut self, is_final: bool) -> Result<Option<Batch>> {
+        if self.awaits_header && !self.skip_header(is_final)? {
+            return Ok(None);
+        }
+        let (extent, lines) = match self.options.format {
+            CopyFormat::Binary => binary_rows(&self.pending)?,
+            _ => (self.text_rows()?, 0),
+        };
+        let end = match extent {
+            Extent::Last(end) => {
+                self.after_end(self.pending.get(end + size_of_val(&ABSENT)..).unwrap_or_default())?;
+                self.pending.truncate(end);
+                self.has_ended = true;
+                end
+            }
+            // The last line needs no line feed. If it is cut short, the parser says how.
+            _ if is_final => self.pending.len(),
+            Extent::Rows(end) => end,
+            Extent::Incomplete => 0,
+        };
+        if end == 0 {
+            return Ok(None);
+        }
+        let mut rest = Vec::with_capacity(PIECE_BYTES + PIECE_BYTES / 2);
+        rest.extend_from_slice(&self.pending[end..]);
+        let mut piece = std::mem::replace(&mut self.pending, rest);
+        piece.truncate(end);
+        let first_line = Int64Array::from(vec![self.line]);
+        self.line += if self.options.format == CopyFormat::Binary { lines } else { count_of(b'\n', &piece) as i64 };
+        let piece = BinaryArray::new(OffsetBuffer::from_lengths([end]), piece.into(), None);
+        Ok(Some(Batch::new(vec![Arc::new(first_line), Arc::new(piece)], 1)))
+    }
+
+    /// Returns whether all of it had arrived.
+    fn skip_header(&mut self, is_final: bool) -> Result<bool> {
+        let length = if self.options.format == CopyFormat::Binary {
+            match binary_header(&self.pending)? {
+                Some(length) => length,
+                None if is_final => return Err(bad_format("invalid COPY file header (wrong length)")),
+                None => return Ok(false),
+            }
+        } else {
+            let length = match self.text_row(&self.pending)? {
+                Extent::Rows(length) | Extent::Last(length) => length,
+                Extent::Incomplete if is_final => self.pending.len(),
+                Extent::Incomplete => return Ok(false),
+            };
+            let header = &self.pending[..length];
+            // A file whose lines end in carriage returns alone would otherwise pass for a header without rows.
+            if count_of(b'\r', header) > count_of(b'\n', header) {
+                return Err(bad_format("lines of COPY data must end with a line feed"));
+            }
+            self.line += count_of(b'\n', header) as i64;
+            length
+        };
+        self.pending.drain(..length);
+        self.awaits_header = false;
+        Ok(true)
+    }
+
+    fn text_rows(&self) -> Result<Extent> {
+        let (bytes, options) = (&self.pending[..], &self.options);
+        let is_csv = options.format == CopyFormat::Csv;
+        if memmem::find(bytes, b"\\.").is_none() && (!is_csv || options.escape == options.quote) {
+            let (mut end, mut quotes) = (bytes.len(), if is_csv { count_of(options.quote, bytes) } else { 0 });
+            while let Some(line_feed) = memrchr(b'\n', &bytes[..end]) {
+                let backslashes = || bytes[..line_feed].iter().rev().take_while(|&&byte| byte == b'\\').count();
+                quotes -= if is_csv { count_of(options.quote, &bytes[line_feed..end]) } else { 0 };
+                if (if is_csv { quotes } else { backslashes() }) % 2 == 0 {
+                    return Ok(Extent::Rows(line_feed + 1));
+                }
+                end = line_feed;
+            }
+            return Ok(Extent::Incomplete);
+        }
+        let mut end = 0;
+        loop {
+            match self.text_row(&bytes[end..])? {
+                Extent::Rows(length) => end += length,
+                Extent::Last(length) => return Ok(Extent::Last(end + length)),
+                Extent::Incomplete => return Ok(Extent::Rows(end)),
+            }
+        }
+    }
+
+    fn text_row(&self, bytes: &[u8]) -> Result<Extent> {
+        let is_end_marker = |bytes: &[u8]| bytes.starts_with(b"\\.\n") || bytes.starts_with(b"\\.\r\n");
+        let mut position = 0;
+        if self.options.format == CopyFormat::Text {
+            while let Some(skipped) = bytes.get(position..).and_then(|rest| memchr2(b'\n', b'\\', rest)) {
+                position += skipped;
+                match bytes[position..] {
+                    [b'\n', ..] => return Ok(Extent::Rows(position + 1)),
+                    _ if is_end_marker(&bytes[position..]) => return Ok(Extent::Last(position)),
+                    _ => position += 2,
+                }
+            }
+            return Ok(Extent::Incomplete);
+        }
+        if is_end_marker(bytes) {
+            return Ok(Extent::Last(0));
+        }
+        let (quote, escape, mut is_quoted) = (self.options.quote, self.options.escape, false);
+        while let Some(skipped) = memchr3(b'\n', quote, escape, &bytes[position..]) {
+            position += skipped + 1;
+            match bytes[position - 1..] {
+                [b'\n', ..] if !is_quoted => return Ok(Extent::Rows(position)),
+                [first, next, ..] if is_quoted && first == escape && (next == quote || next == escape) => position += 1,
+                [first, ..] => is_quoted ^= first == quote,
+                [] => {}
+            }
+        }
+        Ok(Extent::Incomplete)
+    }
+}
+
+/// Its length, if it is all there.
+fn binary_header(bytes: &[u8]) -> Result<Option<usize>> {
+    if !bytes.starts_with(SIGNATURE) {
+        return Err(bad_format("COPY file signature not recognized"));
+    }
+    let Some((&words, rest)) = bytes[SIGNATURE.len()..].split_first_chunk() else { return Ok(None) };
+    let words = u64::from_be_bytes(words);
+    if words >> 48 != 0 {
+        return Err(bad_format("unrecognized critical flags in COPY file header"));
+    }
+    Ok(rest.get(words as u32 as usize..).map(|rows| bytes.len() - rows.len()))
+}
+
+/// With the number of rows.
+fn binary_rows(bytes: &[u8]) -> Result<(Extent, i64)> {
+    let (mut end, mut rows) = (0, 0);
+    'rows: while let Some((&count, mut rest)) = bytes[end..].split_first_chunk() {
+        if i16::from_be_bytes(count) == ABSENT {
+            return Ok((Extent::Last(end), rows));
+        }
+        for _ in 0..i16::from_be_bytes(count) {
+            let Some((&length, value)) = rest.split_first_chunk() else { break 'rows };
+            if i32::from_be_bytes(length) < ABSENT.into() {
+                return Err(bad_format("invalid field size"));
+            }
+            let Some(after) = value.get(i32::from_be_bytes(length).max(0) as usize..) else { break 'rows };
+            rest = after;
+        }
+        (end, rows) = (bytes.len() - rest.len(), rows + 1);
+    }
+    Ok((Extent::Rows(end), rows))
+}
