@@ -1,14 +1,14 @@
-//! Rewrites the files that storage chooses, as a statement of an ordinary transaction.
+//! Rewrites the files that storage chooses: a table's, as a statement of an ordinary transaction, or the tiny ones that
+//! a transaction of very many statements has piled up.
 //!
 //! Invariant: the new files hold the live rows of the old, in the same order.
 
 use std::sync::Arc;
 
-use columnar::{FileWriter, VisibleFile};
+use columnar::{FileWriter, ScanCursor};
 use executor::{NewFile, Tables};
 use memory::{Account, Broker};
-use model::catalog::Table;
-use model::{Result, SqlError};
+use model::{ColumnNumber, Result, SegmentStamp, SqlError, StorageId, Type};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
@@ -20,28 +20,43 @@ use crate::{Compact, blocking};
 static TURN: Semaphore = Semaphore::const_new(1);
 
 pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) -> Result<bool> {
+    let Compact { table, stamp, thorough } = call;
     let turn = TURN.acquire().await;
-    let tables = SegmentTables::at(&server, call.stamp).await?;
-    let Some(files) = tables.statement.begin_rewrite(call.table.storage, call.thorough)? else { return Ok(false) };
+    let tables = SegmentTables::at(&server, stamp).await?;
+    let Some(files) = tables.statement.begin_compaction(table.storage, thorough)? else { return Ok(false) };
     let cancelled = CancellationToken::new();
     let _cancel_if_dropped = cancelled.clone().drop_guard();
     blocking(move || {
-        let _turn = turn;
-        rewrite(&tables, &call.table, files, &broker.account(0, false), &cancelled)?;
+        let (_turn, memory) = (turn, broker.account(0, false));
+        let columns: Vec<_> = table.columns.iter().map(|column| (column.number, column.ty)).collect();
+        let rows = columnar::live_rows(files, &table.columns, &memory)?;
+        write_anew(rows, &tables, table.storage, &columns, &memory, &cancelled)?;
         tables.statement.finish()
     })
     .await
 }
 
-fn rewrite(
+/// Follows each statement that wrote.
+pub async fn bundle_if_crowded(server: &Arc<Server>, broker: Arc<Broker>, stamp: SegmentStamp) -> Result<()> {
+    let tables = SegmentTables::at(server, stamp).await?;
+    let Some((storage, files)) = tables.statement.begin_bundling()? else { return Ok(()) };
+    blocking(move || {
+        let (columns, memory) = (files[0].summary.columns(), broker.account(0, false));
+        let rows = columnar::live_rows_as_written(files, &memory)?;
+        write_anew(rows, &tables, storage, &columns, &memory, &CancellationToken::new())?;
+        tables.statement.finish().map(drop)
+    })
+    .await
+}
+
+fn write_anew(
+    mut rows: ScanCursor,
     tables: &SegmentTables,
-    table: &Table,
-    files: Arc<[VisibleFile]>,
+    storage: StorageId,
+    columns: &[(ColumnNumber, Type)],
     memory: &Account,
     cancelled: &CancellationToken,
 ) -> Result<()> {
-    let columns: Vec<_> = table.columns.iter().map(|column| (column.number, column.ty)).collect();
-    let mut rows = columnar::live_rows(files, &table.columns, memory)?;
     let mut open = None;
     while let Some(batch) = rows.next()? {
         memory.check()?;
@@ -53,7 +68,7 @@ fn rewrite(
         }
         let mut writer = match open.take() {
             Some(writer) => writer,
-            None => FileWriter::new(tables.create_file(table.storage)?, &columns, memory)?,
+            None => FileWriter::new(tables.create_file(storage)?, columns, memory)?,
         };
         writer.write(&batch)?;
         if writer.is_full() {

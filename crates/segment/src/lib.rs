@@ -65,7 +65,10 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
     answer(&network, &server, |server, call: ReadLog| peers::read_log(server.store.clone(), call));
     answer(&network, &server, |server, call: Describe| statements::describe(server, call));
-    answer(&network, &server, move |server, call: RunJob| statements::run_job(server, executor.clone(), call));
+    let lender = broker.clone();
+    answer(&network, &server, move |server, call: RunJob| {
+        statements::run_job(server, executor.clone(), lender.clone(), call)
+    });
     answer(&network, &server, move |server, call: Compact| compaction::compact(server, broker.clone(), call));
 
     let address = config.slot_address(host, slot);

@@ -8,18 +8,28 @@ use std::sync::Arc;
 
 use columnar::{FileSummary, Sketch, VisibleFile};
 use executor::{Executor, JobReport, NewFile, Role, RunJob, Tables};
+use memory::Broker;
 use model::{Result, SegmentStamp, SqlError, StorageId};
 use roaring::RoaringBitmap;
 use storage::{FileBuilder, Statement};
 use tokio::runtime::Handle;
 
 use crate::server::Server;
-use crate::{Describe, blocking, mirroring};
+use crate::{Describe, blocking, compaction, mirroring};
 
-pub async fn run_job(server: Arc<Server>, executor: Arc<Executor>, call: RunJob) -> Result<JobReport> {
-    let tables = Arc::new(SegmentTables::at(&server, call.stamp).await?);
+pub async fn run_job(
+    server: Arc<Server>,
+    executor: Arc<Executor>,
+    broker: Arc<Broker>,
+    call: RunJob,
+) -> Result<JobReport> {
+    let tables = Arc::new(SegmentTables::at(&server, call.stamp.clone()).await?);
     let report = executor.run(call.job, Role::Segment { id: server.segment, tables: tables.clone() }).await?;
-    Ok(JobReport { wrote: tables.statement.finish()?, ..report })
+    let wrote = tables.statement.finish()?;
+    if wrote {
+        compaction::bundle_if_crowded(&server, broker, call.stamp).await?;
+    }
+    Ok(JobReport { wrote, ..report })
 }
 
 pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Sketch> {

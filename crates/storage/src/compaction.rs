@@ -1,22 +1,13 @@
-//! Chooses files to rewrite, and carries later deletes over to the files that replace them.
+//! Chooses files to rewrite.
 //!
 //! Only neighbours are merged, so a table stays in the order in which it was written and date ranges keep pruning. A
 //! file is merged only with at least its own weight of later ones, so a row is rewritten a logarithmic number of times.
-//!
-//! Invariant: a rewrite keeps its rows in order. A row's place in the output is therefore its rank among the rows that
-//! were live, and an UPDATE that commits during a rewrite neither waits for it nor makes it fail.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use columnar::VisibleFile;
-use model::Result;
-use roaring::RoaringBitmap;
 
-use crate::manifest::{Entry, Manifest};
-use crate::store::concurrent_update;
-use crate::{FileId, FileRecord};
+use crate::manifest::Entry;
 
 /// A file this large is left alone until many of its rows are deleted.
 const LARGE_BYTES: u64 = 4 << 20;
@@ -33,7 +24,7 @@ const MOST_FILES: usize = 2000;
 pub(crate) struct Weight {
     bytes: u64,
     rows: u64,
-    pub live_rows: u64,
+    live_rows: u64,
 }
 
 impl From<&Entry> for Weight {
@@ -44,8 +35,7 @@ impl From<&Entry> for Weight {
 
 impl From<&VisibleFile> for Weight {
     fn from(file: &VisibleFile) -> Weight {
-        let rows = u64::from(file.summary.rows);
-        Weight { bytes: file.summary.bytes, rows, live_rows: rows - file.deleted.as_ref().map_or(0, |rows| rows.len()) }
+        Weight { bytes: file.summary.bytes, rows: file.summary.rows.into(), live_rows: file.live_rows() }
     }
 }
 
@@ -94,42 +84,6 @@ fn within_bounds(files: &[Weight], range: Range<usize>) -> Range<usize> {
     };
     let count = files[range.clone()].iter().take(MOST_FILES).take_while(&mut fits).count();
     range.start..range.start + count.max(1)
-}
-
-/// The files that a compaction read, each with the rows that were deleted then.
-#[derive(Clone, Debug)]
-pub(crate) struct Rewrite {
-    pub storage: model::StorageId,
-    pub inputs: Vec<(FileId, Option<Arc<RoaringBitmap>>)>,
-}
-
-impl Rewrite {
-    /// The rows of `outputs` that have been deleted from the inputs since they were read.
-    pub fn deletes_since(
-        &self,
-        manifest: &Manifest,
-        outputs: &[Arc<FileRecord>],
-    ) -> Result<BTreeMap<FileId, RoaringBitmap>> {
-        let entries = manifest.by_id(self.storage);
-        let mut deleted = BTreeMap::<_, RoaringBitmap>::new();
-        let (mut input_start, mut output_start, mut output) = (0, 0, 0);
-        let none = RoaringBitmap::new();
-        for (id, seen) in &self.inputs {
-            let is_usable = |entry: &&&Entry| entry.removed.is_none() || entry.live_rows() == 0;
-            let entry = entries.get(id).filter(is_usable).ok_or_else(concurrent_update)?;
-            let seen = seen.as_deref().unwrap_or(&none);
-            for row in entry.deleted_at(manifest.applied).as_deref().unwrap_or(&none) - seen {
-                let position = input_start + u64::from(row) - seen.rank(row);
-                while position >= output_start + u64::from(outputs[output].summary.rows) {
-                    output_start += u64::from(outputs[output].summary.rows);
-                    output += 1;
-                }
-                deleted.entry(outputs[output].id).or_default().insert((position - output_start) as u32);
-            }
-            input_start += u64::from(entry.file.summary.rows) - seen.len();
-        }
-        Ok(deleted)
-    }
 }
 
 #[cfg(test)]

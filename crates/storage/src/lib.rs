@@ -12,6 +12,7 @@
 //! is a case that the protocol has to handle anyway.
 
 mod compaction;
+mod conflicts;
 mod files;
 mod log;
 mod log_writer;
@@ -19,6 +20,7 @@ mod manifest;
 mod recovery;
 mod statement;
 mod store;
+mod transaction;
 mod write_set;
 
 pub use files::{Draft, Files, OtherCopy};

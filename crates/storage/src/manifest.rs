@@ -5,7 +5,7 @@
 //!
 //! Invariant: the manifest is a function of the segment's chain and the horizon alone, so copies agree on it.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use columnar::VisibleFile;
@@ -13,6 +13,7 @@ use model::{CommitNumber, StorageId};
 use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
+use crate::conflicts::Move;
 use crate::write_set::TableWrites;
 use crate::{FileId, FileRecord, Files, WriteSet};
 
@@ -22,6 +23,8 @@ pub(crate) struct Entry {
     pub added: CommitNumber,
     /// When it was replaced, or its last row deleted.
     pub removed: Option<CommitNumber>,
+    /// Where its rows went, if it was replaced.
+    pub moved: Option<Move>,
     /// Oldest first, and disjoint.
     pub deletes: Vec<(CommitNumber, Arc<RoaringBitmap>)>,
 }
@@ -142,11 +145,10 @@ impl Table {
     fn apply(&mut self, commit: CommitNumber, writes: &TableWrites) {
         self.last_change = commit;
         self.latest = None;
-        let replaced: HashSet<_> = writes.replaced.iter().collect();
-        let is_replaced = |entry: &Entry| entry.removed.is_none() && replaced.contains(&entry.file.id);
+        let is_replaced = |entry: &Entry| entry.removed.is_none() && writes.replaced.contains_key(&entry.file.id);
         let position = self.entries.iter().position(is_replaced).unwrap_or(self.entries.len());
         let added = writes.added.iter().cloned();
-        let added = added.map(|file| Entry { file, added: commit, removed: None, deletes: Vec::new() });
+        let added = added.map(|file| Entry { file, added: commit, removed: None, moved: None, deletes: Vec::new() });
         self.entries.splice(position..position, added);
 
         for entry in &mut self.entries {
@@ -154,6 +156,7 @@ impl Table {
             entry.deletes.extend(deleted.map(|rows| (commit, Arc::new(rows.clone()))));
             if is_replaced(entry) || (deleted.is_some() && entry.live_rows() == 0) {
                 entry.removed = Some(commit);
+                entry.moved = writes.replaced.get(&entry.file.id).cloned();
             }
         }
     }

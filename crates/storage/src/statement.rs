@@ -5,42 +5,52 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use columnar::{FileSummary, VisibleFile};
-use model::{Result, SegmentStamp, SqlError, StorageId};
+use model::{OwnWrites, Result, SegmentStamp, SqlError, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
-use crate::compaction::{self, Rewrite, Weight};
-use crate::manifest::Listing;
+use crate::compaction::{self, Weight};
+use crate::conflicts::{self, Move};
+use crate::manifest::{Listing, Manifest};
+use crate::transaction::{Crowd, Transaction};
 use crate::write_set::TableWrites;
 use crate::{Draft, FileId, FileRecord, Store};
 
 /// The largest file that may be kept in the log.
 const INLINE_BYTES: usize = 64 << 10;
 
-#[derive(Debug, Default)]
-pub(crate) struct StatementWrites {
-    pub tables: BTreeMap<StorageId, TableWrites>,
-    pub rewrite: Option<Rewrite>,
+/// What a statement's new files are.
+#[derive(Default)]
+enum Purpose {
+    #[default]
+    NewRows,
+    /// The live rows of these positions in a table's listing.
+    Compaction(StorageId, Range<usize>),
+    /// The rows of some of the transaction's own earlier statements.
+    Bundling(Crowd),
 }
 
 pub struct Statement {
     store: Arc<Store>,
     stamp: SegmentStamp,
     listings: Mutex<HashMap<StorageId, Listing>>,
-    writes: Mutex<StatementWrites>,
+    writes: Mutex<BTreeMap<StorageId, TableWrites>>,
+    purpose: Mutex<Purpose>,
 }
 
 impl Statement {
     /// The caller has checked that the store has applied the stamp's last commit.
     pub fn begin(store: &Arc<Store>, stamp: SegmentStamp) -> Result<Arc<Statement>> {
         if let Some(own) = &stamp.own {
-            store.join_transaction(stamp.epoch, own)?;
+            store.with_transaction(stamp.epoch, own, |_, _| Ok(()))?;
         }
-        Ok(Arc::new(Statement { store: store.clone(), stamp, listings: Mutex::default(), writes: Mutex::default() }))
+        let (listings, writes, purpose) = Default::default();
+        Ok(Arc::new(Statement { store: store.clone(), stamp, listings, writes, purpose }))
     }
 
     /// The same list each time, oldest first.
@@ -49,8 +59,7 @@ impl Statement {
     }
 
     pub fn create_file(self: &Arc<Self>, storage: StorageId) -> Result<FileBuilder> {
-        let own = self.stamp.own.as_ref().ok_or_else(|| SqlError::internal("a write outside a transaction"))?;
-        let id = FileId { tenure: self.stamp.epoch, number: self.store.next_file_number(), txn: own.txn };
+        let id = FileId { tenure: self.stamp.epoch, number: self.store.next_file_number(), txn: self.own()?.txn };
         Ok(FileBuilder { statement: self.clone(), storage, id, buffer: Vec::new(), draft: None })
     }
 
@@ -65,41 +74,65 @@ impl Statement {
                 return Err(SqlError::internal("a row was deleted twice"));
             }
             rows.optimize();
-            *writes.tables.entry(storage).or_default().deleted.entry(ids[position as usize]).or_default() |= rows;
+            *writes.entry(storage).or_default().deleted.entry(ids[position as usize]).or_default() |= rows;
         }
         Ok(())
     }
 
     /// Makes this statement a compaction, if the table needs one. The caller must then write the live rows of the files
     /// returned, in order, as the statement's only writes.
-    pub fn begin_rewrite(&self, storage: StorageId, thorough: bool) -> Result<Option<Arc<[VisibleFile]>>> {
-        let Listing { ids, files } = self.listing(storage)?;
+    pub fn begin_compaction(&self, storage: StorageId, thorough: bool) -> Result<Option<Arc<[VisibleFile]>>> {
+        let files = self.files(storage)?;
         let weights: Vec<_> = files.iter().map(Weight::from).collect();
         let Some(range) = compaction::choose(&weights, thorough) else { return Ok(None) };
-        let mut writes = self.writes.lock();
-        writes.tables.entry(storage).or_default().replaced = ids[range.clone()].to_vec();
-        let inputs = range.clone().map(|position| (ids[position], files[position].deleted.clone())).collect();
-        writes.rewrite = Some(Rewrite { storage, inputs });
+        *self.purpose.lock() = Purpose::Compaction(storage, range.clone());
         Ok(Some(files[range].into()))
+    }
+
+    /// Has this statement bundle the tiny files of earlier ones, if they have piled up. The caller must then write the
+    /// rows of the files returned, in order, as the statement's only writes. The files all have the same columns.
+    pub fn begin_bundling(&self) -> Result<Option<(StorageId, Arc<[VisibleFile]>)>> {
+        let Some(crowd) = self.with_transaction(|transaction, _| Ok(transaction.crowd()))? else { return Ok(None) };
+        let files = (crowd.storage, crowd.files.iter().map(|(_, file)| self.view(file)).collect());
+        *self.purpose.lock() = Purpose::Bundling(crowd);
+        Ok(Some(files))
     }
 
     /// Hands the writes to the transaction, and returns whether there were any.
     pub fn finish(&self) -> Result<bool> {
-        let writes = std::mem::take(&mut *self.writes.lock());
-        if writes.tables.is_empty() {
-            return Ok(false);
-        }
-        if let Some(Rewrite { storage, inputs }) = &writes.rewrite {
-            let Listing { ids, files } = self.listing(*storage)?;
-            let read = files.iter().zip(ids.iter()).skip_while(|(_, id)| **id != inputs[0].0).take(inputs.len());
-            let live_rows: u64 = read.map(|(file, _)| Weight::from(file).live_rows).sum();
-            if live_rows != writes.tables[storage].added.iter().map(|file| u64::from(file.summary.rows)).sum() {
-                return Err(SqlError::internal("compaction changed the number of rows"));
+        let mut tables = std::mem::take(&mut *self.writes.lock());
+        match std::mem::take(&mut *self.purpose.lock()) {
+            Purpose::NewRows if tables.is_empty() => return Ok(false),
+            Purpose::NewRows => {}
+            Purpose::Compaction(storage, range) => {
+                let Listing { ids, files } = self.listing(storage)?;
+                let writes = tables.entry(storage).or_default();
+                writes.replaced = Move::plan(&ids[range.clone()], &files[range], &writes.added)?;
+            }
+            Purpose::Bundling(crowd) => {
+                let files = tables.remove(&crowd.storage).unwrap_or_default().added;
+                return self.with_transaction(|transaction, _| transaction.bundle(crowd, files)).map(|()| false);
             }
         }
-        let own = self.stamp.own.as_ref().ok_or_else(|| SqlError::internal("a write outside a transaction"))?;
-        self.store.add_to_transaction(self.stamp.epoch, own, writes)?;
-        Ok(true)
+        let current = self.own()?.current;
+        self.with_transaction(|transaction, manifest| {
+            // Preparing decides. Looking now as well puts most conflicts on the statement, where PostgreSQL puts them.
+            tables.iter().try_for_each(|(storage, writes)| conflicts::check(manifest, *storage, writes))?;
+            transaction.add(current, tables);
+            Ok(true)
+        })
+    }
+
+    fn own(&self) -> Result<&OwnWrites> {
+        self.stamp.own.as_ref().ok_or_else(|| SqlError::internal("a write outside a transaction"))
+    }
+
+    fn with_transaction<T>(&self, action: impl FnOnce(&mut Transaction, &Manifest) -> Result<T>) -> Result<T> {
+        self.store.with_transaction(self.stamp.epoch, self.own()?, action)
+    }
+
+    fn view(&self, file: &Arc<FileRecord>) -> VisibleFile {
+        VisibleFile { summary: file.summary.clone(), bytes: self.store.files().reader(file), deleted: None }
     }
 
     fn listing(&self, storage: StorageId) -> Result<Listing> {
@@ -108,23 +141,20 @@ impl Statement {
             return Ok(listing.clone());
         }
         let mut listing = self.store.listing(storage, self.stamp.snapshot)?;
-        if let Some(own) = &self.stamp.own
-            && let Some(earlier) = self.store.earlier_writes(own, storage)?
-        {
-            listing = self.overlay(&listing, earlier)?;
+        if let Some(own) = &self.stamp.own {
+            let mut tables = self.with_transaction(|work, _| work.writes_of(&own.earlier, |table| table == storage))?;
+            if let Some(earlier) = tables.remove(&storage) {
+                listing = self.overlay(&listing, earlier)?;
+            }
         }
         listings.insert(storage, listing.clone());
         Ok(listing)
     }
 
     fn overlay(&self, committed: &Listing, mut own: TableWrites) -> Result<Listing> {
-        let view = |file: &Arc<FileRecord>| VisibleFile {
-            summary: file.summary.clone(),
-            bytes: self.store.files().reader(file),
-            deleted: None,
-        };
         let ids: Arc<[_]> = committed.ids.iter().copied().chain(own.added.iter().map(|file| file.id)).collect();
-        let mut files: Vec<_> = committed.files.iter().cloned().chain(own.added.iter().map(view)).collect();
+        let mut files: Vec<_> =
+            committed.files.iter().cloned().chain(own.added.iter().map(|file| self.view(file))).collect();
         for (file, id) in files.iter_mut().zip(ids.iter()) {
             if let Some(rows) = own.deleted.remove(id) {
                 file.deleted = Some(Arc::new(file.deleted.iter().fold(rows, |rows, committed| rows | &**committed)));
@@ -132,7 +162,7 @@ impl Statement {
         }
         // The rows would come back, in whichever file replaced theirs.
         if !own.deleted.is_empty() {
-            return Err(crate::store::concurrent_update());
+            return Err(conflicts::concurrent_update());
         }
         Ok(Listing { ids, files: files.into() })
     }
@@ -164,7 +194,7 @@ impl FileBuilder {
             record
         };
         let record = Arc::new(record);
-        self.statement.writes.lock().tables.entry(self.storage).or_default().added.push(record.clone());
+        self.statement.writes.lock().entry(self.storage).or_default().added.push(record.clone());
         Ok(Some(record))
     }
 

@@ -12,21 +12,21 @@ use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, SqlState, StorageId, TxnId};
+use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId};
 use parking_lot::Mutex;
 use protocol::{Ledger, LiveStorages, OpenTransactions};
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
 use crate::compaction::{self, Weight};
+use crate::conflicts;
 use crate::log::Record;
 use crate::log_writer::{LogWriter, Progress, Work};
 use crate::manifest::{Listing, Manifest};
-use crate::statement::StatementWrites;
-use crate::write_set::TableWrites;
+use crate::transaction::{Transaction, work_lost};
 use crate::{FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet};
 
 /// Inline files take this much memory at most. Past it, even the smallest file goes to the disk.
@@ -51,13 +51,6 @@ struct State {
     open: OpenTransactions,
     sweep: u64,
     inline_bytes: usize,
-}
-
-/// A transaction's finished statements.
-struct Transaction {
-    began: Instant,
-    finished: RoaringBitmap,
-    statements: BTreeMap<u32, StatementWrites>,
 }
 
 /// Opening, and what the copy knows of itself.
@@ -106,7 +99,7 @@ impl Store {
     }
 
     pub fn oldest_work(&self) -> Option<Duration> {
-        self.state.lock().work.values().map(|transaction| transaction.began.elapsed()).max()
+        self.state.lock().work.values().map(|transaction| transaction.age()).max()
     }
 
     /// The files on disk that the manifest names and that pass a test, oldest first within a table.
@@ -145,20 +138,9 @@ impl Store {
         if let Some(prepared) = state.logged.prepared.get(&txn).filter(|prepared| prepared.statements == *statements) {
             return Ok(prepared.clone());
         }
-        let manifest = &state.logged.manifest;
-        let mut tables = BTreeMap::<_, TableWrites>::new();
-        for statement in state.statements(txn, statements)? {
-            for (storage, writes) in &statement.tables {
-                tables.entry(*storage).or_default().extend(writes);
-            }
-            if let Some(rewrite) = &statement.rewrite {
-                let deleted = rewrite.deletes_since(manifest, &statement.tables[&rewrite.storage].added)?;
-                tables.entry(rewrite.storage).or_default().deleted.extend(deleted);
-            }
-        }
+        let mut tables = state.work.get(&txn).ok_or_else(work_lost)?.writes_of(statements, |_| true)?;
         for (storage, writes) in &mut tables {
-            writes.drop_emptied_files();
-            check_deletes(manifest, *storage, writes, txn)?;
+            conflicts::reconcile(&state.logged.manifest, *storage, writes)?;
         }
         let writes = Arc::new(WriteSet { txn, statements: statements.clone(), tables });
         state.record_prepared(writes.clone());
@@ -191,26 +173,20 @@ impl Store {
         self.progress.borrow().error.clone().map_or(Ok(()), Err)
     }
 
-    pub(crate) fn join_transaction(&self, tenure: Epoch, own: &OwnWrites) -> Result<()> {
-        self.state.lock().transaction(tenure, own).map(drop)
-    }
-
-    pub(crate) fn add_to_transaction(&self, tenure: Epoch, own: &OwnWrites, writes: StatementWrites) -> Result<()> {
-        let mut state = self.state.lock();
-        let transaction = state.transaction(tenure, own)?;
-        transaction.finished.insert(own.current.0);
-        transaction.statements.insert(own.current.0, writes);
-        Ok(())
-    }
-
-    pub(crate) fn earlier_writes(&self, own: &OwnWrites, storage: StorageId) -> Result<Option<TableWrites>> {
-        let state = self.state.lock();
-        let mut earlier = None::<TableWrites>;
-        for writes in state.statements(own.txn, &own.earlier)?.filter_map(|statement| statement.tables.get(&storage)) {
-            earlier.get_or_insert_default().extend(writes);
+    /// Fails if the transaction's earlier statements are not all here.
+    pub(crate) fn with_transaction<T>(
+        &self,
+        tenure: Epoch,
+        own: &OwnWrites,
+        action: impl FnOnce(&mut Transaction, &Manifest) -> Result<T>,
+    ) -> Result<T> {
+        let state = &mut *self.state.lock();
+        if state.tenure != Some(tenure) {
+            return Err(work_lost());
         }
-        earlier.iter_mut().for_each(TableWrites::drop_emptied_files);
-        Ok(earlier)
+        let transaction = state.work.entry(own.txn).or_insert_with(Transaction::new);
+        transaction.require(&own.earlier)?;
+        action(transaction, &state.logged.manifest)
     }
 
     pub(crate) fn listing(&self, storage: StorageId, snapshot: CommitNumber) -> Result<Listing> {
@@ -323,21 +299,6 @@ impl Ledger for &Store {
 }
 
 impl State {
-    fn transaction(&mut self, tenure: Epoch, own: &OwnWrites) -> Result<&mut Transaction> {
-        if self.tenure != Some(tenure) {
-            return Err(work_lost());
-        }
-        let new = || Transaction { began: Instant::now(), finished: RoaringBitmap::new(), statements: BTreeMap::new() };
-        let transaction = self.work.entry(own.txn).or_insert_with(new);
-        if own.earlier.is_subset(&transaction.finished) { Ok(transaction) } else { Err(work_lost()) }
-    }
-
-    fn statements(&self, txn: TxnId, numbers: &RoaringBitmap) -> Result<impl Iterator<Item = &StatementWrites>> {
-        let transaction = self.work.get(&txn).filter(|transaction| numbers.is_subset(&transaction.finished));
-        let statements = &transaction.ok_or_else(work_lost)?.statements;
-        Ok(numbers.iter().map(move |number| &statements[&number]))
-    }
-
     fn record_prepared(&mut self, writes: Arc<WriteSet>) {
         self.logged.prepared.insert(writes.txn, writes.clone());
         self.append(Record::Prepared(writes));
@@ -352,31 +313,7 @@ impl State {
     }
 
     fn count_inline_bytes(&self) -> usize {
-        let statements = self.work.values().flat_map(|transaction| transaction.statements.values());
-        let uncommitted = statements.flat_map(|statement| statement.tables.values()).flat_map(|table| &table.added);
+        let uncommitted = self.work.values().flat_map(Transaction::files);
         self.logged.manifest.files().chain(uncommitted).filter_map(|file| file.inline.as_ref()).map(Bytes::len).sum()
     }
-}
-
-/// Fails if a row that `txn` deletes has been deleted or moved since its snapshot, as can happen in REPEATABLE READ.
-fn check_deletes(manifest: &Manifest, storage: StorageId, writes: &TableWrites, txn: TxnId) -> Result<()> {
-    if writes.deleted.is_empty() {
-        return Ok(());
-    }
-    let entries = manifest.by_id(storage);
-    for (file, rows) in writes.deleted.iter().filter(|(file, _)| file.txn != txn) {
-        let entry = entries.get(file).filter(|entry| entry.removed.is_none()).ok_or_else(concurrent_update)?;
-        if !entry.deletes.iter().all(|(_, deleted)| deleted.is_disjoint(rows)) {
-            return Err(concurrent_update());
-        }
-    }
-    Ok(())
-}
-
-pub(crate) fn concurrent_update() -> SqlError {
-    SqlError::new(SqlState::SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
-}
-
-fn work_lost() -> SqlError {
-    SqlError::interrupted("a segment lost the transaction's writes when its primary changed")
 }

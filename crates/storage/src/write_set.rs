@@ -13,6 +13,8 @@ use model::{Epoch, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::conflicts::Move;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId {
     /// Belongs to one process, which counts its files. That makes the name unique.
@@ -53,14 +55,14 @@ pub(crate) struct TableWrites {
     pub added: Vec<Arc<FileRecord>>,
     /// May name files in `added`.
     pub deleted: BTreeMap<FileId, RoaringBitmap>,
-    /// For compaction: the files whose place in the table's order `added` takes.
-    pub replaced: Vec<FileId>,
+    /// For compaction: the files whose rows, and whose place in the table's order, `added` takes.
+    pub replaced: BTreeMap<FileId, Move>,
 }
 
 impl TableWrites {
     pub fn extend(&mut self, later: &TableWrites) {
         self.added.extend_from_slice(&later.added);
-        self.replaced.extend_from_slice(&later.replaced);
+        self.replaced.extend(later.replaced.clone());
         for (file, rows) in &later.deleted {
             *self.deleted.entry(*file).or_default() |= rows;
         }

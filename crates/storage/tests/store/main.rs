@@ -1,0 +1,5 @@
+//! A store, driven through its public interface, on a real disk.
+
+mod folder;
+mod recovery;
+mod snapshots;

@@ -1,0 +1,135 @@
+//! Restarts, damage, and catching up from another copy.
+
+use std::fs;
+
+use ledgerline_storage::{Identity, Recovered, Store};
+use model::{ClusterId, CommitNumber, SegmentId, SqlState};
+use protocol::Ledger;
+
+use crate::folder::{Folder, IDENTITY, compact, delete, insert, many_rows, rows_of};
+
+#[tokio::test]
+async fn a_prepared_transaction_survives_a_restart_and_can_then_commit() {
+    let folder = Folder::new();
+    let mut txn = folder.begin();
+    folder.run(&mut txn, |it| insert(it, &[1, 2])).unwrap();
+    folder.store.prepare(txn.own.txn, &txn.own.earlier).unwrap();
+    folder.store.flushed().await.unwrap();
+    // Only what is in the file by now, not what a clean stop would add.
+    let log = fs::read(folder.dir.path().join("log")).unwrap();
+    let folder = folder.restart_after(|dir| fs::write(dir.join("log"), log).unwrap());
+    assert_eq!(folder.rows(), []);
+    assert!((&*folder.store).commit(CommitNumber(1), txn.own.txn));
+    assert_eq!(folder.rows(), [1, 2]);
+}
+
+#[test]
+fn a_log_damaged_or_cut_anywhere_opens_as_an_earlier_state_and_carries_on() {
+    let mut folder = Folder::new();
+    for row in 0..4 {
+        folder.autocommit(|it| insert(it, &[row]));
+    }
+    let mut log = Vec::new();
+    folder = folder.restart_after(|dir| log = fs::read(dir.join("log")).unwrap());
+    for position in (0..log.len()).step_by(13) {
+        let mut flipped = log.clone();
+        flipped[position] ^= 0x40;
+        for damaged in [&flipped[..], &log[..position]] {
+            folder = folder.restart_after(|dir| fs::write(dir.join("log"), damaged).unwrap());
+            let kept = folder.store.applied().0 as i64;
+            assert!(kept < 4, "damage at {position} went unseen");
+            folder.autocommit(|it| insert(it, &[kept]));
+            folder = folder.restart_after(|_| {});
+            assert_eq!(folder.rows(), (0..=kept).collect::<Vec<_>>());
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_log_stays_short_however_many_commits_pass_through_it() {
+    let folder = Folder::new();
+    let rows = &many_rows(1)[..7000];
+    for round in 0..400 {
+        let commit = folder.autocommit(|it| {
+            delete(it, |_| true);
+            insert(it, &rows[round..]);
+        });
+        folder.store.flushed().await.unwrap();
+        folder.reclaim(commit);
+    }
+    assert!(folder.data_files().is_empty(), "the rows were meant to go through the log");
+    let folder = folder.restart_after(|dir| assert!(fs::metadata(dir.join("log")).unwrap().len() < 5 << 20));
+    assert_eq!(folder.rows(), rows[399..]);
+}
+
+#[test]
+fn a_folder_of_another_cluster_or_segment_is_refused_untouched() {
+    let folder = Folder::new();
+    folder.autocommit(|it| insert(it, &[1]));
+    let folder = folder.restart_after(|dir| {
+        for other in [Identity { cluster: ClusterId(2), ..IDENTITY }, Identity { segment: SegmentId(1), ..IDENTITY }] {
+            let error = Store::open(dir, other, Box::new(|_, _, _| unreachable!())).err().unwrap();
+            assert_eq!(error.state, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE);
+        }
+    });
+    assert_eq!(folder.rows(), [1]);
+}
+
+#[test]
+fn a_file_that_is_gone_or_cut_short_counts_as_missing() {
+    let folder = Folder::new();
+    for seed in 0..3 {
+        folder.autocommit(|it| insert(it, &many_rows(seed)));
+    }
+    let files = folder.data_files();
+    let folder = folder.restart_after(|_| {
+        fs::remove_file(&files[0]).unwrap();
+        fs::write(&files[1], b"short").unwrap();
+    });
+    assert_eq!(folder.store.missing_files().len(), 2);
+}
+
+#[test]
+fn a_damaged_block_is_read_from_the_other_copy_and_is_an_error_without_one() {
+    let folder = Folder::new();
+    let commit = folder.autocommit(|it| insert(it, &many_rows(1)));
+    let path = folder.data_files().remove(0);
+    let sound = bytes::Bytes::from(fs::read(&path).unwrap());
+    let mut damaged = sound.to_vec();
+    damaged[5000] ^= 1;
+    let alone = folder.restart_after(|_| fs::write(&path, damaged).unwrap());
+    assert_eq!(rows_of(alone.files_at(commit).unwrap()).unwrap_err().state, SqlState::DATA_CORRUPTED);
+
+    let other_copy = move |_, offset, length| Ok(sound.slice(offset as usize..offset as usize + length));
+    let mirrored = Folder::open(alone.close(), Box::new(other_copy));
+    assert_eq!(mirrored.rows(), many_rows(1));
+    let file = mirrored.store.named_files(|_| true).remove(0);
+    assert!(mirrored.store.files().is_damaged(file.id), "the read asks for a repair");
+    assert!(!mirrored.store.files().verify(&file));
+}
+
+#[test]
+fn an_old_copy_adopts_a_newer_manifest_and_lacks_only_the_new_files() {
+    let current = Folder::new();
+    current.autocommit(|it| insert(it, &many_rows(1)));
+    let old = Folder::new().restart_after(|dir| {
+        let file = current.data_files().remove(0);
+        fs::copy(&file, dir.join("files").join(file.file_name().unwrap())).unwrap();
+    });
+    current.autocommit(|it| delete(it, |row| row % 100 == 0));
+    current.autocommit(|it| insert(it, &many_rows(2)));
+    let current = current.restart_after(|_| {});
+
+    old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), IDENTITY).unwrap().unwrap());
+    let old = old.restart_after(|_| {});
+    let [missing] = &old.store.missing_files()[..] else { panic!("exactly one file is new") };
+    let mut draft = old.store.files().draft().unwrap();
+    draft.append(&fs::read(current.dir.path().join("files").join(missing.id.to_string())).unwrap()).unwrap();
+    assert_eq!(draft.checksum(), missing.checksum);
+    draft.publish(missing.id).unwrap();
+    assert_eq!(old.rows(), current.rows());
+
+    old.autocommit(|it| compact(it, 50_000));
+    old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), IDENTITY).unwrap().unwrap());
+    assert_eq!(old.store.applied(), CommitNumber(4), "a manifest never goes back");
+}
