@@ -14,6 +14,8 @@ mod groups;
 mod hashed;
 mod holistic;
 mod partial;
+#[cfg(test)]
+pub(crate) mod reference;
 mod sorted;
 mod sum;
 mod table;
