@@ -30,7 +30,8 @@ pub fn aggregate(aggregate: &Aggregate, rows: &[&Row]) -> Value {
     let is_ordered_set = matches!(function, PercentileCont | PercentileDisc | Mode);
     let value = if is_ordered_set { &order_by[0].expr } else { args.first().unwrap_or(&Expr::TRUE) };
     let admits = |row: &Row| filter.as_ref().is_none_or(|filter| evaluate(filter, row) == Value::Bool(true));
-    let mut rows: Vec<&Row> = rows.iter().copied().filter(|row| admits(row) && !evaluate(value, row).is_null()).collect();
+    let mut rows: Vec<&Row> =
+        rows.iter().copied().filter(|row| admits(row) && !evaluate(value, row).is_null()).collect();
     if *distinct {
         let by_value = [ascending(value.as_column().unwrap())];
         rows.sort_by(|a, b| compare(a, b, &by_value));
@@ -54,7 +55,13 @@ pub fn aggregate(aggregate: &Aggregate, rows: &[&Row]) -> Value {
         BitOr => Value::Int(integers().fold(0, |a, b| a | b)),
         StringAgg => {
             let delimiters = rows.iter().map(|row| evaluate(&args[1], row));
-            values.iter().zip(delimiters).flat_map(|(value, delimiter)| [delimiter, value.clone()]).skip(1).reduce(add).unwrap()
+            values
+                .iter()
+                .zip(delimiters)
+                .flat_map(|(value, delimiter)| [delimiter, value.clone()])
+                .skip(1)
+                .reduce(add)
+                .unwrap()
         }
         PercentileDisc => values[((fraction() * values.len() as f64).ceil() as usize).max(1) - 1].clone(),
         PercentileCont => {
@@ -76,9 +83,11 @@ fn add(a: Value, b: Value) -> Value {
             let scaled = |term: Numeric| term.mantissa * 10i128.pow((scale - term.scale).into());
             Value::Numeric(Numeric { mantissa: scaled(a) + scaled(b), scale })
         }
-        (Value::Interval(a), Value::Interval(b)) => {
-            Value::Interval(Interval { months: a.months + b.months, days: a.days + b.days, micros: a.micros + b.micros })
-        }
+        (Value::Interval(a), Value::Interval(b)) => Value::Interval(Interval {
+            months: a.months + b.months,
+            days: a.days + b.days,
+            micros: a.micros + b.micros,
+        }),
         (Value::Text(a), Value::Text(b)) => Value::Text(a + &b),
         (Value::Bytes(a), Value::Bytes(b)) => Value::Bytes([a, b].concat()),
         terms => unreachable!("{terms:?} cannot be added"),

@@ -24,7 +24,8 @@ fn expected(sample: &Sample, keys: usize, aggregates: &[Aggregate]) -> Vec<Row> 
     let order: Vec<_> = sample.columns[..keys].iter().copied().map(ascending).collect();
     let mut rows: Vec<&Row> = sample.rows.iter().collect();
     rows.sort_by(|a, b| compare(a, b, &order));
-    let groups: Vec<&[&Row]> = if keys == 0 { vec![&rows] } else { rows.chunk_by(|a, b| compare(a, b, &order).is_eq()).collect() };
+    let groups: Vec<&[&Row]> =
+        if keys == 0 { vec![&rows] } else { rows.chunk_by(|a, b| compare(a, b, &order).is_eq()).collect() };
     let row = |group: &[&Row]| {
         let results = aggregates.iter().map(|aggregate| reference::aggregate(aggregate, group));
         (0..keys).map(|key| group[0][key].clone()).chain(results).collect()
@@ -39,7 +40,8 @@ fn call(function: AggregateFunction, column: Column) -> Option<Aggregate> {
 /// Up to three keys; then two values of one type, and a boolean.
 fn random_sample(seed: u64, random: &mut StdRng) -> (Sample, usize) {
     let keys = seed as usize % 4;
-    let mut columns: Vec<_> = (0..keys).map(|_| (*TYPES.choose(random).unwrap(), *[3, 40, 30_000].choose(random).unwrap())).collect();
+    let mut columns: Vec<_> =
+        (0..keys).map(|_| (*TYPES.choose(random).unwrap(), *[3, 40, 30_000].choose(random).unwrap())).collect();
     let value = TYPES[seed as usize % 11];
     columns.extend([(value, *[5, 5000].choose(random).unwrap()), (value, 3), (Type::Bool, 2)]);
     (Sample::random(&columns, [0, 1, 900, 50_000, 50_000][seed as usize % 5], random), keys)
@@ -69,7 +71,8 @@ fn distinct_and_ordered_aggregates_agree_with_the_reference_several_at_once() {
         let [value, other, flag] = sample.columns[keys..] else { unreachable!() };
         let distinct = |aggregate| Aggregate { distinct: true, ..aggregate };
         let mut aggregates = vec![Aggregate::count_rows()];
-        aggregates.extend([call(Count, value), call(Sum, value), call(Count, other)].into_iter().flatten().map(distinct));
+        aggregates
+            .extend([call(Count, value), call(Sum, value), call(Count, other)].into_iter().flatten().map(distinct));
         let fraction = Expr::Literal(Value::Float(*[0.0, 0.37, 0.5, 1.0].choose(random).unwrap()), Type::Float8);
         let order_by = vec![random_key(value, random)];
         for function in [PercentileCont, PercentileDisc, Mode] {
@@ -77,7 +80,8 @@ fn distinct_and_ordered_aggregates_agree_with_the_reference_several_at_once() {
             aggregates.extend(call(function, value).map(|call| Aggregate { args, order_by: order_by.clone(), ..call }));
         }
         if let Some(call) = call(StringAgg, value) {
-            let (args, ordered) = (vec![value.into(), other.into()], [order_by.clone(), vec![ascending(other)]].concat());
+            let (args, ordered) =
+                (vec![value.into(), other.into()], [order_by.clone(), vec![ascending(other)]].concat());
             aggregates.push(Aggregate { args, order_by: ordered, ..call.clone() });
             aggregates.push(distinct(Aggregate { args: vec![value.into(), value.into()], order_by, ..call }));
         }

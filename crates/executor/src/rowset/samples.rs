@@ -37,7 +37,8 @@ impl Sample {
 
     /// Each column has about the given number of distinct values. Some have NULLs, and some drift as they go.
     pub fn random(columns: &[(Type, i64)], rows: usize, random: &mut StdRng) -> Self {
-        let habits: Vec<_> = columns.iter().map(|_| (random.random(), random.random_bool(0.3), random.random())).collect();
+        let habits: Vec<_> =
+            columns.iter().map(|_| (random.random(), random.random_bool(0.3), random.random())).collect();
         let row = |row: usize| {
             let cell = |(&(ty, distinct), &(has_nulls, drifts, is_spread)): (&(Type, i64), &(bool, bool, bool))| {
                 let drifted = row as i64 * distinct / rows as i64 + random.random_range(0..2.min(distinct));

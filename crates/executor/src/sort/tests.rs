@@ -10,7 +10,8 @@ use crate::rowset::samples::*;
 fn random_case(seed: u64, rows: usize) -> (Sample, Vec<SortKey>) {
     let random = &mut StdRng::seed_from_u64(seed);
     let mut column = |ty| (ty, *[2, 50, 1_000_000].choose(random).unwrap());
-    let columns: Vec<_> = (0..=seed % 3).map(|key| column(TYPES[(seed + 4 * key * (seed / 11 + 1)) as usize % 11])).collect();
+    let columns: Vec<_> =
+        (0..=seed % 3).map(|key| column(TYPES[(seed + 4 * key * (seed / 11 + 1)) as usize % 11])).collect();
     let keys = Sample::random(&columns, rows, random);
     let types: Vec<_> = columns.iter().map(|&(ty, _)| ty).chain([Type::Int8]).collect();
     let numbered = keys.rows.into_iter().zip(0..).map(|(row, number)| [row, vec![Value::Int(number)]].concat());

@@ -28,7 +28,8 @@ fn integer(value: i128) -> Expr {
 fn windowed(sample: &Sample, order_by: &[SortKey], calls: &[(Type, WindowCall)], setup: &Setup) -> Result<Vec<Row>> {
     let calls: Vec<_> = calls.iter().enumerate().map(|(n, (ty, call))| (sample.result(n, *ty), call.clone())).collect();
     let columns = sample.columns.iter().copied().chain(calls.iter().map(|(column, _)| *column)).collect();
-    let spec = plan::Window { partition_by: vec![sample.columns[PARTITION].into()], order_by: order_by.to_vec(), calls };
+    let spec =
+        plan::Window { partition_by: vec![sample.columns[PARTITION].into()], order_by: order_by.to_vec(), calls };
     let mut rows = sample.run(window(&sample.node(Operator::Window(spec), columns), setup)?, setup.workers)?;
     rows.sort_by(|a, b| compare(a, b, &[ascending(sample.columns[PARTITION])]));
     Ok(rows)
@@ -53,7 +54,9 @@ impl Partition<'_> {
             FrameBound::Unbounded => std::cmp::Ordering::Equal,
             FrameBound::CurrentRow => number(other).cmp(&number(row)),
             FrameBound::Offset(offset) => number(other).cmp(&number(row).saturating_add(*offset)),
-            FrameBound::Value(bound) => compare_values(&self.rows[other][KEY], &evaluate(bound, &self.rows[row]), &self.order_by[0]),
+            FrameBound::Value(bound) => {
+                compare_values(&self.rows[other][KEY], &evaluate(bound, &self.rows[row]), &self.order_by[0])
+            }
         };
         let is_excluded = |other: usize| match frame.exclusion {
             FrameExclusion::NoOthers => false,
@@ -61,7 +64,9 @@ impl Partition<'_> {
             FrameExclusion::Group => self.groups[other] == self.groups[row],
             FrameExclusion::Ties => self.groups[other] == self.groups[row] && other != row,
         };
-        let is_in = |&other: &usize| against(&frame.start, other).is_ge() && against(&frame.end, other).is_le() && !is_excluded(other);
+        let is_in = |&other: &usize| {
+            against(&frame.start, other).is_ge() && against(&frame.end, other).is_le() && !is_excluded(other)
+        };
         (0..self.rows.len()).filter(is_in).map(|other| &self.rows[other]).collect()
     }
 
@@ -87,7 +92,9 @@ impl Partition<'_> {
             }
             FirstValue(value) => of(value, self.frame(frame, row).first()),
             LastValue(value) => of(value, self.frame(frame, row).last()),
-            NthValue(value, n) => of(value, self.frame(frame, row).get(evaluate(n, this).as_int().unwrap() as usize - 1)),
+            NthValue(value, n) => {
+                of(value, self.frame(frame, row).get(evaluate(n, this).as_int().unwrap() as usize - 1))
+            }
             Aggregate(aggregate) => reference::aggregate(aggregate, &self.frame(frame, row)),
         }
     }
@@ -98,7 +105,9 @@ fn random_frame(sample: &Sample, reach: i64, random: &mut StdRng) -> Frame {
     let mut bound = || match random.random_range(0..5) {
         0 => FrameBound::Unbounded,
         1 => FrameBound::CurrentRow,
-        _ if units == FrameUnits::Range => FrameBound::Value(sample.columns[*[BELOW, ABOVE].choose(random).unwrap()].into()),
+        _ if units == FrameUnits::Range => {
+            FrameBound::Value(sample.columns[*[BELOW, ABOVE].choose(random).unwrap()].into())
+        }
         2 => FrameBound::Offset(*[-i64::MAX, -1, 0, 2, i64::MAX].choose(random).unwrap()),
         _ => FrameBound::Offset(random.random_range(-reach..=reach)),
     };
@@ -128,7 +137,8 @@ fn random_call(sample: &Sample, reach: i64, with_strings: bool, random: &mut Std
         _ => {
             use AggregateFunction::*;
             let functions = &[Count, Sum, Min, Max, BitOr, StringAgg][..5 + usize::from(with_strings)];
-            let typed = functions.iter().filter_map(|&function| Some((function, reference::result_type(function, ty)?)));
+            let typed =
+                functions.iter().filter_map(|&function| Some((function, reference::result_type(function, ty)?)));
             let (function, ty) = typed.choose(random).unwrap();
             let args = if function == StringAgg { vec![value, column(DEFAULT)] } else { vec![value] };
             let filter = random.random_bool(0.3).then(|| column(FLAG));
@@ -154,7 +164,8 @@ fn check_random_calls(seed: u64, rows: usize, partitions: i64, reach: i64) {
     let types: Vec<_> = columns.iter().map(|&(ty, _)| ty).chain([Type::Int8; 2]).collect();
     let sample = Sample::of_rows(&types, cells.into_iter().map(with_bounds));
     let order_by = [random_key(sample.columns[KEY], random)];
-    let calls: Vec<_> = (0..8).map(|_| random_call(&sample, reach, rows < 1000 * partitions as usize, random)).collect();
+    let calls: Vec<_> =
+        (0..8).map(|_| random_call(&sample, reach, rows < 1000 * partitions as usize, random)).collect();
 
     let by_partition = [ascending(sample.columns[PARTITION])];
     let mut sorted = sample.rows.clone();
@@ -166,7 +177,9 @@ fn check_random_calls(seed: u64, rows: usize, partitions: i64, reach: i64) {
         let partition = Partition { rows: members, groups, order_by: &order_by };
         for row in (0..members.len()).filter(|_| random.random_range(0..rows) < 300) {
             checked.push(position + row);
-            expected.push([members[row].clone(), calls.iter().map(|(_, call)| partition.result(call, row)).collect()].concat());
+            expected.push(
+                [members[row].clone(), calls.iter().map(|(_, call)| partition.result(call, row)).collect()].concat(),
+            );
         }
         position += members.len();
     }
@@ -184,7 +197,9 @@ fn every_function_and_frame_agrees_with_its_definition() {
 
 #[test]
 fn many_small_partitions_are_computed_together() {
-    (4..26).filter(|seed| ![0, 5, 6].contains(&(seed / 2 % 11))).for_each(|seed| check_random_calls(seed, 30_000, 3000, 3));
+    (4..26)
+        .filter(|seed| ![0, 5, 6].contains(&(seed / 2 % 11)))
+        .for_each(|seed| check_random_calls(seed, 30_000, 3000, 3));
 }
 
 #[test]
@@ -195,14 +210,19 @@ fn frames_that_span_many_blocks_are_read_from_disk() {
 #[test]
 fn a_partition_far_beyond_memory_stays_within_the_minimum() {
     let rows = 600_000;
-    let sample = Sample::of_rows(&[Type::Int4, Type::Int4], (0..rows).map(|n| vec![Value::Int(1), Value::Int(n * 7919 % rows)]));
+    let sample =
+        Sample::of_rows(&[Type::Int4, Type::Int4], (0..rows).map(|n| vec![Value::Int(1), Value::Int(n * 7919 % rows)]));
     let key = sample.columns[KEY];
     let sum = WindowFunction::Aggregate(Aggregate::new(AggregateFunction::Sum, vec![key.into()], Type::Int8));
     let onward = Frame { start: FrameBound::CurrentRow, end: FrameBound::Unbounded, ..Frame::default() };
     let calls = [Frame::default(), onward].map(|frame| (Type::Int8, WindowCall { function: sum.clone(), frame }));
     let setup = setup(0, 2);
     let sums = |n: i128| [1, n, n * (n + 1) / 2, (rows - n) * (rows + n - 1) / 2].map(Value::Int).to_vec();
-    assert_same(&windowed(&sample, &[ascending(key)], &calls, &setup).unwrap(), &(0..rows).map(sums).collect::<Vec<_>>(), &"");
+    assert_same(
+        &windowed(&sample, &[ascending(key)], &calls, &setup).unwrap(),
+        &(0..rows).map(sums).collect::<Vec<_>>(),
+        &"",
+    );
     assert!(setup.memory.peak_bytes() <= minimum_memory(&sample.node(Operator::ClientData, Vec::new())));
 }
 
