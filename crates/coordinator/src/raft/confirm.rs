@@ -7,8 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use model::call::{Call, Lane};
 use model::{CoordinatorId, Term};
 use serde::{Deserialize, Serialize};
@@ -45,13 +43,12 @@ pub fn serve(peers: &Peers, raft: &Arc<SetOnce<Raft>>, store: &Store) {
 
 impl ReplicatedLog {
     pub async fn confirm(&self, term: Term) -> Verdict {
-        let mut answers: FuturesUnordered<_> = self.peers.others().map(|peer| self.term_of(peer)).collect();
-        while let Some(answer) = answers.next().await {
-            if let Some(theirs) = answer {
-                return if theirs.max(self.store.image().term()) > term { Verdict::Ended } else { Verdict::Current };
-            }
+        let confirmation = self.raft.ensure_linearizable(openraft::ReadPolicy::ReadIndex);
+        match tokio::time::timeout(TIMEOUT, confirmation).await {
+            _ if self.store.image().term() > term => Verdict::Ended,
+            Ok(Ok(_)) => Verdict::Current,
+            _ => Verdict::Unknown,
         }
-        Verdict::Unknown
     }
 
     /// `None` if the peer is not taking part in Raft.
