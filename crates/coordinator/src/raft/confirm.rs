@@ -2,11 +2,13 @@
 //!
 //! A later leader needs two votes, and a coordinator raises its term before it votes. So if, after the question is
 //! put, this coordinator and one other are still in the term, then no later leader existed when it was put. No clock
-//! is involved, and no disk: openraft's own check rides on `AppendEntries`, whose reply waits for the follower's flushes.
+//! is involved. openraft's ReadIndex proves the same in over twice the time (`journal/coordinator-log.md`).
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use model::call::{Call, Lane};
 use model::{CoordinatorId, Term};
 use serde::{Deserialize, Serialize};
@@ -43,12 +45,13 @@ pub fn serve(peers: &Peers, raft: &Arc<SetOnce<Raft>>, store: &Store) {
 
 impl ReplicatedLog {
     pub async fn confirm(&self, term: Term) -> Verdict {
-        let confirmation = self.raft.ensure_linearizable(openraft::ReadPolicy::ReadIndex);
-        match tokio::time::timeout(TIMEOUT, confirmation).await {
-            _ if self.store.image().term() > term => Verdict::Ended,
-            Ok(Ok(_)) => Verdict::Current,
-            _ => Verdict::Unknown,
+        let mut answers: FuturesUnordered<_> = self.peers.others().map(|peer| self.term_of(peer)).collect();
+        while let Some(answer) = answers.next().await {
+            if let Some(theirs) = answer {
+                return if theirs.max(self.store.image().term()) > term { Verdict::Ended } else { Verdict::Current };
+            }
         }
+        Verdict::Unknown
     }
 
     /// `None` if the peer is not taking part in Raft.

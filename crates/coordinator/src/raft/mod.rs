@@ -1,7 +1,7 @@
 //! The log that the three coordinators share, on openraft.
 //!
 //! openraft elects and replicates. We give it a `store` on a `disk`, a `transport` and a state `machine`, and add two
-//! things: `rejoin`, because a disk may go back in time, and `confirm`, a check of leadership that waits for no disk.
+//! things: `rejoin`, because a disk may go back in time, and `confirm`, the check of leadership that every statement makes.
 //! The members never change; a replaced machine takes the old one's place.
 
 mod confirm;
