@@ -64,7 +64,9 @@ static SET_BITS: [[u8; 8]; 256] = {
 pub(crate) fn positions_of(mask: &BooleanBuffer) -> Vec<u32> {
     let count = mask.count_set_bits();
     if count * 32 < mask.len() {
-        return mask.set_indices_u32().collect();
+        let mut positions = Vec::with_capacity(count);
+        positions.extend(mask.set_indices_u32());
+        return positions;
     }
     // Eight positions are written for each byte, and the next byte's overwrite those that were not wanted.
     let mut positions = vec![0; count + 8];

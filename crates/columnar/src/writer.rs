@@ -11,11 +11,11 @@ use memory::{Account, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS, flat_bytes};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 
-use crate::encoding::{self, TextEncoder};
+use crate::encoding::{PlainBlock, TextEncoder};
 use crate::file::{ColumnSummary, Extent, FileSummary};
 use crate::footer::{BlockEntry, ColumnIndex, Footer};
 use crate::sketch::SketchBuilder;
-use crate::zone::{Zone, order_keys, without_nulls};
+use crate::zone::Zone;
 
 const GROUP_BLOCKS: usize = 16;
 const GROUP_BYTES: usize = 1 << 20;
@@ -132,16 +132,14 @@ impl<W: Write> FileWriter<W> {
         let block = Batch::concat(&std::mem::take(&mut self.waiting).batches)?;
         let end = self.block_starts[self.blocks()].checked_add(block.rows() as u32);
         self.block_starts.push(end.ok_or_else(|| SqlError::internal("a column file has too many rows"))?);
-        let mut zones = Vec::with_capacity(self.columns.len());
-        for (column, array) in self.columns.iter_mut().zip(block.columns()) {
-            let zone = Zone::of_keys(&without_nulls(order_keys(array), array), array.null_count());
-            let start = column.group.len();
-            encoding::encode(array, zone, &mut column.text, &mut column.group);
-            column.blocks.push(BlockEntry { zone, extent: Extent::of(start, &column.group[start..])? });
-            column.summary.zone = column.summary.zone.union(zone);
-            zones.push(zone);
+        for (position, (column, array)) in self.columns.iter_mut().zip(block.columns()).enumerate() {
+            let (plain, start) = (PlainBlock::new(array), column.group.len());
+            plain.encode(&mut column.text, &mut column.group);
+            column.blocks.push(BlockEntry { zone: plain.zone, extent: Extent::of(start, &column.group[start..])? });
+            column.summary.zone = column.summary.zone.union(plain.zone);
+            self.sketch.count(position, &plain);
         }
-        self.sketch.observe(&block, &zones);
+        self.sketch.sample(&block);
         let group_bytes: usize = self.columns.iter().map(|column| column.group.len()).sum();
         if self.blocks() - self.group_start == GROUP_BLOCKS || group_bytes >= GROUP_BYTES {
             self.write_group()?;

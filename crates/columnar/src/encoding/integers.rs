@@ -35,20 +35,25 @@ integer!(u8, i16, i32, u32, i64);
 
 /// `values` must not be empty.
 pub(super) fn encode(values: &[i64], out: &mut Vec<u8>) {
-    let (min, max) = bounds(values);
-    let runs = 1 + values.iter().zip(&values[1..]).filter(|(a, b)| a != b).count();
-    // Runs cost a bit a row and are slower to decode, so they must be long and their values wide.
-    if runs * 3 > values.len() || max.abs_diff(min) < 16 {
+    encode_within(values, bounds(values), out);
+}
+
+/// For a caller that knows the least and the greatest of the values.
+pub(super) fn encode_within(values: &[i64], (min, max): (i64, i64), out: &mut Vec<u8>) {
+    // Runs cost a bit a row and are slower to decode, so their values must be wide and they must be long.
+    let runs = || 1 + values.iter().zip(&values[1..]).map(|(a, b)| usize::from(a != b)).sum::<usize>();
+    let Some(runs) = (max.abs_diff(min) >= 16).then(runs).filter(|runs| runs * 3 <= values.len()) else {
         out.push(PACKED);
         return encode_packed(values, min, out);
-    }
+    };
     out.push(RUNS);
-    let mut firsts = Vec::with_capacity(runs);
-    for (word, chunk) in values.chunks(64).enumerate() {
-        let differs = |row: usize| row == 0 || values[row] != values[row - 1];
-        let starts = (0..chunk.len()).fold(0u64, |starts, bit| starts | u64::from(differs(word * 64 + bit)) << bit);
+    let (mut firsts, mut previous) = (Vec::with_capacity(runs), !values[0]);
+    for chunk in values.chunks(64) {
+        let changes = chunk.iter().zip(&chunk[1..]).zip(1..64u64).map(|((a, b), bit)| u64::from(a != b) << bit);
+        let starts = changes.fold(u64::from(chunk[0] != previous), |starts, change| starts | change);
         out.extend(starts.to_le_bytes());
         firsts.extend(set_bits(starts).map(|bit| chunk[bit]));
+        previous = chunk[chunk.len() - 1];
     }
     encode_packed(&firsts, min, out);
 }

@@ -23,32 +23,50 @@ pub(crate) use text::{Strings, SymbolTable, TextEncoder};
 
 use crate::footer::ColumnIndex;
 use crate::mask::mask_of;
-use crate::zone::{Zone, keys_are_values, order_keys};
+use crate::zone::{Zone, keys_are_values, order_keys, without_nulls};
 
-/// Appends a flat array that has this zone.
-pub(crate) fn encode(array: &dyn Array, zone: Zone, text: &mut TextEncoder, out: &mut Vec<u8>) {
-    let layout = Layout::of(array);
-    if !zone.has_values() || (zone.min == zone.max && zone.nulls == 0 && keys_are_values(layout)) {
-        return;
-    }
-    let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
-    if let Some(nulls) = nulls {
-        let words = nulls.inner().bit_chunks().iter_padded();
-        out.extend(words.flat_map(u64::to_le_bytes).take(array.len().div_ceil(8)));
-    }
-    if matches!(layout, Layout::Text | Layout::Bytes) {
-        return text.encode(array, out);
-    }
-    for mut plane in planes(array) {
-        if let Some(nulls) = nulls {
-            fill_nulls(plane.to_mut(), nulls);
+/// One column of one block, taken apart once for both its encoding and its statistics.
+pub(crate) struct PlainBlock<'a> {
+    /// Flat.
+    pub array: &'a dyn Array,
+    pub zone: Zone,
+    /// NULL rows repeat a neighbour. Strings have none.
+    pub planes: Vec<Cow<'a, [i64]>>,
+}
+
+impl<'a> PlainBlock<'a> {
+    pub fn new(array: &'a dyn Array) -> Self {
+        let mut planes = planes(array);
+        if let Some(nulls) = array.nulls().filter(|nulls| nulls.null_count() > 0) {
+            planes.iter_mut().for_each(|plane| fill_nulls(plane.to_mut(), nulls));
         }
-        integers::encode(&plane, out);
+        let zone = if keys_are_values(Layout::of(array)) && array.null_count() < array.len() {
+            Zone::of_keys(&planes[0], array.null_count())
+        } else {
+            Zone::of_keys(&without_nulls(order_keys(array), array), array.null_count())
+        };
+        Self { array, zone, planes }
+    }
+
+    pub fn encode(&self, text: &mut TextEncoder, out: &mut Vec<u8>) {
+        let (zone, exact) = (self.zone, keys_are_values(Layout::of(self.array)));
+        if !zone.has_values() || (exact && zone.min == zone.max && zone.nulls == 0) {
+            return;
+        }
+        if let Some(nulls) = self.array.nulls().filter(|_| zone.nulls > 0) {
+            let words = nulls.inner().bit_chunks().iter_padded();
+            out.extend(words.flat_map(u64::to_le_bytes).take(nulls.len().div_ceil(8)));
+        }
+        match self.planes.as_slice() {
+            [] => text.encode(self.array, out),
+            [plane] if exact => integers::encode_within(plane, (zone.min, zone.max), out),
+            planes => planes.iter().for_each(|plane| integers::encode(plane, out)),
+        }
     }
 }
 
 /// Splits values of a fixed width into 64-bit parts, most of which are small or constant.
-pub(crate) fn planes(array: &dyn Array) -> Vec<Cow<'_, [i64]>> {
+fn planes(array: &dyn Array) -> Vec<Cow<'_, [i64]>> {
     fn plane<T: ArrowPrimitiveType>(array: &dyn Array, part: impl Fn(T::Native) -> i64) -> Cow<'_, [i64]> {
         array.as_primitive::<T>().values().iter().map(|&value| part(value)).collect()
     }
@@ -69,7 +87,7 @@ pub(crate) fn planes(array: &dyn Array) -> Vec<Cow<'_, [i64]>> {
             plane::<IntervalMonthDayNanoType>(array, |value| value.days.into()),
             plane::<IntervalMonthDayNanoType>(array, |value| value.nanoseconds),
         ],
-        Layout::Text | Layout::Bytes => unreachable!("strings have no planes"),
+        Layout::Text | Layout::Bytes => Vec::new(),
     }
 }
 

@@ -11,7 +11,7 @@ use model::{Batch, ColumnNumber, Result, SqlError, Type, Value};
 
 use super::distinct::{DistinctCounter, scramble};
 use super::{ColumnSketch, Sketch, widen};
-use crate::zone::Zone;
+use crate::encoding::PlainBlock;
 
 /// Shared by the columns.
 const SAMPLED_VALUES: usize = 32 << 10;
@@ -57,18 +57,19 @@ impl SketchBuilder {
         self.columns.iter().map(column).sum()
     }
 
-    pub fn observe(&mut self, block: &Batch, zones: &[Zone]) {
-        let rows = block.rows() as f64;
-        for ((column, array), zone) in self.columns.iter_mut().zip(block.columns()).zip(zones) {
-            let sketch = &mut column.sketch;
-            sketch.rows += rows;
-            sketch.nulls += f64::from(zone.nulls);
-            sketch.bytes += flat_bytes(array) as f64;
-            if zone.has_values() {
-                sketch.spans += (rows - f64::from(zone.nulls)) * zone.max.abs_diff(zone.min) as f64;
-                sketch.distinct.observe(array);
-            }
+    /// Takes each column of a block, before the block is [sampled](Self::sample).
+    pub fn count(&mut self, column: usize, block: &PlainBlock) {
+        let (sketch, zone, rows) = (&mut self.columns[column].sketch, block.zone, block.array.len() as f64);
+        sketch.rows += rows;
+        sketch.nulls += f64::from(zone.nulls);
+        sketch.bytes += flat_bytes(block.array) as f64;
+        if zone.has_values() {
+            sketch.spans += (rows - f64::from(zone.nulls)) * zone.max.abs_diff(zone.min) as f64;
+            sketch.distinct.count(block);
         }
+    }
+
+    pub fn sample(&mut self, block: &Batch) {
         let end = self.rows + block.rows() as u64;
         while self.next_sampled_row < end {
             if self.sampled_rows == self.max_sampled_rows {

@@ -2,18 +2,16 @@
 //!
 //! Its registers are stored in files, so the hash is part of the format and must never change.
 
-use std::borrow::Cow;
-
-use arrow::array::Array;
 use model::Layout;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::encoding::{Strings, planes};
-use crate::zone::without_nulls;
+use crate::encoding::{PlainBlock, Strings};
+use crate::zone::keys_are_values;
 
 const INDEX_BITS: u32 = 12;
 const REGISTERS: usize = 1 << INDEX_BITS;
+const NARROW_RANGE: usize = 1024;
 
 /// Each register holds the rarest pattern, counted in leading zeros, among the hashes that fell to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,18 +29,37 @@ impl Default for DistinctCounter {
 impl DistinctCounter {
     pub const HELD_BYTES: usize = REGISTERS;
 
-    pub fn observe(&mut self, array: &dyn Array) {
-        let identities = match Layout::of(array) {
-            Layout::Text | Layout::Bytes => Strings::map(array, |bytes| xxh3_64(bytes) as i64).into(),
-            _ => planes(array).into_iter().reduce(combine).unwrap_or_default(),
-        };
+    /// The block must have a value.
+    pub fn count(&mut self, block: &PlainBlock) {
         let registers = &mut self.registers[..REGISTERS];
-        for &identity in without_nulls(identities, array).iter() {
+        let mut add = |identity: i64| {
             let hash = scramble(identity);
             let rarity = (hash | REGISTERS as u64 >> 1).leading_zeros() as u8 + 1;
             let register = &mut registers[hash as usize % REGISTERS];
             if rarity > *register {
                 *register = rarity;
+            }
+        };
+        let (array, zone) = (block.array, block.zone);
+        match block.planes.as_slice() {
+            [] => {
+                let strings = Strings::of(array);
+                let add_row = |row: usize| add(xxh3_64(strings.get(row)) as i64);
+                match array.nulls() {
+                    Some(nulls) => nulls.valid_indices().for_each(add_row),
+                    None => (0..array.len()).for_each(add_row),
+                }
+            }
+            // Ticking off the few values that there can be is cheaper than hashing each row.
+            [values] if keys_are_values(Layout::of(array)) && zone.max.abs_diff(zone.min) < NARROW_RANGE as u64 => {
+                let mut seen = [false; NARROW_RANGE];
+                values.iter().for_each(|value| seen[(value - zone.min) as usize % NARROW_RANGE] = true);
+                (zone.min..=zone.max).zip(seen).filter(|(_, seen)| *seen).for_each(|(value, _)| add(value));
+            }
+            [values] => values.iter().copied().for_each(add),
+            planes => {
+                let identity = |row: usize| planes.iter().fold(0, |so_far, plane| scramble(so_far) as i64 ^ plane[row]);
+                (0..array.len()).map(identity).for_each(add);
             }
         }
     }
@@ -68,10 +85,6 @@ impl DistinctCounter {
         }
         registers * registers / (2.0 * std::f64::consts::LN_2 * (used + registers * unused))
     }
-}
-
-fn combine<'a>(first: Cow<'a, [i64]>, second: Cow<'a, [i64]>) -> Cow<'a, [i64]> {
-    first.iter().zip(second.iter()).map(|(&first, &second)| scramble(first) as i64 ^ second).collect()
 }
 
 /// SplitMix64's output function.

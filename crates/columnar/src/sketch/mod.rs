@@ -17,6 +17,7 @@ pub(crate) use builder::SketchBuilder;
 use distinct::DistinctCounter;
 
 use crate::VisibleFile;
+use crate::encoding::PlainBlock;
 use crate::footer::Footer;
 use crate::scan::BlockReader;
 use crate::zone::{order_key, value_of_key};
@@ -86,9 +87,10 @@ impl Sketch {
         let mut reader = BlockReader::default();
         let column = |position| Ok(reader.read_alone(file, &footer, position, 0)?.decode(None));
         let columns = (0..footer.columns.len()).map(column).collect::<Result<_>>()?;
-        let zones: Vec<_> = file.summary.columns.iter().map(|column| column.zone).collect();
+        let block = Batch::new(columns, file.summary.rows as usize).flatten()?;
         let mut builder = SketchBuilder::new(&file.summary.columns());
-        builder.observe(&Batch::new(columns, file.summary.rows as usize), &zones);
+        (0..).zip(block.columns()).for_each(|(position, array)| builder.count(position, &PlainBlock::new(array)));
+        builder.sample(&block);
         Ok(builder.sketch())
     }
 
