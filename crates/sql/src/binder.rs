@@ -1,9 +1,9 @@
 //! The state of binding one statement, and the limits that keep a hostile one from exhausting the process.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use expr::{Coercion, ColumnId, Expr};
+use expr::{Coercion, Column, ColumnId, Expr};
 use model::catalog::{Catalog, CatalogChange, Table, View};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::Columns;
@@ -67,6 +67,8 @@ pub(crate) struct Binder<'a> {
     /// The views that are being expanded, outermost first.
     pub views: Vec<Arc<View>>,
     pub usage: Usage,
+    /// The expressions that are `numeric(p,s)` to PostgreSQL too, rather than of a scale that we have worked out.
+    pub declared_decimals: HashSet<Expr>,
     parameters: Parameters<'a>,
     inferred_types: Vec<Type>,
     locks: Vec<(ObjectId, LockMode)>,
@@ -89,6 +91,7 @@ impl<'a> Binder<'a> {
             deferred: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),
+            declared_decimals: HashSet::new(),
             parameters,
             inferred_types: Vec::new(),
             locks: Vec::new(),
@@ -185,6 +188,21 @@ impl<'a> Binder<'a> {
 
     pub fn notice(&mut self, state: SqlState, message: String) {
         self.notices.push(SqlError::new(state, message));
+    }
+
+    pub fn note_declared(&mut self, expr: &Expr) {
+        if matches!(expr.ty(), Type::Decimal { .. }) {
+            self.declared_decimals.insert(expr.clone());
+        }
+    }
+
+    /// A new column for the values of an expression.
+    pub fn column_for(&mut self, name: impl Into<String>, expr: &Expr) -> Column {
+        let column = self.columns.add(name, expr.ty());
+        if matches!(column.ty, Type::Decimal { .. }) && self.declared_decimals.contains(expr) {
+            self.note_declared(&column.into());
+        }
+        column
     }
 
     pub fn is_describing(&self) -> bool {

@@ -1,9 +1,290 @@
-//! Removes the dependence of subqueries on the rows around them.
+//! Removes dependent joins, so that no subquery is run once for each outer row.
+//!
+//! Joins are taken innermost first, and each by the first of three methods that applies:
+//!
+//! 1. What the right side does row by row is moved above the join, where the left side's columns are at hand.
+//! 2. [`lift`] moves the correlated predicates up into the join's condition.
+//! 3. [`domain`] feeds the right side the distinct outer values. It always works, but reads the left side twice.
+//!
+//! Then [`marks`] builds the third truth value of IN and ANY from joins that have only two.
+//!
+//! Invariant: afterwards no node uses a column that its inputs do not output, and every mark's test is TRUE.
 
-use model::Result;
-use plan::Columns;
-use plan::logical::Logical;
+mod domain;
+mod lift;
+mod marks;
+mod reuse;
 
-pub fn decorrelate(root: Logical, _columns: &mut Columns) -> Result<Logical> {
+use std::collections::{HashMap, HashSet};
+
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, SortKey};
+use model::{Result, Type};
+use plan::logical::{JoinKind, Logical};
+use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
+
+use lift::Lifted;
+
+pub fn decorrelate(mut root: Logical, columns: &mut Columns) -> Result<Logical> {
+    Decorrelator { columns, null_as: HashMap::new() }.rewrite(&mut root)?;
     Ok(root)
+}
+
+struct Decorrelator<'a> {
+    columns: &'a mut Columns,
+    /// The marks whose only reader cannot tell NULL from this value.
+    null_as: HashMap<ColumnId, bool>,
+}
+
+/// The columns of a join's left side that its right side uses.
+struct Outer(Vec<Column>);
+
+impl Outer {
+    fn between(left: &Logical, right: &Logical) -> Outer {
+        let mut free = right.free_columns();
+        if !free.is_empty() {
+            let outputs: HashSet<_> = left.outputs().into_iter().collect();
+            free.retain(|column| outputs.contains(column));
+        }
+        Outer(free)
+    }
+
+    fn is_used_by(&self, expr: &Expr) -> bool {
+        uses_any(expr, &self.0)
+    }
+
+    fn is_used_at(&self, node: &Logical) -> bool {
+        node.exprs().into_iter().any(|expr| self.is_used_by(expr))
+    }
+
+    fn is_used_in(&self, plan: &Logical) -> bool {
+        self.is_used_at(plan) || plan.inputs().into_iter().any(|input| self.is_used_in(input))
+    }
+}
+
+impl Decorrelator<'_> {
+    fn rewrite(&mut self, plan: &mut Logical) -> Result<()> {
+        filter_before_lateral(plan);
+        self.note_filtered_marks(plan);
+        plan.inputs_mut().into_iter().try_for_each(|input| self.rewrite(input))?;
+        if let Logical::Join { kind, left, right, condition } = plan {
+            *plan = self.join(left.take(), kind.clone(), right.take(), condition.clone())?;
+        }
+        Ok(())
+    }
+
+    /// Joins two plans, neither of which has a dependent join inside.
+    fn join(&mut self, left: Logical, mut kind: JoinKind, mut right: Logical, condition: Expr) -> Result<Logical> {
+        if kind == JoinKind::Single && right.has_at_most_one_row() {
+            kind = JoinKind::Left;
+        }
+        if kind == JoinKind::Left && condition == Expr::TRUE && has_exactly_one_row(&right) {
+            kind = JoinKind::Inner;
+        }
+        if matches!(&kind, JoinKind::Mark { test, .. } if *test == Expr::TRUE) && condition == Expr::TRUE {
+            right = for_existence(right);
+            if Outer::between(&left, &right).0.is_empty() {
+                right = Logical::Limit { input: Box::new(right), offset: 0, limit: Some(1) };
+            }
+        }
+        let outer = Outer::between(&left, &right);
+        if outer.0.is_empty() {
+            return self.independent_join(left, kind, right, condition);
+        }
+        if kind == JoinKind::Inner {
+            return Ok(self.lateral(left, right, &outer)?.filter(condition));
+        }
+        self.dependent_join(left, kind, right, condition, &outer)
+    }
+
+    /// A dependent cross join.
+    fn lateral(&mut self, left: Logical, right: Logical, outer: &Outer) -> Result<Logical> {
+        Ok(match right {
+            Logical::Values { columns, mut rows } if rows.len() == 1 => {
+                left.extend(columns.into_iter().zip(rows.remove(0)).collect())
+            }
+            right if !outer.is_used_in(&right) => left.join(JoinKind::Inner, right, Expr::TRUE),
+            Logical::Project { input, mut exprs } => {
+                exprs.retain(|(column, expr)| expr.as_column() != Some(*column));
+                self.lateral(left, *input, outer)?.extend(exprs)
+            }
+            Logical::Filter { input, predicate } => self.lateral(left, *input, outer)?.filter(predicate),
+            Logical::Series { input, series } => {
+                Logical::Series { input: Box::new(self.lateral(left, *input, outer)?), series }
+            }
+            Logical::Sort { input, .. } | Logical::Limit { input, offset: 0, limit: None } => {
+                self.lateral(left, *input, outer)?
+            }
+            Logical::Aggregate { input, keys, mut aggregates } if keys.is_empty() => {
+                let is_local =
+                    !aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()).any(|expr| outer.is_used_by(expr));
+                match is_local.then(|| self.lift_equalities(Logical::clone(&input), outer)).flatten() {
+                    Some((Lifted { plan, predicates, .. }, keys)) => {
+                        let counts = self.counts_of_empty_groups(&mut aggregates);
+                        left.join(JoinKind::Left, plan.aggregate(keys, aggregates), Expr::all(predicates))
+                            .extend(counts)
+                    }
+                    None => self.join_by_domain(
+                        left,
+                        JoinKind::Inner,
+                        input.aggregate(keys, aggregates),
+                        Expr::TRUE,
+                        outer,
+                    )?,
+                }
+            }
+            right => self.dependent_join(left, JoinKind::Inner, right, Expr::TRUE, outer)?,
+        })
+    }
+
+    fn dependent_join(
+        &mut self,
+        left: Logical,
+        mut kind: JoinKind,
+        right: Logical,
+        mut condition: Expr,
+        outer: &Outer,
+    ) -> Result<Logical> {
+        let Some(Lifted { plan: mut right, mut predicates, mut computed }) = self.lift(right.clone(), outer) else {
+            return self.join_by_domain(left, kind, right, condition, outer);
+        };
+        substitute(&mut condition, &computed);
+        predicates.extend(condition.into_conjuncts());
+        match &mut kind {
+            JoinKind::Mark { test, .. } => substitute(test, &std::mem::take(&mut computed)),
+            JoinKind::Semi | JoinKind::Anti => computed.clear(),
+            JoinKind::Left | JoinKind::Single if !computed.is_empty() => {
+                let matched = self.columns.add("matched", Type::Bool);
+                right = right.extend(vec![(matched, Expr::TRUE)]);
+                for (column, expr) in &mut computed {
+                    let branches = vec![(matched.into(), expr.clone())];
+                    *expr = Expr::Case { branches, otherwise: Box::new(Expr::null(column.ty)) };
+                }
+            }
+            _ => {}
+        }
+        Ok(self.independent_join(left, kind, right, Expr::all(predicates))?.extend(computed))
+    }
+
+    fn independent_join(&mut self, left: Logical, kind: JoinKind, right: Logical, condition: Expr) -> Result<Logical> {
+        match kind {
+            JoinKind::Mark { mark, test } if test != Expr::TRUE => {
+                self.quantified_mark(left, right, condition, mark, test)
+            }
+            kind => Ok(left.join(kind, right, condition)),
+        }
+    }
+
+    /// An outer join gives NULL for a group without rows, where a count must be 0. This gives each count a new
+    /// column, and returns how to compute the old one above the join.
+    fn counts_of_empty_groups(&mut self, aggregates: &mut [(Column, Aggregate)]) -> Vec<(Column, Expr)> {
+        let counts = aggregates.iter_mut().filter(|(_, aggregate)| aggregate.function == AggregateFunction::Count);
+        counts
+            .map(|(column, _)| {
+                let count = std::mem::replace(column, self.columns.add_like(*column));
+                (count, Expr::Coalesce(vec![(*column).into(), Expr::bigint(0)]))
+            })
+            .collect()
+    }
+
+    /// LIMIT and OFFSET, counted separately for each value of `groups`.
+    fn limit_each(
+        &mut self,
+        input: Logical,
+        groups: &[Column],
+        order_by: Vec<SortKey>,
+        offset: u64,
+        limit: Option<u64>,
+    ) -> Logical {
+        let number = self.columns.add("row_number", Type::Int8);
+        let calls = vec![(number, WindowCall { function: WindowFunction::RowNumber, frame: Frame::default() })];
+        let window = Window { partition_by: groups.iter().map(|group| (*group).into()).collect(), order_by, calls };
+        let bound = |op, rows: u64| compare(op, number.into(), Expr::bigint(rows.try_into().unwrap_or(i64::MAX)));
+        let after = (offset > 0).then(|| bound(expr::CompareOp::Gt, offset));
+        let within = limit.map(|limit| bound(expr::CompareOp::LtEq, offset.saturating_add(limit)));
+        Logical::Window { input: Box::new(input), window }.filter(Expr::all(after.into_iter().chain(within).collect()))
+    }
+}
+
+/// Moves WHERE's conditions on the left side of a LATERAL item beneath it, so that its domain is no larger than needed.
+fn filter_before_lateral(plan: &mut Logical) {
+    let Logical::Filter { input, predicate } = plan else { return };
+    let Logical::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } = &mut **input else { return };
+    if Outer::between(left, right).0.is_empty() {
+        return;
+    }
+    let from_right = right.outputs();
+    let is_early = |conjunct: &Expr| !conjunct.is_volatile() && !uses_any(conjunct, &from_right);
+    let (early, late) = std::mem::replace(predicate, Expr::TRUE).into_conjuncts().into_iter().partition(is_early);
+    **left = left.take().filter(Expr::all(early));
+    *plan = input.take().filter(Expr::all(late));
+}
+
+fn has_exactly_one_row(plan: &Logical) -> bool {
+    match plan {
+        Logical::Values { rows, .. } => rows.len() == 1,
+        Logical::Aggregate { keys, .. } => keys.is_empty(),
+        Logical::Project { input, .. } | Logical::Sort { input, .. } | Logical::Window { input, .. } => {
+            has_exactly_one_row(input)
+        }
+        _ => false,
+    }
+}
+
+/// A plan that has a row just when this one does.
+fn for_existence(plan: Logical) -> Logical {
+    match plan {
+        Logical::Aggregate { keys, .. } if keys.is_empty() => Logical::unit(),
+        Logical::Limit { input, offset: 0, limit: None | Some(1..) }
+        | Logical::Aggregate { input, .. }
+        | Logical::Project { input, .. }
+        | Logical::Window { input, .. }
+        | Logical::Sort { input, .. } => for_existence(*input),
+        other => other,
+    }
+}
+
+/// Removes the sort that a limit would take its rows from, and returns its keys, whose columns the plan now outputs.
+fn take_order(plan: &mut Logical) -> Vec<SortKey> {
+    match plan {
+        Logical::Sort { input, keys } => {
+            let keys = std::mem::take(keys);
+            *plan = input.take();
+            keys
+        }
+        Logical::Project { input, exprs } => {
+            let keys = take_order(input);
+            pass_on(exprs, used_among(keys.iter().map(|key| &key.expr), &input.outputs()));
+            keys
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// Makes a projection output these columns of its input too.
+fn pass_on(exprs: &mut Vec<(Column, Expr)>, columns: impl IntoIterator<Item = Column>) {
+    for column in columns {
+        if exprs.iter().all(|(output, _)| *output != column) {
+            exprs.push((column, column.into()));
+        }
+    }
+}
+
+fn used_among<'a>(exprs: impl IntoIterator<Item = &'a Expr>, columns: &[Column]) -> Vec<Column> {
+    let used: HashSet<ColumnId> = exprs.into_iter().flat_map(Expr::columns).collect();
+    columns.iter().copied().filter(|column| used.contains(&column.id)).collect()
+}
+
+fn uses_any(expr: &Expr, columns: &[Column]) -> bool {
+    !used_among([expr], columns).is_empty()
+}
+
+fn substitute(expr: &mut Expr, values: &[(Column, Expr)]) {
+    expr.replace(&mut |part| {
+        values.iter().find(|(column, _)| part.as_column() == Some(*column)).map(|(_, value)| value.clone())
+    });
+}
+
+/// The two sides already have one type.
+fn compare(op: expr::CompareOp, left: Expr, right: Expr) -> Expr {
+    Expr::Compare(op, Box::new(left), Box::new(right))
 }

@@ -9,6 +9,7 @@ use sqlparser::ast;
 use crate::binder::Binder;
 use crate::query::Rows;
 use crate::relation::SEGMENT_ID;
+use crate::scope::Field;
 use crate::syntax::{
     CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, syntax_error,
 };
@@ -82,17 +83,22 @@ impl Binder<'_> {
         distribution: Option<&DistributedBy>,
     ) -> Result<Statement> {
         let (plan, fields) = self.materialize(rows)?;
-        let columns: Vec<_> = fields
-            .iter()
-            .map(|field| TableElement::Column(plain_column(field.name.clone(), field.column.ty)))
-            .collect();
+        let column = |field: &Field| {
+            // PostgreSQL limits the digits only of a number that is copied from a column, or cast.
+            let ty = match field.column.ty {
+                Type::Decimal { .. } if !self.declared_decimals.contains(&field.column.into()) => Type::Numeric,
+                ty => ty,
+            };
+            TableElement::Column(plain_column(field.name.clone(), ty))
+        };
+        let columns: Vec<_> = fields.iter().map(column).collect();
         let table = self.table_from_elements(name, &columns)?;
         let table = self.create(table, distribution, Distribution::Random)?;
-        let (plan, _) = self.store_with_defaults(
-            plan,
-            &table,
-            fields.iter().map(|field| field.column.into()).enumerate().collect(),
-        )?;
+        let value = |(field, column): (&Field, &TableColumn)| {
+            expr::coerce(field.column.into(), column.ty, expr::Coercion::Assignment)
+        };
+        let values = fields.iter().zip(&table.columns).map(value).collect::<Result<Vec<_>>>()?;
+        let (plan, _) = self.store_with_defaults(plan, &table, values.into_iter().enumerate().collect())?;
         let count = self.count_rows(plan);
         self.finish_write(WriteVerb::CreateTableAs, table, count, false)
     }

@@ -68,15 +68,16 @@ impl Binder<'_> {
 
     pub(super) fn read_cte(&mut self, name: &str) -> Result<Option<(Logical, Source)>> {
         let Some(cte) = self.ctes.iter().rfind(|cte| cte.name == name) else { return Ok(None) };
-        let defined = cte.fields.as_ref().ok_or_else(|| invalid_recursion(name, "within its non-recursive term"))?;
+        let id = cte.id;
+        let defined = cte.fields.clone().ok_or_else(|| invalid_recursion(name, "within its non-recursive term"))?;
         let (mut columns, mut fields) = (Vec::new(), Vec::new());
         for field in defined {
-            let column = self.columns.add(format!("{name}.{}", field.name), field.column.ty);
+            let column = self.column_for(format!("{name}.{}", field.name), &field.column.into());
             columns.push((column, field.column.id));
             fields.push(Field { name: field.name.clone(), column });
         }
         Ok(Some((
-            Logical::CteScan { cte: cte.id, columns },
+            Logical::CteScan { cte: id, columns },
             Source { name: vec![name.to_owned()], ..Source::anonymous(fields) },
         )))
     }

@@ -14,7 +14,7 @@ mod set_operation;
 use std::collections::HashSet;
 
 pub(crate) use cte::Cte;
-use expr::{Coercion, Column, Expr};
+use expr::{Column, Expr};
 pub(crate) use from::check_table_clauses;
 use model::{Result, SqlError, Type};
 use ordering::Ordering;
@@ -22,7 +22,7 @@ use plan::logical::{Logical, Query};
 use sqlparser::ast;
 
 use crate::binder::Binder;
-use crate::scalar::resolve_unknown;
+use crate::scalar::{Deferred, resolve_unknown, unify_in_place};
 use crate::scope::{Clause, Field, Level, Source, refuse};
 use crate::syntax::syntax_error;
 
@@ -94,18 +94,12 @@ impl Binder<'_> {
     }
 
     fn values(&mut self, values: &ast::Values) -> Result<Rows> {
-        let rows = self.value_rows(values, |binder, _, value| binder.scalar(value))?;
-        let common_type = |position: usize| {
-            let mut types: Vec<_> = rows.iter().map(|row| row[position].ty()).collect();
-            types.dedup();
-            Ok(resolve_unknown(Expr::null(expr::common_type("VALUES", &types)?))?.ty())
-        };
-        let types = (0..rows[0].len()).map(common_type).collect::<Result<Vec<_>>>()?;
-        let coerce = |row: Vec<Expr>| {
-            row.into_iter().zip(&types).map(|(value, ty)| expr::coerce(value, *ty, Coercion::Implicit)).collect()
-        };
-        let rows = rows.into_iter().map(coerce).collect::<Result<_>>()?;
-        let fields: Vec<_> = types.iter().zip(1..).map(|(ty, n)| self.field(format!("column{n}"), *ty)).collect();
+        let mut rows = self.value_rows(values, |binder, _, value| binder.scalar(value))?;
+        let mut fields = Vec::new();
+        for position in 0..rows[0].len() {
+            let ty = unify_in_place("VALUES", rows.iter_mut().map(|row| &mut row[position]).collect())?;
+            fields.push(self.field(format!("column{}", position + 1), ty));
+        }
         Ok(Rows::new(self.plan_values(columns_of(&fields), rows)?, fields))
     }
 
@@ -142,12 +136,15 @@ impl Binder<'_> {
         exprs: impl IntoIterator<Item = (&'n str, Expr)>,
     ) -> Result<(Logical, Vec<Column>)> {
         let exprs: Vec<_> = exprs.into_iter().collect();
+        // A mark is renamed, so that the planner can take a filter right above its join for its only use.
+        let is_mark = |column: &Column| self.deferred.get(&column.id).is_some_and(Deferred::is_mark);
+        let marks: Vec<_> = exprs.iter().filter_map(|(_, expr)| expr.as_column()).filter(is_mark).collect();
         let plan = self.attach(plan, exprs.iter().map(|(_, expr)| expr))?;
         let inputs = plan.outputs();
-        let mut unclaimed: HashSet<_> = inputs.iter().copied().collect();
+        let mut unclaimed: HashSet<_> = inputs.iter().copied().filter(|input| !marks.contains(input)).collect();
         let mut name = |(name, expr): (&str, Expr)| {
             let column = expr.as_column().filter(|column| unclaimed.remove(column));
-            (column.unwrap_or_else(|| self.columns.add(name, expr.ty())), expr)
+            (column.unwrap_or_else(|| self.column_for(name, &expr)), expr)
         };
         let exprs: Vec<_> = exprs.into_iter().map(&mut name).collect();
         let columns: Vec<_> = exprs.iter().map(|(column, _)| *column).collect();

@@ -224,7 +224,9 @@ impl Binder<'_> {
         let Targets { mut exprs, names, order_by, distinct } = targets;
         let typed: Vec<_> = (0..exprs.len()).filter(|target| exprs[*target].ty() != Type::Unknown).collect();
         let name = |target: usize| names.get(target).map_or("?column?", String::as_str);
-        let computed = typed.iter().map(|target| (name(*target), std::mem::replace(&mut exprs[*target], Expr::TRUE)));
+        let computed = typed
+            .iter()
+            .map(|target| (name(*target), expr::fixed_scale(std::mem::replace(&mut exprs[*target], Expr::TRUE))));
         let (mut plan, columns) = self.project(plan, computed)?;
         typed.into_iter().zip(&columns).for_each(|(target, column)| exprs[target] = Expr::Column(*column));
 

@@ -11,7 +11,7 @@ use sqlparser::ast::{self, SetOperator, SetQuantifier};
 
 use super::{Rows, columns_of};
 use crate::binder::Binder;
-use crate::scalar::resolve_unknown;
+use crate::scalar::unify_in_place;
 use crate::scope::Field;
 use crate::syntax::syntax_error;
 
@@ -61,15 +61,14 @@ impl Binder<'_> {
         Ok(Rows::new(if distinct { plan.aggregate(columns_of(&fields), Vec::new()) } else { plan }, fields))
     }
 
-    fn concatenate(&mut self, arms: Vec<Rows>, operation: &str) -> Result<(Logical, Vec<Field>)> {
+    fn concatenate(&mut self, mut arms: Vec<Rows>, operation: &str) -> Result<(Logical, Vec<Field>)> {
         if !arms.iter().map(|arm| arm.outputs.len()).all_equal() {
             return Err(syntax_error(format!("each {operation} query must have the same number of columns")));
         }
         let mut fields = Vec::new();
-        for (position, (name, _)) in arms[0].outputs.iter().enumerate() {
-            let types: Vec<_> = arms.iter().map(|arm| arm.outputs[position].1.ty()).dedup().collect();
-            let ty = resolve_unknown(Expr::null(expr::common_type(operation, &types)?))?.ty();
-            fields.push(self.field(name.clone(), ty));
+        for position in 0..arms[0].outputs.len() {
+            let ty = unify_in_place(operation, arms.iter_mut().map(|arm| &mut arm.outputs[position].1).collect())?;
+            fields.push(self.field(arms[0].outputs[position].0.clone(), ty));
         }
         let inputs = arms.into_iter().map(|arm| self.conform(arm, &fields)).try_collect()?;
         Ok((Logical::UnionAll { columns: columns_of(&fields), inputs }, fields))

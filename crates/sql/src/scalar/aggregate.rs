@@ -185,8 +185,9 @@ impl Binder<'_> {
         let keys = if call.within_group.is_empty() { call.order_by } else { call.within_group };
         let (args, mut order_by) =
             self.in_clause(clause, |binder| Ok((binder.scalars(call.args.iter().copied())?, binder.sort_keys(keys)?)))?;
+        let args: Vec<_> = args.into_iter().map(expr::fixed_scale).collect();
         let filter = call.filter.map(|filter| self.condition(Clause::Filter, filter)).transpose()?;
-        if call.distinct && order_by.iter().any(|key| !args.contains(&key.expr)) {
+        if call.distinct && order_by.iter().any(|key| !args.contains(&expr::fixed_scale(key.expr.clone()))) {
             let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }

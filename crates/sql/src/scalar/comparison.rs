@@ -149,23 +149,20 @@ impl Binder<'_> {
         }
     }
 
-    /// Each item is compared as `=` would compare it. The constants that need the same cast of `value` share a list.
+    /// The constants make a list, and each other item an equality, which the planner can join on.
     fn in_list(&mut self, value: Expr, items: Vec<Expr>) -> Result<Expr> {
         let value = self.evaluated_once(value);
-        let (mut lists, mut others): (Vec<(Box<Expr>, Vec<Expr>)>, _) = (Vec::new(), Vec::new());
-        let is_single = items.len() == 1;
-        for item in items {
-            match expr::compare(CompareOp::Eq, self.copy_of(&value)?, item)? {
-                Expr::Compare(CompareOp::Eq, value, item) if !is_single && item.columns().is_empty() => {
-                    match lists.iter_mut().find(|(sought, _)| *sought == value) {
-                        Some((_, list)) => list.push(*item),
-                        None => lists.push((value, vec![*item])),
-                    }
-                }
-                other => others.push(other),
-            }
+        let (constants, mut others): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| item.columns().is_empty());
+        let mut tests = Vec::new();
+        if constants.len() > 1 {
+            tests.push(expr::in_list(self.copy_of(&value)?, constants)?);
+        } else {
+            others.extend(constants);
         }
-        Ok(any(lists.into_iter().map(|(sought, list)| Expr::InList(sought, list)).chain(others).collect()))
+        for item in others {
+            tests.push(expr::compare(CompareOp::Eq, self.copy_of(&value)?, item)?);
+        }
+        Ok(any(tests))
     }
 
     /// `value op ANY (...)`, or ALL. There are no array values, but an array that is written out is a list.

@@ -159,22 +159,19 @@ impl Binder<'_> {
             }
             _ => {}
         }
-        let is_constant = args.iter().all(|arg| arg.columns().is_empty());
-        let constants = is_constant.then(|| args.clone());
-        match (expr::call(name, args), constants) {
-            (Err(error), Some(args))
-                if matches!(error.state, SqlState::UNDEFINED_FUNCTION | SqlState::FEATURE_NOT_SUPPORTED) =>
-            {
-                self.session_function(name, args)?.ok_or(error)
-            }
-            (called, _) => called,
+        if !expr::has_function(name)
+            && args.iter().all(|arg| arg.columns().is_empty())
+            && let Some(value) = self.session_function(name, &args)?
+        {
+            return Ok(value);
         }
+        expr::call(name, args)
     }
 
-    fn session_function(&mut self, name: &str, args: Vec<Expr>) -> Result<Option<Expr>> {
+    fn session_function(&mut self, name: &str, args: &[Expr]) -> Result<Option<Expr>> {
         let mut values = Vec::new();
         for arg in args {
-            values.push((self.constant(&arg)?.unwrap_or(Value::Null), arg.ty()));
+            values.push((self.constant(arg)?.unwrap_or(Value::Null), arg.ty()));
         }
         let result = self.environment.session_function(name, &values).transpose()?;
         Ok(result.map(|(value, ty)| Expr::Literal(value, ty)))

@@ -57,6 +57,7 @@ impl Binder<'_> {
         }
         let target = type_name::resolve(data_type)?;
         let cast = expr::coerce(input, target.ty, Coercion::Explicit)?;
+        self.note_declared(&cast);
         match target.second_digits {
             None => Ok(cast),
             Some(digits) => round_time(cast, digits),

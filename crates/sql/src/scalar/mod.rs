@@ -10,7 +10,7 @@ mod subquery;
 mod window;
 
 pub(crate) use comparison::row_fields;
-use expr::{Coercion, CompareOp, Expr};
+use expr::{Coercion, CompareOp, Expr, unify};
 pub(crate) use function::{function_name, plain_call, positional};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type};
@@ -74,11 +74,11 @@ pub(crate) fn argument_of(construct: &str, expr: Expr, to: Type, coercion: Coerc
     })
 }
 
-/// Coerces expressions to their common type.
-fn unify(construct: &str, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
-    let types: Vec<_> = exprs.iter().map(Expr::ty).collect();
-    let ty = resolve_unknown(Expr::null(expr::common_type(construct, &types)?))?.ty();
-    exprs.into_iter().map(|expr| expr::coerce(expr, ty, Coercion::Implicit)).collect()
+/// Coerces one or more expressions to their common type, and returns it.
+pub(crate) fn unify_in_place(construct: &str, mut exprs: Vec<&mut Expr>) -> Result<Type> {
+    let unified = unify(construct, exprs.iter_mut().map(|expr| std::mem::replace(*expr, Expr::TRUE)).collect())?;
+    exprs.iter_mut().zip(unified).for_each(|(expr, unified)| **expr = unified);
+    Ok(exprs[0].ty())
 }
 
 impl Binder<'_> {

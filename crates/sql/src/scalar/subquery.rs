@@ -31,6 +31,10 @@ pub(crate) enum Deferred {
 }
 
 impl Deferred {
+    pub fn is_mark(&self) -> bool {
+        matches!(self, Deferred::Subquery { kind: JoinKind::Mark { .. }, .. })
+    }
+
     /// What must be computed first.
     fn exprs(&self) -> Vec<&Expr> {
         match self {

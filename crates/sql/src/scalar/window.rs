@@ -220,8 +220,7 @@ impl Binder<'_> {
         if let ([key], false) = (order_by, values.is_empty()) {
             key.expr = widened(key.expr.clone())?;
             values.push(&mut key.expr);
-            let unified = unify("RANGE", values.iter().map(|value| Expr::clone(value)).collect())?;
-            values.into_iter().zip(unified).for_each(|(value, unified)| *value = unified);
+            super::unify_in_place("RANGE", values)?;
         }
         Ok(Frame { units, start, end, exclusion: FrameExclusion::NoOthers })
     }

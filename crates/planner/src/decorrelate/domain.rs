@@ -1,0 +1,270 @@
+//! The general method, from Neumann and Kemper's "Unnesting Arbitrary Queries" (2015).
+//!
+//! The *domain* is the distinct values of the outer columns that a subquery uses. The subquery is evaluated for all
+//! of them at once, and joined back to the outer rows on those values. To that end the domain is pushed down the
+//! subquery until what lies beneath is not correlated, and there cross-joined. Each node on the way back up keeps the
+//! domain's values apart: they become more grouping keys, more partitioning keys, more join keys.
+//!
+//! Invariant: [`Decorrelator::push`] returns a plan that outputs, for each value of the domain, that value beside
+//! the rows that the original would output given it.
+
+use std::collections::HashMap;
+
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr};
+use model::{Result, SqlError, Type, Value};
+use plan::logical::{CteId, JoinKind, Logical};
+
+use super::marks::is_never_null;
+use super::reuse::{Kept, can_be_copied};
+use super::{Decorrelator, Outer, compare, pass_on, substitute, take_order};
+
+struct Domain<'a> {
+    outer: &'a Outer,
+    /// Outputs the outer columns, under their own ids. It is only ever copied.
+    values: Logical,
+    nullable: Vec<bool>,
+    /// The correlated recursions that enclose the node, with the columns in which their rounds carry the domain.
+    recursions: HashMap<CteId, Vec<Column>>,
+}
+
+/// A plan, and the columns in which it outputs the domain's values.
+type Pushed = (Logical, Vec<Column>);
+
+impl Domain<'_> {
+    fn reaches(&self, plan: &Logical) -> bool {
+        let is_round = matches!(plan, Logical::CteScan { cte, .. } if self.recursions.contains_key(cte));
+        is_round || self.outer.is_used_at(plan) || plan.inputs().into_iter().any(|input| self.reaches(input))
+    }
+
+    /// Makes a node's own expressions read the domain's values from these columns.
+    fn bind(&self, node: &mut Logical, carried: &[Column]) {
+        let values: Vec<_> =
+            self.outer.0.iter().zip(carried).map(|(outer, carried)| (*outer, (*carried).into())).collect();
+        node.exprs_mut().into_iter().for_each(|expr| substitute(expr, &values));
+    }
+
+    /// NULL is a value of the domain like any other.
+    fn same_value(&self, a: &[Column], b: &[Column]) -> Vec<Expr> {
+        let op = |nullable: &bool| if *nullable { CompareOp::NotDistinct } else { CompareOp::Eq };
+        a.iter()
+            .zip(b)
+            .zip(&self.nullable)
+            .map(|((a, b), nullable)| compare(op(nullable), (*a).into(), (*b).into()))
+            .collect()
+    }
+}
+
+/// The lowest part of a plan that has all its values of these columns, and no others unless the plan is empty.
+fn source_of<'p>(plan: &'p Logical, columns: &[Column]) -> &'p Logical {
+    let candidates = match plan {
+        Logical::Join { kind: JoinKind::Inner, condition, .. } if *condition == Expr::TRUE => plan.inputs(),
+        Logical::Join { kind: JoinKind::Left | JoinKind::Single | JoinKind::Mark { .. }, left: input, .. }
+        | Logical::Project { input, .. }
+        | Logical::Window { input, .. }
+        | Logical::Sort { input, .. } => vec![&**input],
+        _ => Vec::new(),
+    };
+    let has_all = |input: &&Logical| {
+        let outputs = input.outputs();
+        columns.iter().all(|column| outputs.contains(column))
+    };
+    candidates.into_iter().find(has_all).map_or(plan, |input| source_of(input, columns))
+}
+
+impl Decorrelator<'_> {
+    pub(super) fn join_by_domain(
+        &mut self,
+        mut left: Logical,
+        kind: JoinKind,
+        right: Logical,
+        condition: Expr,
+        outer: &Outer,
+    ) -> Result<Logical> {
+        let nullable = outer.0.iter().map(|column| !is_never_null(&(*column).into(), &left)).collect();
+        let kept =
+            if can_be_copied(source_of(&left, &outer.0)) { Kept::NOTHING } else { self.make_copyable(&mut left)? };
+        let values = source_of(&left, &outer.0).clone().aggregate(outer.0.clone(), Vec::new());
+        let mut domain = Domain { outer, values, nullable, recursions: HashMap::new() };
+        let (right, carried) = self.push(right, &mut domain)?;
+        let condition = Expr::all([domain.same_value(&outer.0, &carried), condition.into_conjuncts()].concat());
+        Ok(kept.around(self.independent_join(left, kind, right, condition)?))
+    }
+
+    fn values_of(&mut self, domain: &Domain) -> Result<Pushed> {
+        let (values, renamed) = self.copy(&domain.values)?;
+        Ok((values, domain.outer.0.iter().map(|column| renamed[&column.id]).collect()))
+    }
+
+    fn columns_like(&mut self, columns: &[Column]) -> Vec<Column> {
+        columns.iter().map(|column| self.columns.add_like(*column)).collect()
+    }
+
+    fn push_into(&mut self, input: &mut Logical, domain: &mut Domain) -> Result<Vec<Column>> {
+        let carried;
+        (*input, carried) = self.push(input.take(), domain)?;
+        Ok(carried)
+    }
+
+    fn push(&mut self, mut plan: Logical, domain: &mut Domain) -> Result<Pushed> {
+        if !domain.reaches(&plan) {
+            let (values, carried) = self.values_of(domain)?;
+            return Ok((
+                if plan == Logical::unit() { values } else { values.join(JoinKind::Inner, plan, Expr::TRUE) },
+                carried,
+            ));
+        }
+        let carried = match &mut plan {
+            Logical::Sort { input, .. } => return self.push(input.take(), domain),
+            Logical::Values { columns, rows } => {
+                let union = self.values_as_union(std::mem::take(columns), std::mem::take(rows));
+                return self.push(union, domain);
+            }
+            Logical::With { cte, definition, body } if domain.reaches(definition) => {
+                self.inline(*cte, definition, body)?;
+                return self.push(body.take(), domain);
+            }
+            Logical::Limit { input, offset, limit } => {
+                let order = take_order(input);
+                let (input, carried) = self.push(input.take(), domain)?;
+                let mut limited = self.limit_each(input, &carried, order, *offset, *limit);
+                limited.inputs_mut().into_iter().for_each(|window| domain.bind(window, &carried));
+                return Ok((limited, carried));
+            }
+            Logical::Join { .. } => return self.push_through_join(plan, domain),
+            Logical::Aggregate { .. } => return self.push_through_aggregate(plan, domain),
+            Logical::GroupingSets { .. } => return self.push_through_grouping_sets(plan, domain),
+            Logical::Filter { input, .. } | Logical::Series { input, .. } | Logical::With { body: input, .. } => {
+                self.push_into(input, domain)?
+            }
+            Logical::Project { input, exprs } => {
+                let carried = self.push_into(input, domain)?;
+                pass_on(exprs, carried.iter().copied());
+                carried
+            }
+            Logical::Window { input, window } => {
+                let carried = self.push_into(input, domain)?;
+                window.partition_by.extend(carried.iter().copied().map(Expr::Column));
+                carried
+            }
+            Logical::UnionAll { columns, inputs } => {
+                for (input, outputs) in inputs {
+                    outputs.extend(self.push_into(input, domain)?);
+                }
+                let carried = self.columns_like(&domain.outer.0);
+                columns.extend(&carried);
+                carried
+            }
+            Logical::Recursive { cte, columns, seed, step, .. } => {
+                let carried = self.columns_like(&domain.outer.0);
+                columns.extend(&carried);
+                domain.recursions.insert(*cte, carried.clone());
+                for (input, outputs) in [seed, step] {
+                    outputs.extend(self.push_into(input, domain)?);
+                }
+                carried
+            }
+            Logical::CteScan { cte, columns } => {
+                let carried = self.columns_like(&domain.outer.0);
+                columns.extend(carried.iter().zip(&domain.recursions[cte]).map(|(new, old)| (*new, old.id)));
+                carried
+            }
+            Logical::Scan(_) | Logical::CopyIn(_) | Logical::Delete { .. } | Logical::Insert { .. } => {
+                return Err(SqlError::internal("a scan or a write depends on an outer query"));
+            }
+        };
+        domain.bind(&mut plan, &carried);
+        Ok((plan, carried))
+    }
+
+    fn push_through_join(&mut self, mut plan: Logical, domain: &mut Domain) -> Result<Pushed> {
+        let Logical::Join { kind, left, right, condition } = &mut plan else {
+            unreachable!("the caller matched a join")
+        };
+        let is_full = *kind == JoinKind::Full;
+        let mut merged = Vec::new();
+        let carried = if !is_full && !domain.reaches(right) {
+            self.push_into(left, domain)?
+        } else if *kind == JoinKind::Inner && !domain.reaches(left) {
+            self.push_into(right, domain)?
+        } else {
+            let (in_left, in_right) = (self.push_into(left, domain)?, self.push_into(right, domain)?);
+            *condition =
+                Expr::all([domain.same_value(&in_left, &in_right), condition.clone().into_conjuncts()].concat());
+            if is_full {
+                let either = in_left.iter().zip(&in_right).map(|(a, b)| Expr::Coalesce(vec![(*a).into(), (*b).into()]));
+                merged = self.columns_like(&in_left).into_iter().zip(either).collect();
+            }
+            in_left
+        };
+        domain.bind(&mut plan, &carried);
+        let carried = if is_full { merged.iter().map(|(column, _)| *column).collect() } else { carried };
+        Ok((plan.extend(merged), carried))
+    }
+
+    fn push_through_aggregate(&mut self, mut plan: Logical, domain: &mut Domain) -> Result<Pushed> {
+        let Logical::Aggregate { input, keys, aggregates } = &mut plan else {
+            unreachable!("the caller matched an aggregate")
+        };
+        let counts = keys.is_empty().then(|| self.counts_of_empty_groups(aggregates));
+        let grouped = self.push_into(input, domain)?;
+        keys.extend(&grouped);
+        domain.bind(&mut plan, &grouped);
+        // Without keys there is a row for every value of the domain, even one that selects nothing.
+        let Some(counts) = counts else { return Ok((plan, grouped)) };
+        let (values, carried) = self.values_of(domain)?;
+        let condition = Expr::all(domain.same_value(&carried, &grouped));
+        Ok((values.join(JoinKind::Left, plan, condition).extend(counts), carried))
+    }
+
+    /// The empty set must have a row even for a value that selects nothing. So each such value is given a stand-in
+    /// row, which the aggregates skip, and the groups that it makes in other sets are dropped.
+    fn push_through_grouping_sets(&mut self, mut plan: Logical, domain: &mut Domain) -> Result<Pushed> {
+        let Logical::GroupingSets { input, keys, sets, set_number, aggregates } = &mut plan else {
+            unreachable!("the caller matched grouping sets")
+        };
+        let (is_real, real_rows) = (self.columns.add("matched", Type::Bool), self.columns.add("count", Type::Int8));
+        let (rows, in_rows) = self.push(input.take(), domain)?;
+        let (values, grouped) = self.values_of(domain)?;
+        **input = values.join(
+            JoinKind::Left,
+            rows.extend(vec![(is_real, Expr::TRUE)]),
+            Expr::all(domain.same_value(&grouped, &in_rows)),
+        );
+        for (_, aggregate) in aggregates.iter_mut() {
+            aggregate.filter = Some(Expr::all([is_real.into()].into_iter().chain(aggregate.filter.take()).collect()));
+        }
+        aggregates.push((real_rows, Aggregate::new(AggregateFunction::Count, vec![is_real.into()], Type::Int8)));
+
+        let is_set = |number: usize| {
+            compare(CompareOp::Eq, (*set_number).into(), Expr::Literal(Value::Int(number as i128), Type::Int4))
+        };
+        let mut reasons_to_keep: Vec<_> =
+            (0..sets.len()).filter(|number| sets[*number].is_empty()).map(is_set).collect();
+        reasons_to_keep.push(compare(CompareOp::Gt, real_rows.into(), Expr::bigint(0)));
+        let carried = self.columns_like(&grouped);
+        sets.iter_mut().for_each(|set| set.extend(keys.len()..keys.len() + carried.len()));
+        keys.extend(carried.iter().copied().zip(grouped.iter().copied()));
+        domain.bind(&mut plan, &grouped);
+        Ok((plan.filter(Expr::Or(reasons_to_keep)), carried))
+    }
+
+    fn values_as_union(&mut self, columns: Vec<Column>, rows: Vec<Vec<Expr>>) -> Logical {
+        let input = |row: Vec<Expr>| {
+            let outputs = self.columns_like(&columns);
+            (Logical::unit().project(outputs.iter().copied().zip(row).collect()), outputs)
+        };
+        Logical::UnionAll { inputs: rows.into_iter().map(input).collect(), columns }
+    }
+
+    /// Replaces each scan of a CTE with a copy of its definition.
+    fn inline(&mut self, id: CteId, definition: &Logical, body: &mut Logical) -> Result<()> {
+        match body {
+            Logical::CteScan { cte, columns } if *cte == id => {
+                let (copy, renamed) = self.copy(definition)?;
+                *body = copy.project(columns.iter().map(|(new, old)| (*new, renamed[old].into())).collect());
+                Ok(())
+            }
+            _ => body.inputs_mut().into_iter().try_for_each(|input| self.inline(id, definition, input)),
+        }
+    }
+}

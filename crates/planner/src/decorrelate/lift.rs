@@ -1,0 +1,130 @@
+//! Lifts a subquery's correlated predicates out of it, to become the condition of an ordinary join.
+//!
+//! A predicate rises freely through projections and inner joins. Through a grouping, window or limit only
+//! `inner = outer` can rise: the node is then computed for every value of `inner` at once, by making that one more key.
+
+use expr::{Column, CompareOp, Expr};
+use plan::logical::{JoinKind, Logical};
+
+use super::{Decorrelator, Outer, pass_on, substitute, take_order, used_among, uses_any};
+
+/// Substituting projections into one another can double an expression at each step.
+const MAX_LIFTED_NODES: usize = 1000;
+
+/// A subquery as `plan`, which uses no outer column, filtered by `predicates` and extended by `computed`, which may.
+pub(super) struct Lifted {
+    pub plan: Logical,
+    pub predicates: Vec<Expr>,
+    pub computed: Vec<(Column, Expr)>,
+}
+
+impl Lifted {
+    /// Puts what is now computed later into an expression, and says whether the result must be lifted too.
+    fn absorb(&self, expr: &mut Expr, outer: &Outer) -> Option<bool> {
+        substitute(expr, &self.computed);
+        let (is_correlated, mut nodes) = (outer.is_used_by(expr), 0);
+        expr.visit(&mut |_| nodes += 1);
+        (!is_correlated || !expr.is_volatile() && nodes <= MAX_LIFTED_NODES).then_some(is_correlated)
+    }
+
+    /// Lifts a condition's correlated conjuncts, and returns the rest.
+    fn split(&mut self, condition: Expr, outer: &Outer) -> Option<Expr> {
+        let mut local = Vec::new();
+        for mut conjunct in condition.into_conjuncts() {
+            if self.absorb(&mut conjunct, outer)? { self.predicates.push(conjunct) } else { local.push(conjunct) }
+        }
+        Some(Expr::all(local))
+    }
+
+    fn map(self, above: impl FnOnce(Logical) -> Logical) -> Lifted {
+        Lifted { plan: above(self.plan), ..self }
+    }
+}
+
+impl Decorrelator<'_> {
+    pub(super) fn lift(&mut self, mut plan: Logical, outer: &Outer) -> Option<Lifted> {
+        if !outer.is_used_in(&plan) {
+            return Some(Lifted { plan, predicates: Vec::new(), computed: Vec::new() });
+        }
+        let is_local = !outer.is_used_at(&plan);
+        match plan {
+            Logical::Sort { input, .. } => self.lift(*input, outer),
+            Logical::Filter { input, predicate } => {
+                let mut lifted = self.lift(*input, outer)?;
+                let local = lifted.split(predicate, outer)?;
+                Some(lifted.map(|plan| plan.filter(local)))
+            }
+            Logical::Project { input, exprs } => {
+                let lifted = self.lift(*input, outer)?;
+                let (mut local, mut computed) = (Vec::new(), Vec::new());
+                for (column, mut expr) in exprs {
+                    if lifted.absorb(&mut expr, outer)? {
+                        computed.push((column, expr))
+                    } else {
+                        local.push((column, expr))
+                    }
+                }
+                let later = lifted.predicates.iter().chain(computed.iter().map(|(_, expr)| expr));
+                pass_on(&mut local, used_among(later, &lifted.plan.outputs()));
+                Some(Lifted { plan: lifted.plan.project(local), predicates: lifted.predicates, computed })
+            }
+            Logical::Join { kind: JoinKind::Inner, left, right, condition } => {
+                let (mut lifted, right) = (self.lift(*left, outer)?, self.lift(*right, outer)?);
+                lifted.predicates.extend(right.predicates);
+                lifted.computed.extend(right.computed);
+                let local = lifted.split(condition, outer)?;
+                Some(lifted.map(|left| left.join(JoinKind::Inner, right.plan, local)))
+            }
+            Logical::Join { kind, left, right, condition }
+                if is_local && kind != JoinKind::Full && !outer.is_used_in(&right) =>
+            {
+                let lifted = self.lift(*left, outer).filter(|lifted| lifted.computed.is_empty())?;
+                Some(lifted.map(|left| left.join(kind, *right, condition)))
+            }
+            Logical::With { cte, definition, body } if !outer.is_used_in(&definition) => {
+                Some(self.lift(*body, outer)?.map(|body| Logical::With { cte, definition, body: Box::new(body) }))
+            }
+            Logical::Aggregate { input, mut keys, aggregates } if is_local && !keys.is_empty() => {
+                let (lifted, mut more_keys) = self.lift_equalities(*input, outer)?;
+                more_keys.retain(|key| !keys.contains(key));
+                keys.extend(more_keys);
+                Some(lifted.map(|input| input.aggregate(keys, aggregates)))
+            }
+            Logical::Window { input, mut window } if is_local => {
+                let (lifted, keys) = self.lift_equalities(*input, outer)?;
+                window.partition_by.extend(keys.into_iter().map(Expr::Column));
+                Some(lifted.map(|input| Logical::Window { input: Box::new(input), window }))
+            }
+            Logical::Limit { ref mut input, offset, limit } => {
+                let order = take_order(input);
+                let is_order_local = !order.iter().any(|key| outer.is_used_by(&key.expr));
+                let (lifted, keys) = self.lift_equalities(input.take(), outer).filter(|_| is_order_local)?;
+                Some(lifted.map(|input| self.limit_each(input, &keys, order, offset, limit)))
+            }
+            _ => None,
+        }
+    }
+
+    /// Lifts, provided that each outer row selects one value of some columns, which are returned.
+    pub(super) fn lift_equalities(&mut self, plan: Logical, outer: &Outer) -> Option<(Lifted, Vec<Column>)> {
+        let mut lifted = self.lift(plan, outer).filter(|lifted| lifted.computed.is_empty())?;
+        let inner_columns = lifted.plan.outputs();
+        let (mut keys, mut new_keys) = (Vec::new(), Vec::new());
+        for predicate in lifted.predicates.iter_mut().filter(|predicate| uses_any(predicate, &inner_columns)) {
+            let Expr::Compare(CompareOp::Eq | CompareOp::NotDistinct, a, b) = predicate else { return None };
+            let (inner, other) = if uses_any(a, &inner_columns) { (a, b) } else { (b, a) };
+            if outer.is_used_by(inner) || uses_any(other, &inner_columns) {
+                return None;
+            }
+            let key = inner.as_column().unwrap_or_else(|| {
+                let key = self.columns.add("correlation", inner.ty());
+                new_keys.push((key, std::mem::replace(&mut **inner, key.into())));
+                key
+            });
+            if !keys.contains(&key) {
+                keys.push(key);
+            }
+        }
+        Some((lifted.map(|plan| plan.extend(new_keys)), keys))
+    }
+}

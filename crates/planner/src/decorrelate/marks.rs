@@ -1,0 +1,195 @@
+//! IN, ANY and ALL, from joins that only say whether a match exists.
+//!
+//! `x IN (SELECT y ...)` is true if some `x = y` is true; otherwise NULL if some `x = y` is NULL; otherwise false.
+//! Those are two questions, and each is asked by a join of its own. No operator has to remember having seen a NULL,
+//! which on one segment it would have seen alone. The second join reads a summary of the subquery with at most two
+//! rows for each correlated key, one for its NULLs and one for the rest, so it is never quadratic.
+
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, CompareOp, Expr};
+use itertools::Itertools;
+use model::{Result, Type};
+use plan::logical::{JoinKind, Logical, ScanColumn};
+
+use super::{Decorrelator, compare, used_among, uses_any};
+use crate::scalar::{any, columns_of, rename};
+
+/// `sought op candidate`, where only the candidate comes from the subquery.
+struct Test {
+    op: CompareOp,
+    sought: Expr,
+    candidate: Expr,
+}
+
+impl Test {
+    fn of(test: &Expr, left: &Logical, right: &Logical) -> Option<Test> {
+        let Expr::Compare(op, a, b) = test else { return None };
+        let (in_left, in_right) = (left.outputs(), right.outputs());
+        let (op, sought, candidate) = if uses_any(a, &in_right) { (op.mirrored(), b, a) } else { (*op, a, b) };
+        let is_separate = !uses_any(sought, &in_right) && !uses_any(candidate, &in_left);
+        is_separate.then(|| Test { op, sought: Expr::clone(sought), candidate: Expr::clone(candidate) })
+    }
+}
+
+fn is_null(expr: Expr) -> Expr {
+    Expr::IsNull(Box::new(expr))
+}
+
+fn and(condition: Expr, more: Expr) -> Expr {
+    Expr::all([condition.into_conjuncts(), more.into_conjuncts()].concat())
+}
+
+fn exists(left: Logical, right: Logical, condition: Expr, mark: Column) -> Logical {
+    left.join(JoinKind::Mark { mark, test: Expr::TRUE }, right, condition)
+}
+
+impl Decorrelator<'_> {
+    /// A filter drops NULL as it drops false. So a mark that it uses once, under nothing but AND, OR and NOT, can do
+    /// with two values. The binder gives a mark that is used anywhere else a projection of its own.
+    pub(super) fn note_filtered_marks(&mut self, plan: &Logical) {
+        let Logical::Filter { input, predicate } = plan else { return };
+        let (mut below, mut uses) = (&**input, Vec::new());
+        find_uses(predicate, false, &mut uses);
+        while let Logical::Join { kind: kind @ (JoinKind::Mark { .. } | JoinKind::Single), left, .. } = below {
+            uses.extend(columns_of(below.exprs()).into_iter().map(|id| (id, None)));
+            if let JoinKind::Mark { mark, .. } = kind
+                && let Ok((_, Some(value))) = uses.iter().filter(|(id, _)| *id == mark.id).exactly_one()
+            {
+                self.null_as.insert(mark.id, *value);
+            }
+            below = left;
+        }
+    }
+
+    pub(super) fn quantified_mark(
+        &mut self,
+        left: Logical,
+        mut right: Logical,
+        condition: Expr,
+        mark: Column,
+        mut test: Expr,
+    ) -> Result<Logical> {
+        if let Some(inequality) = Test::of(&test, &left, &right).filter(|test| test.op != CompareOp::Eq) {
+            (right, test) = self.extremes(right, &condition, inequality);
+        }
+        let parts = test.clone().into_conjuncts();
+        let tests: Option<Vec<_>> = parts.iter().map(|part| Test::of(part, &left, &right)).collect();
+        let is_certain = |test: &Test| is_never_null(&test.sought, &left) && is_never_null(&test.candidate, &right);
+        let null_as = self.null_as.get(&mark.id).copied();
+        if null_as == Some(false) || tests.as_ref().is_some_and(|tests| tests.iter().all(is_certain)) {
+            return Ok(exists(left, right, and(condition, test), mark));
+        }
+
+        let kept = self.make_copyable(&mut right)?;
+        let doubts = match tests {
+            Some(tests) => self.doubts(&left, &right, &condition, &test, tests),
+            None => vec![(right.clone(), is_null(test.clone()))],
+        };
+        let found = self.columns.add("found", Type::Bool);
+        let (mut plan, mut is_doubtful) = (exists(left, right, and(condition.clone(), test), found), Vec::new());
+        for (rows, reason) in doubts {
+            let ((rows, renamed), doubt) = (self.copy(&rows)?, self.columns.add("unknown", Type::Bool));
+            let mut condition = and(condition.clone(), reason);
+            rename(&mut condition, &renamed);
+            plan = exists(plan, rows, condition, doubt);
+            is_doubtful.push(doubt.into());
+        }
+        let mut doubt = any(is_doubtful);
+        if null_as.is_none() {
+            doubt = Expr::And(vec![doubt, Expr::null(Type::Bool)]);
+        }
+        let value = Expr::Or(vec![found.into(), doubt]);
+        Ok(kept.around(plan.extend(vec![(mark, value)])))
+    }
+
+    /// Rows, each set with a condition, of which one matches just when some comparison is NULL or true.
+    fn doubts(
+        &mut self,
+        left: &Logical,
+        right: &Logical,
+        condition: &Expr,
+        test: &Expr,
+        tests: Vec<Test>,
+    ) -> Vec<(Logical, Expr)> {
+        let maybe_null = |expr: &Expr, plan| (!is_never_null(expr, plan)).then(|| is_null(expr.clone()));
+        let sought_null = any(tests.iter().filter_map(|test| maybe_null(&test.sought, left)).collect());
+        let candidate_null = any(tests.iter().filter_map(|test| maybe_null(&test.candidate, right)).collect());
+        let has_null = self.columns.add("has_null", Type::Bool);
+        let flagged = right.clone().extend(vec![(has_null, candidate_null.clone())]);
+        if tests.len() == 1 {
+            let keys = [used_among([condition], &right.outputs()), vec![has_null]].concat();
+            return vec![(flagged.aggregate(keys, Vec::new()), Expr::Or(vec![sought_null, has_null.into()]))];
+        }
+        // Rows with a NULL field can still differ in another, so they must be compared. But only those need be.
+        let mut doubts = Vec::new();
+        if candidate_null != Expr::FALSE {
+            doubts.push((right.clone().filter(candidate_null), is_null(test.clone())));
+        }
+        if sought_null != Expr::FALSE {
+            // As a join key, this is NULL for a whole row, which therefore meets no candidate.
+            let key =
+                Expr::Case { branches: vec![(sought_null, Expr::FALSE)], otherwise: Box::new(Expr::null(Type::Bool)) };
+            doubts
+                .push((flagged, Expr::And(vec![compare(CompareOp::Eq, key, has_null.into()), is_null(test.clone())])));
+        }
+        doubts
+    }
+
+    /// For any operator but `=`, only the least and greatest candidates matter, and whether one is NULL.
+    fn extremes(&mut self, right: Logical, condition: &Expr, Test { op, sought, candidate }: Test) -> (Logical, Expr) {
+        let functions: &[_] = match op {
+            CompareOp::Lt | CompareOp::LtEq => &[AggregateFunction::Max],
+            CompareOp::Gt | CompareOp::GtEq => &[AggregateFunction::Min],
+            _ => &[AggregateFunction::Min, AggregateFunction::Max],
+        };
+        let (ty, has_null) = (candidate.ty(), self.columns.add("has_null", Type::Bool));
+        let extreme = |function: &AggregateFunction| {
+            (self.columns.add("extreme", ty), Aggregate::new(*function, vec![candidate.clone()], ty))
+        };
+        let aggregates: Vec<_> = functions.iter().map(extreme).collect();
+        let test = any(aggregates.iter().map(|(extreme, _)| compare(op, sought.clone(), (*extreme).into())).collect());
+        let keys = [used_among([condition], &right.outputs()), vec![has_null]].concat();
+        (right.extend(vec![(has_null, is_null(candidate))]).aggregate(keys, aggregates), test)
+    }
+}
+
+/// Lists each use of a column in a predicate, with the value that may stand for its NULL there, if one may.
+fn find_uses(predicate: &Expr, is_negated: bool, uses: &mut Vec<(ColumnId, Option<bool>)>) {
+    match predicate {
+        Expr::Column(column) => uses.push((column.id, Some(is_negated))),
+        Expr::Not(inner) => find_uses(inner, !is_negated, uses),
+        Expr::And(parts) | Expr::Or(parts) => parts.iter().for_each(|part| find_uses(part, is_negated, uses)),
+        other => uses.extend(other.columns().into_iter().map(|id| (id, None))),
+    }
+}
+
+/// Whether NOT NULL constraints show that an expression over a plan's rows has a value.
+pub(super) fn is_never_null(expr: &Expr, plan: &Logical) -> bool {
+    let column = match expr {
+        Expr::Column(column) => column,
+        Expr::Literal(value, _) => return !value.is_null(),
+        Expr::Cast { input, .. } => return is_never_null(input, plan),
+        _ => return false,
+    };
+    match plan {
+        Logical::Scan(scan) => scan.columns.iter().any(|(scanned, source)| {
+            scanned == column && !matches!(source, ScanColumn::Stored(stored) if !stored.not_null)
+        }),
+        Logical::Project { input, exprs } => {
+            exprs.iter().any(|(output, expr)| output == column && is_never_null(expr, input))
+        }
+        Logical::Series { series, .. } if series.column == *column => true,
+        Logical::Join { kind: JoinKind::Inner, left, right, .. } => {
+            is_never_null(expr, left) || is_never_null(expr, right)
+        }
+        Logical::Join { kind: JoinKind::Full, .. } => false,
+        Logical::Join { left: input, .. }
+        | Logical::With { body: input, .. }
+        | Logical::Aggregate { input, .. }
+        | Logical::Filter { input, .. }
+        | Logical::Series { input, .. }
+        | Logical::Window { input, .. }
+        | Logical::Sort { input, .. }
+        | Logical::Limit { input, .. } => is_never_null(expr, input),
+        _ => false,
+    }
+}

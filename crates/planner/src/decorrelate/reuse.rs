@@ -1,0 +1,71 @@
+//! Reading one subplan twice.
+//!
+//! A small plan that gives the same rows every time is simply copied, which lets the planner fit each copy to its
+//! use. Any other is computed once by a `With`, and what is copied is its scan.
+
+use std::collections::HashMap;
+
+use expr::{AggregateFunction, Column, ColumnId};
+use model::{Result, SqlError, SqlState, Type};
+use plan::logical::{CteId, Logical};
+
+use super::Decorrelator;
+
+const MAX_COPIED_NODES: usize = 24;
+/// Copies of subqueries that hold copies can double a plan at each level of nesting.
+const MAX_COLUMNS: usize = 1_000_000;
+
+/// What must enclose all the copies of a plan.
+#[must_use]
+pub(super) struct Kept(Option<(CteId, Logical)>);
+
+impl Kept {
+    pub const NOTHING: Kept = Kept(None);
+
+    pub fn around(self, body: Logical) -> Logical {
+        match self.0 {
+            Some((cte, definition)) => Logical::With { cte, definition: Box::new(definition), body: Box::new(body) },
+            None => body,
+        }
+    }
+}
+
+pub(super) fn can_be_copied(plan: &Logical) -> bool {
+    let (mut nodes, mut repeats) = (0, !plan.is_volatile());
+    plan.visit(&mut |node| {
+        nodes += 1;
+        repeats &= match node {
+            // Which rows come first, and how floats round as they are added up, depend on timing.
+            Logical::Limit { .. } | Logical::Window { .. } => false,
+            Logical::Aggregate { aggregates, .. } | Logical::GroupingSets { aggregates, .. } => {
+                aggregates.iter().all(|(_, aggregate)| match aggregate.function {
+                    AggregateFunction::Sum => !matches!(aggregate.ty, Type::Float4 | Type::Float8),
+                    function => !matches!(function, AggregateFunction::StringAgg | AggregateFunction::AnyValue),
+                })
+            }
+            Logical::CopyIn(_) | Logical::Insert { .. } | Logical::Delete { .. } => false,
+            _ => true,
+        };
+    });
+    repeats && nodes <= MAX_COPIED_NODES
+}
+
+impl Decorrelator<'_> {
+    /// Makes a plan fit to be copied. It keeps its columns.
+    pub(super) fn make_copyable(&mut self, plan: &mut Logical) -> Result<Kept> {
+        if can_be_copied(plan) {
+            return Ok(Kept::NOTHING);
+        }
+        let ((definition, renamed), cte) = (self.copy(plan)?, self.columns.add_cte());
+        let columns = plan.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
+        *plan = Logical::CteScan { cte, columns };
+        Ok(Kept(Some((cte, definition))))
+    }
+
+    pub(super) fn copy(&mut self, plan: &Logical) -> Result<(Logical, HashMap<ColumnId, Column>)> {
+        if self.columns.count() > MAX_COLUMNS {
+            return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "subqueries are nested too deeply"));
+        }
+        Ok(plan.duplicate(self.columns))
+    }
+}
