@@ -166,10 +166,6 @@ impl View {
         Self { source, nulls: array.nulls().cloned(), row_mask: if scalar { 0 } else { usize::MAX }, ty }
     }
 
-    pub fn is_scalar(&self) -> bool {
-        self.row_mask == 0
-    }
-
     #[inline]
     pub fn is_null(&self, row: usize) -> bool {
         self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row & self.row_mask))

@@ -24,6 +24,7 @@ pub mod numeric;
 mod properties;
 mod simplify;
 mod spelling;
+mod template;
 mod time;
 mod tree;
 mod typing;

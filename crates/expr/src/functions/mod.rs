@@ -4,12 +4,16 @@
 //! what it computes for one row. NULLs, constants, dictionaries and the range of the result's type are seen to.
 
 mod arithmetic;
+mod bytes;
 pub(crate) mod cast;
 mod conditional;
 mod datetime;
 mod decimal;
 mod fields;
+mod formatting;
 mod like;
+mod math;
+mod regex;
 mod string;
 
 use std::sync::LazyLock;
@@ -25,11 +29,15 @@ use crate::eval::call::{Call, Row};
 
 const FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
+    bytes::FUNCTIONS,
     conditional::FUNCTIONS,
     datetime::FUNCTIONS,
     decimal::FUNCTIONS,
     fields::FUNCTIONS,
+    formatting::FUNCTIONS,
     like::FUNCTIONS,
+    math::FUNCTIONS,
+    regex::FUNCTIONS,
     string::FUNCTIONS,
 ];
 

@@ -1,0 +1,154 @@
+//! `to_char` and its inverses, `format`, and quoting.
+
+use model::Result;
+use model::Type::{Date, Float4, Float8, Int4, Int8, Interval, Numeric, Text, Timestamp, TimestampTz};
+
+use super::string::spelled;
+use super::{ANY, Overload, function, ok};
+use crate::cell::{Cell, check_size};
+use crate::eval::call::{Compiled, Row};
+use crate::template::moment::{Fields, Template};
+use crate::template::{number, read_moment};
+use crate::time::zone::Zone;
+use crate::time::{self, checked_date, timestamp_at};
+
+pub const FUNCTIONS: &[Overload] = &[
+    function("to_char", &[Timestamp, Text], Text, |r| timestamp_to_char(r, None)),
+    function("to_char", &[TimestampTz, Text], Text, |r| timestamp_to_char(r, Some(r.zone()))),
+    function("to_char", &[Interval, Text], Text, |r| match r.text(1) {
+        "" => Ok(Cell::Null),
+        _ => ok(template(r)?.write(&Fields::of_interval(r.interval(0)))?),
+    }),
+    function("to_date", &[Text, Text], Date, |r| ok(checked_date(read_moment::read(r.text(0), &*template(r)?)?.days)?)),
+    function("to_timestamp", &[Text, Text], TimestampTz, |r| {
+        let moment = read_moment::read(r.text(0), &*template(r)?)?;
+        let zone = moment.offset.map_or_else(|| r.zone().clone(), Zone::Fixed);
+        ok(zone.to_instant(timestamp_at(moment.days, moment.time)?)?)
+    }),
+    function("to_char", &[Int4, Text], Text, |r| ok(picture(r)?.write_exact(r.numeric(0))?)),
+    function("to_char", &[Int8, Text], Text, |r| ok(picture(r)?.write_exact(r.numeric(0))?)),
+    function("to_char", &[Numeric, Text], Text, |r| ok(picture(r)?.write_exact(r.numeric(0))?)),
+    function("to_char", &[Float4, Text], Text, |r| ok(picture(r)?.write_float(r.float(0), 6)?)),
+    function("to_char", &[Float8, Text], Text, |r| ok(picture(r)?.write_float(r.float(0), 15)?)),
+    function("to_number", &[Text, Text], Numeric, |r| match r.text(1) {
+        "" => Ok(Cell::Null),
+        _ => ok(picture(r)?.read(r.text(0))?),
+    }),
+    function("format", &[Text], Text, format),
+    function("format", &[Text, ANY], Text, format).variadic().sees_nulls(),
+    function("quote_ident", &[Text], Text, |r| ok(quote_identifier(r.text(0)))),
+    function("quote_literal", &[ANY], Text, |r| ok(quote_literal(as_text(r).as_deref()))),
+    function("quote_nullable", &[ANY], Text, |r| ok(quote_literal(as_text(r).as_deref()))).sees_nulls(),
+];
+
+/// The keywords that cannot be a bare column or function name.
+const KEYWORDS: &str = "all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
+    boolean both case cast char character check coalesce collate collation column concurrently constraint create \
+    cross current_catalog current_date current_role current_schema current_time current_timestamp current_user dec \
+    decimal default deferrable desc distinct do else end except exists extract false fetch float for foreign freeze \
+    from full grant greatest group grouping having ilike in initially inner inout int integer intersect interval \
+    into is isnull join lateral leading least left like limit localtime localtimestamp national natural nchar none \
+    normalize not notnull null nullif numeric offset on only or order out outer overlaps overlay placing position \
+    precision primary real references returning right row select session_user setof similar smallint some substring \
+    symmetric table tablesample then time timestamp to trailing treat trim true union unique user using values \
+    varchar variadic verbose when where window with";
+
+fn template(r: Row<'_>) -> Result<Compiled<'_, Template>> {
+    r.call.compiled(&[1], || Template::new(r.text(1)))
+}
+
+fn picture(r: Row<'_>) -> Result<Compiled<'_, number::Picture>> {
+    r.call.compiled(&[1], || number::Picture::new(r.text(1)))
+}
+
+fn timestamp_to_char<'a>(r: Row<'a>, zone: Option<&Zone>) -> Result<Cell<'a>> {
+    if r.text(1).is_empty() || !time::is_finite(r.int(0)) {
+        return Ok(Cell::Null);
+    }
+    ok(template(r)?.write(&Fields::of_timestamp(r.int(0), zone))?)
+}
+
+/// The first argument, cast to text.
+fn as_text(r: Row) -> Option<String> {
+    match r.cell(0) {
+        Cell::Bool(value) => Some(value.to_string()),
+        Cell::Text(text) => Some(text.into_owned()),
+        _ => spelled(r, 0).map(Into::into),
+    }
+}
+
+fn quote_identifier(name: &str) -> String {
+    let is_plain = name.starts_with(|c: char| !c.is_ascii_digit())
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && !KEYWORDS.split(' ').any(|keyword| keyword == name);
+    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+fn quote_literal(text: Option<&str>) -> String {
+    let Some(text) = text else { return "NULL".to_owned() };
+    format!("{}'{}'", if text.contains('\\') { "E" } else { "" }, text.replace('\\', "\\\\").replace('\'', "''"))
+}
+
+/// Specifiers are `%[position$][-][width]type`, where the width may be `*[position$]`.
+fn format(r: Row) -> Result<Cell> {
+    fn number(rest: &mut &str) -> Option<usize> {
+        let (digits, after) = rest.split_at(rest.find(|c: char| !c.is_ascii_digit())?);
+        *rest = after;
+        (!digits.is_empty()).then(|| digits.parse::<u32>().unwrap_or(u32::MAX) as usize)
+    }
+    fn position(rest: &mut &str) -> Option<usize> {
+        let mut after = *rest;
+        let position = number(&mut after)?;
+        *rest = after.strip_prefix('$')?;
+        Some(position)
+    }
+    if r.cell(0) == Cell::Null {
+        return Ok(Cell::Null);
+    }
+    let mut last = 0;
+    let mut argument = |position: Option<usize>| {
+        last = position.unwrap_or(last + 1);
+        match last {
+            0 => fail!(INVALID_PARAMETER_VALUE, "format specifies argument 0, but arguments are numbered from 1"),
+            _ if last >= r.count() => fail!(INVALID_PARAMETER_VALUE, "too few arguments for format()"),
+            _ => Ok(spelled(r, last)),
+        }
+    };
+    let (mut result, mut rest) = (String::new(), r.text(0));
+    while let Some((before, after)) = rest.split_once('%') {
+        result += before;
+        if let Some(after) = after.strip_prefix('%') {
+            result.push('%');
+            rest = after;
+            continue;
+        }
+        rest = after;
+        let value_position = position(&mut rest);
+        let is_flagged_left = rest.starts_with('-');
+        rest = rest.trim_start_matches('-');
+        let width = match rest.strip_prefix('*') {
+            Some(after) => {
+                rest = after;
+                let width = argument(position(&mut rest))?.unwrap_or("0".into());
+                width.parse().or_else(|_| fail!(INVALID_TEXT_REPRESENTATION, "invalid width: \"{width}\""))?
+            }
+            None => number(&mut rest).unwrap_or(0) as i64,
+        };
+        let text = match rest.chars().next() {
+            Some('s') => argument(value_position)?.unwrap_or_default(),
+            Some('L') => quote_literal(argument(value_position)?.as_deref()).into(),
+            Some('I') => match argument(value_position)? {
+                Some(name) => quote_identifier(&name).into(),
+                None => return fail!(NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier"),
+            },
+            Some(other) => return fail!(INVALID_PARAMETER_VALUE, "unrecognized format() type specifier \"{other}\""),
+            None => return fail!(INVALID_PARAMETER_VALUE, "unterminated format() type specifier"),
+        };
+        rest = &rest[1..];
+        let missing = (width.unsigned_abs() as usize).saturating_sub(text.chars().count());
+        check_size(result.len() + text.len() + missing)?;
+        let padding = " ".repeat(missing);
+        result.extend(if is_flagged_left || width < 0 { [&*text, &padding] } else { [&padding, &*text] });
+    }
+    ok(result + rest)
+}

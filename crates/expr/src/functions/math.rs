@@ -1,0 +1,147 @@
+//! Mathematical functions other than plain arithmetic.
+
+use std::f64::consts::PI;
+
+use model::Result;
+use model::Type::{Float8, Int4, Int8, Numeric};
+
+use super::arithmetic::{checked, checked_float};
+use super::{Overload, function, ok};
+use crate::cell::{Cell, out_of_range};
+use crate::eval::call::Row;
+use crate::numeric::{self, from_int, transcendental};
+
+pub const FUNCTIONS: &[Overload] = &[
+    function("round", &[Float8], Float8, |r| ok(r.float(0).round_ties_even())).infallible(),
+    function("trunc", &[Float8], Float8, |r| ok(r.float(0).trunc())).infallible(),
+    function("floor", &[Float8], Float8, |r| ok(r.float(0).floor())).infallible(),
+    function("ceil ceiling", &[Float8], Float8, |r| ok(r.float(0).ceil())).infallible(),
+    function("sign", &[Float8], Float8, |r| ok(f64::from(r.float(0) > 0.0) - f64::from(r.float(0) < 0.0))).infallible(),
+    function("sqrt |/", &[Float8], Float8, |r| match r.float(0) {
+        x if x < 0.0 => fail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number"),
+        x => ok(x.sqrt()),
+    }),
+    function("cbrt ||/", &[Float8], Float8, |r| ok(r.float(0).cbrt())),
+    function("exp", &[Float8], Float8, |r| {
+        checked_float(r.float(0).exp(), r.float(0).is_infinite(), r.float(0).is_infinite())
+    }),
+    function("ln", &[Float8], Float8, |r| ok(positive(r)?.ln())),
+    function("log log10", &[Float8], Float8, |r| ok(positive(r)?.log10())),
+    function("^ power pow", &[Float8, Float8], Float8, power),
+    function("sqrt", &[Numeric], Numeric, |r| ok(transcendental::sqrt(r.numeric(0))?)),
+    function("exp", &[Numeric], Numeric, |r| ok(transcendental::exp(r.numeric(0))?)),
+    function("ln", &[Numeric], Numeric, |r| ok(transcendental::ln(r.numeric(0))?)),
+    function("log log10", &[Numeric], Numeric, |r| ok(transcendental::log(from_int(10), r.numeric(0))?)),
+    function("log", &[Numeric, Numeric], Numeric, |r| ok(transcendental::log(r.numeric(0), r.numeric(1))?)),
+    function("^ power pow", &[Numeric, Numeric], Numeric, |r| ok(transcendental::power(r.numeric(0), r.numeric(1))?)),
+    function("factorial", &[Int8], Numeric, |r| match r.int(0) {
+        ..0 => fail!(NUMERIC_VALUE_OUT_OF_RANGE, "factorial of a negative number is undefined"),
+        n => ok((1..=n).map(from_int).try_fold(from_int(1), numeric::multiply)?),
+    }),
+    function("gcd", &[Int4, Int4], Int4, |r| checked(gcd(r).try_into().ok())),
+    function("gcd", &[Int8, Int8], Int8, |r| checked(gcd(r).try_into().ok())),
+    function("lcm", &[Int4, Int4], Int4, lcm),
+    function("lcm", &[Int8, Int8], Int8, lcm),
+    function("width_bucket", &[Float8, Float8, Float8, Int4], Int4, float_bucket),
+    function("width_bucket", &[Numeric, Numeric, Numeric, Int4], Int4, numeric_bucket),
+    function("random", &[], Float8, |_| ok(rand::random::<f64>())).volatile().infallible(),
+    function("pi", &[], Float8, |_| ok(PI)),
+    function("degrees", &[Float8], Float8, |r| {
+        checked_float(r.float(0) / (PI / 180.0), r.float(0).is_infinite(), true)
+    }),
+    function("radians", &[Float8], Float8, |r| ok(r.float(0) * (PI / 180.0))),
+    function("sin", &[Float8], Float8, |r| within_domain(r, f64::sin)),
+    function("cos", &[Float8], Float8, |r| within_domain(r, f64::cos)),
+    function("tan", &[Float8], Float8, |r| within_domain(r, f64::tan)),
+    function("cot", &[Float8], Float8, |r| within_domain(r, |x| 1.0 / x.tan())),
+    function("asin", &[Float8], Float8, |r| within_domain(r, f64::asin)),
+    function("acos", &[Float8], Float8, |r| within_domain(r, f64::acos)),
+    function("atan", &[Float8], Float8, |r| ok(r.float(0).atan())),
+    function("atan2", &[Float8, Float8], Float8, |r| ok(r.float(0).atan2(r.float(1)))),
+    function("sinh", &[Float8], Float8, |r| ok(r.float(0).sinh())),
+    function("cosh", &[Float8], Float8, |r| ok(r.float(0).cosh())),
+    function("tanh", &[Float8], Float8, |r| ok(r.float(0).tanh())),
+    function("asinh", &[Float8], Float8, |r| ok(r.float(0).asinh())),
+    function("acosh", &[Float8], Float8, |r| within_domain(r, f64::acosh)),
+    function("atanh", &[Float8], Float8, |r| within_domain(r, f64::atanh)),
+];
+
+fn within_domain(r: Row, apply: fn(f64) -> f64) -> Result<Cell> {
+    match apply(r.float(0)) {
+        result if result.is_nan() && !r.float(0).is_nan() => fail!(NUMERIC_VALUE_OUT_OF_RANGE, "input is out of range"),
+        result => ok(result),
+    }
+}
+
+fn positive(r: Row) -> Result<f64> {
+    match r.float(0) {
+        0.0 => fail!(INVALID_ARGUMENT_FOR_LOG, "cannot take logarithm of zero"),
+        x if x < 0.0 => fail!(INVALID_ARGUMENT_FOR_LOG, "cannot take logarithm of a negative number"),
+        x => Ok(x),
+    }
+}
+
+fn power(r: Row) -> Result<Cell> {
+    let (base, exponent) = (r.float(0), r.float(1));
+    if base == 0.0 && exponent < 0.0 {
+        return fail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "zero raised to a negative power is undefined");
+    }
+    if base < 0.0 && exponent.is_finite() && exponent.fract() != 0.0 {
+        return fail!(
+            INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+            "a negative number raised to a non-integer power yields a complex result"
+        );
+    }
+    let has_infinity = base.is_infinite() || exponent.is_infinite();
+    checked_float(base.powf(exponent), has_infinity, has_infinity || base == 0.0)
+}
+
+fn gcd(r: Row) -> u64 {
+    let (mut a, mut b) = (r.int(0).unsigned_abs(), r.int(1).unsigned_abs());
+    while b != 0 {
+        (a, b) = (b, a % b);
+    }
+    a
+}
+
+fn lcm(r: Row) -> Result<Cell> {
+    let multiple = (r.int(0).unsigned_abs() / gcd(r).max(1)).checked_mul(r.int(1).unsigned_abs());
+    checked(multiple.and_then(|multiple| multiple.try_into().ok()))
+}
+
+fn bucket_count(r: Row, has_equal_bounds: bool) -> Result<i64> {
+    match r.int(3) {
+        ..=0 => fail!(INVALID_ARGUMENT_FOR_WIDTH_BUCKET, "count must be greater than zero"),
+        _ if has_equal_bounds => fail!(INVALID_ARGUMENT_FOR_WIDTH_BUCKET, "lower bound cannot equal upper bound"),
+        count => Ok(count),
+    }
+}
+
+fn float_bucket(r: Row) -> Result<Cell> {
+    let (value, from, to) = (r.float(0), r.float(1), r.float(2));
+    if value.is_nan() || !from.is_finite() || !to.is_finite() {
+        return fail!(INVALID_ARGUMENT_FOR_WIDTH_BUCKET, "lower and upper bounds must be finite, and no argument NaN");
+    }
+    let count = bucket_count(r, from == to)?;
+    let (value, from, to) = if from < to { (value, from, to) } else { (-value, -from, -to) };
+    match count as f64 * (value - from) / (to - from) {
+        _ if value < from => ok(0),
+        _ if value >= to => ok(count + 1),
+        position if position.is_finite() => ok(position as i64 + 1),
+        _ => Err(out_of_range(Int4)),
+    }
+}
+
+fn numeric_bucket(r: Row) -> Result<Cell> {
+    let (value, from, to) = (r.numeric(0), r.numeric(1), r.numeric(2));
+    let direction = numeric::compare(from, to);
+    let count = bucket_count(r, direction.is_eq())?;
+    if numeric::compare(value, from) == direction {
+        return ok(0);
+    }
+    if numeric::compare(value, to) != direction {
+        return ok(count + 1);
+    }
+    let scaled = numeric::multiply(numeric::subtract(value, from)?, from_int(count))?;
+    ok(numeric::divide_truncating(scaled, numeric::subtract(to, from)?)?.mantissa as i64 + 1)
+}

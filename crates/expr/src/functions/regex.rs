@@ -1,0 +1,342 @@
+//! Regular expressions and SIMILAR TO.
+//!
+//! PostgreSQL's dialect is translated for an engine that runs in linear time, so no pattern can hold a worker hostage.
+//! The price is that back-references and look-around are refused.
+
+use model::Type::{Bool, Int4, Text};
+use model::{Result, SqlError, SqlState};
+use regex_automata::meta::Regex;
+use regex_automata::util::captures::Captures;
+use regex_automata::util::syntax;
+use regex_automata::{Anchored, Input, MatchKind};
+
+use super::like::{escape_character, subject};
+use super::string::split;
+use super::{Overload, function, ok};
+use crate::cell::{Cell, check_size};
+use crate::eval::call::{Compiled, Row};
+
+pub const FUNCTIONS: &[Overload] = &[
+    function("~", &[Text, Text], Bool, |r| ok(is_match(r, "")?)),
+    function("!~", &[Text, Text], Bool, |r| ok(!is_match(r, "")?)),
+    function("~*", &[Text, Text], Bool, |r| ok(is_match(r, "i")?)),
+    function("!~*", &[Text, Text], Bool, |r| ok(!is_match(r, "i")?)),
+    function("regexp_like", &[Text, Text, Text], Bool, |r| ok(single(r, 2)?.first.is_match(r.text(0)))).optional(1),
+    function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0)))),
+    function("substring", &[Text, Text, Text], Text, |r| {
+        let compile = || Pattern::new(&from_similar(r.text(1), r.text(2))?, "");
+        ok(r.call.compiled(&[1, 2], compile)?.extract(r.text(0)))
+    }),
+    function("similar_to_escape", &[Text, Text], Text, |r| ok(from_similar(r.text(0), r.text_or(1, "\\"))?))
+        .optional(1),
+    function("regexp_replace", &[Text, Text, Text, Text], Text, |r| replace(r, 3, 0, None)).optional(1),
+    function("regexp_replace", &[Text, Text, Text, Int4, Int4, Text], Text, |r| {
+        let nth = (r.count() > 4).then(|| at_least(r, 4, 0, "n")).transpose()?;
+        replace(r, 5, start(r, 3)?, nth)
+    })
+    .optional(2),
+    function("regexp_count", &[Text, Text, Int4, Text], Int4, |r| {
+        ok(single(r, 3)?.matches(r.text(0), start(r, 2)?).count())
+    })
+    .optional(2),
+    function("regexp_substr", &[Text, Text, Int4, Int4, Text, Int4], Text, |r| {
+        ok(nth_span(r, 4)?.map(|span| &r.text(0)[span]))
+    })
+    .optional(4),
+    function("regexp_instr", &[Text, Text, Int4, Int4, Int4, Text, Int4], Int4, |r| {
+        let position = |offset: usize| r.text(0)[..offset].chars().count() + 1;
+        match (nth_span(r, 5)?, r.int_or(4, 0)) {
+            (span, 0) => ok(span.map_or(0, |span| position(span.start))),
+            (span, 1) => ok(span.map_or(0, |span| position(span.end))),
+            (_, other) => fail!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"endoption\": {other}"),
+        }
+    })
+    .optional(5),
+];
+
+struct Pattern {
+    first: Regex,
+    /// The engine prefers the first alternative that matches, and POSIX the longest. This lengthens a match.
+    longest: Option<Regex>,
+    is_global: bool,
+}
+
+fn invalid(reason: impl std::fmt::Display) -> SqlError {
+    SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {reason}"))
+}
+
+impl Pattern {
+    fn new(source: &str, flags: &str) -> Result<Self> {
+        const MAX_SOURCE_BYTES: usize = 64 << 10;
+        const MAX_AUTOMATON_BYTES: usize = 1 << 20;
+        const CACHE_BYTES: usize = 256 << 10;
+        if source.len() > MAX_SOURCE_BYTES {
+            return Err(invalid("regular expression is too complex"));
+        }
+        let embedded = source.strip_prefix("(?").and_then(|rest| rest.split_once(')'));
+        let (embedded, source) = embedded
+            .filter(|(letters, _)| letters.bytes().all(|byte| byte.is_ascii_alphabetic()))
+            .unwrap_or(("", source));
+        let (mut syntax, mut is_global, mut is_literal) =
+            (syntax::Config::new().dot_matches_new_line(true), false, false);
+        let mut ignores_case = false;
+        for flag in flags.chars().chain(embedded.chars()) {
+            match flag {
+                'g' => is_global = true,
+                'q' => is_literal = true,
+                'i' | 'c' => ignores_case = flag == 'i',
+                'x' | 't' => syntax = syntax.ignore_whitespace(flag == 'x'),
+                'n' | 'm' | 'p' | 'w' | 's' => {
+                    syntax = syntax.dot_matches_new_line("ws".contains(flag)).multi_line("nmw".contains(flag));
+                }
+                _ => return fail!(INVALID_PARAMETER_VALUE, "invalid regular expression option: \"{flag}\""),
+            }
+        }
+        let translated = match is_literal {
+            true => Translation { source: source.chars().map(literal).collect(), ..Translation::default() },
+            false => Translation::of(source, !syntax.get_dot_matches_new_line())?,
+        };
+        let build = |kind| {
+            let limits = Regex::config().nfa_size_limit(Some(MAX_AUTOMATON_BYTES)).hybrid_cache_capacity(CACHE_BYTES);
+            let mut builder = Regex::builder();
+            builder.syntax(syntax.case_insensitive(ignores_case)).configure(limits.match_kind(kind));
+            builder.build(&translated.source).map_err(|error| match error.syntax_error() {
+                Some(error) => invalid(error.to_string().rsplit("error: ").next().unwrap_or_default()),
+                None => invalid("regular expression is too complex"),
+            })
+        };
+        let longest = (translated.has_choice && !translated.has_lazy).then(|| build(MatchKind::All)).transpose()?;
+        Ok(Self { first: build(MatchKind::LeftmostFirst)?, longest, is_global })
+    }
+
+    /// Successive matches from a byte offset. An empty match is allowed right after another match.
+    fn matches<'a>(&'a self, text: &'a str, mut from: usize) -> impl Iterator<Item = Captures> + 'a {
+        std::iter::from_fn(move || {
+            let input = Input::new(text).range(Some(from).filter(|&from| from <= text.len())?..);
+            let mut captures = self.longest.as_ref().unwrap_or(&self.first).create_captures();
+            match &self.longest {
+                None => self.first.search_captures(&input, &mut captures),
+                Some(longest) => {
+                    let start = self.first.search(&input)?.start();
+                    longest.search_captures(&input.range(start..).anchored(Anchored::Yes), &mut captures);
+                }
+            }
+            let found = captures.get_match()?;
+            let next_char = text[found.end()..].chars().next().map_or(1, char::len_utf8);
+            from = found.end() + if found.is_empty() { next_char } else { 0 };
+            Some(captures)
+        })
+    }
+
+    /// The first group of the first match, or all of it if there are no groups.
+    fn extract<'t>(&self, text: &'t str) -> Option<&'t str> {
+        let captures = self.matches(text, 0).next()?;
+        Some(&text[captures.get_group(usize::from(captures.group_len() > 1))?.range()])
+    }
+}
+
+#[derive(Default)]
+struct Translation {
+    source: String,
+    has_choice: bool,
+    has_lazy: bool,
+}
+
+fn literal(c: char) -> String {
+    if c.is_alphanumeric() { c.to_string() } else { format!("\\x{{{:x}}}", u32::from(c)) }
+}
+
+impl Translation {
+    fn of(mut rest: &str, stops_at_newline: bool) -> Result<Self> {
+        let mut this = Self::default();
+        let mut after_quantifier = false;
+        while let Some(c) = pop(&mut rest) {
+            let is_bound = c == '{' && rest.starts_with(|c: char| c.is_ascii_digit());
+            match c {
+                '\\' => this.source += &escape(&mut rest)?,
+                '[' => this.source += &bracket(&mut rest, stops_at_newline)?,
+                '(' if ["?=", "?!", "?<=", "?<!"].iter().any(|look| rest.starts_with(look)) => {
+                    return Err(SqlError::unsupported("look-around in a regular expression"));
+                }
+                '(' if rest.starts_with('?') => {
+                    rest = rest.strip_prefix("?:").ok_or_else(|| invalid("quantifier operand invalid"))?;
+                    this.source += "(?:";
+                }
+                '*' | '+' if after_quantifier => return Err(invalid("quantifier operand invalid")),
+                '{' if !is_bound => this.source += "\\{",
+                _ => this.source.push(c),
+            }
+            this.has_lazy |= c == '?' && after_quantifier;
+            this.has_choice |= c == '|' || c == '?';
+            after_quantifier = matches!(c, '*' | '+' | '?') || c == '}' && rest.starts_with('?');
+        }
+        Ok(this)
+    }
+}
+
+fn pop(rest: &mut &str) -> Option<char> {
+    let first = rest.chars().next()?;
+    *rest = &rest[first.len_utf8()..];
+    Some(first)
+}
+
+/// What follows a backslash. Classes are those of the C locale.
+fn escape(rest: &mut &str) -> Result<String> {
+    let c = pop(rest).ok_or_else(|| invalid("invalid escape \\ sequence"))?;
+    let translated = match c {
+        'd' => "[0-9]",
+        'D' => "[^0-9]",
+        'w' => "[[:word:]]",
+        'W' => "[[:^word:]]",
+        's' => "[[:space:]]",
+        'S' => "[[:^space:]]",
+        'y' => r"(?-u:\b)",
+        'Y' => r"(?-u:\B)",
+        'm' => r"(?-u:\b{start})",
+        'M' => r"(?-u:\b{end})",
+        'Z' => r"\z",
+        'b' => r"\x08",
+        'B' => r"\\",
+        'e' => r"\x1b",
+        'A' | 'a' | 'f' | 'n' | 'r' | 't' | 'v' | 'u' | 'U' | 'x' => return Ok(format!("\\{c}")),
+        '0'..='9' => return Err(SqlError::unsupported("a back-reference or octal escape in a regular expression")),
+        _ if c.is_ascii_alphabetic() => return Err(invalid("invalid escape \\ sequence")),
+        _ => return Ok(literal(c)),
+    };
+    Ok(translated.to_owned())
+}
+
+/// What follows a `[`. The engine has set operators, so all punctuation is escaped.
+fn bracket(rest: &mut &str, stops_at_newline: bool) -> Result<String> {
+    let unbalanced = || invalid("brackets [] not balanced");
+    let is_negated = rest.starts_with('^');
+    *rest = &rest[usize::from(is_negated)..];
+    let mut members = String::new();
+    loop {
+        match pop(rest).ok_or_else(unbalanced)? {
+            ']' if !members.is_empty() => break,
+            '-' if !members.is_empty() && !members.ends_with(['-', ']']) && !rest.starts_with(']') => members.push('-'),
+            '\\' => members += &escape(rest)?,
+            '[' if rest.starts_with(['.', '=']) => return Err(SqlError::unsupported("a collating element")),
+            '[' if rest.starts_with(':') => {
+                const CLASSES: &str =
+                    "alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit";
+                let (class, after) = rest[1..].split_once(":]").ok_or_else(unbalanced)?;
+                if !CLASSES.split(' ').any(|known| known == class) {
+                    return Err(invalid("invalid character class"));
+                }
+                members += &format!("[:{class}:]");
+                *rest = after;
+            }
+            c => members += &literal(c),
+        }
+    }
+    Ok(if is_negated {
+        format!("[^{members}{}]", if stops_at_newline { "\\n" } else { "" })
+    } else {
+        format!("[{members}]")
+    })
+}
+
+/// Spells a SIMILAR TO pattern as a regular expression. What lies between two escaped `"` becomes its one group.
+fn from_similar(mut rest: &str, escape: &str) -> Result<String> {
+    let escape = escape_character(escape)?;
+    let has_group = escape.is_some_and(|escape| rest.contains(&format!("{escape}\"")));
+    let (mut regex, mut separators, mut is_in_brackets) = ("^(?:".to_owned(), 0, false);
+    while let Some(c) = pop(&mut rest) {
+        match c {
+            _ if Some(c) == escape => match pop(&mut rest) {
+                Some('"') if !is_in_brackets => {
+                    let Some(separator) = [")(", ")(?:"].get(separators) else {
+                        return fail!(INVALID_ESCAPE_SEQUENCE, "SQL regular expression has too many separators");
+                    };
+                    regex += separator;
+                    separators += 1;
+                }
+                Some(escaped) => regex.extend(['\\', escaped]),
+                None => {}
+            },
+            '\\' => regex += "\\\\",
+            _ if is_in_brackets || c == '[' => {
+                is_in_brackets = c != ']' || regex.ends_with(':');
+                regex.push(c);
+            }
+            '%' => regex += if has_group && separators == 0 { ".*?" } else { ".*" },
+            '_' => regex.push('.'),
+            '(' => regex += "(?:",
+            '.' | '^' | '$' => regex.extend(['\\', c]),
+            _ => regex.push(c),
+        }
+    }
+    Ok(regex + ")$")
+}
+
+fn is_match(r: Row, flags: &str) -> Result<bool> {
+    Ok(r.call.compiled(&[1], || Pattern::new(r.text(1), flags))?.first.is_match(&*subject(r)))
+}
+
+/// The second argument, with the flags at this position if there are any.
+fn pattern(r: Row<'_>, flags: usize) -> Result<Compiled<'_, Pattern>> {
+    r.call.compiled(&[1, flags], || Pattern::new(r.text(1), r.text_or(flags, "")))
+}
+
+fn single(r: Row<'_>, flags: usize) -> Result<Compiled<'_, Pattern>> {
+    match pattern(r, flags)? {
+        pattern if pattern.is_global => fail!(INVALID_PARAMETER_VALUE, "the \"global\" option is not supported here"),
+        pattern => Ok(pattern),
+    }
+}
+
+/// An optional argument, which defaults to its least value.
+fn at_least(r: Row, position: usize, least: i64, name: &str) -> Result<usize> {
+    match r.int_or(position, least) {
+        value if value < least => fail!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"{name}\": {value}"),
+        value => Ok(value as usize),
+    }
+}
+
+/// The byte offset at which to begin, which is past the end if the text is too short.
+fn start(r: Row, position: usize) -> Result<usize> {
+    let skipped = at_least(r, position, 1, "start")? - 1;
+    let before = split(r.text(0), skipped).0;
+    Ok(before.len() + usize::from(before.chars().count() < skipped))
+}
+
+/// For the functions whose arguments are: text, pattern, start, n, ..., flags, group.
+fn nth_span(r: Row, flags: usize) -> Result<Option<std::ops::Range<usize>>> {
+    let (nth, group) = (at_least(r, 3, 1, "n")?, at_least(r, flags + 1, 0, "subexpr")?);
+    let Some(captures) = single(r, flags)?.matches(r.text(0), start(r, 2)?).nth(nth - 1) else { return Ok(None) };
+    Ok(captures.get_group(if (group, captures.group_len()) == (1, 1) { 0 } else { group }).map(|span| span.range()))
+}
+
+/// Replaces the `nth` match, or all if that is 0; without one, the flags decide.
+fn replace(r: Row, flags: usize, from: usize, nth: Option<usize>) -> Result<Cell> {
+    let (text, pattern) = (r.text(0), pattern(r, flags)?);
+    let (skip, take) = match nth.unwrap_or(usize::from(!pattern.is_global)) {
+        0 => (0, usize::MAX),
+        nth => (nth - 1, 1),
+    };
+    let (mut result, mut copied) = (String::new(), 0);
+    for captures in pattern.matches(text, from).skip(skip).take(take) {
+        let Some(whole) = captures.get_match() else { break };
+        result += &text[copied..whole.start()];
+        copied = whole.end();
+        let mut template = r.text(2);
+        while let Some(c) = pop(&mut template) {
+            let group = match (c, template.chars().next()) {
+                ('\\', Some('&')) => 0,
+                ('\\', Some(digit @ '1'..='9')) => digit as usize - '0' as usize,
+                (_, next) => {
+                    template = &template[usize::from((c, next) == ('\\', Some('\\')))..];
+                    result.push(c);
+                    continue;
+                }
+            };
+            template = &template[1..];
+            result += captures.get_group(group).map_or("", |span| &text[span.range()]);
+            check_size(result.len())?;
+        }
+        check_size(result.len())?;
+    }
+    ok(result + &text[copied..])
+}

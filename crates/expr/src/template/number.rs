@@ -1,0 +1,246 @@
+//! Pictures such as `FM9,999.00`, and writing and reading numbers by them.
+
+use model::{Numeric, Result, SqlError};
+
+use super::{check_length, ordinal_suffix, roman, take_keyword, take_literal};
+use crate::numeric::{self, MAX_DIGITS, Rounding, digits, pow10};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Mark {
+    Nine,
+    Zero,
+    Point,
+    Comma,
+    Currency,
+    /// `S`: a plus or minus that clings to the digits.
+    Sign,
+    Minus,
+    Plus,
+    FixedSign,
+    Brackets,
+    FillMode,
+    Ordinal {
+        is_upper: bool,
+    },
+    Roman {
+        is_upper: bool,
+    },
+    /// `V`: an implied point.
+    Shift,
+    Exponent,
+    Literal(char),
+}
+
+pub struct Picture {
+    marks: Vec<Mark>,
+    whole_digits: usize,
+    places: usize,
+    shift: u32,
+}
+
+fn take_mark(rest: &mut &str) -> Option<Mark> {
+    use Mark::*;
+    #[rustfmt::skip]
+    const KEYWORDS: &[(&str, Mark)] = &[
+        ("9", Nine), ("0", Zero), (".", Point), ("D", Point), (",", Comma), ("G", Comma), ("L", Currency),
+        ("SG", FixedSign), ("S", Sign), ("MI", Minus), ("PL", Plus), ("PR", Brackets), ("FM", FillMode), ("V", Shift),
+        ("EEEE", Exponent),
+    ];
+    let plain = KEYWORDS.iter().find_map(|&(keyword, mark)| take_keyword(rest, keyword).map(|_| mark));
+    plain
+        .or_else(|| take_keyword(rest, "TH").map(|is_upper| Ordinal { is_upper }))
+        .or_else(|| take_keyword(rest, "RN").map(|is_upper| Roman { is_upper }))
+}
+
+impl Mark {
+    fn is_digit(self) -> bool {
+        matches!(self, Mark::Nine | Mark::Zero)
+    }
+}
+
+impl Picture {
+    pub fn new(mut rest: &str) -> Result<Self> {
+        check_length(rest)?;
+        let mut marks = Vec::new();
+        while !rest.is_empty() {
+            match take_mark(&mut rest) {
+                Some(mark) => marks.push(mark),
+                None => marks.extend(take_literal(&mut rest).chars().map(Mark::Literal)),
+            }
+        }
+        let count = |wanted: &[Mark]| marks.iter().filter(|mark| wanted.contains(mark)).count();
+        if count(&[Mark::Point, Mark::Shift]) > 1 {
+            return fail!(SYNTAX_ERROR, "multiple decimal points");
+        }
+        let anchored = count(&[Mark::Sign, Mark::Brackets]);
+        if anchored > 0 && anchored + count(&[Mark::Minus, Mark::Plus, Mark::FixedSign]) > 1 {
+            return fail!(SYNTAX_ERROR, "cannot use \"S\" or \"PR\" together with another sign");
+        }
+        let digits_after =
+            |start| marks.iter().skip_while(|&&mark| mark != start).filter(|mark| mark.is_digit()).count();
+        let (places, shift) = (digits_after(Mark::Point), digits_after(Mark::Shift) as u32);
+        if shift >= MAX_DIGITS {
+            return Err(numeric::overflow());
+        }
+        Ok(Self { whole_digits: count(&[Mark::Nine, Mark::Zero]) - places, places, shift, marks })
+    }
+
+    fn has(&self, mark: Mark) -> bool {
+        self.marks.contains(&mark)
+    }
+
+    pub fn write_exact(&self, value: Numeric) -> Result<String> {
+        if self.has(Mark::Exponent) {
+            let exponent = |value: Numeric| match value.mantissa {
+                0 => 0,
+                mantissa => i64::from(numeric::digit_count(mantissa)) - 1 - i64::from(value.scale),
+            };
+            let rounded = numeric::round(value, self.places as i64 - exponent(value), Rounding::Nearest)?;
+            let figures = rounded.mantissa.unsigned_abs().to_string();
+            return Ok(self.scientific(value.mantissa < 0, &figures, exponent(rounded)));
+        }
+        let shifted = numeric::multiply(value, Numeric { mantissa: pow10(self.shift), scale: 0 })?;
+        let rounded = numeric::round(shifted, self.places as i64, Rounding::Nearest)?;
+        Ok(self.lay_out(&digits::to_string(rounded), self.places))
+    }
+
+    /// Digits beyond those that the float is good for are left out.
+    pub fn write_float(&self, value: f64, significant: usize) -> Result<String> {
+        if !value.is_finite() {
+            return Err(SqlError::unsupported("to_char of an infinity or NaN"));
+        }
+        if self.has(Mark::Exponent) {
+            let spelled = format!("{:.*e}", self.places, value.abs()).replace('.', "");
+            let (figures, exponent) = spelled.split_once('e').expect("the format has an exponent");
+            return Ok(self.scientific(value < 0.0, figures, exponent.parse().expect("an exponent is an integer")));
+        }
+        let value = value * 10_f64.powi(self.shift as i32);
+        let places = self.places.min(significant.saturating_sub(format!("{:.0}", value.abs()).len()));
+        Ok(self.lay_out(&format!("{value:.places$}"), places))
+    }
+
+    fn scientific(&self, is_negative: bool, figures: &str, exponent: i64) -> String {
+        let fraction: String = figures[1..].chars().chain(std::iter::repeat('0')).take(self.places).collect();
+        let (sign, point) = (if is_negative { '-' } else { ' ' }, if self.places > 0 { "." } else { "" });
+        format!("{sign}{}{point}{fraction}e{exponent:+03}", &figures[..1])
+    }
+
+    /// Lays out a number that has been rounded to these places.
+    fn lay_out(&self, number: &str, places: usize) -> String {
+        let (is_negative, is_filled) = (number.starts_with('-'), !self.has(Mark::FillMode));
+        let unsigned = number.trim_start_matches('-');
+        let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+        let mut figures = self.figures(whole, fraction, places).into_iter();
+        let blank = is_filled.then_some(' ');
+        let plus_or_minus = Some(if is_negative { '-' } else { '+' });
+        let is_figure = |mark: &Mark| mark.is_digit() || *mark == Mark::Point;
+        let last_figure = self.marks.iter().rposition(is_figure);
+        let sign_trails =
+            self.marks.iter().position(|&mark| mark == Mark::Sign) > self.marks.iter().position(is_figure);
+        let (mut opening, closing) = match is_negative {
+            _ if self.has(Mark::Sign) && sign_trails => (None, plus_or_minus),
+            _ if self.has(Mark::Sign) => (plus_or_minus, None),
+            _ if self.has(Mark::Minus) || self.has(Mark::FixedSign) => (None, None),
+            true if self.has(Mark::Brackets) => (Some('<'), Some('>')),
+            true => (Some('-'), None),
+            false => (blank, blank.filter(|_| self.has(Mark::Brackets))),
+        };
+
+        let (mut out, mut has_begun) = (String::new(), false);
+        for (position, &mark) in self.marks.iter().enumerate() {
+            match mark {
+                Mark::Nine | Mark::Zero | Mark::Point => match figures.next() {
+                    Some(' ') => out.extend(blank),
+                    Some(figure) => {
+                        out.extend(opening.take().into_iter().chain([figure]));
+                        has_begun = true;
+                    }
+                    None => {}
+                },
+                Mark::Comma => out.extend(if has_begun { Some(',') } else { blank }),
+                Mark::Currency => out.push(' '),
+                Mark::Minus => out.extend(if is_negative { Some('-') } else { blank }),
+                Mark::Plus => out.extend(if is_negative { blank } else { Some('+') }),
+                Mark::FixedSign => out.extend(plus_or_minus),
+                Mark::Ordinal { is_upper } if !is_negative && !self.has(Mark::Point) && !out.ends_with('#') => {
+                    out += &ordinal_suffix(whole, is_upper);
+                }
+                Mark::Roman { is_upper } => {
+                    let value = number.parse().ok().filter(|value| (1..4000).contains(value));
+                    let numeral = value.map_or_else(|| "#".repeat(15), roman);
+                    let numeral = if is_upper { numeral } else { numeral.to_ascii_lowercase() };
+                    out += &format!("{numeral:>width$}", width = if is_filled { 15 } else { 0 });
+                }
+                Mark::Literal(c) => out.push(c),
+                _ => {}
+            }
+            out.extend(closing.filter(|_| Some(position) == last_figure));
+        }
+        out
+    }
+
+    /// A character for each digit and for the point, a blank for a leading zero, and none for a trailing one.
+    fn figures(&self, whole: &str, fraction: &str, places: usize) -> Vec<char> {
+        let slots: Vec<Mark> = self.marks.iter().copied().filter(|mark| mark.is_digit()).collect();
+        let (whole_slots, fraction_slots) = slots.split_at(self.whole_digits);
+        let mut fraction: Vec<char> = fraction.chars().chain(std::iter::repeat('0')).take(places).collect();
+        if self.has(Mark::FillMode) {
+            while fraction.last() == Some(&'0') && fraction_slots[fraction.len() - 1] == Mark::Nine {
+                fraction.pop();
+            }
+        }
+        let whole = if whole == "0" && !fraction.is_empty() { "" } else { whole };
+        let point = self.has(Mark::Point).then_some('.').filter(|_| places > 0 || self.places == 0);
+        let Some(missing) = whole_slots.len().checked_sub(whole.len()) else {
+            return whole_slots.iter().map(|_| '#').chain(point).chain(fraction_slots.iter().map(|_| '#')).collect();
+        };
+        let first_zero = whole_slots.iter().position(|&slot| slot == Mark::Zero).unwrap_or(missing);
+        let padding = (0..missing).map(|position| if position < first_zero { ' ' } else { '0' });
+        padding.chain(whole.chars()).chain(point).chain(fraction).collect()
+    }
+
+    /// Each mark takes at most one character, as in PostgreSQL, so a picture that is too short reads only a part.
+    pub fn read(&self, text: &str) -> Result<Numeric> {
+        if self.marks.iter().any(|mark| matches!(mark, Mark::Exponent | Mark::Roman { .. })) {
+            return Err(SqlError::unsupported("reading \"EEEE\" or \"RN\""));
+        }
+        let (mut chars, mut number, mut is_negative) = (text.chars().peekable(), String::new(), false);
+        let is_data = |c: &char| c.is_ascii_digit() || "+-.,".contains(*c);
+        for &mark in &self.marks {
+            match mark {
+                Mark::Nine | Mark::Zero | Mark::Point => {
+                    chars.next_if_eq(&' ');
+                    if number.is_empty() {
+                        is_negative |= chars
+                            .next_if(|&c| "+-".contains(c) || c == '<' && self.has(Mark::Brackets))
+                            .is_some_and(|c| c != '+');
+                    }
+                    let places = number.split_once('.').map(|(_, fraction)| fraction.len());
+                    match chars.next() {
+                        Some(digit @ '0'..='9') if places != Some(self.places) => number.push(digit),
+                        Some('.') if places.is_none() && self.has(Mark::Point) => number.push('.'),
+                        Some('-') if self.has(Mark::Sign) || self.has(Mark::Minus) => is_negative = true,
+                        _ => {}
+                    }
+                }
+                Mark::Comma => _ = chars.next_if_eq(&','),
+                Mark::Sign if number.is_empty() => {}
+                Mark::Sign | Mark::Minus | Mark::Plus | Mark::FixedSign => {
+                    is_negative |= chars.next_if(|c| !c.is_ascii_digit()) == Some('-');
+                }
+                Mark::Literal(_) => _ = chars.next(),
+                Mark::Currency => _ = chars.next_if(|c| !is_data(c)),
+                Mark::Ordinal { .. } => (0..2).for_each(|_| _ = chars.next_if(|c| !is_data(c))),
+                _ => {}
+            }
+        }
+        let value = digits::parse(&format!("{}{number}", if is_negative { "-" } else { "" }), None)?;
+        // The integer part must fit the picture's.
+        numeric::to_units(
+            value,
+            (self.whole_digits + usize::from(value.scale)).min(MAX_DIGITS as usize) as u8,
+            value.scale,
+        )?;
+        numeric::multiply(value, Numeric { mantissa: 1, scale: self.shift as u8 })
+    }
+}
