@@ -8,24 +8,6 @@ use plan::logical::{JoinKind, Logical};
 
 use crate::scalar::{ColumnSet, any, as_bound, as_literal, mirrored, widened_column};
 
-/// Splits a predicate into conjuncts, taking out of each OR what all its arms share: that is often a join's key.
-pub fn factored_conjuncts(predicate: Expr) -> Vec<Expr> {
-    let factor = |conjunct: Expr| match conjunct {
-        Expr::Or(arms) if !arms.is_empty() && !arms.iter().any(Expr::is_volatile) => {
-            let mut arms: Vec<Vec<Expr>> = arms.into_iter().map(Expr::into_conjuncts).collect();
-            let is_shared = |part: &&Expr| !part.can_fail() && arms[1..].iter().all(|arm| arm.contains(part));
-            let mut shared: Vec<Expr> = arms[0].iter().filter(is_shared).cloned().collect();
-            arms.iter_mut().for_each(|arm| arm.retain(|part| !shared.contains(part)));
-            if arms.iter().all(|arm| !arm.is_empty()) {
-                shared.push(any(arms.into_iter().map(Expr::all).collect()));
-            }
-            shared
-        }
-        other => vec![other],
-    };
-    predicate.into_conjuncts().into_iter().flat_map(factor).collect()
-}
-
 /// What a predicate demands of these columns alone: `(a = 1 AND b = 2) OR (a = 3 AND b = 4)` needs `a = 1 OR a = 3`.
 pub fn restricted_to(predicate: &Expr, columns: &ColumnSet) -> Option<Expr> {
     match predicate {

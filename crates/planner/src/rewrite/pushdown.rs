@@ -8,7 +8,7 @@ use itertools::Itertools;
 use model::Value;
 use plan::logical::{CteId, JoinKind, Logical};
 
-use super::implied::{carried_across, factored_conjuncts, restricted_to};
+use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
 use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute};
 
@@ -22,9 +22,9 @@ pub struct Pushdown<'a> {
 impl Pushdown<'_> {
     pub fn normalise(&self, node: Logical) -> Logical {
         match map_inputs(node, |input| self.normalise(input)) {
-            Logical::Filter { input, predicate } => self.sink(*input, factored_conjuncts(predicate)),
+            Logical::Filter { input, predicate } => self.sink(*input, predicate.into_conjuncts()),
             Logical::Join { kind, left, right, condition } => {
-                self.join(kind, unsorted(*left), unsorted(*right), factored_conjuncts(condition), Vec::new())
+                self.join(kind, unsorted(*left), unsorted(*right), condition.into_conjuncts(), Vec::new())
             }
             Logical::Project { input, exprs } => self.project(*input, exprs),
             Logical::Limit { input, offset, limit } => limited(*input, offset, limit),
@@ -61,7 +61,7 @@ impl Pushdown<'_> {
                     if substituted.is_volatile() || size(&substituted) > size(&predicate) + GROWTH {
                         above.push(predicate);
                     } else {
-                        below.extend(factored_conjuncts(expr::simplify(substituted, self.context)));
+                        below.extend(self.simplified(substituted));
                     }
                 }
                 return filtered(without_empty_inputs(self.sink(*input, below).project(exprs)), above);
@@ -132,6 +132,10 @@ impl Pushdown<'_> {
         filtered(without_empty_inputs(left.join(kind, right, Expr::all(condition))), predicates)
     }
 
+    fn simplified(&self, predicate: Expr) -> Vec<Expr> {
+        expr::simplify(predicate, self.context).into_conjuncts()
+    }
+
     /// Folds a projection into a single row of constants, so that a one-row INSERT shows its key.
     fn project(&self, input: Logical, exprs: Vec<(Column, Expr)>) -> Logical {
         match &input {
@@ -155,7 +159,7 @@ impl Pushdown<'_> {
             return body;
         }
         if let Some(demands) = demands.into_iter().collect::<Option<Vec<Expr>>>().filter(|all| !all.is_empty()) {
-            definition = self.sink(definition, factored_conjuncts(any(demands.into_iter().unique().collect())));
+            definition = self.sink(definition, self.simplified(any(demands.into_iter().unique().collect())));
         }
         Logical::With { cte, definition: Box::new(definition), body: Box::new(body) }
     }
@@ -166,8 +170,10 @@ fn hand_down(predicates: &mut Vec<Expr>, side: &ColumnSet, handed: &mut Vec<Expr
     handed
         .extend(predicates.extract_if(.., |predicate| predicate.columns().is_subset(side) && !predicate.is_volatile()));
     let disjunctions = predicates.iter().filter(|predicate| matches!(predicate, Expr::Or(_)));
-    handed.extend(disjunctions.filter_map(|predicate| restricted_to(predicate, side)).flat_map(factored_conjuncts));
+    handed.extend(disjunctions.filter_map(|predicate| restricted_to(predicate, side)).flat_map(Expr::into_conjuncts));
 }
+
+type Constants = Vec<(Column, Expr)>;
 
 /// Finds a predicate that only asks whether a left row had a match. Returns its position, the semi or anti join
 /// that does the same, and the values that the join's other columns then have.
@@ -176,7 +182,7 @@ fn as_existence_test(
     right: &Logical,
     condition: &[Expr],
     predicates: &[Expr],
-) -> Option<(usize, JoinKind, Vec<(Column, Expr)>)> {
+) -> Option<(usize, JoinKind, Constants)> {
     predicates.iter().enumerate().find_map(|(position, predicate)| match (kind, predicate) {
         (JoinKind::Mark { mark, .. }, Expr::Column(tested)) if tested == mark => {
             Some((position, JoinKind::Semi, vec![(*mark, Expr::TRUE)]))

@@ -1,0 +1,64 @@
+//! Every statement of the benchmark.
+
+use std::path::{Path, PathBuf};
+
+use itertools::Itertools;
+use ledgerline_planner::Options;
+
+use crate::freight::freight;
+
+fn kestrel() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/kestrel")
+}
+
+/// Gives each parameter the first value that the file's header allows, or the middle of its range.
+fn instantiate(template: &str) -> String {
+    let declared = template.lines().filter_map(|line| line.strip_prefix("-- $")?.split_once(": "));
+    let values = declared.map(|(name, choices)| match choices.split_once("..") {
+        Some((low, high)) => (name, low.parse::<u64>().unwrap().midpoint(high.parse().unwrap()).to_string()),
+        None => (name, choices.split(" | ").next().unwrap().to_owned()),
+    });
+    let fixed = [("rows", "100000000"), ("seed", "1"), ("first", "77")].map(|(name, value)| (name, value.to_owned()));
+    let sql = template.lines().filter(|line| !line.starts_with("--")).join("\n");
+    values.chain(fixed).fold(sql, |sql, (name, value)| sql.replace(&format!("${{{name}}}"), &value))
+}
+
+fn queries() -> Vec<(String, String)> {
+    let paths = std::fs::read_dir(kestrel().join("queries")).unwrap().map(|entry| entry.unwrap().path()).sorted();
+    let read = |path: PathBuf| {
+        (path.file_stem().unwrap().to_str().unwrap().to_owned(), instantiate(&std::fs::read_to_string(&path).unwrap()))
+    };
+    paths.map(read).collect()
+}
+
+fn writes() -> Vec<String> {
+    let read = |file: &str| instantiate(&std::fs::read_to_string(kestrel().join(file)).unwrap());
+    let script = read("data.sql") + &read("corrections.sql");
+    script.split(';').map(str::trim).filter(|sql| !sql.is_empty()).map(str::to_owned).collect()
+}
+
+#[test]
+fn the_queries_of_the_close_have_these_plans() {
+    let freight = freight();
+    let plans = queries().into_iter().map(|(name, sql)| format!("-- {name}\n{}", freight.explain(&sql))).join("\n\n");
+    insta::assert_snapshot!(plans);
+}
+
+#[test]
+fn loading_and_correcting_have_these_plans() {
+    let freight = freight();
+    let plans = writes().iter().map(|sql| freight.explain(sql)).join("\n\n");
+    insta::assert_snapshot!(plans);
+}
+
+/// Debug builds validate each plan.
+#[test]
+fn every_statement_has_a_valid_plan_at_any_size_and_with_any_switches() {
+    let statements = queries().into_iter().map(|(_, sql)| sql).chain(writes()).collect_vec();
+    for (segments, switches) in [3, 192, 4000].into_iter().cartesian_product(0..8) {
+        let [broadcast, early_aggregation, force_motions] = [1, 2, 4].map(|bit| switches & bit != 0);
+        let options = Options { broadcast, early_aggregation, force_motions, ..Options::default() };
+        let freight = freight().with(|it| (it.segments, it.options) = (segments, options));
+        statements.iter().for_each(|sql| drop(freight.explain(sql)));
+    }
+}

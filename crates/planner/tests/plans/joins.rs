@@ -1,0 +1,77 @@
+//! Join order, build sides and run-time filters.
+
+use crate::freight::freight;
+
+#[test]
+fn a_snowflake_arm_is_joined_first_and_the_most_selective_probe_comes_first() {
+    let sql = "SELECT e.event_id FROM shipment_event e, carrier c, facility f, region r WHERE c.carrier_id =
+               e.carrier_id AND c.mode <> 'air' AND f.facility_id = e.facility_id AND r.region_id = f.region_id AND
+               r.name = 'Region 7'";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn a_filter_on_the_calendar_reaches_the_facts() {
+    let sql = "SELECT e.event_id FROM shipment_event e JOIN calendar c ON c.day = e.event_date WHERE c.fiscal_month = 3";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn an_outer_join_builds_on_its_smaller_side() {
+    let sql = "SELECT s.tracking_no, e.event_id FROM shipment s LEFT JOIN shipment_event e USING (shipment_id)
+               WHERE s.lane_id = 9";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn a_selective_semi_join_goes_below_the_other_joins() {
+    let sql = "SELECT e.event_id, s.lane_id FROM shipment_event e JOIN shipment s USING (shipment_id) WHERE
+               s.lane_id IN (SELECT lane_id FROM lane WHERE origin_id = 5)";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn the_searched_side_of_a_semi_join_loses_its_duplicates_before_it_moves() {
+    let sql = "SELECT name FROM shipper p WHERE EXISTS (SELECT FROM shipment_event e WHERE e.shipper_id = p.shipper_id)";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn a_runtime_filter_passes_through_a_grouping_on_its_key() {
+    let sql = "SELECT p.name, t.kg FROM shipper p JOIN (SELECT shipper_id, sum(weight_kg) kg FROM shipment GROUP BY
+               1) t USING (shipper_id) WHERE p.region_id = 4";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn a_composite_foreign_key_is_not_taken_for_two_independent_ones() {
+    let rows = freight().estimate("SELECT 1 FROM shipment_event a JOIN shipment b USING (shipment_id, shipper_id)");
+    assert!((50e6..200e6).contains(&rows), "{rows}");
+}
+
+#[test]
+fn both_ends_of_a_range_are_judged_together() {
+    let rows = freight().estimate("SELECT 1 FROM shipment WHERE booked_date BETWEEN '2025-12-01' AND '2025-12-07'");
+    assert!((90e3..100e3).contains(&rows), "{rows}");
+}
+
+#[test]
+fn a_frequent_value_is_estimated_by_its_own_share() {
+    let estimate = |shipper: u32| freight().estimate(&format!("SELECT 1 FROM shipment WHERE shipper_id = {shipper}"));
+    assert_eq!(estimate(1).round(), 3e6);
+    assert!(estimate(999) < 100.0);
+}
+
+#[test]
+fn stars_chains_and_cliques_too_large_to_search_are_planned_without_cross_products() {
+    let conditions: [fn(usize) -> String; 3] = [
+        |n| format!("t{n}.lane_id = t0.origin_id + {n}"),
+        |n| format!("t{n}.lane_id = t{}.origin_id", n - 1),
+        |n| format!("t{n}.lane_id = t0.lane_id"),
+    ];
+    for condition in conditions {
+        let joins: String = (1..80).map(|n| format!(" JOIN lane t{n} ON {}", condition(n))).collect();
+        let plan = freight().explain(&format!("SELECT t0.distance_km FROM lane t0 {joins}"));
+        assert_eq!(plan.matches("Hash Join").count(), 79);
+    }
+}

@@ -1,0 +1,10 @@
+//! Golden plans, on the freight schema with the statistics of 100 million events.
+
+mod aggregates;
+mod close;
+mod freight;
+mod joins;
+mod motions;
+mod others_mistakes;
+mod rewrites;
+mod writes;

@@ -1,0 +1,60 @@
+//! Rows are written on the segments that store them.
+
+use model::SqlState;
+
+use crate::freight::freight;
+
+#[test]
+fn one_row_goes_straight_to_its_segment() {
+    let sql = "INSERT INTO lane VALUES (7, 1, 2, 300)";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn copied_data_is_parsed_by_the_segments() {
+    let sql = "COPY lane FROM STDIN";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn a_large_series_is_split_among_the_segments() {
+    let sql = "INSERT INTO note SELECT i, 'note' FROM generate_series(1, 1000000) g(i)";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn rows_for_a_replicated_table_are_made_once_and_counted_once() {
+    let sql = "INSERT INTO region SELECT region_id + 50, random()::text, continent FROM region";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn an_update_that_keeps_the_key_moves_nothing() {
+    let sql = "UPDATE shipment SET weight_kg = 1 WHERE shipment_id = 42";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn an_update_of_the_key_moves_the_new_rows() {
+    let sql = "UPDATE lane SET lane_id = lane_id + 1";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn a_row_that_moved_for_a_join_goes_home_to_be_deleted() {
+    let sql = "DELETE FROM invoice_line l USING shipment s WHERE s.shipment_id = l.shipment_id AND s.weight_kg <
+               l.amount";
+    insta::assert_snapshot!(freight().with(|it| (it.options.broadcast, it.options.early_aggregation) = (false, false)).explain(sql), @"");
+}
+
+#[test]
+fn each_segment_updates_its_own_copy_of_a_replicated_table() {
+    let sql = "UPDATE facility f SET kind = 'hub' FROM lane l WHERE l.origin_id = f.facility_id";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
+
+#[test]
+fn a_delete_that_could_differ_between_copies_is_refused() {
+    let error = freight().plan("DELETE FROM region WHERE random() < 0.5").err().unwrap();
+    assert_eq!(error.state, SqlState::FEATURE_NOT_SUPPORTED);
+}
