@@ -15,6 +15,8 @@ pub struct Flow {
 const MEMORY_BYTES: f64 = 32e6;
 /// A partial aggregate that would outgrow this starts again, and so hardly reduces.
 const PARTIAL_BYTES: f64 = 12e6;
+/// The groups that a partial aggregate holds when growing does not help it.
+pub const CACHED_GROUPS: f64 = 16e3;
 /// A table that is no larger is read without waiting for memory.
 const CACHE_BYTES: f64 = 256e3;
 /// What a hash table adds to each row.

@@ -11,7 +11,7 @@ mod selectivity;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use expr::{Column, ColumnId, Expr};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr};
 use model::statistics::ColumnStatistics;
 use model::{Interval, Layout, Type, Value};
 
@@ -109,6 +109,32 @@ impl Profile {
         }
     }
 
+    /// Adds the result of an aggregate over `input` to the profile of its groups.
+    pub fn add_aggregate(&mut self, column: Column, aggregate: &Aggregate, input: &Profile) {
+        let mut result = ColumnProfile::unknown(column.ty, Origin::new(column.id, self.rows));
+        let chosen_from = match (aggregate.function, aggregate.args.first()) {
+            (AggregateFunction::Min | AggregateFunction::Max | AggregateFunction::AnyValue, Some(argument)) => {
+                let argument = input.of(argument);
+                result.width = argument.width;
+                // Of many values, the least or greatest is not spread over the range as they are.
+                result.range = argument.range.filter(|_| input.rows < 10.0 * self.rows);
+                argument.domain
+            }
+            // Different counts that add up to n number at most about the square root of 2n.
+            (AggregateFunction::Count, _) => (2.0 * input.rows).sqrt().min(10.0 * input.rows / self.rows),
+            _ => self.rows,
+        };
+        (result.distinct, result.domain) = (chosen_from.min(self.rows).max(1.0), chosen_from.max(1.0));
+        self.columns.insert(column.id, result);
+    }
+
+    /// Adds a column whose values are the integers from 1 to `count`.
+    pub fn add_ordinal(&mut self, column: Column, count: f64) {
+        let unknown = ColumnProfile::unknown(column.ty, Origin::new(column.id, self.rows));
+        self.columns
+            .insert(column.id, ColumnProfile { distinct: count, domain: count, range: Some((1.0, count)), ..unknown });
+    }
+
     pub fn width(&self) -> f64 {
         self.columns.values().map(|column| column.width).sum()
     }
@@ -140,6 +166,11 @@ impl Profile {
             Expr::Literal(value, ty) => {
                 profile.range = position(value, *ty).map(|only| (only, only));
                 profile.frequent = Rc::new([(value.clone(), 1.0)]);
+            }
+            Expr::Call { name, args, .. } if name == "%" => {
+                if let [_, Expr::Literal(Value::Int(modulus @ 1..), ty)] = args.as_slice() {
+                    profile.range = position(&Value::Int(modulus - 1), *ty).map(|high| (0.0, high));
+                }
             }
             _ => {}
         }

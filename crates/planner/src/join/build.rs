@@ -17,7 +17,7 @@ use super::{Joined, is_within};
 use crate::estimate::Profile;
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
-use crate::place::{Move, Planner};
+use crate::place::{LocalGroups, Move, Planner};
 use crate::scalar::{ColumnSet, widened_column};
 
 /// Rows with a NULL key are dropped before they move, if they can match nothing and are at least this fraction.
@@ -56,7 +56,13 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
             let (keys, computed) = summary.keys_at(search.graph, way.set);
             let input = path(planner, search, search.way(input))?;
             let input = planner.extend(input, &computed);
-            planner.partial_groups(input, keys, summary.aggregates.clone(), search.entry(way.set).width, groups)
+            planner.partial_groups(
+                input,
+                keys,
+                summary.aggregates.clone(),
+                search.entry(way.set).width,
+                LocalGroups { output: groups, table: groups },
+            )
         }
         Step::Join { inputs, placement, build } => {
             let split = split_of(search, inputs);
@@ -185,6 +191,10 @@ fn profile(search: &Search, way: &Way) -> Profile {
                 let column = widened_column(&key.operands[side].expr);
                 if let Some(after) = column.and_then(|column| sides[side].columns.get_mut(&column.id)) {
                     after.distinct = (own.distinct * coverage).min(other.distinct).max(1.0);
+                    // A key that is unique on the other side determines that side's columns.
+                    if other.distinct >= 0.9 * other.origin.rows && other.origin.stored_rows < own.origin.stored_rows {
+                        after.origin = other.origin;
+                    }
                     after.null_fraction *= f64::from(key.nulls_equal);
                 }
             }

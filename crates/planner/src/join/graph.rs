@@ -14,8 +14,7 @@ use plan::logical::JoinKind;
 
 use super::flatten::{Flat, Leaf, Projections};
 use super::{Set, is_within, members};
-use crate::cost::{self, Flow};
-use crate::estimate::{ColumnProfile, Profile, drawn};
+use crate::estimate::{ColumnProfile, Profile};
 use crate::locus::{Sites, Term};
 use crate::path::{Choices, Path};
 use crate::place::Planner;
@@ -23,6 +22,7 @@ use crate::scalar::{ColumnSet, columns_of, equal_means_same};
 
 /// A class of n members has n² equalities. Those that would make it larger stay on their own.
 const MAX_CLASS: usize = 8;
+const LEAST_TRUSTED_SELECTIVITY: f64 = 1e-4;
 
 pub struct Graph {
     pub relations: Vec<Relation>,
@@ -36,6 +36,8 @@ pub struct Graph {
 
 pub struct Relation {
     pub rows: f64,
+    /// The rows of the largest table beneath it, before any filter.
+    pub stored_rows: f64,
     pub paths: Vec<Path>,
     pub attachment: Option<Attachment>,
     pub neighbours: Set,
@@ -128,6 +130,12 @@ impl Graph {
         members(set).fold(0, |all, member| all | self.relations[member].neighbours) & !set
     }
 
+    /// The fewest rows that a set is trusted to have. Estimates of very selective filters are often far too low,
+    /// and a hash table is a costly place to find that out.
+    pub fn cautious_rows(&self, set: Set) -> f64 {
+        members(set).map(|member| self.relations[member].stored_rows).fold(0.0, f64::max) * LEAST_TRUSTED_SELECTIVITY
+    }
+
     /// The attachment, if the set is one attached relation.
     pub fn attachment(&self, set: Set) -> Option<&Attachment> {
         self.relations[set.trailing_zeros() as usize].attachment.as_ref().filter(|_| set.is_power_of_two())
@@ -172,9 +180,10 @@ impl Graph {
         if let Some(Attachment { kind: JoinKind::Mark { mark, .. }, .. }) = attachment {
             profile.add_unknown([mark]);
         }
+        let stored_rows = profile.columns.values().map(|column| column.origin.stored_rows).fold(1.0, f64::max);
         self.profile.rows = self.profile.rows.max(profile.rows);
         self.profile.columns.append(&mut profile.columns);
-        self.relations.push(Relation { rows: profile.rows, paths, attachment, neighbours: 0 });
+        self.relations.push(Relation { rows: profile.rows, stored_rows, paths, attachment, neighbours: 0 });
         Ok(())
     }
 
@@ -291,8 +300,7 @@ fn without_most_duplicates(planner: &Planner, path: &Path, profile: &Profile, ke
         && path.locus.sites == Sites::Spread
         && !keys.is_empty()
         && keys.iter().all(|key| equal_means_same(key.ty));
-    let (grouped, local_rows) = (profile.group(&keys), path.rows * planner.cluster.share(Sites::Spread));
-    let groups = Flow { rows: drawn(grouped.rows, local_rows), width: grouped.width() };
-    (is_allowed && groups.rows < local_rows / 2.0 && cost::fits_partial_aggregate(groups))
-        .then(|| planner.partial_groups(path.clone(), keys, Vec::new(), groups.width, groups))
+    let groups = planner.local_groups(path, &keys, &profile.group(&keys));
+    let reduces = groups.output.rows < 0.75 * path.rows * planner.cluster.share(Sites::Spread);
+    (is_allowed && reduces).then(|| planner.partial_groups(path.clone(), keys, Vec::new(), groups.output.width, groups))
 }

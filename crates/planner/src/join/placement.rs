@@ -58,6 +58,8 @@ impl Placement {
 pub struct Input<'a> {
     pub locus: &'a Locus,
     pub flow: Flow,
+    /// See [`Graph::cautious_rows`].
+    pub cautious_rows: f64,
 }
 
 /// What a join does, over all sites.
@@ -168,12 +170,13 @@ impl Rules {
     /// The cost of the motions and the join.
     pub fn cost(&self, split: &Split, placement: &Placement, mut inputs: [Input; 2], build: usize, work: &Work) -> f64 {
         let (probe, mut total) = (1 - build, 0.0);
+        inputs[build].flow.rows = inputs[build].flow.rows.max(inputs[build].cautious_rows);
         if work.filtered[build] < 1.0 {
             total += cost::runtime_filter(inputs[probe].flow.rows * self.cluster.share(inputs[probe].locus.sites));
             inputs[probe].flow.rows *= work.filtered[build];
         }
         let local = [LEFT, RIGHT].map(|side| {
-            let Input { locus, flow } = inputs[side];
+            let Input { locus, flow, .. } = inputs[side];
             let share = self.share_after(split, placement, side, locus.sites);
             total += self.cluster.motion_cost(locus.sites, placement.moves[side], flow, share);
             flow.times(share)

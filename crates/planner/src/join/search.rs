@@ -50,9 +50,22 @@ pub enum Step {
 pub struct Entry {
     pub rows: f64,
     pub width: f64,
+    cautious_rows: f64,
     pub ways: Vec<WayId>,
     /// Whether early aggregation has been tried on the ways as they now are.
     is_sealed: bool,
+}
+
+impl Entry {
+    fn new(graph: &Graph, set: Set, rows: f64) -> Self {
+        Self {
+            rows,
+            width: graph.width(set),
+            cautious_rows: graph.cautious_rows(set),
+            ways: Vec::new(),
+            is_sealed: false,
+        }
+    }
 }
 
 pub struct Search<'a> {
@@ -70,7 +83,7 @@ impl<'a> Search<'a> {
             Self { graph, rules, summary, entries: HashMap::default(), ways: Vec::new(), placements: Vec::new() };
         for (index, relation) in graph.relations.iter().enumerate() {
             let set = 1 << index;
-            let mut entry = Entry { rows: relation.rows, width: graph.width(set), ways: Vec::new(), is_sealed: false };
+            let mut entry = Entry::new(graph, set, relation.rows);
             for (position, path) in relation.paths.iter().enumerate() {
                 let (locus, rows, cost) = (path.locus, path.rows, path.cost);
                 entry.ways.push(WayId(search.ways.len() as u32));
@@ -100,7 +113,7 @@ impl<'a> Search<'a> {
             return entry.rows;
         }
         let rows = split.size(split.sets.map(|set| self.entry(set).rows)).rows;
-        self.entries.insert(set, Entry { rows, width: self.graph.width(set), ways: Vec::new(), is_sealed: false });
+        self.entries.insert(set, Entry::new(self.graph, set, rows));
         rows
     }
 
@@ -185,8 +198,11 @@ impl Memo<'_> {
 
         let (set, input_cost) = (split.sets[LEFT] | split.sets[RIGHT], ways[LEFT].cost + ways[RIGHT].cost);
         let loci = [&ways[LEFT].locus, &ways[RIGHT].locus];
-        let inputs = [LEFT, RIGHT]
-            .map(|side| Input { locus: loci[side], flow: Flow { rows: ways[side].rows, width: entries[side].width } });
+        let inputs = [LEFT, RIGHT].map(|side| Input {
+            locus: loci[side],
+            flow: Flow { rows: ways[side].rows, width: entries[side].width },
+            cautious_rows: entries[side].cautious_rows * thinned[side],
+        });
         self.rules.placements(split, loci, placements);
         for placement in placements.iter() {
             let costs = build_sides(split.kind)

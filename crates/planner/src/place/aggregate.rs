@@ -21,6 +21,14 @@ use crate::scalar::{columns_of, equal_means_same, ids};
 /// With fewer rows than this on a site, a partial stage costs next to nothing, and insures against a low estimate.
 const ALWAYS_PARTIAL_ROWS: f64 = 10_000.0;
 
+/// A partial aggregate on one site.
+#[derive(Clone, Copy)]
+pub struct LocalGroups {
+    pub output: Flow,
+    /// The groups that it holds at one time.
+    pub table: Flow,
+}
+
 struct Grouping<'a> {
     keys: &'a [Column],
     aggregates: &'a [(Column, Aggregate)],
@@ -53,7 +61,7 @@ impl Planner<'_> {
         };
 
         let mut output = input.group(&keys);
-        output.add_unknown(aggregates.iter().map(|(column, _)| *column));
+        aggregates.iter().for_each(|(column, aggregate)| output.add_aggregate(*column, aggregate, &input));
         let input_width = input.width_of(wanted);
         let grouping =
             Grouping { keys: &keys, aggregates: &aggregates, input: &input, input_width, output: &output, home };
@@ -80,8 +88,8 @@ impl Planner<'_> {
         }
 
         let local_rows = self.rows_per_site(&input);
-        let local_groups = Flow { rows: drawn(output.rows, local_rows).max(1.0), width: output.width() };
-        let reduces = local_groups.rows < 0.7 * local_rows && cost::fits_partial_aggregate(local_groups);
+        let local_groups = self.local_groups(&input, keys, output);
+        let reduces = local_groups.output.rows < 0.85 * local_rows;
         let is_decomposable = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
         if !is_decomposable || !reduces && local_rows > ALWAYS_PARTIAL_ROWS {
             let moved = self.bring_together(input, keys, grouping.input, self.cluster.worker, input_width);
@@ -121,17 +129,34 @@ impl Planner<'_> {
         input.then(operator, output.rows, cost).at(locus)
     }
 
-    /// Combines the rows that each site has, into `groups` on each.
+    /// What a partial aggregate would make of each site's rows. `grouped` describes the complete groups.
+    pub fn local_groups(&self, input: &Path, keys: &[Column], grouped: &Profile) -> LocalGroups {
+        let (rows, width) = (self.rows_per_site(input), grouped.width());
+        let scattered = Flow { rows: drawn(grouped.rows, rows).max(1.0), width };
+        let widest = keys.iter().map(|key| &grouped.columns[&key.id]).max_by(|a, b| a.distinct.total_cmp(&b.distinct));
+        if cost::fits_partial_aggregate(scattered) {
+            LocalGroups { output: scattered, table: scattered }
+        } else if widest.is_some_and(|key| key.clustering > 0.9) {
+            // Equal keys were loaded together. Whether they went to one segment is not known, so split the difference.
+            let together = grouped.rows * self.cluster.share(input.locus.sites);
+            let output = Flow { rows: scattered.rows.midpoint(together).min(rows), width };
+            LocalGroups { output, table: Flow { rows: cost::CACHED_GROUPS, width } }
+        } else {
+            LocalGroups { output: Flow { rows, width }, table: Flow { rows: cost::CACHED_GROUPS, width } }
+        }
+    }
+
+    /// Combines the rows that each site has.
     pub fn partial_groups(
         &self,
         input: Path,
         keys: Vec<Column>,
         aggregates: Vec<(Column, Aggregate)>,
         input_width: f64,
-        groups: Flow,
+        groups: LocalGroups,
     ) -> Path {
-        let cost = cost::aggregate(self.flow(&input, input_width), groups);
-        let rows = groups.rows / self.cluster.share(input.locus.sites);
+        let cost = cost::aggregate(self.flow(&input, input_width), groups.table);
+        let rows = groups.output.rows / self.cluster.share(input.locus.sites);
         input.then(Operator::Aggregate { keys, aggregates, partial: true }, rows, cost)
     }
 }

@@ -13,6 +13,7 @@ mod leaves;
 mod motion;
 mod order;
 mod union;
+mod window;
 mod write;
 
 use std::collections::HashMap;
@@ -23,6 +24,7 @@ use plan::Columns;
 use plan::logical::{CteId, Logical};
 use plan::physical::Operator;
 
+pub use aggregate::LocalGroups;
 pub use motion::{Cluster, Move};
 
 use crate::estimate::Profile;
@@ -82,7 +84,10 @@ impl Planner<'_> {
             Logical::Filter { input, predicate } => match *input {
                 Logical::Scan(scan) if !predicate.is_volatile() => self.scan(scan, predicate)?,
                 input => {
-                    let Choices { mut profile, paths } = self.plan_towards(input, home)?;
+                    let Choices { mut profile, paths } = match input {
+                        Logical::Window { input, window } => self.window(*input, window, &predicate)?,
+                        input => self.plan_towards(input, home)?,
+                    };
                     let kept = profile.filter(&predicate);
                     Choices::new(profile, paths.into_iter().map(|path| self.filter(path, &predicate, kept)).collect())
                 }
@@ -95,7 +100,7 @@ impl Planner<'_> {
             Logical::CopyIn(copy) => self.copy_in(copy),
             Logical::Series { input, series } => self.series(*input, series)?,
             Logical::Aggregate { input, keys, aggregates } => self.aggregate(*input, keys, aggregates, home)?,
-            Logical::Window { input, window } => self.window(*input, window)?,
+            Logical::Window { input, window } => self.window(*input, window, &Expr::TRUE)?,
             Logical::Sort { input, keys } => self.sort(*input, keys, None, home)?,
             Logical::Limit { input, offset, limit } => self.limit(*input, offset, limit, home)?,
             Logical::UnionAll { columns, inputs } => self.union(columns, inputs)?,

@@ -1,14 +1,12 @@
-//! Places the operators that put rows in order: windows, sorts and limits.
+//! Places sorts and limits.
 //!
 //! Segments sort their own rows, and whichever gather comes next merges them. Under a limit, each segment sends no
 //! more rows than could be wanted.
 
 use expr::{Expr, SortKey};
-use itertools::Itertools;
 use model::{Result, SqlError};
-use plan::Window;
 use plan::logical::Logical;
-use plan::physical::{HotKeys, Operator};
+use plan::physical::Operator;
 
 use super::Planner;
 use crate::cost;
@@ -16,36 +14,6 @@ use crate::locus::Sites;
 use crate::path::{Choices, Path};
 
 impl Planner<'_> {
-    pub(super) fn window(&mut self, input: Logical, window: Window) -> Result<Choices> {
-        let Choices { mut profile, paths } = self.plan(input)?;
-        let width = profile.width();
-        let keys = window.partition_by.iter().filter(|key| !key.is_volatile()).cloned().collect_vec();
-        let terms = keys.iter().map(|key| self.terms.of(key)).collect_vec();
-        let hash_keys = self.hash_keys(keys, &profile);
-        let is_forced = self.environment.options.force_motions;
-
-        let mut placed = Vec::new();
-        for path in paths {
-            let path = self.pin(path);
-            if path.locus.keeps_together(&terms) && !(is_forced && path.locus.sites == Sites::Spread) {
-                placed.push(path);
-                continue;
-            }
-            if hash_keys.is_empty() || !is_forced {
-                placed.push(self.gather(path.clone(), self.cluster.worker, width));
-            }
-            if !hash_keys.is_empty() {
-                placed.push(self.redistribute(path, hash_keys.clone(), HotKeys::None, width));
-            }
-        }
-        let computed = placed.into_iter().map(|path| {
-            let (rows, cost) = (path.rows, cost::sort(self.flow(&path, width)));
-            path.then(Operator::Window(window.clone()), rows, cost)
-        });
-        profile.add_unknown(window.calls.iter().map(|(column, _)| *column));
-        Ok(Choices::new(profile, computed.collect()))
-    }
-
     pub(super) fn sort(
         &mut self,
         input: Logical,

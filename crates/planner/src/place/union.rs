@@ -19,7 +19,6 @@ impl Planner<'_> {
         let planned: Vec<Choices> = inputs.into_iter().map(|input| self.plan(input)).try_collect()?;
         let (profiles, paths): (Vec<_>, Vec<_>) = planned.into_iter().map(Choices::into_best).unzip();
         let profile = united(&columns, &profiles, &input_columns);
-        let width = profile.width();
 
         let rank = |sites: &Sites| match sites {
             Sites::Spread => 0,
@@ -28,20 +27,36 @@ impl Planner<'_> {
             Sites::Anywhere => 3,
         };
         let sites = paths.iter().map(|path| path.locus.sites).min_by_key(rank).unwrap_or(Sites::Anywhere);
+        let mut candidates = vec![self.united_at(sites, paths.clone(), &columns, &input_columns, &profile)];
+        // A few rows on one site are not worth dealing out, if the other inputs are as few.
+        if sites == Sites::Spread && paths.iter().any(|path| path.locus.sites.is_single()) {
+            candidates.push(self.united_at(self.cluster.worker, paths, &columns, &input_columns, &profile));
+        }
+        Ok(Choices::new(profile, candidates))
+    }
+
+    fn united_at(
+        &self,
+        sites: Sites,
+        paths: Vec<Path>,
+        columns: &[Column],
+        input_columns: &[Vec<Column>],
+        profile: &Profile,
+    ) -> Path {
         let place = |path: Path| match (sites, path.locus.sites) {
             (Sites::Spread, Sites::Spread) => path,
             (Sites::Spread, Sites::Anywhere | Sites::Replicated) => self.one_copy(path),
-            (Sites::Spread, _) => self.deal(path, width),
-            _ => self.gather(path, sites, width),
+            (Sites::Spread, _) => self.deal(path, profile.width()),
+            _ => self.gather(path, sites, profile.width()),
         };
         let paths = paths.into_iter().map(place).map(Rc::new).collect_vec();
         let loci = paths
             .iter()
-            .zip(&input_columns)
+            .zip(input_columns)
             .map(|(path, own)| path.locus.renamed(columns.iter().zip(own).map(|(united, own)| (united.id, own.id))));
         let locus = loci.reduce(|all, next| all.shared_with(&next)).unwrap_or(sites.into());
-        let path = Path::new(Operator::UnionAll { columns }, paths, locus, profile.rows, 0.0);
-        Ok(Choices::only(profile, Path { input_columns, ..path }))
+        let path = Path::new(Operator::UnionAll { columns: columns.to_vec() }, paths, locus, profile.rows, 0.0);
+        Path { input_columns: input_columns.to_vec(), ..path }
     }
 }
 

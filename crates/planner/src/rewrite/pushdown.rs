@@ -58,7 +58,8 @@ impl Pushdown<'_> {
                 let (mut below, mut above) = (Vec::new(), Vec::new());
                 for predicate in predicates {
                     let substituted = substitute(predicate.clone(), &exprs);
-                    if substituted.is_volatile() || size(&substituted) > size(&predicate) + GROWTH {
+                    let grows = size(&substituted) > size(&predicate) + GROWTH;
+                    if grows || substituted.is_volatile() || would_only_compute_twice(&predicate, &exprs, &input) {
                         above.push(predicate);
                     } else {
                         below.extend(self.simplified(substituted));
@@ -171,6 +172,17 @@ fn hand_down(predicates: &mut Vec<Expr>, side: &ColumnSet, handed: &mut Vec<Expr
         .extend(predicates.extract_if(.., |predicate| predicate.columns().is_subset(side) && !predicate.is_volatile()));
     let disjunctions = predicates.iter().filter(|predicate| matches!(predicate, Expr::Or(_)));
     handed.extend(disjunctions.filter_map(|predicate| restricted_to(predicate, side)).flat_map(Expr::into_conjuncts));
+}
+
+/// Whether a predicate uses all that a projection computes, and could not sink any further than just below it.
+fn would_only_compute_twice(predicate: &Expr, exprs: &[(Column, Expr)], input: &Logical) -> bool {
+    let barrier = match input {
+        Logical::Window { .. } | Logical::Aggregate { .. } => ids(&input.new_columns()),
+        _ => return false,
+    };
+    let (used, computed) = (predicate.columns(), exprs.iter().filter(|(_, expr)| !expr.children().is_empty()));
+    computed.clone().any(|(_, expr)| !expr.columns().is_disjoint(&barrier))
+        && computed.clone().all(|(column, _)| used.contains(&column.id))
 }
 
 type Constants = Vec<(Column, Expr)>;

@@ -125,7 +125,11 @@ fn column(table: &str, rows: f64, name: &str, ty: Type) -> ColumnStatistics {
         min: bound(low),
         max: bound(high),
         width: 12.0,
-        frequent: if is_fact && name == "shipper_id" { vec![(Value::Int(1), 0.3), (Value::Int(2), 0.015)] } else { Vec::new() },
+        frequent: if is_fact && name == "shipper_id" {
+            vec![(Value::Int(1), 0.3), (Value::Int(2), 0.015)]
+        } else {
+            Vec::new()
+        },
         clustering: f64::from(is_fact && (ty == Type::Date || matches!(name, "shipment_id" | "invoice_id"))),
     }
 }

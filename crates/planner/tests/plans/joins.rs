@@ -12,7 +12,8 @@ fn a_snowflake_arm_is_joined_first_and_the_most_selective_probe_comes_first() {
 
 #[test]
 fn a_filter_on_the_calendar_reaches_the_facts() {
-    let sql = "SELECT e.event_id FROM shipment_event e JOIN calendar c ON c.day = e.event_date WHERE c.fiscal_month = 3";
+    let sql =
+        "SELECT e.event_id FROM shipment_event e JOIN calendar c ON c.day = e.event_date WHERE c.fiscal_month = 3";
     insta::assert_snapshot!(freight().explain(sql), @"");
 }
 
@@ -32,7 +33,8 @@ fn a_selective_semi_join_goes_below_the_other_joins() {
 
 #[test]
 fn the_searched_side_of_a_semi_join_loses_its_duplicates_before_it_moves() {
-    let sql = "SELECT name FROM shipper p WHERE EXISTS (SELECT FROM shipment_event e WHERE e.shipper_id = p.shipper_id)";
+    let sql =
+        "SELECT name FROM shipper p WHERE EXISTS (SELECT FROM shipment_event e WHERE e.shipper_id = p.shipper_id)";
     insta::assert_snapshot!(freight().explain(sql), @"");
 }
 

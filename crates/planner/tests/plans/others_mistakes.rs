@@ -24,13 +24,15 @@ fn a_volatile_function_on_a_replicated_table_runs_on_one_segment() {
 
 #[test]
 fn grouping_by_the_null_extended_key_of_an_outer_join_moves_rows() {
-    let sql = "SELECT e.shipment_id, count(*) FROM shipment s LEFT JOIN shipment_event e USING (shipment_id) GROUP BY 1";
+    let sql =
+        "SELECT e.shipment_id, count(*) FROM shipment s LEFT JOIN shipment_event e USING (shipment_id) GROUP BY 1";
     insta::assert_snapshot!(freight().with(|it| it.options.early_aggregation = false).explain(sql), @"");
 }
 
 #[test]
 fn grouping_after_a_full_join_moves_rows() {
-    let sql = "SELECT s.shipment_id, count(*) FROM shipment s FULL JOIN shipment_event e USING (shipment_id) GROUP BY 1";
+    let sql =
+        "SELECT s.shipment_id, count(*) FROM shipment s FULL JOIN shipment_event e USING (shipment_id) GROUP BY 1";
     insta::assert_snapshot!(freight().explain(sql), @"");
 }
 
