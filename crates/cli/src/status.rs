@@ -19,7 +19,7 @@ use crate::folder::{ClusterFolder, HostFolder, Process};
 use crate::host::ListProcesses;
 use crate::leader;
 
-const LEADER_PATIENCE: Duration = Duration::from_secs(2);
+const LEADER_PATIENCE: Duration = Duration::from_secs(3);
 const HOST_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize)]

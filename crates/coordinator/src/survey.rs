@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::raft::ReplicatedLog;
 use crate::{Coordinator, Leader};
 
-const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(700);
+const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
 const ROSTER_FILE: &str = "roster";
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 

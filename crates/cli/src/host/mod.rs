@@ -71,6 +71,8 @@ pub async fn run(config_file: &Path, name: &str, dir: &Path, overcommit: bool) -
     let address = config.host_process_address(host);
     network.listen(&address).await.with_context(|| format!("host {name} cannot listen on {address}"))?;
 
+    println!("Host {name} is running. Its logs are in {}.", folder.0.join("logs").display());
+
     let start = |id| Child::start(&folder, Process::Coordinator(id), vec!["coordinator".into(), format!("--id={id}")]);
     let coordinators: Vec<_> = config.coordinators_on(host).map(start).collect();
     let mut copies = Copies { folder, running: BTreeMap::new() };

@@ -176,3 +176,66 @@ impl RaftLogStorage<Types> for Store {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::EntryPayload;
+
+    use super::*;
+
+    const CLUSTER: ClusterId = ClusterId(7);
+
+    fn id(term: u64, index: u64) -> LogId {
+        LogId::new(openraft::alias::CommittedLeaderIdOf::<Types>::new(term), index)
+    }
+
+    fn append(term: u64, indexes: std::ops::Range<u64>) -> Change {
+        Change::Append(indexes.map(|index| Entry { log_id: id(term, index), payload: EntryPayload::Blank }).collect())
+    }
+
+    /// The store as the next start would find it, had the process been killed now.
+    fn after_crash(dir: &Path, cluster: ClusterId) -> io::Result<Image> {
+        let copy = tempfile::tempdir()?;
+        std::fs::copy(dir.join("raft.redb"), copy.path().join("raft.redb"))?;
+        Ok(Store::open(copy.path(), cluster)?.image().clone())
+    }
+
+    fn ids(image: &Image) -> Vec<LogId> {
+        image.entries.values().map(|entry| entry.log_id).collect()
+    }
+
+    #[tokio::test]
+    async fn what_was_saved_is_there_after_a_crash() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), CLUSTER).unwrap();
+        let vote = Vote::new(2, CoordinatorId(1));
+        for change in [append(1, 0..5), Change::Vote(vote), Change::TruncateFrom(3), append(2, 3..4), Change::PurgeThrough(id(1, 1))] {
+            store.save(change).await.unwrap();
+        }
+        for image in [after_crash(dir.path(), CLUSTER).unwrap(), store.image().clone()] {
+            assert_eq!((image.vote, image.purged, ids(&image)), (Some(vote), Some(id(1, 1)), vec![id(1, 2), id(2, 3)]));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_copied_log_leaves_nothing_of_the_old_one_and_keeps_the_operators_word() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), CLUSTER).unwrap();
+        let mut theirs = Image::default();
+        theirs.apply(&append(3, 0..2));
+        for change in [append(1, 0..9), Change::Lost(Some(CoordinatorId(2))), Change::Replace(Box::new(theirs))] {
+            store.save(change).await.unwrap();
+        }
+        for image in [after_crash(dir.path(), CLUSTER).unwrap(), store.image().clone()] {
+            assert_eq!((image.lost, ids(&image)), (Some(CoordinatorId(2)), vec![id(3, 0), id(3, 1)]));
+        }
+    }
+
+    #[test]
+    fn another_clusters_log_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let _store = Store::open(dir.path(), CLUSTER).unwrap();
+        let refusal = after_crash(dir.path(), ClusterId(8)).err().unwrap().to_string();
+        assert!(refusal.contains("belongs to cluster 7"), "{refusal}");
+    }
+}
