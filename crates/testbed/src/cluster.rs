@@ -70,6 +70,11 @@ impl Cluster {
         self.config.dsn()
     }
 
+    /// The first coordinator's SQL port.
+    pub fn port(&self) -> u16 {
+        self.config.hosts[0].port
+    }
+
     /// The program with these arguments, and `--dir`.
     pub fn command(&self, dir: &Path, arguments: &[&str]) -> tokio::process::Command {
         let mut command = tokio::process::Command::new(&self.program);

@@ -14,10 +14,16 @@
 //! Invariant: a cluster's processes and folder are gone once its test has ended, even if the test was killed.
 
 mod cluster;
+mod comparison;
 mod ports;
+mod postgres;
 mod session;
 mod status;
+mod wire;
 
 pub use cluster::{Cluster, eventually};
+pub use comparison::difference;
+pub use postgres::Postgres;
 pub use session::{Session, sqlstate};
 pub use status::{Process, Processes, Role, Status};
+pub use wire::{Reply, Wire};

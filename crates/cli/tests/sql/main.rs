@@ -1,0 +1,20 @@
+//! Tests of what clients get from a healthy cluster, most of them by comparison with a real PostgreSQL.
+
+mod clients;
+mod close;
+mod protocol;
+mod scripts;
+mod transactions;
+
+const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
+const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// Runs a script in the Python environment that `scripts/test` makes, and returns what it printed.
+async fn python(script: &str, arguments: &[&str]) -> String {
+    let mut command = tokio::process::Command::new(format!("{REPOSITORY}/.venv/bin/python"));
+    command.current_dir(REPOSITORY).arg(script).args(arguments).kill_on_drop(true);
+    let output = command.output().await.expect("Python is in .venv; scripts/test puts it there");
+    let printed = String::from_utf8_lossy(&output.stdout).into_owned();
+    assert!(output.status.success(), "{script} failed:\n{printed}\n{}", String::from_utf8_lossy(&output.stderr));
+    printed
+}

@@ -1,0 +1,126 @@
+//! The wire protocol, message by message: the same bytes go to Ledgerline and to PostgreSQL.
+
+use testbed::{Cluster, Postgres, Reply, Wire, difference};
+
+use crate::LEDGERLINE;
+
+type Message = (char, Vec<u8>);
+
+fn query(sql: &str) -> Message {
+    ('Q', format!("{sql}\0").into())
+}
+
+fn parse(name: &str, sql: &str, oids: &[u32]) -> Message {
+    let oids = (oids.len() as u16).to_be_bytes().into_iter().chain(oids.iter().flat_map(|oid| oid.to_be_bytes()));
+    ('P', format!("{name}\0{sql}\0").bytes().chain(oids).collect())
+}
+
+/// `format` is that of every parameter and every result column.
+fn bind(portal: &str, statement: &str, format: u8, parameters: &[&[u8]]) -> Message {
+    let mut body = format!("{portal}\0{statement}\0").into_bytes();
+    body.extend([0, 1, 0, format, 0, parameters.len() as u8]);
+    parameters.iter().for_each(|value| body.extend([&(value.len() as u32).to_be_bytes(), *value].concat()));
+    body.extend([0, 1, 0, format]);
+    ('B', body)
+}
+
+fn describe(kind: char, name: &str) -> Message {
+    ('D', format!("{kind}{name}\0").into())
+}
+
+fn execute(portal: &str, rows: u32) -> Message {
+    ('E', format!("{portal}\0").bytes().chain(rows.to_be_bytes()).collect())
+}
+
+fn data(bytes: &str) -> Message {
+    ('d', bytes.into())
+}
+
+const SYNC: Message = ('S', Vec::new());
+const COPY_DONE: Message = ('c', Vec::new());
+
+#[tokio::test]
+async fn every_exchange_goes_as_it_does_with_postgresql() {
+    let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
+    let (mut ours, mut reference) = tokio::join!(Wire::connect(cluster.port(), ""), Wire::connect(postgres.port(), ""));
+    let every_type = "SELECT true, 1::int2, 2, 3::int8, 1.5::real, 2.5::float8, -12345.6700, 0.00001::numeric, 'é', \
+        'a'::char(3), 'b'::varchar(3), DATE '1999-12-31', TIME '01:02:03.5', TIMESTAMP '2025-01-01 10:00', \
+        TIMESTAMPTZ '2025-01-01 10:00+02', INTERVAL '1 month 2 days 3 seconds', '\\x00ff'::bytea, \
+        'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid, NULL::integer";
+    let exchanges = [
+        vec![query("")],
+        vec![query(
+            "CREATE TABLE t (n integer, s text); INSERT INTO t SELECT i, 'x' || i FROM generate_series(1, 5) i",
+        )],
+        vec![parse("", "", &[]), bind("", "", 0, &[]), describe('P', ""), execute("", 0), SYNC],
+        // Parameters' types are inferred, and values go either way in text and in binary.
+        vec![parse("find", "SELECT s, n + $2 FROM t WHERE n = $1", &[0, 20]), describe('S', "find"), SYNC],
+        vec![bind("", "find", 0, &[b"2", b"40"]), describe('P', ""), execute("", 0), SYNC],
+        vec![bind("", "find", 1, &[&3i32.to_be_bytes(), &7i64.to_be_bytes()]), execute("", 0), SYNC],
+        vec![parse("", every_type, &[]), bind("", "", 1, &[]), describe('P', ""), execute("", 0), SYNC],
+        vec![parse("", every_type, &[]), bind("", "", 0, &[]), describe('P', ""), execute("", 0), SYNC],
+        // Mistakes.
+        vec![parse("find", "SELECT 1", &[]), SYNC],
+        vec![bind("", "find", 0, &[b"2"]), execute("", 0), SYNC],
+        vec![bind("", "find", 0, &[b"two", b"1"]), execute("", 0), SYNC],
+        vec![parse("", "SELECT 1; SELECT 2", &[]), SYNC],
+        vec![('Q', b"SELECT '\xff'\0".to_vec())],
+        vec![('C', b"Sfind\0".to_vec()), SYNC],
+        vec![bind("", "find", 0, &[]), SYNC],
+        // An error skips to the Sync, and rolls back everything since the last one.
+        vec![parse("add", "INSERT INTO t VALUES (10 / $1)", &[]), SYNC],
+        [&b"1"[..], b"0", b"2"].iter().flat_map(|n| [bind("", "add", 0, &[n]), execute("", 0)]).chain([SYNC]).collect(),
+        vec![query("SELECT count(*) FROM t")],
+        // A portal is suspended and resumed, until its transaction ends.
+        vec![query("BEGIN")],
+        vec![parse("", "SELECT n FROM t ORDER BY n", &[]), bind("p", "", 0, &[]), execute("p", 2), SYNC],
+        vec![execute("p", 3), execute("p", 3), SYNC],
+        vec![query("COMMIT")],
+        vec![execute("p", 1), SYNC],
+        // COPY's rows may be cut anywhere, and it is all or nothing.
+        vec![query("COPY t FROM STDIN WITH (FORMAT csv)")],
+        vec![data("6,\"a,\n"), data("b\"\n7"), data(",\n"), COPY_DONE],
+        vec![query("COPY t FROM STDIN")],
+        vec![data("8\tfine\n"), ('f', b"changed my mind\0".to_vec())],
+        vec![query("COPY t FROM STDIN")],
+        vec![data("8\tfine\nnine\tbad\n"), COPY_DONE],
+        vec![parse("", "COPY t FROM STDIN", &[]), bind("", "", 0, &[]), execute("", 0), SYNC],
+        vec![data("10\t\\N\n"), COPY_DONE, SYNC],
+        vec![query("COPY (SELECT * FROM t ORDER BY n) TO STDOUT")],
+    ];
+    for exchange in exchanges {
+        let mut replies = Vec::new();
+        for wire in [&mut reference, &mut ours] {
+            for (kind, body) in &exchange {
+                wire.send(*kind, body).await;
+            }
+            replies.push(wire.until_ready().await);
+        }
+        let sent: Vec<_> = exchange.iter().map(|(kind, body)| format!("{kind} {}", body.escape_ascii())).collect();
+        // Without a description to go by, values are compared byte for byte.
+        let failed = replies[0].iter().any(|reply| matches!(reply, Reply::Error { .. }));
+        let problem = if failed {
+            difference("", &replies[0], &replies[1])
+        } else {
+            (replies[0] != replies[1]).then(|| format!("{replies:?}"))
+        };
+        assert!(problem.is_none(), "after {sent:#?}\n{}", problem.unwrap_or_default());
+    }
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn a_client_that_vanishes_in_the_middle_of_a_copy_leaves_no_row_and_no_lock() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t (n integer)").await;
+    let mut loader = Wire::connect(cluster.port(), "").await;
+    loader.query("COPY t FROM STDIN").await;
+    for _ in 0..20 {
+        loader.send('d', "12345\n".repeat(100_000).as_bytes()).await;
+    }
+    drop(loader);
+    // This lock waits for the COPY's.
+    session.run("SET lock_timeout = '60s'; ALTER TABLE t RENAME TO u").await;
+    assert_eq!(session.value("SELECT count(*) FROM u").await, "0");
+}

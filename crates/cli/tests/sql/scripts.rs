@@ -1,0 +1,84 @@
+//! Runs each file of `scripts/` on Ledgerline and on PostgreSQL, and compares the answers.
+//!
+//! A script is plain SQL, so a new test costs only its statements. Each ends with `;` at the end of a line, outside
+//! quotes. PostgreSQL gets it without its DISTRIBUTED clause. After `-- expect: CODE`, a statement goes to Ledgerline
+//! alone, and must fail with that SQLSTATE. Each script has a schema of its own. `SCRIPT=name` picks some by name.
+
+use futures::StreamExt;
+use testbed::{Cluster, Postgres, Reply, Wire, difference};
+
+use crate::LEDGERLINE;
+
+const SCRIPTS_AT_ONCE: usize = 4;
+
+#[tokio::test]
+async fn every_script_gives_postgresqls_answers() {
+    run_scripts(4, 2, "").await;
+}
+
+#[tokio::test]
+async fn so_it_does_with_spilling_forced_and_the_smallest_motion_buffers() {
+    run_scripts(3, 1, "-c ledgerline.force_spill=on -c ledgerline.motion_buffer_bytes=1").await;
+}
+
+#[tokio::test]
+async fn so_it_does_with_every_motion_forced_and_no_broadcast() {
+    run_scripts(5, 1, "-c ledgerline.force_motions=on -c ledgerline.broadcast=off").await;
+}
+
+async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) {
+    let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, hosts, segments_per_host), Postgres::start());
+    let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql/scripts")).unwrap();
+    let wanted = std::env::var("SCRIPT").unwrap_or_default();
+    let scripts = folder
+        .map(|entry| entry.unwrap().path())
+        .filter(|path| path.file_name().unwrap().to_string_lossy().contains(&wanted));
+    let run = async |path: std::path::PathBuf| {
+        let name = path.file_stem().unwrap().to_string_lossy().into_owned();
+        let schema = format!("-c search_path=script_{name}");
+        let ours = Wire::connect(cluster.port(), &format!("{schema} -c statement_timeout=120s {options}")).await;
+        let script = format!("CREATE SCHEMA script_{name};\n{}", std::fs::read_to_string(&path).unwrap());
+        run_script(&name, &script, ours, Wire::connect(postgres.port(), &schema).await).await
+    };
+    let failures: Vec<_> = futures::stream::iter(scripts).map(run).buffer_unordered(SCRIPTS_AT_ONCE).collect().await;
+    assert!(!failures.is_empty(), "there is no such script");
+    let failures = failures.concat();
+    assert!(failures.is_empty(), "{} statements differ:\n\n{}", failures.len(), failures.join("\n\n"));
+    cluster.assert_nothing_panicked();
+    cluster.status().await.assert_within_memory_caps();
+}
+
+async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wire) -> Vec<String> {
+    let (mut failures, mut sql, mut expected_code) = (Vec::new(), String::new(), None);
+    for (number, line) in script.lines().enumerate() {
+        if line.trim_start().starts_with("--") {
+            expected_code = line.strip_prefix("-- expect: ").or(expected_code);
+            continue;
+        }
+        sql = format!("{sql}{line}\n");
+        let is_in_quotes = sql.replace("\\'", "").matches('\'').count() % 2 == 1 && sql.matches('\'').count() % 2 == 1;
+        if !line.trim_end().ends_with(';') || is_in_quotes {
+            continue;
+        }
+        let sql = std::mem::take(&mut sql);
+        let got = ours.query(&sql).await;
+        let problem = match expected_code.take() {
+            Some(expected) => {
+                let is_expected =
+                    |reply: &Reply| matches!(reply, Reply::Error { code, .. } if expected.starts_with(code));
+                (!got.iter().any(is_expected)).then(|| format!("expected {expected}, got {got:?}"))
+            }
+            None => difference(&sql, &reference.query(&without_distribution(&sql)).await, &got),
+        };
+        failures.extend(problem.map(|problem| format!("{name}.sql:{number}: {}\n{problem}", sql.trim())));
+    }
+    assert!(sql.trim().is_empty(), "{name}.sql ends in the middle of a statement: {sql}");
+    failures
+}
+
+fn without_distribution(sql: &str) -> String {
+    let upper = sql.to_ascii_uppercase();
+    let Some(start) = upper.find(" DISTRIBUTED ").or(upper.find("\nDISTRIBUTED ")) else { return sql.to_owned() };
+    let ends = ["REPLICATED", "RANDOMLY", ")"].iter().filter_map(|end| Some(upper[start..].find(end)? + end.len()));
+    format!("{}{}", &sql[..start], without_distribution(&sql[start + ends.min().unwrap_or(1)..]))
+}

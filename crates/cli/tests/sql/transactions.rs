@@ -1,0 +1,81 @@
+//! What sessions that run at the same time see of each other.
+
+use futures::future::join_all;
+use testbed::{Cluster, Session, eventually, sqlstate};
+
+use crate::LEDGERLINE;
+
+async fn two_sessions() -> (Cluster, Session, Session) {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let (first, second) = (cluster.connect().await, cluster.connect().await);
+    first.run("CREATE TABLE a AS SELECT i AS id, 0 AS n FROM generate_series(1, 100) i; CREATE TABLE b AS SELECT * FROM a").await;
+    (cluster, first, second)
+}
+
+#[tokio::test]
+async fn concurrent_updates_lose_nothing() {
+    let (cluster, session, _) = two_sessions().await;
+    let clerk = async |_| {
+        let clerk = cluster.connect().await;
+        for _ in 0..25 {
+            clerk.run("UPDATE a SET n = n + 1").await;
+        }
+    };
+    join_all((0..8).map(clerk)).await;
+    assert_eq!(session.value("SELECT count(*), min(n), max(n) FROM a").await, "100|200|200");
+}
+
+#[tokio::test]
+async fn a_deadlock_fails_one_transaction_and_the_other_commits() {
+    let (_cluster, first, second) = two_sessions().await;
+    first.run("BEGIN; UPDATE a SET n = 1").await;
+    second.run("BEGIN; UPDATE b SET n = 2").await;
+    let outcomes =
+        tokio::join!(first.try_rows("UPDATE b SET n = 1; COMMIT"), second.try_rows("UPDATE a SET n = 2; COMMIT"));
+    let (winner, error) = match outcomes {
+        (Ok(_), Err(error)) => (first, error),
+        (Err(error), Ok(_)) => (second, error),
+        outcomes => panic!("{outcomes:?}"),
+    };
+    assert_eq!(sqlstate(&error), Some("40P01"));
+    assert_eq!(winner.value("SELECT count(DISTINCT n), min(n) > 0 FROM (TABLE a UNION ALL TABLE b) t").await, "1|t");
+}
+
+#[tokio::test]
+async fn repeatable_read_keeps_its_snapshot_through_compaction_and_refuses_a_lost_update() {
+    let (_cluster, reader, writer) = two_sessions().await;
+    reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM b").await;
+    writer.run("UPDATE a SET n = 5; DROP TABLE b").await;
+    writer.run("VACUUM a").await;
+    assert_eq!(reader.value("SELECT count(*), sum(a.n) FROM a JOIN b USING (id)").await, "100|0");
+    assert!(reader.error("UPDATE a SET n = n + 1; COMMIT").await.starts_with("40001"));
+    assert_eq!(writer.value("SELECT count(*), sum(n) FROM a").await, "100|500");
+}
+
+#[tokio::test]
+async fn a_table_swapped_in_by_two_renames_is_never_missing_or_half_built() {
+    let (_cluster, builder, reader) = two_sessions().await;
+    let swap = async {
+        for _ in 0..20 {
+            builder.run("BEGIN; CREATE TABLE fresh AS SELECT id, n + 1 AS n FROM a").await;
+            builder.run("ALTER TABLE a RENAME TO stale; ALTER TABLE fresh RENAME TO a; DROP TABLE stale; COMMIT").await;
+        }
+    };
+    let read = async {
+        while reader.value("SELECT max(n) FROM a").await != "20" {
+            assert_eq!(reader.value("SELECT count(*), count(DISTINCT n) FROM a").await, "100|1");
+        }
+    };
+    tokio::join!(swap, read);
+}
+
+#[tokio::test]
+async fn a_temporary_table_is_private_and_goes_with_its_session() {
+    let (_cluster, owner, other) = two_sessions().await;
+    owner.run("CREATE TEMPORARY TABLE mine AS SELECT 1 AS n").await;
+    assert!(other.error("SELECT * FROM mine").await.starts_with("42P01"));
+    let qualified = format!("SELECT * FROM pg_temp_{}.mine", owner.value("SELECT pg_backend_pid()").await);
+    drop(owner);
+    let is_gone = |error: &tokio_postgres::Error| matches!(sqlstate(error), Some("42P01" | "3F000"));
+    eventually("the table is dropped", async || other.try_rows(&qualified).await.err().filter(is_gone)).await;
+}
