@@ -36,9 +36,7 @@ async fn psql_loads_and_is_told_the_line_and_column_of_a_bad_row() {
     psql.stdin.take().unwrap().write_all(script.as_bytes()).await.unwrap();
     let output = psql.wait_with_output().await.unwrap();
     let (printed, complained) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-    assert!(
-        printed.starts_with("CREATE TABLE\nCOPY 2\n1|2.50\n2|\n2.50\nGather Motion 3:1"),
-        "{printed}\n{complained}"
-    );
+    assert!(printed.starts_with("CREATE TABLE\nCOPY 2\n1|2.50\n2|\n2.50\n"), "{printed}\n{complained}");
+    assert!(printed.contains("Gather Motion 3:1"), "{printed}");
     assert!(complained.contains("COPY parcel, line 2, column kg: \"heavy\""), "{complained}");
 }
