@@ -53,11 +53,11 @@ impl Leader {
     }
 
     /// What became of a transaction of any term. `None` if no such transaction has begun yet.
-    pub async fn status(&self, txn: TxnId) -> Result<Option<TxnStatus>> {
-        self.confirm().await?;
+    /// Even a deposed leader never calls a transaction ended that is not: it can only be slow to.
+    pub fn status(&self, txn: TxnId) -> Option<TxnStatus> {
         let open = self.open.note(self.term());
         let has_begun = txn < TxnId { term: open.term, sequence: open.next };
-        Ok(has_begun.then(|| self.applied().state.status(txn, &open)))
+        has_begun.then(|| self.applied().state.status(txn, &open))
     }
 }
 

@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Longer messages are skipped and refused. COPY data has no such limit, because it is passed on in pieces.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
-const COPY_PIECE_BYTES: usize = 256 << 10;
+const COPY_PIECE_BYTES: usize = copy::PIECE_BYTES;
 const FLUSH_BYTES: usize = 64 << 10;
 
 pub struct Wire {

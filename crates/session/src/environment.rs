@@ -3,9 +3,9 @@
 use model::catalog::{Catalog, QualifiedName};
 use model::{Result, Type, Value};
 
-use crate::Session;
 use crate::settings::SERVER_VERSION;
 use crate::transaction::{Transaction, View};
+use crate::{Session, xact_id};
 
 pub(crate) struct Environment<'a> {
     pub session: &'a Session,
@@ -55,6 +55,14 @@ impl sql::Environment for Environment<'_> {
                 return Some(session.show(&name.to_lowercase()).map(|value| text(Some(value))));
             }
             ("current_setting", [(Value::Null, _), ..]) => text(None),
+            ("pg_current_xact_id" | "txid_current", []) => {
+                (Value::Int(xact_id::number(self.transaction.writer().id())), Type::Int8)
+            }
+            ("pg_xact_status" | "txid_status", [(id, _)]) => {
+                return Some(
+                    xact_id::status(&self.transaction.leader, id).map(|status| text(status.map(str::to_owned))),
+                );
+            }
             _ => return None,
         }))
     }

@@ -16,6 +16,7 @@ mod statistics;
 mod temporary;
 mod transaction;
 mod warehouse;
+mod xact_id;
 
 pub use copy_in::CopySource;
 pub use interrupt::Handle;

@@ -79,3 +79,15 @@ async fn a_temporary_table_is_private_and_goes_with_its_session() {
     let is_gone = |error: &tokio_postgres::Error| matches!(sqlstate(error), Some("42P01" | "3F000"));
     eventually("the table is dropped", async || other.try_rows(&qualified).await.err().filter(is_gone)).await;
 }
+
+#[tokio::test]
+async fn another_session_can_look_up_what_became_of_a_transaction() {
+    let (_cluster, writer, other) = two_sessions().await;
+    for (ending, outcome) in [("COMMIT", "committed"), ("ROLLBACK", "aborted")] {
+        let id = writer.value("BEGIN; DELETE FROM a; SELECT pg_current_xact_id()").await;
+        let status = format!("SELECT pg_xact_status('{id}')");
+        assert_eq!(other.value(&status).await, "in progress");
+        writer.run(ending).await;
+        assert_eq!(other.value(&status).await, outcome);
+    }
+}

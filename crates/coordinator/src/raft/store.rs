@@ -209,7 +209,13 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(dir.path(), CLUSTER).unwrap();
         let vote = Vote::new(2, CoordinatorId(1));
-        for change in [append(1, 0..5), Change::Vote(vote), Change::TruncateFrom(3), append(2, 3..4), Change::PurgeThrough(id(1, 1))] {
+        for change in [
+            append(1, 0..5),
+            Change::Vote(vote),
+            Change::TruncateFrom(3),
+            append(2, 3..4),
+            Change::PurgeThrough(id(1, 1)),
+        ] {
             store.save(change).await.unwrap();
         }
         for image in [after_crash(dir.path(), CLUSTER).unwrap(), store.image().clone()] {

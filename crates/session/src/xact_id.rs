@@ -1,0 +1,31 @@
+//! Transaction ids as clients see them: `pg_current_xact_id` before COMMIT, and `pg_xact_status` if its answer is lost.
+
+use coordinator::Leader;
+use model::{Result, SqlError, SqlState, Term, TxnId, Value};
+use protocol::TxnStatus;
+
+/// The low bits are the sequence, and the high ones the term.
+const SEQUENCE_BITS: u32 = 40;
+
+pub(crate) fn number(txn: TxnId) -> i128 {
+    i128::from(txn.term.0 << SEQUENCE_BITS | txn.sequence)
+}
+
+/// `None` if the id is NULL, or too old to tell.
+pub(crate) fn status(leader: &Leader, id: &Value) -> Result<Option<&'static str>> {
+    let number = match id {
+        Value::Null => return Ok(None),
+        Value::Int(number) => u64::try_from(*number).ok(),
+        Value::Text(text) => text.trim().parse().ok(),
+        _ => None,
+    };
+    let invalid = |message| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message);
+    let number = number.ok_or_else(|| invalid("that is not a transaction ID".to_owned()))?;
+    let txn = TxnId { term: Term(number >> SEQUENCE_BITS), sequence: number % (1 << SEQUENCE_BITS) };
+    Ok(match leader.status(txn).ok_or_else(|| invalid(format!("transaction ID {number} is in the future")))? {
+        TxnStatus::InProgress => Some("in progress"),
+        TxnStatus::Committed => Some("committed"),
+        TxnStatus::Aborted => Some("aborted"),
+        TxnStatus::Forgotten => None,
+    })
+}
