@@ -64,7 +64,7 @@ impl VisibleFile {
 }
 
 /// A stretch of a file, and the checksum that its bytes must have.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Extent {
     pub offset: u32,
     pub length: u32,

@@ -58,7 +58,7 @@ impl Footer {
     }
 
     pub fn cached(file: &VisibleFile) -> Option<Arc<Footer>> {
-        CACHE.lock().get(file.bytes.cache_key())
+        CACHE.lock().get(cache_key(file))
     }
 
     pub fn load(file: &VisibleFile) -> Result<Arc<Footer>> {
@@ -66,7 +66,7 @@ impl Footer {
             return Ok(footer);
         }
         let footer = Arc::new(Footer::read(file)?);
-        CACHE.lock().insert(file.bytes.cache_key(), footer.clone());
+        CACHE.lock().insert(cache_key(file), footer.clone());
         Ok(footer)
     }
 
@@ -89,18 +89,25 @@ impl Footer {
     }
 }
 
+/// With the checksum in it, not even a file's key that was reused by mistake can bring back another file's footer.
+type CacheKey = (u64, Extent);
+
+fn cache_key(file: &VisibleFile) -> CacheKey {
+    (file.bytes.cache_key(), file.summary.footer)
+}
+
 static CACHE: LazyLock<Mutex<Cache>> = LazyLock::new(Mutex::default);
 
 /// Two generations, each of half the budget. When the young one fills, whatever was not used during its time is dropped.
 #[derive(Default)]
 struct Cache {
-    young: HashMap<u64, Arc<Footer>>,
+    young: HashMap<CacheKey, Arc<Footer>>,
     young_bytes: usize,
-    old: HashMap<u64, Arc<Footer>>,
+    old: HashMap<CacheKey, Arc<Footer>>,
 }
 
 impl Cache {
-    fn get(&mut self, key: u64) -> Option<Arc<Footer>> {
+    fn get(&mut self, key: CacheKey) -> Option<Arc<Footer>> {
         if let Some(footer) = self.young.get(&key) {
             return Some(footer.clone());
         }
@@ -109,7 +116,7 @@ impl Cache {
         Some(footer)
     }
 
-    fn insert(&mut self, key: u64, footer: Arc<Footer>) {
+    fn insert(&mut self, key: CacheKey, footer: Arc<Footer>) {
         let bytes = footer.held_bytes();
         if self.young_bytes + bytes > CACHE_BYTES / 2 {
             self.old = std::mem::take(&mut self.young);

@@ -58,9 +58,8 @@ pub(super) fn get(packed: &[u8], width: usize, index: usize) -> u64 {
 #[inline]
 pub(super) fn unpack(packed: &[u8], width: usize, out: &mut [[u32; 8]]) {
     #[cfg(target_feature = "avx2")]
-    if width <= avx2::MAX_WIDTH {
-        return avx2::unpack(packed, width, out);
-    }
+    avx2::unpack(packed, width, out);
+    #[cfg(not(target_feature = "avx2"))]
     for (index, number) in out.as_flattened_mut().iter_mut().enumerate() {
         *number = get(packed, width, index) as u32;
     }
@@ -71,15 +70,16 @@ mod avx2 {
     use std::arch::x86_64::*;
 
     /// The widest number that lies within four bytes, at whichever bit it starts.
-    pub const MAX_WIDTH: usize = 25;
+    const FOUR_BYTE_WIDTH: usize = 25;
 
     /// Eight numbers take exactly `width` bytes. Each half of a register is loaded with the bytes of four of them,
     /// a shuffle moves the bytes of each into its lane, and a shift and a mask trim them.
     #[inline]
     pub fn unpack(packed: &[u8], width: usize, out: &mut [[u32; 8]]) {
+        assert!(width <= 32);
         assert!(packed.len() + width >= out.len() * width + super::SLACK, "packed numbers lack their slack");
         let upper_half = width / 2;
-        // SAFETY: AVX2 is enabled. The last load ends `upper_half + 16 <= SLACK` bytes past the start of the last
+        // SAFETY: AVX2 is enabled. The last load ends `upper_half + 17 <= SLACK` bytes past the start of the last
         // eight numbers, which the assertion puts within `packed`. Each store is of one element of `out`.
         unsafe {
             let skipped = 8 * upper_half as i32;
@@ -90,11 +90,17 @@ mod avx2 {
             let first_bytes = _mm256_mullo_epi32(_mm256_srli_epi32(first_bits, 3), _mm256_set1_epi32(0x0101_0101));
             let shuffle = _mm256_add_epi32(first_bytes, _mm256_set1_epi32(0x0302_0100));
             let shifts = _mm256_and_si256(first_bits, _mm256_set1_epi32(7));
-            let mask = _mm256_set1_epi32((1 << width) - 1);
+            let mask = _mm256_set1_epi32(!u32::MAX.unbounded_shl(width as u32) as i32);
             for (group, numbers) in out.iter_mut().enumerate() {
-                let from = packed.as_ptr().add(group * width);
-                let bytes = _mm256_loadu2_m128i(from.add(upper_half).cast(), from.cast());
-                let lanes = _mm256_srlv_epi32(_mm256_shuffle_epi8(bytes, shuffle), shifts);
+                let gather = |skip: usize| {
+                    let from = packed.as_ptr().add(group * width + skip);
+                    _mm256_shuffle_epi8(_mm256_loadu2_m128i(from.add(upper_half).cast(), from.cast()), shuffle)
+                };
+                let mut lanes = _mm256_srlv_epi32(gather(0), shifts);
+                if width > FOUR_BYTE_WIDTH {
+                    let with_fifth_byte = _mm256_sllv_epi32(gather(1), _mm256_sub_epi32(_mm256_set1_epi32(8), shifts));
+                    lanes = _mm256_or_si256(lanes, with_fifth_byte);
+                }
                 _mm256_storeu_si256(numbers.as_mut_ptr().cast(), _mm256_and_si256(lanes, mask));
             }
         }

@@ -154,6 +154,9 @@ fn decode_packed<T: Integer>(input: &mut &[u8], rows: usize, mut positions: Opti
             Some(wanted) if width > 32 || wanted.len() < FRAME_ROWS / 8 => {
                 out.extend(wanted.iter().map(|row| value(bits::get(packed, width, in_frame(row)))));
             }
+            None if width == 64 => {
+                out.extend(packed.as_chunks().0[..length].iter().map(|bytes| value(u64::from_le_bytes(*bytes))));
+            }
             None if width > 32 => out.extend((0..length).map(|row| value(bits::get(packed, width, row)))),
             _ => {
                 bits::unpack(packed, width, &mut scratch[..length.div_ceil(8)]);
@@ -181,10 +184,13 @@ pub(super) fn take_below<'a>(positions: &mut &'a [u32], end: usize) -> &'a [u32]
 fn repeat_runs<T: Integer>(starts: &[u64], values: &[T], rows: usize) -> Vec<T> {
     // Whole strides are written, and the next run overwrites the excess. Most runs then take one stride and no branch.
     const STRIDE: usize = 16;
-    let mut out = vec![T::default(); rows + STRIDE];
+    let mut out = vec![T::default(); rows];
     let mut fill = |mut start: usize, end: usize, value: T| {
         while start < end {
-            out[start..start + STRIDE].copy_from_slice(&[value; STRIDE]);
+            match out.get_mut(start..start + STRIDE) {
+                Some(stride) => stride.copy_from_slice(&[value; STRIDE]),
+                None => out[start..].fill(value),
+            }
             start += STRIDE;
         }
     };
@@ -196,7 +202,6 @@ fn repeat_runs<T: Integer>(starts: &[u64], values: &[T], rows: usize) -> Vec<T> 
         }
     }
     fill(start, rows, value);
-    out.truncate(rows);
     out
 }
 

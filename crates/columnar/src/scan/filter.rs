@@ -51,7 +51,11 @@ impl Filter {
             match ZoneTest::of(&condition, &ids) {
                 ZoneTest::Within(mut ranges) if is_native(&ranges, columns) => {
                     // The two ends of a BETWEEN are one test.
-                    let same_column = |filter: &mut Filter| filter.ranges().is_some_and(|r| r.column == ranges.column);
+                    let same_column = |filter: &mut Filter| {
+                        filter
+                            .ranges()
+                            .is_some_and(|other| other.column == ranges.column && other.ranges.len() < MAX_RANGES)
+                    };
                     let earlier: Vec<Filter> = filters.extract_if(.., same_column).collect();
                     earlier.iter().filter_map(Filter::ranges).for_each(|earlier| ranges.intersect(earlier));
                     let zone_test = ZoneTest::Within(ranges.clone());

@@ -95,3 +95,13 @@ fn blocks_between_the_keys_are_not_read() {
     assert!(query.rows(&[file]).unwrap().starts_with(&ints([5])));
     assert!(bytes.bytes_read.load(Relaxed) < 16_000);
 }
+
+#[test]
+fn what_a_site_sends_does_not_grow_with_the_number_of_sites() {
+    let sent = |keys: i64, spacing: i64| {
+        postcard::to_stdvec(&filter_of((0..keys).map(|key| key * spacing), 192)).unwrap().len()
+    };
+    assert!((1000..20_000).contains(&sent(1000, 1 << 30)), "a sparse Bloom filter is sent");
+    assert!(sent(100_000, 1 << 30) < 100, "the union would be full");
+    assert!(sent(20_000, 192) < 100, "192 such bitmaps are too much to receive");
+}

@@ -5,6 +5,8 @@
 //!
 //! Invariant: it lets through every value that equals a key that was inserted in it or in one merged with it.
 
+mod sparse_words;
+
 use std::borrow::Cow;
 
 use arrow::array::{Array, AsArray};
@@ -25,6 +27,10 @@ const SMALL_BITMAP_WORDS: usize = 4096;
 /// The most words of a bitmap that are looked at to judge one zone.
 const MAX_JUDGED_WORDS: usize = 256;
 const BLOOM_BITS_PER_KEY: usize = 16;
+/// A Bloom filter with more of its bits set than this lets too much through to be worth testing.
+const MAX_FILL: f64 = 0.65;
+/// What one site may have to receive from all the others, as a multiple of the largest filter.
+const MAX_EXCHANGED_FILTERS: usize = 8;
 
 /// Gathers a join's build keys. It never holds more than about `max_bytes`, which its owner accounts for.
 pub struct KeyFilterBuilder {
@@ -53,11 +59,12 @@ enum Members {
     /// Member `m` is bit `m % 64` of word `m / 64 - first_word`.
     Bitmap {
         first_word: i64,
+        #[serde(with = "sparse_words")]
         words: Vec<u64>,
     },
     /// A member sets four bits of one word. The words number a power of two, and the low bits of a hash choose among
     /// them, so a filter can be halved by folding it and doubled by repeating it.
-    Bloom(Vec<u64>),
+    Bloom(#[serde(with = "sparse_words")] Vec<u64>),
     Any,
 }
 
@@ -107,6 +114,17 @@ impl KeyFilterBuilder {
             }
             words.shrink_to_fit();
         }
+        let is_worth_sending = match &self.filter.members {
+            Members::Bloom(words) if 1.0 - (1.0 - fill(words)).powf(shares as f64) > MAX_FILL => false,
+            Members::Bloom(words) | Members::Bitmap { words, .. } => {
+                shares <= MAX_EXCHANGED_FILTERS
+                    || sparse_words::sent_bytes(words) * shares <= MAX_EXCHANGED_FILTERS * 8 * self.filter.max_words
+            }
+            Members::None | Members::Any => true,
+        };
+        if !is_worth_sending {
+            self.filter.members = Members::Any;
+        }
         self.filter
     }
 
@@ -115,6 +133,8 @@ impl KeyFilterBuilder {
         if self.waiting.len() > self.filter.max_words / 4 {
             self.filter.add(&self.waiting, None);
             self.waiting.clear();
+            // With so many rows, keeping the list costs more than it could save.
+            self.filter.listed = None;
         }
     }
 }
@@ -198,7 +218,7 @@ impl KeyFilter {
     }
 
     fn give_up_if_full(&mut self) {
-        if matches!(&self.members, Members::Bloom(words) if fill(words) > 0.65) {
+        if matches!(&self.members, Members::Bloom(words) if fill(words) > MAX_FILL) {
             self.members = Members::Any;
         }
     }
