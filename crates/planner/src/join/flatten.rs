@@ -46,7 +46,9 @@ pub fn is_join_tree(node: &Logical) -> bool {
     match node {
         Logical::Join { .. } => true,
         Logical::Filter { input, .. } | Logical::Project { input, .. } => {
-            is_join_tree(input) && !node.exprs().into_iter().any(Expr::is_volatile)
+            // Nothing may be done before a join that cannot move, so what is above it is no part of its tree.
+            let is_fixed = matches!(&**input, Logical::Join { kind, condition, .. } if !is_movable(kind, condition));
+            !is_fixed && is_join_tree(input) && !node.exprs().into_iter().any(Expr::is_volatile)
         }
         _ => false,
     }
