@@ -65,6 +65,11 @@ impl Broker {
         Ok(Self::with_pool(lendable_bytes(cap_bytes), guard::margin(cap_bytes) / 2, spill_dir))
     }
 
+    /// Lends up to `pool` bytes, and pays no heed to what the process really holds: for tests and tools.
+    pub fn unguarded(pool: usize, spill_dir: PathBuf) -> Arc<Broker> {
+        Self::with_pool(pool, usize::MAX, spill_dir)
+    }
+
     fn with_pool(pool: usize, tolerance: usize, spill_dir: PathBuf) -> Arc<Broker> {
         Arc::new(Broker { pool, tolerance, ledger: Mutex::default(), spill_area: SpillArea::new(spill_dir) })
     }
@@ -144,7 +149,7 @@ pub struct Account {
 impl Account {
     /// An account that belongs to no process's broker and lends up to `bytes`: for tests and tools.
     pub fn standalone(bytes: usize) -> Account {
-        Broker::with_pool(bytes, usize::MAX, std::env::temp_dir()).account(bytes, false)
+        Broker::unguarded(bytes, std::env::temp_dir()).account(bytes, false)
     }
 
     /// The same account, with its own peak and spill counters: one for each operator.

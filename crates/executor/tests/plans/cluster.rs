@@ -1,0 +1,161 @@
+//! A coordinator and three segments in one process, with tables in memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use columnar::{FileBytes, FileSummary, VisibleFile};
+use futures::future::try_join_all;
+use interconnect::Network;
+use ledgerline_executor::{Executor, Job, JobReport, NewFile, Role, Tables, Tuning};
+use memory::Broker;
+use model::{Batch, ClusterId, QueryId, Result, SegmentId, Site, StorageId, Term};
+use parking_lot::Mutex;
+use plan::physical::{Node, NodeId, NodeMetrics, Plan};
+use roaring::RoaringBitmap;
+
+use crate::build::{Row, fresh_id};
+
+pub const SEGMENTS: u16 = 3;
+pub const ROOMY: Tuning = Tuning { force_spill: false, motion_buffer_bytes: 1 << 20 };
+pub const CRAMPED: Tuning = Tuning { force_spill: true, motion_buffer_bytes: 1 };
+
+pub struct Cluster {
+    /// The coordinator is last.
+    processes: Vec<(Arc<Executor>, Arc<Broker>)>,
+    routes: Vec<(Site, String)>,
+    pub tables: Vec<Arc<OneTable>>,
+    _spill_dir: tempfile::TempDir,
+}
+
+pub struct Outcome {
+    pub batches: Vec<Batch>,
+    /// One for each segment.
+    pub reports: Vec<JobReport>,
+}
+
+impl Outcome {
+    pub fn rows(&self) -> Vec<Row> {
+        self.batches.iter().flat_map(|batch| (0..batch.rows()).map(|row| batch.row(row))).collect()
+    }
+
+    /// On each segment that ran the node.
+    pub fn metrics(&self, node: NodeId) -> impl Iterator<Item = &NodeMetrics> {
+        self.reports.iter().flat_map(|report| &report.metrics).filter(move |metrics| metrics.node == node)
+    }
+}
+
+impl Cluster {
+    pub async fn start() -> Self {
+        Self::with_pool(1 << 30).await
+    }
+
+    /// Each process has this many bytes to lend.
+    pub async fn with_pool(bytes: usize) -> Self {
+        let spill_dir = tempfile::tempdir().unwrap();
+        let (mut processes, mut routes) = (Vec::new(), Vec::new());
+        for site in (0..SEGMENTS).map(|segment| Site::Segment(SegmentId(segment))).chain([Site::Coordinator]) {
+            let network = Network::new(ClusterId(1));
+            routes.push((site, network.listen("127.0.0.1:0").await.unwrap().to_string()));
+            let broker = Broker::unguarded(bytes, spill_dir.path().to_owned());
+            processes.push((Executor::new(3, broker.clone(), network), broker));
+        }
+        Self { processes, routes, tables: (0..SEGMENTS).map(|_| Arc::default()).collect(), _spill_dir: spill_dir }
+    }
+
+    pub async fn run(&self, root: Node, tuning: Tuning) -> Result<Outcome> {
+        let job = Job {
+            query: QueryId { term: Term(1), sequence: fresh_id().into() },
+            plan: Arc::new(Plan { root, segments: SEGMENTS, cost: 0.0 }),
+            routes: self.routes.clone(),
+            context: expr::Context::default(),
+            tuning,
+        };
+        let (results, mut received) = tokio::sync::mpsc::channel(2);
+        let segments = (0..).zip(&self.tables).map(|(id, tables)| Role::Segment { id: SegmentId(id), tables: tables.clone() });
+        let roles = segments.chain([Role::Coordinator { results, client_data: None }]);
+        let sites = self.processes.iter().zip(roles).map(|((executor, _), role)| executor.run(job.clone(), role));
+        let collect = async {
+            let mut batches = Vec::new();
+            while let Some(batch) = received.recv().await {
+                batches.push(batch);
+            }
+            Ok(batches)
+        };
+        let (mut reports, batches) = tokio::try_join!(try_join_all(sites), collect)?;
+        reports.pop();
+        Ok(Outcome { batches, reports })
+    }
+
+    pub async fn rows(&self, root: Node, tuning: Tuning) -> Vec<Row> {
+        self.run(root, tuning).await.unwrap().rows()
+    }
+
+    /// Whether any query holds memory or spill files anywhere.
+    pub fn holds_anything(&self) -> bool {
+        self.processes.iter().any(|(_, broker)| broker.claimed_bytes() > 0 || broker.spill_bytes() > 0)
+    }
+}
+
+/// Every storage id names the same table, and every change is visible at once.
+#[derive(Default)]
+pub struct OneTable {
+    pub files: Arc<Mutex<Vec<VisibleFile>>>,
+}
+
+struct File {
+    key: u64,
+    bytes: Vec<u8>,
+    table: Arc<Mutex<Vec<VisibleFile>>>,
+}
+
+impl Tables for OneTable {
+    fn files(&self, _: StorageId) -> Result<Arc<[VisibleFile]>> {
+        Ok(self.files.lock().as_slice().into())
+    }
+
+    fn create_file(&self, _: StorageId) -> Result<Box<dyn NewFile>> {
+        static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
+        Ok(Box::new(File { key: NEXT_KEY.fetch_add(1, Relaxed), bytes: Vec::new(), table: self.files.clone() }))
+    }
+
+    fn delete(&self, _: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
+        for (file, rows) in rows {
+            *Arc::make_mut(self.files.lock()[file as usize].deleted.get_or_insert_default()) |= rows;
+        }
+        Ok(())
+    }
+}
+
+impl std::io::Write for File {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.bytes.write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+impl NewFile for File {
+    fn finish(mut self: Box<Self>, summary: FileSummary) -> Result<()> {
+        let table = std::mem::take(&mut self.table);
+        table.lock().push(VisibleFile { summary: Arc::new(summary), bytes: Arc::new(*self), deleted: None });
+        Ok(())
+    }
+}
+
+impl FileBytes for File {
+    fn cache_key(&self) -> u64 {
+        self.key
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        buffer.copy_from_slice(&self.bytes[offset as usize..][..buffer.len()]);
+        Ok(())
+    }
+
+    fn read_other_copy(&self, _: u64, _: usize) -> Result<bytes::Bytes> {
+        unreachable!("memory does not fail its checksum")
+    }
+}

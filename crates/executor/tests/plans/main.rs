@@ -1,0 +1,8 @@
+//! Hand-made physical plans, run by several executors that talk over loopback.
+
+mod build;
+mod cluster;
+mod joins;
+mod motions;
+mod sources;
+mod writes;

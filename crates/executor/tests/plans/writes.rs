@@ -1,0 +1,91 @@
+//! Inserts, deletes, and scans of what they leave.
+
+use expr::{CompareOp, Expr};
+use model::catalog::TableColumn;
+use model::{ColumnNumber, MotionId, SqlError, SqlState, StorageId, Type, Value};
+use plan::logical::{Check, ScanColumn};
+use plan::physical::*;
+
+use crate::build::*;
+use crate::cluster::{CRAMPED, Cluster, ROOMY};
+
+fn table() -> TableRef {
+    TableRef { name: "numbers".to_owned(), storage: StorageId(1) }
+}
+
+fn insert(input: Node, checks: Vec<Check>) -> Node {
+    let values = vec![(ColumnNumber(0), input.columns[0])];
+    over(input, Operator::Insert { table: table(), values, checks })
+}
+
+/// The number, its segment and its row id.
+fn scan(filter: Option<RuntimeFilterId>) -> Node {
+    let (name, missing) = ("number".to_owned(), Value::Null);
+    let stored = TableColumn { number: ColumnNumber(0), name, ty: Type::Int8, not_null: false, default: None, missing };
+    let columns = [Type::Int8, Type::Int4, Type::Int8].map(column);
+    let scan = Scan {
+        table: table(),
+        alias: String::new(),
+        columns: columns.into_iter().zip([ScanColumn::Stored(stored), ScanColumn::SegmentId, ScanColumn::RowId]).collect(),
+        filters: Vec::new(),
+        runtime_filters: filter.map(|id| (id, columns[0].id)).into_iter().collect(),
+    };
+    node(Operator::Scan(scan), Vec::new(), columns.to_vec())
+}
+
+async fn stored(cluster: &Cluster) -> Vec<i128> {
+    sorted_ints(&cluster.rows(gather(scan(None)), ROOMY).await)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_insert_makes_one_file_and_finishes_even_if_its_rows_are_not_wanted() {
+    let cluster = Cluster::start().await;
+    let outcome = cluster.run(limit(gather(insert(shuffle(numbers(100_000)), Vec::new())), 0, 1), ROOMY).await.unwrap();
+    assert!(outcome.reports.iter().all(|report| report.wrote));
+    assert!(cluster.tables.iter().all(|table| table.files.lock().len() == 1));
+    assert_eq!(stored(&cluster).await, (1..=100_000).collect::<Vec<_>>());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_insert_of_nothing_writes_nothing_and_a_failed_check_is_its_error() {
+    let cluster = Cluster::start().await;
+    let outcome = cluster.run(gather(insert(numbers(0), Vec::new())), ROOMY).await.unwrap();
+    assert!(outcome.reports.iter().all(|report| !report.wrote));
+
+    let input = numbers(100);
+    let violated = Expr::Compare(CompareOp::Eq, Box::new(input.columns[0].into()), Box::new(Expr::bigint(42)));
+    let error = SqlError::new(SqlState::CHECK_VIOLATION, "42 is taken");
+    let checked = insert(input, vec![Check { violated, error: error.clone() }]);
+    assert_eq!(cluster.run(gather(checked), ROOMY).await.err(), Some(error));
+    assert!(stored(&cluster).await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_that_is_named_twice_is_deleted_once_on_its_own_segment() {
+    let cluster = Cluster::start().await;
+    cluster.rows(gather(insert(numbers(30_000), Vec::new())), ROOMY).await;
+    let twice = shuffle(union_all(&[column(Type::Int8)], vec![numbers(20_000), numbers(20_000)]));
+    let joined = join_on_first(JoinKind::Inner, shuffle(scan(None)), twice);
+    let (segment, row_id) = (joined.columns[1], joined.columns[2]);
+    let delete = over(motion(joined, Gang::All, Routing::Explicit(segment)), Operator::Delete { table: table(), row_id });
+    assert_eq!(sorted_ints(&cluster.rows(gather(delete), CRAMPED).await), (1..=20_000).collect::<Vec<_>>());
+    assert_eq!(stored(&cluster).await, (20_001..=30_000).collect::<Vec<_>>());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_time_filter_covers_every_site_and_the_spilled_partitions() {
+    let cluster = Cluster::start().await;
+    cluster.rows(gather(insert(numbers(200_000), Vec::new())), ROOMY).await;
+    for tuning in [ROOMY, CRAMPED] {
+        let (id, exchange) = (RuntimeFilterId(0), Some(MotionId(fresh_id() as u16)));
+        let probe = scan(Some(id));
+        let scan_id = probe.id;
+        let build = series(Expr::bigint(10), Expr::bigint(200_000), Expr::bigint(10), true);
+        let mut join = join_on_first(JoinKind::Inner, shuffle(probe), shuffle(build));
+        let Operator::Join(Join { runtime_filters, .. }) = &mut join.operator else { unreachable!() };
+        runtime_filters.push(RuntimeFilter { id, key: 0, exchange });
+        let outcome = cluster.run(gather(join), tuning).await.unwrap();
+        assert_eq!(sorted_ints(&outcome.rows()), (1..=20_000).map(|n| n * 10).collect::<Vec<_>>());
+        assert!(outcome.metrics(scan_id).map(|metrics| metrics.rows).sum::<u64>() < 60_000);
+    }
+}
