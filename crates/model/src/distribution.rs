@@ -33,13 +33,38 @@ pub fn hash_values(keys: &[(Value, Type)]) -> Result<u64> {
 
 /// Lamping and Veach's jump consistent hash.
 pub fn segment_of(mut hash: u64, segments: u16) -> SegmentId {
-    let (mut bucket, mut next) = (0, 0);
-    while next < i64::from(segments) {
-        bucket = next;
-        hash = hash.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
-        next = ((bucket + 1) as f64 * ((1u64 << 31) as f64 / ((hash >> 33) + 1) as f64)) as i64;
+    let mut segment = 0;
+    loop {
+        match jump(&mut hash, segment) {
+            next if next < i64::from(segments) => segment = next as u16,
+            _ => return SegmentId(segment),
+        }
     }
-    SegmentId(bucket as u16)
+}
+
+/// [`segment_of`] for many hashes. All take their first jump, then those that landed on a segment take their second,
+/// and so on. The divisions then overlap, and no branch depends on a hash.
+pub fn segments_of(hashes: &[u64], segments: u16) -> Vec<u16> {
+    let mut homes = vec![0; hashes.len()];
+    let mut moving: Vec<(u64, u32, u16)> = hashes.iter().zip(0..).map(|(&hash, row)| (hash, row, 0)).collect();
+    while !moving.is_empty() {
+        let mut landed = 0;
+        for position in 0..moving.len() {
+            let (mut hash, row, segment) = moving[position];
+            homes[row as usize] = segment;
+            let next = jump(&mut hash, segment);
+            moving[landed] = (hash, row, next as u16);
+            landed += usize::from(next < i64::from(segments));
+        }
+        moving.truncate(landed);
+    }
+    homes
+}
+
+#[inline(always)]
+fn jump(hash: &mut u64, from: u16) -> i64 {
+    *hash = hash.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
+    ((f64::from(from) + 1.0) * ((1u64 << 31) as f64 / ((*hash >> 33) + 1) as f64)) as i64
 }
 
 fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
@@ -103,6 +128,15 @@ mod tests {
         assert_eq!(hash(Value::Int(-42000), Type::Decimal { precision: 30, scale: 3 }), expected);
         assert_eq!(hash(Value::Numeric(Numeric { mantissa: -420, scale: 1 }), Type::Numeric), expected);
         assert_ne!(hash(Value::Int(-42), Type::Decimal { precision: 9, scale: 2 }), expected);
+    }
+
+    #[test]
+    fn many_hashes_at_once_go_where_each_would_alone() {
+        let hashes: Vec<u64> = (0..1000).map(|key| hash(Value::Int(key), Type::Int8)).collect();
+        for segments in [1, 2, 8, 192, u16::MAX] {
+            let alone = hashes.iter().map(|&hash| segment_of(hash, segments).0);
+            assert_eq!(segments_of(&hashes, segments), alone.collect::<Vec<_>>());
+        }
     }
 
     #[test]

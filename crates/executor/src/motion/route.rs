@@ -3,7 +3,7 @@
 use arrow::array::AsArray;
 use arrow::datatypes::Int32Type;
 use expr::{ColumnId, Context, Evaluator};
-use model::distribution::{hash_rows, segment_of};
+use model::distribution::{hash_rows, segments_of};
 use model::{Batch, Result, SqlError, Type};
 use plan::physical::{HotKeys, Routing};
 
@@ -45,7 +45,7 @@ impl Router {
             Router::Hash { keys, hot_hashes, hot_target } => {
                 let evaluate = |(key, ty): &(Evaluator, Type)| Ok((key.evaluate(batch)?, *ty));
                 let hashes = hash_rows(&keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?, batch.rows())?;
-                let mut targets: Vec<u16> = hashes.iter().map(|&hash| segment_of(hash, receivers).0).collect();
+                let mut targets = segments_of(&hashes, receivers);
                 for hot in hot_hashes {
                     for (target, hash) in targets.iter_mut().zip(&hashes) {
                         *target = if hash == hot { *hot_target } else { *target };

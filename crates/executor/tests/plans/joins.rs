@@ -180,7 +180,8 @@ async fn one_key_larger_than_memory_on_both_sides_is_joined_in_chunks() {
         let hot = |id| Some(if id % 10 == 0 { id as i128 } else { 0 });
         let (probe, build) = (side(&keys, 1500, 4000, hot), side(&keys, 900, 8000, hot));
         for kind in kinds() {
-            let case = Case { kind, keys: keys.clone(), has_residual: true, probe: probe.clone(), build: build.clone() };
+            let case =
+                Case { kind, keys: keys.clone(), has_residual: true, probe: probe.clone(), build: build.clone() };
             let (peak, spilled) = case.check(&cluster, CRAMPED, "hot key").await;
             assert!(peak < 3 << 20 && spilled > 0, "held {peak} bytes of a build side of 6 MB");
         }

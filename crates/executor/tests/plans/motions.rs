@@ -31,10 +31,14 @@ async fn a_redistribution_follows_the_distribution_hash_except_for_hot_keys() {
     let cluster = Cluster::start().await;
     let hot = (1..).find(|&number| segment_of(hash(number), SEGMENTS) == SegmentId(2)).unwrap();
     let hashes = || vec![hash(hot)];
-    for (rule, homes) in [(HotKeys::None, &[2][..]), (HotKeys::Stay(hashes()), &[0]), (HotKeys::Broadcast(hashes()), &[0, 1, 2])] {
+    for (rule, homes) in
+        [(HotKeys::None, &[2][..]), (HotKeys::Stay(hashes()), &[0]), (HotKeys::Broadcast(hashes()), &[0, 1, 2])]
+    {
         let routing = |input: &Node| Routing::Redistribute { keys: vec![input.columns[0].into()], hot: rule.clone() };
         for (segment, rows) in (0..).zip(received(&cluster, 10_000, routing).await) {
-            let belongs = |&n: &i128| if n == hot { homes.contains(&segment) } else { segment_of(hash(n), SEGMENTS).0 == segment };
+            let belongs = |&n: &i128| {
+                if n == hot { homes.contains(&segment) } else { segment_of(hash(n), SEGMENTS).0 == segment }
+            };
             assert_eq!(rows, (1..=10_000).filter(belongs).collect::<Vec<_>>());
         }
     }
@@ -59,7 +63,8 @@ async fn an_ordered_gather_over_a_redistribution_merges() {
         let input = shuffle(numbers(50_000));
         let keys = vec![SortKey { expr: input.columns[0].into(), descending: true, nulls_first: false }];
         let sorted = over(input, Operator::Sort { keys: keys.clone(), limit: None });
-        let rows = cluster.rows(limit(motion(sorted, Gang::All, Routing::Gather { merge: keys }), 5, 40_000), tuning).await;
+        let rows =
+            cluster.rows(limit(motion(sorted, Gang::All, Routing::Gather { merge: keys }), 5, 40_000), tuning).await;
         assert!(rows.iter().map(|row| row[0].as_int().unwrap()).eq((9996..=49_995).rev()));
     }
 }

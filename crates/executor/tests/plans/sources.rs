@@ -78,7 +78,10 @@ async fn a_recursion_ends_when_it_repeats_itself_or_when_no_more_is_wanted() {
 
     let endless = recursion(false, |last| apply(last, "+", 1));
     let is_late = Expr::Compare(CompareOp::Gt, Box::new(endless.columns[0].into()), Box::new(Expr::bigint(99)));
-    assert_eq!(sorted_ints(&cluster.rows(limit(over(endless, Operator::Filter(is_late)), 0, 2), ROOMY).await), [100, 101]);
+    assert_eq!(
+        sorted_ints(&cluster.rows(limit(over(endless, Operator::Filter(is_late)), 0, 2), ROOMY).await),
+        [100, 101]
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

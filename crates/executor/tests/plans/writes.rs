@@ -26,7 +26,10 @@ fn scan(filter: Option<RuntimeFilterId>) -> Node {
     let scan = Scan {
         table: table(),
         alias: String::new(),
-        columns: columns.into_iter().zip([ScanColumn::Stored(stored), ScanColumn::SegmentId, ScanColumn::RowId]).collect(),
+        columns: columns
+            .into_iter()
+            .zip([ScanColumn::Stored(stored), ScanColumn::SegmentId, ScanColumn::RowId])
+            .collect(),
         filters: Vec::new(),
         runtime_filters: filter.map(|id| (id, columns[0].id)).into_iter().collect(),
     };
@@ -67,7 +70,8 @@ async fn a_row_that_is_named_twice_is_deleted_once_on_its_own_segment() {
     let twice = shuffle(union_all(&[column(Type::Int8)], vec![numbers(20_000), numbers(20_000)]));
     let joined = join_on_first(JoinKind::Inner, shuffle(scan(None)), twice);
     let (segment, row_id) = (joined.columns[1], joined.columns[2]);
-    let delete = over(motion(joined, Gang::All, Routing::Explicit(segment)), Operator::Delete { table: table(), row_id });
+    let delete =
+        over(motion(joined, Gang::All, Routing::Explicit(segment)), Operator::Delete { table: table(), row_id });
     assert_eq!(sorted_ints(&cluster.rows(gather(delete), CRAMPED).await), (1..=20_000).collect::<Vec<_>>());
     assert_eq!(stored(&cluster).await, (20_001..=30_000).collect::<Vec<_>>());
 }
