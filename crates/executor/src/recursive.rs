@@ -3,6 +3,7 @@
 //! Rounds run only as their rows are wanted, so a `LIMIT` above ends an endless recursion, as in PostgreSQL.
 //! Rounds spill. The rows that a `UNION` has seen do not: if they outgrow memory the query fails with 53200.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
@@ -11,25 +12,24 @@ use futures::TryStreamExt;
 use memory::Reservation;
 use model::batch::comparable;
 use model::{Batch, Result};
+use plan::logical::CteId;
 use plan::physical::{Gang, Node, NodeId, Operator};
 
 use crate::operator::Writer;
-use crate::phases;
+use crate::phases::{self, Sink};
 use crate::rowwise::{ids, keep, positions};
 use crate::run::{Prepared, Run};
-use crate::spool::SpoolWriter;
+use crate::spool::{Spool, SpoolWriter};
 use crate::stream::{self, Rows};
 
 pub fn recursive(run: &Arc<Run>, node: &Node, gang: Gang) -> Result<Rows> {
     let Operator::Recursive { cte, ref columns, distinct } = node.operator else { unreachable!("not a recursion") };
-    let (run, step, columns) = (run.clone(), node.inputs[1].clone(), ids(columns));
+    let (run, columns) = (run.clone(), ids(columns));
     let outputs = positions(&node.columns, &columns)?;
     let memory = run.meter(node).memory.clone();
     let mut seen = distinct.then(|| Seen { rows: Default::default(), bytes: 0, held: memory.reservation() });
     let mut round = run.open(&node.inputs[0], gang, 1)?.remove(0);
-    // Opening a scan takes its spool, and every round needs those of the enclosing `With`s again.
-    let mut outer_spools: Vec<(NodeId, Prepared)> = Vec::new();
-    step.visit(&mut |node| outer_spools.extend(run.prepared.lock().remove_entry(&node.id)));
+    let mut step = Step::new(&run, node.inputs[1].clone(), cte, gang);
     Ok(stream::generate(|output| async move {
         loop {
             let mut writer = SpoolWriter::new(columns.clone(), &memory);
@@ -46,12 +46,56 @@ pub fn recursive(run: &Arc<Run>, node: &Node, gang: Gang) -> Result<Rows> {
             if spool.rows() == 0 {
                 return Ok(());
             }
-            run.prepared.lock().extend(outer_spools.iter().cloned());
-            run.offer(cte, &spool, &step);
-            run.run_phases(phases::before(&step, gang)).await?;
-            round = run.open(&step, gang, 1)?.remove(0);
+            round = step.start(&run, &spool).await?;
         }
     }))
+}
+
+struct Step {
+    plan: Node,
+    cte: CteId,
+    gang: Gang,
+    /// What is the same in every round: the spools of enclosing `With`s, and tables built without the last round.
+    /// Opening a node takes its entry, so each round is given these again.
+    constant: HashMap<NodeId, Prepared>,
+    /// The nodes whose phases need not be run again.
+    settled: HashSet<NodeId>,
+}
+
+impl Step {
+    fn new(run: &Run, plan: Node, cte: CteId, gang: Gang) -> Self {
+        let mut constant = HashMap::new();
+        plan.visit(&mut |node| constant.extend(run.prepared.lock().remove_entry(&node.id)));
+        Self { plan, cte, gang, constant, settled: HashSet::new() }
+    }
+
+    async fn start(&mut self, run: &Arc<Run>, last_round: &Arc<Spool>) -> Result<Rows> {
+        run.prepared.lock().extend(self.constant.clone());
+        run.offer(self.cte, last_round, &self.plan);
+        for phase in phases::before(&self.plan, self.gang) {
+            let (Sink::Build(node) | Sink::Breaker(node) | Sink::Spool(node)) = phase.sink else { continue };
+            if self.settled.contains(&node.id) {
+                continue;
+            }
+            let input = phase.input;
+            run.run_phases(vec![phase]).await?;
+            if let Some(Prepared::Join(built)) = run.prepared.lock().get(&node.id)
+                && built.is_reusable()
+                && self.is_constant(input)
+            {
+                self.constant.insert(node.id, Prepared::Join(built.clone()));
+                self.settled.insert(node.id);
+                input.visit(&mut |below| self.settled.extend([below.id]));
+            }
+        }
+        Ok(run.open(&self.plan, self.gang, 1)?.remove(0))
+    }
+
+    /// Whether every spool that `node` reads was written before the recursion began.
+    fn is_constant(&self, node: &Node) -> bool {
+        let varies = matches!(node.operator, Operator::CteScan { .. }) && !self.constant.contains_key(&node.id);
+        !varies && node.inputs.iter().all(|input| self.is_constant(input))
+    }
 }
 
 struct Seen {

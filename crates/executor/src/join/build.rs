@@ -21,6 +21,8 @@ use super::{Built, Spilled, keys};
 use crate::operator::{Setup, Writer};
 use crate::spool::compact;
 
+const FIRST_THINNING: usize = 1 << 16;
+
 pub struct Builder {
     shape: Arc<Shape>,
     memory: Account,
@@ -33,6 +35,8 @@ struct Collected {
     /// Stands in for `rows` while it can.
     key_set: Option<KeySet>,
     rows: BuildRows,
+    /// If only keys matter, repeats are dropped when there are this many rows.
+    thin_at: usize,
     held: Reservation,
     /// The partitions below this number are in memory.
     resident: usize,
@@ -52,6 +56,7 @@ impl Builder {
         let collected = Collected {
             key_set: is_key_set.then(|| KeySet::new(node.inputs[1].estimated_rows as usize / sites)),
             rows: BuildRows::new(&shape),
+            thin_at: if shape.needs_only_keys() { FIRST_THINNING } else { usize::MAX },
             held: setup.memory.reservation(),
             resident: PARTITIONS,
             splitter: None,
@@ -108,7 +113,13 @@ impl Collected {
             set.into_batches(shape.build.layouts[0]).try_for_each(|keys| self.push(shape, memory, keys?))?;
         }
         self.route(shape, batch)?;
-        self.fit(shape, memory)
+        self.fit(shape, memory)?;
+        if self.rows.rows() >= self.thin_at {
+            self.rows = std::mem::replace(&mut self.rows, BuildRows::new(shape)).into_distinct(shape)?;
+            // If there were few repeats, this wastes at most a quarter of the work of the final table.
+            self.thin_at = FIRST_THINNING.max(self.rows.rows() * 5);
+        }
+        Ok(())
     }
 
     fn route(&mut self, shape: &Shape, batch: Batch) -> Result<()> {

@@ -56,6 +56,11 @@ struct Spilled {
 }
 
 impl Built {
+    /// Whether probing leaves it as it was.
+    pub fn is_reusable(&self) -> bool {
+        self.spilled.is_none() && !self.shape.tracks_build_rows()
+    }
+
     /// Whether the probe side need not even be read.
     pub fn outputs_nothing(&self) -> bool {
         self.table.is_empty() && self.spilled.is_none() && !self.shape.outputs_unmatched_probe_rows()

@@ -14,6 +14,8 @@ use super::index::Index;
 use super::key_set::KeySet;
 use super::keys::{self, Coding, Extent, NONE};
 use super::shape::Shape;
+use crate::rowwise::pieces;
+use crate::spool::compact;
 
 /// Flat, arranged batches of the build side.
 pub struct BuildRows {
@@ -22,6 +24,14 @@ pub struct BuildRows {
     bytes: usize,
     /// For each key that is an integer.
     extents: Vec<Option<Extent>>,
+}
+
+struct Grouped {
+    whole: Batch,
+    keys: Vec<ArrayRef>,
+    coding: Coding,
+    index: Index,
+    members: Members,
 }
 
 pub struct Table {
@@ -89,22 +99,36 @@ impl BuildRows {
         bytes <= Self::MOST_BYTES && held.try_resize(bytes)
     }
 
-    pub fn into_table(self, shape: &Shape, mut held: Reservation) -> Result<Table> {
-        let rows = self.rows;
+    /// Keeps one row for each key.
+    pub fn into_distinct(self, shape: &Shape) -> Result<Self> {
+        let Grouped { whole, members, .. } = self.group(shape)?;
+        let mut distinct = Self::new(shape);
+        let kept = if let Members::One(rows) = members { whole.take(&rows.into())? } else { whole };
+        // In batches of the usual size, in case they have to be spilled after all.
+        pieces(kept).try_for_each(|piece| compact(&piece).map(|piece| distinct.push(shape, piece)))?;
+        Ok(distinct)
+    }
+
+    fn group(self, shape: &Shape) -> Result<Grouped> {
         let mut coding = Coding::choose(&self.extents, &shape.nulls_equal);
-        let whole = Batch::new(concatenate(self.batches, shape)?, rows);
+        let whole = Batch::new(concatenate(self.batches, shape)?, self.rows);
         let keys = shape.build.keys_of(&whole);
-        let (index, members) = loop {
-            let (index, group_of, groups) = Index::build(coding.span(), rows, |first, count, codes| {
+        loop {
+            let (index, group_of, groups) = Index::build(coding.span(), self.rows, |first, count, codes| {
                 let keys: Vec<_> = keys.iter().map(|key| key.slice(first, count)).collect();
                 coding.encode(&keys, &shape.nulls_equal, count, codes);
             });
             let members = Members::new(&group_of, groups, shape.needs_only_keys());
             match &mut coding {
                 Coding::Hashed { seed } if members.mixes_keys(group_of, &keys) => *seed += 1,
-                _ => break (index, members),
+                _ => return Ok(Grouped { whole, keys, coding, index, members }),
             }
-        };
+        }
+    }
+
+    pub fn into_table(self, shape: &Shape, mut held: Reservation) -> Result<Table> {
+        let rows = self.rows;
+        let Grouped { whole, keys, coding, index, members } = self.group(shape)?;
         let keys = if matches!(coding, Coding::Hashed { .. }) { keys } else { Vec::new() };
         let payload = whole.into_columns().into_iter().take(shape.build.payload_columns());
         let columns: Vec<ArrayRef> = payload.map(deduplicate).collect();

@@ -230,6 +230,21 @@ async fn a_semi_join_on_dense_keys_holds_bits_rather_than_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_semi_join_on_sparse_keys_does_not_hold_their_repeats() {
+    let cluster = Cluster::start().await;
+    let repeats = (0..30).map(|_| keyed(60_000, 2_000_006)).map(|mut keyed| {
+        keyed.columns.truncate(1);
+        keyed
+    });
+    let build = union_all(&[column(Type::Int8)], repeats.collect());
+    let join = join_on_first(JoinKind::LeftSemi, keyed(1000, 1_000_003), build);
+    let id = join.id;
+    let outcome = cluster.run(gather(join), ROOMY).await.unwrap();
+    assert_eq!(sorted_ints(&outcome.rows()), (1..=500).map(|n| n * 2_000_006).collect::<Vec<_>>());
+    assert!(outcome.metrics(id).all(|metrics| metrics.peak_memory_bytes < 6 << 20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn output_batches_stay_small_however_many_matches_a_row_has() {
     let cluster = Cluster::start().await;
     for (build_rows, text) in [(20_000, 1), (300, 20_000)] {
