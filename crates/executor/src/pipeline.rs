@@ -100,11 +100,7 @@ impl Run {
                 spool.read(&sources, workers_for(spool.rows() as f64, width))
             }
             Operator::Recursive { .. } => Ok(vec![recursive::recursive(self, node, gang)?]),
-            Operator::Motion(motion) => {
-                // One piece of a COPY is as much work as a morsel.
-                let carries_pieces = matches!(node.inputs[0].operator, Operator::ClientData);
-                motion::receive(self, node, motion, if carries_pieces { width } else { expected_workers })
-            }
+            Operator::Motion(motion) => motion::receive(self, node, motion, expected_workers),
             Operator::OnlyOn(segment) => {
                 let workers = rowwise::select(input(0)?, &positions(&node.columns, &node.inputs[0].column_ids())?);
                 Ok(if self.here == Site::Segment(*segment) {

@@ -91,9 +91,13 @@ impl Step {
         Ok(run.open(&self.plan, self.gang, 1)?.remove(0))
     }
 
-    /// Whether every spool that `node` reads was written before the recursion began.
+    /// Whether `node` is sure to output the same rows in every round.
     fn is_constant(&self, node: &Node) -> bool {
-        let varies = matches!(node.operator, Operator::CteScan { .. }) && !self.constant.contains_key(&node.id);
+        let varies = match &node.operator {
+            Operator::CteScan { .. } => !self.constant.contains_key(&node.id),
+            Operator::Scan(scan) => !scan.runtime_filters.is_empty(),
+            _ => false,
+        };
         !varies && node.inputs.iter().all(|input| self.is_constant(input))
     }
 }

@@ -134,7 +134,8 @@ impl Run {
     pub fn run_phases<'a>(self: &'a Arc<Self>, phases: Vec<Phase<'a>>) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             for phase in phases {
-                let width = self.tasks.width();
+                // Workers would interleave distant morsels, and scans skip rows only if they are stored in order.
+                let width = if phases::writes(phase.input) { 1 } else { self.tasks.width() };
                 let feeders = self.feed(phase.input, phase.gang, width);
                 if phase.gang.contains(self.here) {
                     let workers = self.open(phase.input, phase.gang, width)?;

@@ -88,7 +88,7 @@ impl Builder {
         let mut collected = Arc::into_inner(collected).expect("every writer has finished").into_inner();
         collected.flush(&shape)?;
         collected.fit(&shape, &memory)?;
-        let Collected { key_set, rows, held, resident, splitter, filters: gathered } = collected;
+        let Collected { key_set, rows, held, resident, splitter, filters: gathered, .. } = collected;
         let table = match key_set {
             Some(set) => Table::of_key_set(set, held),
             None => rows.into_table(&shape, held)?,
