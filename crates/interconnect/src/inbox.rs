@@ -17,9 +17,19 @@ use serde::{Deserialize, Serialize};
 /// From a sender to a receiver.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Notice {
-    Rows { rows: u64, bytes: usize, granted: bool },
-    Want { bytes: usize },
-    End { rows: u64 },
+    Rows {
+        rows: u64,
+        bytes: usize,
+        granted: bool,
+    },
+    Want {
+        bytes: usize,
+    },
+    /// Says nothing, but gives the receiver a way to answer.
+    Hello,
+    End {
+        rows: u64,
+    },
 }
 
 /// From a receiver to a sender.
@@ -103,6 +113,7 @@ impl<T> Inbox<T> {
         }
         let stream = self.streams.entry(from).or_default();
         match notice {
+            Notice::Hello => {}
             _ if stream.ended => return Err(SqlError::internal(format!("{from} sent more after the end of its rows"))),
             Notice::Rows { rows, bytes, granted } => {
                 stream.rows += rows;

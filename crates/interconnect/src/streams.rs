@@ -93,6 +93,12 @@ impl MotionSender {
         self.receivers.iter().any(|&to| state.outflows.get(&(self.motion, to)).is_none_or(|outflow| !outflow.hung_up))
     }
 
+    /// A receiver can hang up only on a sender that it has heard from, so one that is slow to find rows calls this.
+    pub async fn say_hello(&self) -> Result<()> {
+        let hello = async |&to: &Site| self.post(to, &self.path(to).await?, Notice::Hello, Bytes::new().into()).await;
+        try_join_all(self.receivers.iter().map(hello)).await.map(drop)
+    }
+
     /// Tells each receiver how many rows it should have. Call it once, after the last `send` has returned.
     pub async fn finish(&self) -> Result<()> {
         let end = async |&to: &Site| {

@@ -1,11 +1,10 @@
 //! The sending end of a motion: gathers rows into messages that are worth their cost.
 
 use std::sync::Arc;
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
-use futures::future::{poll_fn, try_join_all};
+use futures::TryStreamExt;
+use futures::future::try_join_all;
 use interconnect::MotionSender;
 use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
@@ -23,6 +22,8 @@ use crate::stream::Rows;
 
 /// How long a gather lets rows collect, so that a client sees a slow query's rows as they are found.
 const GATHER_PATIENCE: Duration = Duration::from_millis(20);
+/// How often a motion that takes long looks whether its receivers have all hung up.
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a site's workers share.
 struct Outlet {
@@ -71,15 +72,27 @@ pub async fn send(run: &Run, node: &Node, motion: &Motion, receivers: Gang, work
         })
     };
     let tasks: Vec<_> = workers.into_iter().map(start).collect();
-    try_join_all(tasks).await?;
+    tokio::select! {
+        biased;
+        sent = try_join_all(tasks) => drop(sent?),
+        unwanted = outlet.until_unwanted(), if outlet.may_stop => unwanted?,
+    }
     outlet.sender.finish().await
 }
 
 impl Outlet {
-    /// Looks at the receivers whenever the task resumes, so that even an input that finds no rows is stopped.
+    /// Stops the workers that are not sending, because their input finds no rows or is itself waiting for some.
+    async fn until_unwanted(&self) -> Result<()> {
+        tokio::time::sleep(WATCH_INTERVAL).await;
+        self.sender.say_hello().await?;
+        while self.sender.is_wanted() {
+            tokio::time::sleep(WATCH_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     async fn next(&self, rows: &mut Rows) -> Result<Option<Batch>> {
-        let is_over = || self.may_stop && !self.sender.is_wanted();
-        poll_fn(|context| if is_over() { Poll::Ready(None) } else { rows.poll_next_unpin(context) }).await.transpose()
+        if self.may_stop && !self.sender.is_wanted() { Ok(None) } else { rows.try_next().await }
     }
 
     async fn send_by_row(&self, router: &Router, mut rows: Rows) -> Result<()> {
