@@ -7,10 +7,16 @@
 //! dominate queries also have a kernel for whole arrays, which may decline any batch: when it meets an overflow, say.
 //! So kernels never word an error and never look at NULLs, and a test can hold each against its definition.
 
-/// An `Err` with this SQLSTATE and message.
-macro_rules! fail {
+/// An error with this SQLSTATE and message.
+macro_rules! error {
     ($state:ident, $($message:tt)+) => {
-        Err(model::SqlError::new(model::SqlState::$state, format!($($message)+)))
+        model::SqlError::new(model::SqlState::$state, format!($($message)+))
+    };
+}
+
+macro_rules! fail {
+    ($($arguments:tt)+) => {
+        Err(error!($($arguments)+))
     };
 }
 

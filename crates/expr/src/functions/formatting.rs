@@ -130,7 +130,7 @@ fn format(r: Row) -> Result<Cell> {
             Some(after) => {
                 rest = after;
                 let width = argument(position(&mut rest))?.unwrap_or("0".into());
-                width.parse().or_else(|_| fail!(INVALID_TEXT_REPRESENTATION, "invalid width: \"{width}\""))?
+                width.parse().map_err(|_| error!(INVALID_TEXT_REPRESENTATION, "invalid width: \"{width}\""))?
             }
             None => number(&mut rest).unwrap_or(0) as i64,
         };

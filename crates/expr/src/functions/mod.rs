@@ -49,6 +49,9 @@ type Definition = for<'a> fn(Row<'a>) -> Result<Cell<'a>>;
 /// The same function for whole arrays, of which at least one is not a scalar. `None` leaves the batch to the definition.
 type Kernel = fn(&Call, &[Datum]) -> Option<ArrayRef>;
 
+/// Finds a more exact type for the result, such as a `Decimal` for a `Numeric`, if these arguments give one.
+type Refine = fn(&[Expr]) -> Option<Type>;
+
 pub(crate) struct Overload {
     /// Synonyms, separated by spaces.
     names: &'static str,
@@ -59,8 +62,7 @@ pub(crate) struct Overload {
     /// Whether the last parameter may be repeated.
     is_variadic: bool,
     returns: Type,
-    /// Finds the precision and scale of a result that is `Numeric` in general, if these arguments fix them.
-    refine: Option<fn(&[Expr]) -> Option<Type>>,
+    refine: Option<Refine>,
     pub definition: Definition,
     pub kernel: Option<Kernel>,
     /// Whether a NULL argument makes the result NULL.
@@ -98,7 +100,7 @@ impl Overload {
         Self { is_variadic: true, ..self }
     }
 
-    const fn refined(self, refine: fn(&[Expr]) -> Option<Type>) -> Self {
+    const fn refined(self, refine: Refine) -> Self {
         Self { refine: Some(refine), ..self }
     }
 

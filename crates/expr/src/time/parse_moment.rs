@@ -46,7 +46,7 @@ pub fn parse(text: &str, ty: Type, clock: &Clock) -> Result<i64> {
         Type::Timestamp => timestamp_at(days, time),
         _ => timestamp_at(days, time).and_then(|local| fields.zone.as_ref().unwrap_or(&clock.zone).to_instant(local)),
     };
-    value.or_else(|error| fail!(DATETIME_FIELD_OVERFLOW, "{}: \"{text}\"", error.message))
+    value.map_err(|error| error!(DATETIME_FIELD_OVERFLOW, "{}: \"{text}\"", error.message))
 }
 
 /// Whether the text's meaning may depend on when it is read.

@@ -1,0 +1,113 @@
+//! COPY from the client's bytes to rows, and back.
+
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
+use expr::{Column, ColumnId, Context};
+use ledgerline_copy::{PIECE_BYTES, Parser, RowWriter, Splitter};
+use model::{Batch, Result, SqlState, Type, Value};
+use plan::logical::CopyIn;
+use plan::{CopyFormat, CopyOptions};
+use rand::prelude::*;
+
+const COLUMNS: [(&str, Type); 2] = [("id", Type::Int4), ("note", Type::Text)];
+
+fn load(options: &CopyOptions, data: &[u8], message_bytes: usize) -> Result<Vec<Vec<Value>>> {
+    let columns = (0..).zip(COLUMNS).map(|(id, (name, ty))| (Column { id: ColumnId(id), ty }, name.to_owned()));
+    let copy = CopyIn { table_name: "t".to_owned(), columns: columns.collect(), options: options.clone() };
+    let mut splitter = Splitter::new(options);
+    let mut pieces = data.chunks(message_bytes).map(|message| splitter.push(message)).collect::<Result<Vec<_>>>()?;
+    pieces.push(splitter.finish()?);
+    let (mut parser, mut rows) = (Parser::new(&copy, &Context::default())?, Vec::new());
+    for piece in pieces.iter().flatten() {
+        let bytes = piece.column(1).as_binary::<i32>().value(0);
+        assert!(bytes.len() <= 2 * PIECE_BYTES);
+        let batch = parser.parse(piece.column(0).as_primitive::<Int64Type>().value(0), bytes)?;
+        rows.extend((0..batch.rows()).map(|row| batch.row(row)));
+    }
+    Ok(rows)
+}
+
+fn notes(options: &CopyOptions, data: &str) -> Vec<Option<String>> {
+    let note = |mut row: Vec<Value>| if let Value::Text(text) = row.remove(1) { Some(text) } else { None };
+    load(options, data.as_bytes(), 3).unwrap().into_iter().map(note).collect()
+}
+
+fn csv() -> CopyOptions {
+    CopyOptions::new(CopyFormat::Csv)
+}
+
+fn text() -> CopyOptions {
+    CopyOptions::new(CopyFormat::Text)
+}
+
+#[test]
+fn awkward_rows_survive_any_format_however_the_stream_is_cut() {
+    let random = &mut StdRng::seed_from_u64(0);
+    let parts = ["\n", "\r\n", "\"", "\\", ",", "\t", "é", "\\N", "plain words", "'", "\n\\.\n"];
+    let escaped = CopyOptions { escape: b'\\', quote: b'\'', header: true, ..csv() };
+    for options in [text(), csv(), escaped, CopyOptions::new(CopyFormat::Binary)] {
+        // The last part looks like the end of the data, and so takes the splitter down its slow path.
+        for parts in [&parts[..], &parts[..parts.len() - 1]] {
+            let row = |id| {
+                let note = (0..random.random_range(0..8)).map(|_| *parts.choose(random).unwrap()).collect();
+                vec![Value::Int(id), if id % 7 == 0 { Value::Null } else { Value::Text(note) }]
+            };
+            let rows: Vec<_> = (0..80_000).map(row).collect();
+            let writer =
+                RowWriter::new(&options, &COLUMNS.map(|(name, ty)| (name.to_owned(), ty)), &Context::default());
+            let mut data = writer.header().unwrap_or_default();
+            writer
+                .write(&Batch::from_rows(&COLUMNS.map(|(_, ty)| ty.layout()), &rows), &mut |row| data.extend(row))
+                .unwrap();
+            data.extend(writer.trailer().unwrap_or_default());
+            for message_bytes in [1, 8191] {
+                assert!(load(&options, &data, message_bytes).unwrap() == rows, "{options:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn csv_tells_null_from_empty_and_stops_at_the_end_marker() {
+    let some = |text: &str| Some(text.to_owned());
+    let data = "1,\r\n2,\"\"\r\n3,a\"b,\"\"\"c\r\n\\.\r\nnot a row";
+    assert_eq!(notes(&csv(), data), [None, some(""), some("ab,\"c")]);
+    let swapped = CopyOptions { force_not_null: vec![1], force_null: vec![1], ..csv() };
+    assert_eq!(notes(&swapped, "1,\n2,\"\""), [some(""), None]);
+    assert_eq!(notes(&text(), "1\t\\N\n2\t\\\\N\n3\t\\101\\x42\\q\\\n\n\\.\n"), [None, some("\\N"), some("ABq\n")]);
+}
+
+#[test]
+fn an_error_names_its_line_and_column_even_in_a_later_piece() {
+    let options = CopyOptions { header: true, ..csv() };
+    let good = "id,note\n".to_owned() + &"1,\"two\nlines\"\n".repeat(50_000);
+    for (bad, message, context) in [
+        (&b"x,y\n"[..], "invalid input syntax for type integer: \"x\"", ", column id: \"x\""),
+        (b"1\n", "missing data for column \"note\"", ": \"1\""),
+        (b"1,a,b\n", "extra data after last expected column", ": \"1,a,b\""),
+        (b"1,\"open", "unterminated CSV quoted field", ": \"1,\"open\""),
+        (b"1,\xff\n", "invalid byte sequence for encoding \"UTF8\": 0xff", ""),
+    ] {
+        let error = load(&options, &[good.as_bytes(), bad].concat(), 8192).unwrap_err();
+        assert_eq!(error.message, message);
+        assert_eq!(error.context, Some(format!("COPY t, line 100002{context}")));
+    }
+}
+
+#[test]
+fn a_row_that_never_ends_is_refused_before_it_fills_memory() {
+    let mut splitter = Splitter::new(&csv());
+    splitter.push(b"1,\"").unwrap();
+    let error = (0..9 << 10).find_map(|_| splitter.push(&[b'\n'; 1 << 10]).err()).unwrap();
+    assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED);
+}
+
+#[test]
+fn garbage_never_panics() {
+    let random = &mut StdRng::seed_from_u64(0);
+    for options in [text(), csv(), CopyOptions::new(CopyFormat::Binary)].iter().cycle().take(30_000) {
+        let mut data = RowWriter::new(options, &[], &Context::default()).header().unwrap_or_default();
+        data.extend((0..random.random_range(0..16)).map(|_| b"1,\t\n\r\"\\.x\0\0\x02\xff".choose(random).unwrap()));
+        _ = load(options, &data, 5);
+    }
+}
