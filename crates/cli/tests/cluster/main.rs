@@ -2,7 +2,9 @@
 
 mod commands;
 mod coordinators;
+mod copies;
 mod failover;
+mod random_faults;
 mod restart;
 mod workload;
 
