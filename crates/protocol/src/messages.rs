@@ -78,6 +78,9 @@ pub struct Report {
     pub durable: CommitNumber,
     /// Files that its manifest names and its disk lacks.
     pub missing_files: u64,
+    /// Whether it has damaged files, or has yet to look. It can serve, with the other copy to fall back on, but no
+    /// copy should be let go on the strength of it.
+    pub is_suspect: bool,
     pub sweep: u64,
     /// How long its own log has been waiting for the disk.
     pub disk_stall: Duration,

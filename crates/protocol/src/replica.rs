@@ -49,6 +49,10 @@ impl Replica {
         &self.membership
     }
 
+    pub fn is_member(&self) -> bool {
+        self.membership.has(self.me)
+    }
+
     /// The epoch since which this process has been the primary, if it is. Unprepared work lasts only as long.
     pub fn tenure(&self) -> Option<Epoch> {
         (self.membership.primary == Some(self.me)).then_some(self.membership.tenure)

@@ -75,7 +75,7 @@ impl Fetcher {
 
     async fn fetch_from_any(&self, file: &FileRecord) -> Result<()> {
         let _turn = self.turns.acquire().await;
-        if self.store.files().has(file) && !self.store.files().is_damaged(file.id) {
+        if !self.store.files().wants(file) {
             return Ok(());
         }
         let mut result = Err(SqlError::interrupted("no other copy is known"));

@@ -4,13 +4,14 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{Result, SegmentId, SqlError, StorageId};
 use parking_lot::Mutex;
 use protocol::{Directive, Incarnation, Member, Place, Readiness, Replica, Report};
-use storage::{Identity, Recovered, Store};
+use storage::{Condition, Identity, Recovered, Store};
 use tokio::sync::watch;
 
 use crate::fetch::Fetcher;
@@ -25,6 +26,8 @@ pub struct Server {
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
     pub stalls: Stalls,
+    /// Whether so many files have been verified, without a fault, that the rest need not be waited for.
+    pub sample_is_sound: AtomicBool,
     /// Kept up to date in the background.
     pub untidy: Mutex<Vec<StorageId>>,
 }
@@ -41,8 +44,8 @@ impl Server {
         let peers = Arc::new(Peers::new(config.clone(), segment, network.clone(), replica.subscribe()));
         let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
         let fetcher = Fetcher::new(store.clone(), peers.clone());
-        let (stalls, untidy) = Default::default();
-        Ok(Arc::new(Server { segment, store, replica, peers, fetcher, stalls, untidy }))
+        let (stalls, sample_is_sound, untidy) = Default::default();
+        Ok(Arc::new(Server { segment, store, replica, peers, fetcher, stalls, sample_is_sound, untidy }))
     }
 
     pub fn follow(&self, directive: &Directive) -> Result<Report> {
@@ -59,12 +62,16 @@ impl Server {
         // Held so that no manifest is adopted between reading how far it goes and what it lacks.
         let replica = self.replica.borrow();
         let epoch = replica.membership().epoch;
+        let unsound = self.store.unsound_files();
+        let count = |wanted| unsound.iter().filter(|(_, condition)| *condition == wanted).count() as u64;
+        let awaits_scrub = count(Condition::Unverified) > 0 && !self.sample_is_sound.load(Ordering::Relaxed);
         Ok(Report {
             incarnation: replica.me().incarnation,
             epoch,
             applied: self.store.applied(),
             durable: self.store.durable(),
-            missing_files: self.store.missing_files().len() as u64,
+            missing_files: count(Condition::Missing),
+            is_suspect: awaits_scrub || count(Condition::Damaged) > 0,
             sweep: self.store.sweep(),
             disk_stall: self.store.disk_stall(),
             mirror_stall: self.stalls.longest(epoch).saturating_sub(self.store.files().slowest_flush_lately() * 2),
@@ -99,7 +106,7 @@ pub fn check_segment(here: SegmentId, wanted: SegmentId) -> Result<()> {
 }
 
 fn role_of(replica: &Replica) -> &'static str {
-    match (replica.tenure(), replica.membership().has(replica.me())) {
+    match (replica.tenure(), replica.is_member()) {
         (Some(_), _) => "primary",
         (None, true) => "mirror",
         (None, false) => "spare",

@@ -6,9 +6,11 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use model::SqlState;
+use rand::seq::SliceRandom;
+use storage::Condition;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::blocking;
@@ -17,7 +19,9 @@ use crate::server::Server;
 /// Backfill and scrubbing each leave the rest of the disk and the network to queries.
 const BYTES_PER_SECOND: f64 = (100 << 20) as f64;
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
-const TIDY_EVERY: Duration = Duration::from_secs(1);
+const SAMPLE_BYTES: u64 = 1 << 30;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const RETRY_MANIFEST_AFTER: Duration = Duration::from_millis(100);
 const MOST_UNTIDY_REPORTED: usize = 16;
 
@@ -25,6 +29,7 @@ pub async fn run(server: &Arc<Server>) -> Infallible {
     tokio::select! {
         never = keep_manifest_current(server) => never,
         never = backfill(server) => never,
+        never = repair(server) => never,
         never = scrub(server) => never,
         never = tidy(server) => never,
     }
@@ -58,64 +63,80 @@ async fn adopt_a_manifest(server: &Server) -> bool {
 }
 
 async fn backfill(server: &Server) -> Infallible {
-    let files = server.store.files();
     let mut changes = server.replica.subscribe();
     loop {
         let _ = changes.changed().await;
-        if changes.borrow().needs_manifest(server.store.applied()) {
-            continue;
-        }
-        let wanted = server.store.named_files(|file| !files.has(file) || files.is_damaged(file.id));
-        let mut failures = 0;
-        for file in &wanted {
-            let due = Instant::now() + time_for(file.length);
-            match server.fetcher.fetch(file).await {
-                Ok(()) => sleep_until(due).await,
-                Err(error) => {
-                    tracing::debug!(file = %file.id, %error, "could not fetch a file");
-                    failures += 1;
-                    if error.state == SqlState::DATA_CORRUPTED {
-                        files.give_up_repair(file.id);
-                        sleep_until(due).await;
-                    }
-                }
+        if !changes.borrow().needs_manifest(server.store.applied()) && !fetch_all(server, Condition::Missing).await {
+            // A copy that is not a member follows no commits, so its manifest may name files that are gone everywhere.
+            let is_member = changes.borrow().is_member();
+            if !is_member {
+                adopt_a_manifest(server).await;
             }
         }
-        if failures < wanted.len() {
-            tracing::info!(fetched = wanted.len() - failures, failures, "backfilled");
-        }
-        // A copy that is not a member follows no commits, so its manifest may name files that are gone everywhere.
-        let is_member = {
-            let replica = changes.borrow();
-            replica.membership().has(replica.me())
-        };
-        if failures > 0 && !is_member {
-            adopt_a_manifest(server).await;
-        }
     }
 }
 
-/// Nothing reads a mirror's files until the day that they are needed, so they are checked at each start and weekly.
-async fn scrub(server: &Server) -> Infallible {
+/// A file that is damaged on every copy is tried less and less often.
+async fn repair(server: &Server) -> Infallible {
+    let mut pause = LOOK_EVERY;
     loop {
-        // Files that only a later manifest names are as worth checking as any.
-        let _ = server.replica.subscribe().wait_for(|replica| has_manifest(server, replica)).await;
-        for file in server.store.named_files(|file| server.store.files().has(file)) {
-            let (files, due) = (server.store.files().clone(), Instant::now() + time_for(file.length));
-            let _ = blocking(move || Ok(files.verify(&file))).await;
-            sleep_until(due).await;
-        }
-        sleep(SCRUB_EVERY).await;
+        sleep(pause).await;
+        pause = if fetch_all(server, Condition::Damaged).await { LOOK_EVERY } else { LONGEST_PAUSE.min(2 * pause) };
     }
 }
 
-fn has_manifest(server: &Server, replica: &protocol::Replica) -> bool {
-    !replica.membership().copies.is_empty() && !replica.needs_manifest(server.store.applied())
+/// Returns whether it got them all.
+async fn fetch_all(server: &Server, condition: Condition) -> bool {
+    let wanted = server.store.files_that_are(condition);
+    let mut fetched = 0;
+    for file in &wanted {
+        let due = Instant::now() + time_for(file.length);
+        match server.fetcher.fetch(file).await {
+            Ok(()) => {
+                fetched += 1;
+                sleep_until(due).await;
+            }
+            Err(error) => tracing::debug!(file = %file.id, %error, "could not fetch a file"),
+        }
+    }
+    if fetched > 0 {
+        tracing::info!("fetched {fetched} of {} files that were {condition:?}", wanted.len());
+    }
+    fetched == wanted.len()
+}
+
+/// Nothing reads a mirror's files until the day that they are needed, so they are verified at each start and weekly.
+///
+/// The copy is suspect until that is done. So that a large one is not suspect for an hour after every restart, a sound
+/// sample is taken to speak for the rest.
+async fn scrub(server: &Server) -> Infallible {
+    let mut changes = server.replica.subscribe();
+    let (mut bytes_read, mut has_found_damage) = (0, false);
+    let mut next_round = Instant::now() + SCRUB_EVERY;
+    loop {
+        let _ = changes.changed().await;
+        if Instant::now() >= next_round {
+            next_round += SCRUB_EVERY;
+            server.sample_is_sound.store(true, Ordering::Relaxed);
+            server.store.files().doubt_all();
+        }
+        let mut unverified = server.store.files_that_are(Condition::Unverified);
+        unverified.shuffle(&mut rand::rng());
+        for file in unverified {
+            let (files, length, began) = (server.store.files().clone(), file.length, Instant::now());
+            has_found_damage |= !blocking(move || Ok(files.verify(&file))).await.unwrap_or(false);
+            bytes_read += length;
+            if bytes_read > SAMPLE_BYTES {
+                server.sample_is_sound.store(!has_found_damage, Ordering::Relaxed);
+                sleep_until(began + time_for(length)).await;
+            }
+        }
+    }
 }
 
 async fn tidy(server: &Arc<Server>) -> Infallible {
     loop {
-        sleep(TIDY_EVERY).await;
+        sleep(LOOK_EVERY).await;
         let server = server.clone();
         let _ = blocking(move || {
             server.store.tidy();

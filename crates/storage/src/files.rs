@@ -3,7 +3,7 @@
 //! Invariant: a file under its final name is complete and flushed. It is written under another name and renamed last,
 //! so after any crash, having a file and having all of it are the same thing.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -28,13 +28,22 @@ const LATELY: Duration = Duration::from_secs(10);
 /// Reads a range of a file from another copy of the segment, blocking.
 pub type OtherCopy = Box<dyn Fn(FileId, u64, usize) -> Result<Bytes> + Send + Sync>;
 
+/// What is known of a file that the manifest names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Missing,
+    /// It was found on the disk, at the right length. Each block is still checked as it is read.
+    Unverified,
+    Sound,
+    /// Its bad blocks are read from another copy until it has been replaced.
+    Damaged,
+}
+
 pub struct Files {
     dir: PathBuf,
     incoming: PathBuf,
     /// With the length of each.
-    present: Mutex<HashMap<FileId, u64>>,
-    /// Present, but some read of it failed.
-    damaged: Mutex<HashSet<FileId>>,
+    present: Mutex<HashMap<FileId, (u64, Condition)>>,
     open: Mutex<HashMap<FileId, Arc<File>>>,
     drafts: AtomicU64,
     slowest_flush: Mutex<(Instant, Duration)>,
@@ -57,14 +66,13 @@ impl Files {
         for entry in fs::read_dir(&dir)? {
             let entry = entry?;
             if let Some(id) = entry.file_name().to_str().and_then(FileId::from_name) {
-                present.insert(id, entry.metadata()?.len());
+                present.insert(id, (entry.metadata()?.len(), Condition::Unverified));
             }
         }
         Ok(Arc::new(Files {
             dir,
             incoming,
             present: Mutex::new(present),
-            damaged: Mutex::default(),
             open: Mutex::default(),
             drafts: AtomicU64::new(0),
             slowest_flush: Mutex::new((Instant::now(), Duration::ZERO)),
@@ -72,17 +80,28 @@ impl Files {
         }))
     }
 
+    pub fn condition(&self, file: &FileRecord) -> Condition {
+        if file.inline.is_some() {
+            return Condition::Sound;
+        }
+        let present = self.present.lock().get(&file.id).copied().filter(|(length, _)| *length == file.length);
+        present.map_or(Condition::Missing, |(_, condition)| condition)
+    }
+
     pub fn has(&self, file: &FileRecord) -> bool {
-        file.inline.is_some() || self.present.lock().get(&file.id) == Some(&file.length)
+        self.condition(file) != Condition::Missing
     }
 
-    pub fn is_damaged(&self, id: FileId) -> bool {
-        self.damaged.lock().contains(&id)
+    /// Whether the file should be fetched from another copy.
+    pub fn wants(&self, file: &FileRecord) -> bool {
+        matches!(self.condition(file), Condition::Missing | Condition::Damaged)
     }
 
-    /// For a file that no other copy can replace: stops asking until a read fails again.
-    pub fn give_up_repair(&self, id: FileId) {
-        self.damaged.lock().remove(&id);
+    /// Marks every sound file as due for [`Files::verify`] again.
+    pub fn doubt_all(&self) {
+        for (_, condition) in self.present.lock().values_mut().filter(|(_, it)| *it == Condition::Sound) {
+            *condition = Condition::Unverified;
+        }
     }
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -94,7 +113,7 @@ impl Files {
         file.read_exact_at(buffer, offset)
     }
 
-    /// Reads a whole file, and notes it as damaged if it fails its checksum.
+    /// Reads a whole file, and notes whether it matches its checksum.
     pub fn verify(&self, record: &FileRecord) -> bool {
         let checksum = || -> io::Result<u32> {
             let (mut file, mut hasher) = (File::open(self.path(record.id))?, crc32fast::Hasher::new());
@@ -106,10 +125,8 @@ impl Files {
                 }
             }
         };
-        let is_sound = record.inline.is_some() || checksum().is_ok_and(|checksum| checksum == record.checksum);
-        if !is_sound {
-            self.note_damage(record.id);
-        }
+        let is_sound = checksum().is_ok_and(|checksum| checksum == record.checksum);
+        self.note(record.id, if is_sound { Condition::Sound } else { Condition::Damaged });
         is_sound
     }
 
@@ -167,11 +184,11 @@ impl Files {
         // Closing the last descriptor of a removed file frees its blocks, which is too slow to do under the lock.
         let descriptor = self.open.lock().remove(&id);
         drop(descriptor);
-        self.damaged.lock().remove(&id);
     }
 
-    fn note_damage(&self, id: FileId) {
-        if self.present.lock().contains_key(&id) && self.damaged.lock().insert(id) {
+    fn note(&self, id: FileId, found: Condition) {
+        let before = self.present.lock().get_mut(&id).map(|(_, condition)| std::mem::replace(condition, found));
+        if found == Condition::Damaged && before.is_some_and(|before| before != found) {
             tracing::warn!(file = %id, "a file is damaged, and will be fetched from another copy");
         }
     }
@@ -222,7 +239,7 @@ impl Draft {
         fs::rename(&self.path, self.files.path(id))?;
         // Without this, it could leave a prepared transaction in the log and its file gone.
         File::open(&self.files.dir)?.sync_all()?;
-        self.files.present.lock().insert(id, self.length);
+        self.files.present.lock().insert(id, (self.length, Condition::Sound));
         self.files.forget_descriptor(id);
         Ok(())
     }
@@ -259,7 +276,7 @@ impl FileBytes for Reader {
 
     fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes> {
         let id = self.record.id;
-        self.files.note_damage(id);
+        self.files.note(id, Condition::Damaged);
         match (self.files.other_copy)(id, offset, length) {
             Ok(bytes) if bytes.len() == length => Ok(bytes),
             _ => Err(SqlError::corrupted(format!("file {id} is damaged, and no other copy could supply it"))

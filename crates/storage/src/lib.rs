@@ -23,7 +23,7 @@ mod store;
 mod transaction;
 mod write_set;
 
-pub use files::{Draft, Files, OtherCopy};
+pub use files::{Condition, Draft, Files, OtherCopy};
 pub use log::Identity;
 pub use recovery::Recovered;
 pub use statement::{FileBuilder, Statement};

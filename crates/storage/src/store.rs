@@ -27,7 +27,7 @@ use crate::log::Record;
 use crate::log_writer::{LogWriter, Progress, Work};
 use crate::manifest::{Listing, Manifest};
 use crate::transaction::{Transaction, work_lost};
-use crate::{FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet};
+use crate::{Condition, FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet};
 
 /// Inline files take this much memory at most. Past it, even the smallest file goes to the disk.
 const INLINE_BUDGET_BYTES: usize = 8 << 20;
@@ -102,14 +102,15 @@ impl Store {
         self.state.lock().work.values().map(|transaction| transaction.age()).max()
     }
 
-    /// The files on disk that the manifest names and that pass a test, oldest first within a table.
-    pub fn named_files(&self, is_wanted: impl Fn(&FileRecord) -> bool) -> Vec<Arc<FileRecord>> {
+    /// The files that the manifest names and that are not known to be sound, oldest first within a table.
+    pub fn unsound_files(&self) -> Vec<(Arc<FileRecord>, Condition)> {
         let state = self.state.lock();
-        state.logged.manifest.files().filter(|file| file.inline.is_none() && is_wanted(file)).cloned().collect()
+        let files = state.logged.manifest.files().map(|file| (file, self.files.condition(file)));
+        files.filter(|(_, it)| *it != Condition::Sound).map(|(file, condition)| (file.clone(), condition)).collect()
     }
 
-    pub fn missing_files(&self) -> Vec<Arc<FileRecord>> {
-        self.named_files(|file| !self.files.has(file))
+    pub fn files_that_are(&self, wanted: Condition) -> Vec<Arc<FileRecord>> {
+        self.unsound_files().into_iter().filter(|(_, condition)| *condition == wanted).map(|(file, _)| file).collect()
     }
 
     /// Returns when the log can no longer be written.

@@ -52,7 +52,6 @@ async fn the_promises_hold_under_random_faults() {
         let destroys_a_disk = matches!(fault, Fault::EmptyDisk | Fault::OldDisk | Fault::DamagedDisk);
         if destroys_a_disk {
             cluster.await_health().await;
-            assert_no_file_is_damaged(&cluster).await;
         }
         let running = cluster.status().await.select(|process| process.pid.is_some() && process.role != Role::Host);
         let victim = running.0.choose(&mut random).unwrap();
@@ -67,21 +66,6 @@ async fn the_promises_hold_under_random_faults() {
     workload.finish(&cluster).await;
     cluster.await_health().await.assert_within_memory_caps();
     assert_mirrors_equal_primaries(&cluster).await;
-}
-
-/// Health does not wait for a scrub. Under load the copies' lists of files differ, so only common ones are compared.
-async fn assert_no_file_is_damaged(cluster: &Cluster) {
-    for segment in 0..cluster.config().segments() {
-        testbed::eventually("damaged files are repaired", async || {
-            let copies = cluster.status().await.copies_of(segment).0;
-            let agrees = |file: &std::path::PathBuf, other: &Process| {
-                let theirs = fs::read(other.dir.join("files").join(file.file_name().unwrap()));
-                fs::read(file).ok().zip(theirs.ok()).is_none_or(|(ours, theirs)| ours == theirs)
-            };
-            data_files(&copies[0]).iter().all(|file| copies[1..].iter().all(|other| agrees(file, other))).then_some(())
-        })
-        .await;
-    }
 }
 
 async fn inflict(cluster: &Cluster, workload: &mut Workload, fault: Fault, victim: &Process, lasts: Duration) {

@@ -116,5 +116,5 @@ impl Sightings {
 
 /// Whether a copy has everything from before this epoch. For a member, that is being whole.
 pub(super) fn is_caught_up(report: &Report, membership: &Membership) -> bool {
-    report.applied >= membership.base && report.missing_files == 0
+    report.applied >= membership.base && report.missing_files == 0 && !report.is_suspect
 }

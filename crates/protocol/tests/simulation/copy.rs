@@ -177,6 +177,7 @@ impl Process {
             applied: self.store.applied(),
             durable: disk.log.applied(),
             missing_files,
+            is_suspect: false,
             sweep: 0,
             disk_stall: Duration::ZERO,
             mirror_stall: waits.map(|preparing| context.now - preparing.began).max().unwrap_or_default(),

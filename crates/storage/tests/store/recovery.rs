@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use ledgerline_storage::{Identity, Recovered, Store};
+use ledgerline_storage::{Condition, Identity, Recovered, Store};
 use model::{ClusterId, CommitNumber, SegmentId, SqlState};
 use protocol::Ledger;
 
@@ -86,7 +86,7 @@ fn a_file_that_is_gone_or_cut_short_counts_as_missing() {
         fs::remove_file(&files[0]).unwrap();
         fs::write(&files[1], b"short").unwrap();
     });
-    assert_eq!(folder.store.missing_files().len(), 2);
+    assert_eq!(folder.store.files_that_are(Condition::Missing).len(), 2);
 }
 
 #[test]
@@ -103,9 +103,8 @@ fn a_damaged_block_is_read_from_the_other_copy_and_is_an_error_without_one() {
     let other_copy = move |_, offset, length| Ok(sound.slice(offset as usize..offset as usize + length));
     let mirrored = Folder::open(alone.close(), Box::new(other_copy));
     assert_eq!(mirrored.rows(), many_rows(1));
-    let file = mirrored.store.named_files(|_| true).remove(0);
-    assert!(mirrored.store.files().is_damaged(file.id), "the read asks for a repair");
-    assert!(!mirrored.store.files().verify(&file));
+    let [file] = &mirrored.store.files_that_are(Condition::Damaged)[..] else { panic!("no repair was asked for") };
+    assert!(!mirrored.store.files().verify(file));
 }
 
 #[test]
@@ -122,7 +121,7 @@ fn an_old_copy_adopts_a_newer_manifest_and_lacks_only_the_new_files() {
 
     old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), IDENTITY).unwrap().unwrap());
     let old = old.restart_after(|_| {});
-    let [missing] = &old.store.missing_files()[..] else { panic!("exactly one file is new") };
+    let [missing] = &old.store.files_that_are(Condition::Missing)[..] else { panic!("exactly one file is new") };
     let mut draft = old.store.files().draft().unwrap();
     draft.append(&fs::read(current.dir.path().join("files").join(missing.id.to_string())).unwrap()).unwrap();
     assert_eq!(draft.checksum(), missing.checksum);

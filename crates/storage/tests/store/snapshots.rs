@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_storage::Condition;
 use model::{CommitNumber, SqlState};
 use protocol::LiveStorages;
 use rand::rngs::StdRng;
@@ -166,6 +167,6 @@ fn a_dropped_table_gives_its_disk_back_and_is_not_missed_after_a_restart() {
     folder.reclaim(commit.next());
     assert!(folder.data_files().is_empty());
     let folder = folder.restart_after(|_| {});
-    assert!(folder.store.missing_files().is_empty());
+    assert!(folder.store.files_that_are(Condition::Missing).is_empty());
     assert!(folder.files_at(commit).is_err());
 }
