@@ -3,14 +3,16 @@
 //! These calls carry no epoch and need none. A file's name fixes its bytes and a log's hashes vouch for it, so the
 //! caller can check what it gets from any copy, however stale.
 
+use std::collections::HashMap;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use interconnect::{CallError, Network};
 use model::call::{Call, Lane};
 use model::config::ClusterConfig;
 use model::{Result, SegmentId, SqlError};
+use parking_lot::Mutex;
 use protocol::{Place, Replica};
 use serde::{Deserialize, Serialize};
 use storage::{FileId, OtherCopy, Store};
@@ -23,6 +25,7 @@ use crate::server::check_segment;
 /// The most that one call reads.
 pub const CHUNK_BYTES: usize = 1 << 20;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const SILENCE_REMEMBERED: Duration = Duration::from_secs(30);
 
 /// Exactly `length` bytes of a data file.
 #[derive(Serialize, Deserialize)]
@@ -70,6 +73,8 @@ pub struct Peers {
     segment: SegmentId,
     network: Arc<Network>,
     replica: watch::Receiver<Replica>,
+    /// When each last failed to answer.
+    silent: Mutex<HashMap<Place, Instant>>,
 }
 
 impl Peers {
@@ -79,12 +84,16 @@ impl Peers {
         network: Arc<Network>,
         replica: watch::Receiver<Replica>,
     ) -> Peers {
-        Peers { config, segment, network, replica }
+        Peers { config, segment, network, replica, silent: Mutex::default() }
     }
 
-    /// Members first.
+    /// Members first, but last any that was silent lately, so that a paused copy does not cost a timeout for each file.
     pub fn places(&self) -> Vec<Place> {
-        self.replica.borrow().peers()
+        let mut places = self.replica.borrow().peers();
+        let mut silent = self.silent.lock();
+        silent.retain(|_, since| since.elapsed() < SILENCE_REMEMBERED);
+        places.sort_by_key(|place| silent.contains_key(place));
+        places
     }
 
     pub async fn call<C: Call>(&self, place: Place, call: &C) -> Result<C::Reply, CallError> {
@@ -129,8 +138,11 @@ impl Peers {
     async fn read<C: Call<Reply = Bytes>>(&self, place: Place, call: &C) -> Result<Bytes> {
         let problem = match tokio::time::timeout(READ_TIMEOUT, self.call(place, call)).await {
             Ok(Ok(bytes)) => return Ok(bytes),
-            Ok(Err(error)) => SqlError::from(error).message.clone(),
-            Err(_) => "no answer".to_owned(),
+            Ok(Err(CallError::Refused(error))) => error.message.clone(),
+            Ok(Err(_)) | Err(_) => {
+                self.silent.lock().insert(place, Instant::now());
+                "no answer".to_owned()
+            }
         };
         Err(SqlError::interrupted(format!("reading from the copy on host {}: {problem}", place.host)))
     }

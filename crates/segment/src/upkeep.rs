@@ -53,8 +53,8 @@ async fn adopt_a_manifest(server: &Server) -> bool {
                 server.adopt(manifest);
                 return true;
             }
-            // A member that is only a flush away from the base is a better bet than the copies after it.
-            Ok(Some(_)) if server.replica.borrow().membership().primary.is_some() => return false,
+            // The primary is only a flush away from the base, and the copies after it may take long not to answer.
+            Ok(Some(_)) if server.replica.borrow().membership().primary.is_some_and(|it| it.place == place) => break,
             Ok(_) => {}
             Err(error) => tracing::debug!(%error, "could not fetch a manifest"),
         }
