@@ -169,3 +169,26 @@ fn rewriting_keeps_the_live_rows_in_order() {
     let rewritten = write_batches(&[Type::Int8], batches).0;
     assert!(Query::of(&[Type::Int8]).rows(&[rewritten]).unwrap() == ints(9000..10_003));
 }
+
+#[test]
+fn zones_decide_nothing_between_values_that_share_an_order_key() {
+    let triples = [
+        (Type::Text, ["long prefix a", "long prefix b", "long prefix c"].map(|text| Value::Text(text.into()))),
+        (Type::Numeric, [11, 12, 13].map(|mantissa| Value::Numeric(model::Numeric { mantissa, scale: 1 }))),
+        (Type::Decimal { precision: 38, scale: 0 }, [0, 1, 2].map(|above| Value::Int(i128::from(i64::MAX) + above))),
+    ];
+    for (ty, values) in triples {
+        let rows: Vec<Row> = values.iter().map(|value| vec![value.clone()]).collect();
+        let files = [write(&[ty], &rows).0];
+        for op in [CompareOp::Eq, CompareOp::NotEq, CompareOp::Lt, CompareOp::LtEq, CompareOp::Gt, CompareOp::GtEq] {
+            for value in &values {
+                let condition = compare(column(0, ty), op, value.clone());
+                let expected = rows.iter().filter(|row| generate::holds(&condition, row) == Some(true));
+                assert!(
+                    Query::of(&[ty]).filter(condition.clone()).rows(&files).unwrap().iter().eq(expected),
+                    "{condition:?}"
+                );
+            }
+        }
+    }
+}
