@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use model::ClusterId;
 use model::config::ClusterConfig;
+use model::{ClusterId, CoordinatorId};
 
 use crate::ports::Ports;
 use crate::{Session, Status};
@@ -73,6 +73,13 @@ impl Cluster {
     /// The first coordinator's SQL port.
     pub fn port(&self) -> u16 {
         self.config.hosts[0].port
+    }
+
+    /// The same, with this coordinator's address first.
+    pub fn dsn_via(&self, first: CoordinatorId) -> String {
+        let mut addresses: Vec<_> = self.config.coordinator_ids().map(|id| self.config.sql_address(id)).collect();
+        addresses.rotate_left(first.0.into());
+        format!("postgresql://ledgerline@{}/ledgerline", addresses.join(","))
     }
 
     /// The program with these arguments, and `--dir`.

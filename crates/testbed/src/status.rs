@@ -85,6 +85,16 @@ impl Process {
         Processes(vec![self.clone()])
     }
 
+    fn has_a_thread_at_work(&self) -> bool {
+        let threads = self.pid.and_then(|pid| std::fs::read_dir(format!("/proc/{pid}/task")).ok());
+        let mut reports = threads
+            .into_iter()
+            .flatten()
+            .flatten()
+            .flat_map(|thread| std::fs::read_to_string(thread.path().join("status")));
+        reports.any(|report| !report.contains("State:\tT") && !report.contains("State:\tZ"))
+    }
+
     fn kernel_says(&self, field: &str) -> Option<String> {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid?)).ok()?;
         Some(status.lines().find_map(|line| line.strip_prefix(field))?.trim().to_owned())
@@ -103,8 +113,12 @@ impl Processes {
         }
     }
 
+    /// Returns once every thread has stopped, which on a busy machine is well after the signal was sent.
     pub fn pause(&self) {
         self.signal(Signal::SIGSTOP);
+        while self.0.iter().any(Process::has_a_thread_at_work) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     pub fn resume(&self) {

@@ -85,9 +85,12 @@ async fn hosts_started_one_by_one_from_one_file_form_a_cluster() {
 }
 
 #[tokio::test]
-async fn forty_eight_hosts_start_and_stop() {
+async fn forty_eight_hosts_commit_across_all_their_segments() {
     let cluster = Cluster::start(LEDGERLINE, 48, 4).await;
-    assert_eq!(count(&cluster.status().await, Role::Primary), 192);
+    let (status, session) = (cluster.status().await, cluster.connect().await);
+    session.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 100000) n DISTRIBUTED BY (n)").await;
+    assert_eq!(session.value("SELECT count(DISTINCT gp_segment_id), count(*) FROM t").await, "192|100000");
+    status.assert_within_memory_caps();
 }
 
 #[tokio::test]

@@ -145,6 +145,22 @@ async fn the_leaders_host_may_return_with_an_empty_disk() {
 }
 
 #[tokio::test]
+async fn a_saturated_cluster_holds_no_election_and_moves_no_copy() {
+    const HEAVY: &str = "SELECT count(DISTINCT md5(n::text)) FROM generate_series(1, 300000) n";
+    let (cluster, workload, before) = busy_cluster().await;
+    let analyst = async |_| {
+        let session = cluster.connect().await;
+        for _ in 0..3 {
+            assert_eq!(session.value(HEAVY).await, "300000");
+        }
+    };
+    futures::future::join_all((0..100).map(analyst)).await;
+    assert_readers_saw_nothing(workload.finish(&cluster).await);
+    let after = cluster.status().await;
+    assert_eq!((after.term, after.epoch), (before.term, before.epoch));
+}
+
+#[tokio::test]
 async fn a_segment_with_both_copies_down_is_refused_by_name_until_one_returns() {
     let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
     let session = cluster.connect().await;

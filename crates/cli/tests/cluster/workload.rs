@@ -14,7 +14,6 @@ use std::time::{Duration, Instant};
 use testbed::{Cluster, Session, eventually, sqlstate};
 use tokio::task::JoinSet;
 
-const WRITERS: usize = 3;
 const READERS: usize = 2;
 const ACCOUNTS: u64 = 16;
 /// Most batches are small enough to stay in the segments' logs. Every tenth makes files.
@@ -71,8 +70,12 @@ impl Workload {
             .run(&format!("INSERT INTO accounts SELECT id, 0, 0 FROM generate_series(0, {}) id", ACCOUNTS - 1))
             .await;
         let mut workload = Workload { history: SharedHistory::default(), clients: JoinSet::new() };
-        for role in [[Role::Writer; WRITERS].as_slice(), &[Role::Reader; READERS]].concat() {
-            workload.clients.spawn(keep_working(cluster.dsn(), role, workload.history.clone()));
+        // One writer for each coordinator, so that two of them go through a standby.
+        for coordinator in cluster.config().coordinator_ids() {
+            workload.clients.spawn(keep_working(cluster.dsn_via(coordinator), Role::Writer, workload.history.clone()));
+        }
+        for _ in 0..READERS {
+            workload.clients.spawn(keep_working(cluster.dsn(), Role::Reader, workload.history.clone()));
         }
         workload.await_progress().await;
         workload
