@@ -59,14 +59,19 @@ def meaning(text):
     text = {"t": "true", "f": "false", "Infinity": "inf", "-Infinity": "-inf"}.get(text, text).removeprefix("\\x")
     units = re.findall(r"(-?[\d.]+) (year|mon|day|hour|min|sec)", text)
     clock = re.search(r"(?:^| )([+-]?)(\d+):(\d\d):([\d.]+)$", text)
+    if duration := re.fullmatch(r"(-?)P(?:0D|T([\d.]+)S)", text):
+        days, seconds = divmod(decimal.Decimal(duration[1] + (duration[2] or "0")), 86400)
+        return 0, days, seconds
     for parse in decimal.Decimal, datetime.datetime.fromisoformat:
         try:
             value = parse(text)
+            if isinstance(value, datetime.datetime):
+                return value.replace(tzinfo=value.tzinfo or datetime.timezone.utc)
             return value if value == value else "NaN"
         except (ValueError, decimal.InvalidOperation):
             pass
     if not units and not clock:
-        return text
+        return text.removeprefix("+")
     total = collections.defaultdict(decimal.Decimal, {unit: decimal.Decimal(count) for count, unit in units})
     seconds = total["hour"] * 3600 + total["min"] * 60 + total["sec"]
     if clock:

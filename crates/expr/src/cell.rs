@@ -15,8 +15,9 @@ use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, Value};
 use crate::eval::vector::array_of;
 use crate::numeric;
 
-/// The most text that an expression may produce for one batch. Nothing accounts for it, so it must be small.
-pub const MAX_BATCH_BYTES: usize = 32 << 20;
+/// The most text that an expression may produce for one batch, and the most that it may hold of its own operands.
+/// No broker accounts for these, so they must be small.
+pub const MAX_BATCH_BYTES: usize = 16 << 20;
 
 /// Call before making a value, or a batch of values, of this many bytes.
 pub fn check_size(bytes: usize) -> Result<()> {

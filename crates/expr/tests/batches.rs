@@ -21,7 +21,7 @@ const TYPES: [Type; 18] = [
     decimal(20, 4), decimal(38, 2), Type::Numeric, Type::Text, Type::Char(Some(4)), Type::Date, Type::Timestamp,
     Type::TimestampTz, Type::Interval, Type::Int4,
 ];
-const WORDS: [&str; 10] = ["", "a", "ab", "12", "a%", "%b", "é_", "year", "epoch", "month"];
+const WORDS: [&str; 13] = ["", "%a%", "%b%%", "day", "a", "ab", "12", "a%", "%b", "é_", "year", "epoch", "month"];
 
 fn random_value(random: &mut StdRng, ty: Type, is_tame: bool) -> Value {
     let mut integer = |limit: i128| match random.random_range(0..if is_tame { 1 } else { 4 }) {
@@ -65,7 +65,7 @@ fn random_expr(random: &mut StdRng, depth: u32) -> Expr {
         use CompareOp::*;
         [Eq, NotEq, Lt, LtEq, Gt, GtEq, NotDistinct]
     };
-    const NAMES: &str = "+ - * / % + - * || ~~ extract date_trunc greatest least nullif";
+    const NAMES: &str = "+ - * / % + - * || ~~ extract date_part date_trunc round substr greatest least nullif";
     if depth == 0 {
         let position = random.random_range(0..TYPES.len());
         return match random.random_range(0..20) {
@@ -214,4 +214,16 @@ fn values_read_back_as_they_were_written() {
             assert_eq!(Value::from_array(&reader.finish(), 0), Value::from_array(&array, row), "{ty:?} as {format:?}");
         }
     }
+}
+
+#[test]
+fn operands_that_fit_only_one_at_a_time_are_refused() {
+    let long = || {
+        let letter = Expr::Literal(Value::Text("x".to_owned()), Type::Text);
+        call("repeat", vec![letter, number_literal("10000000").unwrap()]).unwrap()
+    };
+    let count =
+        |operands| evaluate_constant(&call("num_nonnulls", vec![long(); operands]).unwrap(), &Context::default());
+    assert_eq!(count(1), Ok(Value::Int(1)));
+    assert_eq!(count(100).unwrap_err().state, SqlState::OUT_OF_MEMORY);
 }

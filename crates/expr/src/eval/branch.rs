@@ -38,8 +38,10 @@ fn run_on(node: &Node, run: Run, wanted: &BooleanBuffer, input: &Input) -> Resul
     for &position in &node.columns {
         columns[position] = filter.filter(&columns[position])?;
     }
-    let datum =
-        run(node, &Input { columns: &columns, rows: count, may_speculate: input.may_speculate && !speculates })?;
+    let datum = run(
+        node,
+        &Input { columns: &columns, rows: count, may_speculate: input.may_speculate && !speculates, ..*input },
+    )?;
     if datum.scalar {
         return Ok(datum);
     }
@@ -78,12 +80,13 @@ pub(super) fn find(parts: &[Node], decisive: bool, input: &Input) -> Result<Datu
 }
 
 pub(super) fn case(branches: &[(Node, Node)], otherwise: &Node, input: &Input) -> Result<Datum> {
-    let (mut open, mut pieces) = (BooleanBuffer::new_set(input.rows), Vec::new());
+    let (mut open, mut pieces, input) = (BooleanBuffer::new_set(input.rows), Vec::new(), &mut { *input });
     for (when, then) in branches {
         let taken = &open & &run_on(when, Node::test, &open, input)?.rows_that_are(true, input.rows);
         open = &open ^ &taken;
         if taken.count_set_bits() > 0 {
-            pieces.push((run_on(then, Node::evaluate, &taken, input)?, taken));
+            let datum = run_on(then, Node::evaluate, &taken, input)?;
+            pieces.push((input.hold(then, datum)?, taken));
         }
     }
     pieces.push((run_on(otherwise, Node::evaluate, &open, input)?, open));
@@ -91,12 +94,12 @@ pub(super) fn case(branches: &[(Node, Node)], otherwise: &Node, input: &Input) -
 }
 
 pub(super) fn coalesce(args: &[Node], input: &Input) -> Result<Datum> {
-    let (mut open, mut pieces) = (BooleanBuffer::new_set(input.rows), Vec::new());
+    let (mut open, mut pieces, input) = (BooleanBuffer::new_set(input.rows), Vec::new(), &mut { *input });
     for (position, arg) in args.iter().enumerate() {
         let datum = run_on(arg, Node::evaluate, &open, input)?;
         let taken = if position + 1 == args.len() { open.clone() } else { &open & &datum.valid_rows(input.rows) };
         open = &open ^ &taken;
-        pieces.push((datum, taken));
+        pieces.push((input.hold(arg, datum)?, taken));
     }
     merge(pieces, args[0].ty)
 }

@@ -66,7 +66,8 @@ impl Set {
 
 /// True if any item matches; otherwise NULL if any comparison was.
 pub(super) fn evaluate(sought: &Node, set: Option<&Set>, items: &[Node], input: &Input) -> Result<Datum> {
-    let (sought, rows) = (sought.evaluate(input)?, input.rows);
+    let input = &mut { *input };
+    let (sought, rows) = (input.operand(sought)?, input.rows);
     let mut found = match set.map(|set| set.contains(&sought)) {
         Some(found) if !sought.scalar => found,
         found => all_or_none(found.is_some_and(|found| found.value(0)), rows),

@@ -137,11 +137,28 @@ struct Input<'a> {
     rows: usize,
     /// Whether a branch may be tried on rows that do not reach it.
     may_speculate: bool,
+    /// The bytes of operands that the nodes above have computed and still hold.
+    held: usize,
 }
 
 impl<'a> Input<'a> {
     fn new(columns: &'a [ArrayRef], rows: usize) -> Self {
-        Self { columns, rows, may_speculate: true }
+        Self { columns, rows, may_speculate: true, held: 0 }
+    }
+
+    /// Counts what a node gave, which is being kept while its siblings are evaluated.
+    fn hold(&mut self, node: &Node, datum: Datum) -> Result<Datum> {
+        if !matches!(node.kind, Kind::Column(_) | Kind::Literal(_)) {
+            let keys = datum.array.as_any_dictionary_opt().map(AnyDictionaryArray::keys);
+            self.held += model::batch::flat_bytes(keys.unwrap_or(&datum.array));
+            check_size(self.held)?;
+        }
+        Ok(datum)
+    }
+
+    fn operand(&mut self, node: &Node) -> Result<Datum> {
+        let datum = node.evaluate(self)?;
+        self.hold(node, datum)
     }
 }
 
@@ -178,11 +195,13 @@ impl Node {
             Kind::Column(position) => Ok(Datum::rows(input.columns[*position].clone())),
             Kind::Literal(array) => Ok(Datum { array: array.clone(), scalar: true }),
             Kind::Call(call, args) => {
-                let args = args.iter().map(|arg| arg.evaluate(input)).collect::<Result<Vec<_>>>()?;
+                let mut input = *input;
+                let args = args.iter().map(|arg| input.operand(arg)).collect::<Result<Vec<_>>>()?;
                 call.apply(&args, input.rows)
             }
             Kind::Compare(op, sides) => {
-                Ok(comparison::compare(*op, &sides[0].evaluate(input)?, &sides[1].evaluate(input)?))
+                let mut input = *input;
+                Ok(comparison::compare(*op, &input.operand(&sides[0])?, &sides[1].evaluate(&input)?))
             }
             Kind::And(parts) => branch::connect(parts, false, input),
             Kind::Or(parts) => branch::connect(parts, true, input),

@@ -3,8 +3,9 @@
 use arrow::array::ArrayRef;
 use model::{Interval, Layout, Numeric, Result, Type};
 
+use super::string::build_text;
 use super::{ANY, Overload, function, ok};
-use crate::cell::{Cell, out_of_range};
+use crate::cell::{Cell, View, out_of_range};
 use crate::context::Clock;
 use crate::eval::Datum;
 use crate::eval::call::Call;
@@ -98,6 +99,10 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let (arg, from, to) = (&args[0], call.argument_types[0], call.ty);
     match (from, to) {
         _ if to.is_exact_number() => convert_exact(arg, from, to),
+        (_, Type::Text) if from.is_integer() => {
+            let integers = View::new(&arg.array, from, false);
+            build_text(args, |row, results| results.push_text(itoa::Buffer::new().format(integers.int(row))))
+        }
         (Type::Float4, Type::Float8) => map(arg, |value: f32| (f64::from(value), false)),
         (_, Type::Float8) => {
             let scale = fixed_scale_of(from).filter(|&scale| scale <= EXACT_FLOAT_SCALE)?;

@@ -15,7 +15,7 @@ use crate::Expr;
 use crate::cell::Cell;
 use crate::eval::Datum;
 use crate::eval::call::{Call, Row};
-use crate::eval::vector::zip;
+use crate::eval::vector::{values, zip};
 use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round};
 
 pub const FUNCTIONS: &[Overload] = &[
@@ -41,7 +41,10 @@ pub const FUNCTIONS: &[Overload] = &[
     function("sign", &[Numeric], Decimal { precision: 1, scale: 0 }, |r| {
         ok(numeric::from_int(r.numeric(0).mantissa.signum() as i64))
     }),
-    function("round", &[Numeric, Int4], Numeric, |r| rounded(r, Rounding::Nearest)).optional(1).refined(rounded_type),
+    function("round", &[Numeric, Int4], Numeric, |r| rounded(r, Rounding::Nearest))
+        .optional(1)
+        .refined(rounded_type)
+        .kernel(round_all),
     function("trunc", &[Numeric, Int4], Numeric, |r| rounded(r, Rounding::TowardsZero))
         .optional(1)
         .refined(rounded_type),
@@ -73,7 +76,9 @@ fn sum_type(args: &[Expr]) -> Option<Type> {
 
 fn product_type(args: &[Expr]) -> Option<Type> {
     let (a, b) = (digits(&args[0])?, digits(&args[1])?);
-    decimal(a.0 + b.0, a.1 + b.1)
+    // So many places would leave little room before the point. A `Numeric` can make room by dropping zeros.
+    let is_cramped = a.0 + b.0 + a.1 + b.1 > MAX_DIGITS && a.1 + b.1 > 12;
+    decimal(a.0 + b.0, a.1 + b.1).filter(|_| !is_cramped)
 }
 
 fn rounded_type(args: &[Expr]) -> Option<Type> {
@@ -88,6 +93,12 @@ fn rounded_type(args: &[Expr]) -> Option<Type> {
 
 fn rounded(r: Row, rounding: Rounding) -> Result<Cell> {
     ok(round(r.numeric(0), r.int_or(1, 0), rounding)?)
+}
+
+/// Rounding to a fixed number of places after the point is a cast.
+fn round_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let is_cast = call.ty != Numeric && args.get(1).is_none_or(|places| values::<i32>(places)[0] >= 0);
+    is_cast.then(|| cast::convert_exact(&args[0], call.argument_types[0], call.ty))?
 }
 
 fn multiply_row(r: Row) -> Result<Cell> {

@@ -25,9 +25,9 @@ pub const FUNCTIONS: &[Overload] = &[
     function("extract", &[Text, Timestamp], Numeric, extract).refined(field_type).kernel(extract_all).infallible(),
     function("extract", &[Text, TimestampTz], Numeric, extract).refined(field_type).kernel(extract_all).infallible(),
     function("extract", &[Text, Interval], Numeric, extract).refined(field_type).kernel(extract_all).infallible(),
-    function("date_part", &[Text, Date], Float8, date_part).infallible(),
+    function("date_part", &[Text, Date], Float8, date_part).kernel(date_part_all).infallible(),
     function("date_part", &[Text, Time], Float8, date_part).infallible(),
-    function("date_part", &[Text, Timestamp], Float8, date_part).infallible(),
+    function("date_part", &[Text, Timestamp], Float8, date_part).kernel(date_part_all).infallible(),
     function("date_part", &[Text, TimestampTz], Float8, date_part).infallible(),
     function("date_part", &[Text, Interval], Float8, date_part).infallible(),
     function("date_trunc", &[Text, Timestamp], Timestamp, |r| truncate(r, &Zone::Utc)).kernel(truncate_all),
@@ -46,6 +46,13 @@ fn unit(r: Row) -> Result<Unit> {
 
 fn unsupported<T>(r: Row) -> Result<T> {
     fail!(FEATURE_NOT_SUPPORTED, "unit \"{}\" not supported for type {}", r.text(0).to_ascii_lowercase(), r.ty(1))
+}
+
+fn cannot_truncate<T>(unit: Unit, r: Row) -> Result<T> {
+    match unit {
+        Unit::Week | Unit::Zone | Unit::ZoneHour | Unit::ZoneMinute => unsupported(r),
+        _ => fail!(INVALID_PARAMETER_VALUE, "unit \"{}\" not recognized for type {}", r.text(0), r.ty(1)),
+    }
 }
 
 fn field_type(args: &[Expr]) -> Option<Type> {
@@ -204,6 +211,11 @@ fn extract_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     of_dates!(&dates, Year, Quarter, Month, Day, DayOfWeek)
 }
 
+fn date_part_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    shared_unit(call, args).filter(|&unit| unit != Unit::Epoch)?;
+    map(&Datum::rows(extract_all(call, args)?), |field: i64| (field as f64, false))
+}
+
 /// The start of the unit in which a wall-clock time lies.
 #[inline]
 fn start_of(unit: Unit, local: i64) -> Option<i64> {
@@ -237,7 +249,7 @@ fn truncate_to<'a>(unit: Unit, r: Row<'a>, zone: &Zone) -> Result<Cell<'a>> {
         // Within a day the offset is kept, so an hour that the clocks repeat stays two hours.
         Some(start) if unit.micros().is_some() => ok(timestamp_at(0, start - offset)?),
         Some(start) => ok(zone.to_instant(start)?),
-        None => unsupported(r),
+        None => cannot_truncate(unit, r),
     }
 }
 
@@ -265,6 +277,6 @@ fn truncate_interval(r: Row) -> Result<Cell> {
         }
         (_, Some(length)) => model::Interval { micros: interval.micros - interval.micros % length, ..interval },
         _ if unit == Unit::Day => model::Interval { micros: 0, ..interval },
-        _ => return unsupported(r),
+        _ => return cannot_truncate(unit, r),
     })
 }

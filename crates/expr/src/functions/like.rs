@@ -6,12 +6,13 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray};
 use arrow::buffer::BooleanBuffer;
 use memchr::memmem::Finder;
 use model::Result;
 use model::Type::{Bool, Char, Text};
 
+use super::string::check_work;
 use super::{Overload, function, ok};
 use crate::cell::Cell;
 use crate::eval::Datum;
@@ -85,10 +86,13 @@ impl Part {
 impl Pattern {
     fn new(pattern: &str) -> Result<Self> {
         const MAX_PARTS: usize = 10_000;
+        const MAX_BYTES: usize = 1 << 20;
+        if pattern.len() > MAX_BYTES || pattern.matches('%').count() > MAX_PARTS {
+            return fail!(STATEMENT_TOO_COMPLEX, "LIKE pattern is too complex");
+        }
         let (mut parts, mut part, mut chars) = (Vec::new(), Vec::new(), pattern.chars());
         while let Some(c) = chars.next() {
             match c {
-                '%' if parts.len() == MAX_PARTS => return fail!(STATEMENT_TOO_COMPLEX, "LIKE pattern is too complex"),
                 '%' => parts.push(Part::new(std::mem::take(&mut part))),
                 '_' => part.push(None),
                 '\\' if chars.as_str().is_empty() => {
@@ -110,6 +114,27 @@ impl Pattern {
             .and_then(|rest| middle.iter().try_fold(rest, |rest, part| part.skip_past(rest)))
             .is_some()
     }
+
+    /// One search through all the rows' bytes is far quicker than one for each row, and rules most of them out.
+    fn match_all(&self, texts: &StringArray) -> BooleanBuffer {
+        let middle = self.parts.get(1..self.parts.len() - 1).unwrap_or_default();
+        let exact = middle.iter().filter_map(|part| if let Part::Exact(exact) = part { Some(exact) } else { None });
+        let Some(longest) = exact.max_by_key(|exact| exact.needle().len()) else {
+            return BooleanBuffer::collect_bool(texts.len(), |row| self.matches(texts.value(row)));
+        };
+        let offsets = texts.value_offsets();
+        let bytes = &texts.value_data()[..offsets[texts.len()] as usize];
+        let find_from = |start: usize| longest.find(&bytes[start..]).map_or(usize::MAX, |found| start + found);
+        let mut next = find_from(offsets[0] as usize);
+        BooleanBuffer::collect_bool(texts.len(), |row| {
+            let end = offsets[row + 1] as usize;
+            if next > end {
+                return false;
+            }
+            next = find_from(end);
+            self.matches(texts.value(row))
+        })
+    }
 }
 
 /// The first argument. Patterns, unlike most functions, see the blanks that pad a `char(n)`.
@@ -128,6 +153,7 @@ fn like(r: Row, ignores_case: bool) -> Result<bool> {
     fn fold(text: Cow<str>, ignores_case: bool) -> Cow<str> {
         if ignores_case { text.to_ascii_lowercase().into() } else { text }
     }
+    check_work(r.text(0), r.text(1))?;
     let pattern = r.call.compiled(&[1], || Pattern::new(&fold(r.text(1).into(), ignores_case)))?;
     Ok(pattern.matches(&fold(subject(r), ignores_case)))
 }
@@ -135,14 +161,15 @@ fn like(r: Row, ignores_case: bool) -> Result<bool> {
 fn like_all(call: &Call, args: &[Datum], wanted: bool) -> Option<ArrayRef> {
     let texts = args[0].array.as_string_opt::<i32>().filter(|_| args[1].scalar)?;
     let views = call.views(args);
-    let source = views[1].text(0);
+    // A long pattern is left to the definition, which bounds the work.
+    let source = Some(views[1].text(0)).filter(|source| source.len() <= 256)?;
     let could_match_padding = !source.ends_with('%') || source.contains([' ', '_', '\\']);
     if could_match_padding && matches!(call.argument_types[0], Char(Some(_))) {
         return None;
     }
     let pattern = call.compiled(&[1], || Pattern::new(source)).ok()?;
-    let matches = BooleanBuffer::collect_bool(texts.len(), |row| pattern.matches(texts.value(row)) == wanted);
-    Some(Arc::new(BooleanArray::new(matches, texts.nulls().cloned())))
+    let matches = pattern.match_all(texts);
+    Some(Arc::new(BooleanArray::new(if wanted { matches } else { !&matches }, texts.nulls().cloned())))
 }
 
 /// The one character of an ESCAPE clause, or none.

@@ -165,3 +165,6 @@ pub(crate) fn resolved(name: &str, args: &[Expr]) -> Option<&'static Overload> {
     let candidates = overloads(name).iter().copied().filter(|overload| overload.takes(args.len()));
     candidates.into_iter().find(|overload| (0..).zip(args).all(|(i, arg)| admits(overload.parameter(i), arg.ty())))
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use arrow::array::ArrayRef;
+use arrow::buffer::NullBuffer;
 use model::Result;
 use model::Type::{Bool, Int4, Text};
 
@@ -36,7 +37,8 @@ pub const FUNCTIONS: &[Overload] = &[
         let (skip, take) = span(r.int(1), (r.count() > 2).then(|| r.int(2)))?;
         ok(split(split(r.text(0), skip).1, take).0)
     })
-    .optional(1),
+    .optional(1)
+    .kernel(substring_all),
     function("overlay", &[Text, Text, Int4, Int4], Text, overlay).optional(1),
     function("left", &[Text, Int4], Text, |r| match r.int(1) {
         count @ 0.. => ok(split(r.text(0), count as usize).0),
@@ -53,9 +55,9 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .infallible(),
     function("starts_with ^@", &[Text, Text], Bool, |r| ok(r.text(0).starts_with(r.text(1)))).infallible(),
-    function("btrim", &[Text, Text], Text, |r| ok(r.text(0).trim_matches(trimmed(r)))).optional(1).infallible(),
-    function("ltrim", &[Text, Text], Text, |r| ok(r.text(0).trim_start_matches(trimmed(r)))).optional(1).infallible(),
-    function("rtrim", &[Text, Text], Text, |r| ok(r.text(0).trim_end_matches(trimmed(r)))).optional(1).infallible(),
+    function("btrim", &[Text, Text], Text, |r| ok(r.text(0).trim_matches(trimmed(r)?))).optional(1).infallible(),
+    function("ltrim", &[Text, Text], Text, |r| ok(r.text(0).trim_start_matches(trimmed(r)?))).optional(1).infallible(),
+    function("rtrim", &[Text, Text], Text, |r| ok(r.text(0).trim_end_matches(trimmed(r)?))).optional(1).infallible(),
     function("lpad", &[Text, Int4, Text], Text, |r| padding(r).and_then(|(text, fill)| ok(fill + text))).optional(1),
     function("rpad", &[Text, Int4, Text], Text, |r| padding(r).and_then(|(text, fill)| ok([text, &fill].concat())))
         .optional(1),
@@ -97,24 +99,41 @@ fn join<'a>(r: Row<'a>, first: usize, separator: &str) -> Result<Cell<'a>> {
     ok(joined)
 }
 
-fn concatenate_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
-    let [a, b] = &call.views(args)[..] else { return None };
-    let rows = args[0].array.len().max(args[1].array.len());
-    let (mut results, mut joined) = (Builder::new(Text, rows), String::new());
+/// The loop of a kernel that makes text. `push` is called for the rows that have no NULL argument.
+#[inline]
+pub fn build_text(args: &[Datum], mut push: impl FnMut(usize, &mut Builder) -> Result<()>) -> Option<ArrayRef> {
+    let rows = args.iter().map(|arg| arg.array.len()).max()?;
+    let nulls = args.iter().fold(None, |nulls: Option<NullBuffer>, arg| {
+        NullBuffer::union(nulls.as_ref(), arg.array.nulls().filter(|_| !arg.scalar))
+    });
+    let mut results = Builder::new(Text, rows);
     for row in 0..rows {
-        if a.is_null(row) || b.is_null(row) {
-            results.push_null().ok()?;
-            continue;
-        }
-        check_size(a.text(row).len() + b.text(row).len()).ok()?;
-        joined.clear();
-        joined.extend([a.text(row), b.text(row)]);
-        results.push_text(&joined).ok()?;
+        let is_null = nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
+        if is_null { results.push_null() } else { push(row, &mut results) }.ok()?;
     }
     Some(results.finish())
 }
 
+fn concatenate_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let ([a, b], mut joined) = (&call.views(args)[..], String::new()) else { return None };
+    build_text(args, |row, results| {
+        let (a, b) = (a.text(row), b.text(row));
+        check_size(a.len() + b.len())?;
+        joined.clear();
+        joined.extend([a, b]);
+        results.push_text(&joined)
+    })
+}
+
+/// Handles positions that are the same for all rows.
+fn substring_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let views = args[1..].iter().all(|arg| arg.scalar).then(|| call.views(args))?;
+    let (skip, take) = span(views[1].int(0), views.get(2).map(|length| length.int(0))).ok()?;
+    build_text(args, |row, results| results.push_text(split(split(views[0].text(row), skip).1, take).0))
+}
+
 /// Cuts after this many characters.
+#[inline]
 pub fn split(text: &str, count: usize) -> (&str, &str) {
     let bytes = count.min(text.len());
     if text.as_bytes()[..bytes].is_ascii() {
@@ -154,9 +173,20 @@ fn initcap(r: Row) -> Result<Cell> {
     ok(capitalised.collect::<String>())
 }
 
-fn trimmed(r: Row<'_>) -> impl Fn(char) -> bool {
+/// Call before comparing each character of one text with each of another: a row cannot be cancelled halfway.
+pub fn check_work(a: &str, b: &str) -> Result<()> {
+    const MAX_STEPS: usize = 1 << 30;
+    if a.len() * b.len() > MAX_STEPS {
+        fail!(STATEMENT_TOO_COMPLEX, "pattern is too long for this text")
+    } else {
+        Ok(())
+    }
+}
+
+fn trimmed(r: Row<'_>) -> Result<impl Fn(char) -> bool> {
     let set = r.text_or(1, " ");
-    move |c| set.chars().any(|member| member == c)
+    check_work(r.text(0), set)?;
+    Ok(move |c| set.chars().any(|member| member == c))
 }
 
 /// The text, cut to the wanted length, and what makes up the difference.
@@ -182,6 +212,7 @@ fn replace(r: Row) -> Result<Cell> {
 fn translate(r: Row) -> Result<Cell> {
     let (text, from, to) = (r.text(0), r.text(1), r.text(2));
     check_size(text.len() * to.chars().map(char::len_utf8).max().unwrap_or(1))?;
+    check_work(text, from)?;
     let translated = |c| from.chars().position(|old| old == c).map_or(Some(c), |position| to.chars().nth(position));
     ok(text.chars().filter_map(translated).collect::<String>())
 }

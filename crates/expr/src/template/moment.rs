@@ -170,6 +170,9 @@ impl<'a> Fields<'a> {
             Field::RomanMonth => roman(self.date.month.rem_euclid(13)),
             Field::Meridiem => dotted(if self.time / HOUR % 24 >= 12 { "P.M." } else { "A.M." }),
             Field::Era => self.days().map(|_| dotted(if self.date.year <= 0 { "B.C." } else { "A.D." }))?,
+            Field::ZoneName | Field::ZoneHour | Field::ZoneMinute | Field::Offset if self.days.is_none() => {
+                return self.days().map(|_| None);
+            }
             Field::ZoneName => self.zone.map(|(zone, instant)| zone.abbreviation_at(instant)).unwrap_or_default(),
             Field::ZoneHour => spell_offset(self.offset())[..3].to_owned(),
             Field::Offset => spell_offset(self.offset() / MINUTE * MINUTE),

@@ -189,7 +189,7 @@ impl Picture {
                 fraction.pop();
             }
         }
-        let whole = if whole == "0" && !fraction.is_empty() { "" } else { whole };
+        let whole = if whole == "0" && !fraction.is_empty() && !whole_slots.is_empty() { "" } else { whole };
         let point = self.has(Mark::Point).then_some('.').filter(|_| places > 0 || self.places == 0);
         let Some(missing) = whole_slots.len().checked_sub(whole.len()) else {
             return whole_slots.iter().map(|_| '#').chain(point).chain(fraction_slots.iter().map(|_| '#')).collect();

@@ -130,7 +130,8 @@ impl<'a> Fields<'a> {
 
     fn read_digits(&mut self, rest: &'a str) -> Result<usize, Flaw> {
         let (digits, after) = rest.split_at(span(rest, |c| c.is_ascii_digit()));
-        let is_packed_time = (self.has_date() || self.wants_time) && matches!(digits.len(), 4 | 6);
+        let is_packed_time =
+            (self.has_date() || self.wants_time && self.numbers.is_empty()) && matches!(digits.len(), 4 | 6);
         if after.starts_with(':') || is_packed_time && (self.has_date() || !after.starts_with(['-', '/'])) {
             let length = span(rest, |c| c.is_ascii_digit() || c == ':' || c == '.');
             self.read_time(&rest[..length])?;

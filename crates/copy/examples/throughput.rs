@@ -1,0 +1,62 @@
+//! Prints how fast one core splits and parses CSV, at best of several runs: `cargo run --release --example throughput`.
+
+use std::fmt::Write;
+use std::hint::black_box;
+use std::time::Instant;
+
+use arrow::array::AsArray;
+use expr::{Column, ColumnId, Context};
+use ledgerline_copy::{Parser, Splitter};
+use model::Type::*;
+use plan::logical::CopyIn;
+use plan::{CopyFormat, CopyOptions};
+
+fn report(what: &str, bytes: usize, mut run: impl FnMut()) {
+    let time = |_| {
+        let start = Instant::now();
+        run();
+        start.elapsed()
+    };
+    println!("{what}: {:.0} MB/s", bytes as f64 / 1e6 / (0..50).map(time).min().unwrap().as_secs_f64());
+}
+
+fn main() {
+    let types = [Int8, Int8, Int4, Int2, Date, Timestamp, Decimal { precision: 9, scale: 2 }, Int4, Text, Text];
+    let mut csv = String::new();
+    for row in 0..20_000_u64 {
+        let r = row * row * 742_938_285 % 2_147_483_647;
+        let date = format!("2025-{:02}-{:02}", 1 + r % 12, 1 + r % 28);
+        let delay = if r % 4 == 0 { (r % 600).to_string() } else { String::new() };
+        let remark = if r % 50 == 0 { "\"damaged carton, claim 12\"" } else { "" };
+        write!(csv, "{},{},{},{},{date},", row + 50_000_000, row / 10 + 5_000_000, r % 100_000, r % 11).unwrap();
+        writeln!(
+            csv,
+            "{date} {:02}:{:02}:00,{}.{:02},{delay},SC-{},{remark}",
+            r % 24,
+            r % 60,
+            r % 2000,
+            r % 100,
+            r % 50_000
+        )
+        .unwrap();
+    }
+
+    let options = CopyOptions::new(CopyFormat::Csv);
+    let split = || {
+        let mut splitter = Splitter::new(&options);
+        let mut pieces: Vec<_> =
+            csv.as_bytes().chunks(64 << 10).filter_map(|data| splitter.push(data).unwrap()).collect();
+        pieces.extend(splitter.finish().unwrap());
+        pieces
+    };
+    report("split", csv.len(), || drop(black_box(split())));
+
+    let columns = (0..).zip(types).map(|(id, ty)| (Column { id: ColumnId(id), ty }, format!("c{id}"))).collect();
+    let copy = CopyIn { table_name: "t".to_owned(), columns, options: options.clone() };
+    let (mut parser, pieces) = (Parser::new(&copy, &Context::default()).unwrap(), split());
+    report("parse", csv.len(), || {
+        for piece in &pieces {
+            black_box(parser.parse(1, piece.column(1).as_binary::<i32>().value(0)).unwrap());
+        }
+    });
+}

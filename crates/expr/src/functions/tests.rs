@@ -1,0 +1,101 @@
+//! Calls every function and cast with the worst arguments that can be thought of.
+
+use model::{Interval, Numeric, SqlState, Value};
+use rand::prelude::*;
+
+use super::*;
+use crate::time::{DATES, DAY, TIMESTAMPS};
+use crate::{Coercion, Context, Format, ValueWriter, call, coerce, evaluate_constant};
+
+#[rustfmt::skip]
+const TYPES: [Type; 17] = {
+    use Type::*;
+    [
+        Bool, Int2, Int4, Int8, Float4, Float8, Numeric, Decimal { precision: 38, scale: 38 }, Text, Char(Some(3)), Date,
+        Time, Timestamp, TimestampTz, Interval, Uuid, Bytea,
+    ]
+};
+
+/// Scraps of dates, intervals, templates, patterns and formats.
+const SCRAPS: &str = "0 1 9 12 59 2025 99999999999 2147483647 9223372036854775807 - + : . , / é 𝄞 e T Z P % _ \\ \" ( ) \
+    [ ] | * ? { } ^ $ # s jan day year week hours ago bc pm j now UTC YYYY Y,YYY MM DD Mon Dy HH MI SSSS MS FF6 TZH \
+    IYYY IW IDDD DDD CC J RM RN FM FX TH S V EEEE PR hex base64 epoch millennium julian";
+
+fn awkward(random: &mut StdRng, ty: Type) -> Value {
+    let mut among = |least: i64, most: i64| {
+        let choices = [least, least + 1, -1, 0, 1, 2, 12, 40, most - 1, most];
+        *choices.map(|value| value.clamp(least, most)).choose(random).unwrap()
+    };
+    let int32 = |among: &mut dyn FnMut(i64, i64) -> i64| among(i32::MIN.into(), i32::MAX.into());
+    match ty {
+        Type::Bool => Value::Bool(among(0, 1) == 0),
+        Type::Int2 => Value::Int(among(i16::MIN.into(), i16::MAX.into()).into()),
+        Type::Int4 => Value::Int(int32(&mut among).into()),
+        Type::Int8 => Value::Int(among(i64::MIN, i64::MAX).into()),
+        Type::Time => Value::Int(among(0, DAY).into()),
+        Type::Date if among(0, 99) == 99 => Value::Int(i32::MAX.into()),
+        Type::Date => Value::Int(among(DATES.start, DATES.end - 1).into()),
+        Type::Timestamp | Type::TimestampTz if among(0, 99) == 99 => Value::Int(i64::MIN.into()),
+        Type::Timestamp | Type::TimestampTz => Value::Int(among(TIMESTAMPS.start, TIMESTAMPS.end - 1).into()),
+        Type::Interval => {
+            let (months, days) = (int32(&mut among) as i32, int32(&mut among) as i32);
+            Value::Interval(Interval { months, days, micros: among(i64::MIN, i64::MAX) })
+        }
+        Type::Numeric | Type::Decimal { .. } => {
+            let nines = 10_i128.pow(among(0, 38) as u32) - 1;
+            let (mantissa, scale) = (nines * i128::from(among(-1, 1)), among(0, 38) as u8);
+            if ty == Type::Numeric { Value::Numeric(Numeric { mantissa, scale }) } else { Value::Int(mantissa) }
+        }
+        Type::Float4 => Value::Float((*[0.0, -1.5, f32::MAX, f32::NAN].choose(random).unwrap()).into()),
+        Type::Float8 => {
+            Value::Float(*[0.0, -1.5, 3e9, 1e-300, f64::MAX, f64::NAN, f64::NEG_INFINITY].choose(random).unwrap())
+        }
+        Type::Uuid => Value::Bytes(vec![7; 16]),
+        Type::Bytea => Value::Bytes((0..among(0, 3)).map(|_| random.random()).collect()),
+        Type::Char(_) => Value::Text("é".to_owned()),
+        _ => {
+            let scraps: Vec<&str> = SCRAPS.split(' ').chain([" "; 8]).collect();
+            Value::Text((0..random.random_range(0..7)).map(|_| *scraps.choose(random).unwrap()).collect())
+        }
+    }
+}
+
+fn answers_or_refuses(expr: Result<Expr>, context: &Context) {
+    let Ok(expr) = expr else { return };
+    let outcome = std::panic::catch_unwind(|| {
+        let array = evaluate_constant(&expr, context)?.repeat(expr.ty().layout(), 1);
+        [Format::Text, Format::Binary].into_iter().try_for_each(|format| {
+            ValueWriter::new(&array, expr.ty(), format, context).map(|writer| _ = writer.write(0, &mut Vec::new()))
+        })
+    });
+    let is_sound = outcome.is_ok_and(|result| result.err().is_none_or(|error| error.state != SqlState::INTERNAL_ERROR));
+    assert!(is_sound, "{expr:?}");
+}
+
+#[test]
+fn no_argument_makes_a_function_panic() {
+    let (random, context) =
+        (&mut StdRng::seed_from_u64(0), Context { time_zone: "Pacific/Apia".to_owned(), ..Context::default() });
+    for overload in FAMILIES.iter().copied().flatten() {
+        let name = overload.names.split(' ').next().unwrap();
+        for _ in 0..if overload.parameters.contains(&Type::Text) { 3000 } else { 300 } {
+            let count = overload.parameters.len() - random.random_range(0..=overload.optional);
+            let argument = |&parameter: &Type| {
+                let ty = if parameter == ANY { *TYPES.choose(random).unwrap() } else { parameter };
+                Expr::Literal(if random.random_ratio(1, 30) { Value::Null } else { awkward(random, ty) }, ty)
+            };
+            answers_or_refuses(call(name, overload.parameters[..count].iter().map(argument).collect()), &context);
+        }
+    }
+}
+
+#[test]
+fn no_value_makes_a_cast_panic() {
+    let (random, context) =
+        (&mut StdRng::seed_from_u64(0), Context { time_zone: "Pacific/Apia".to_owned(), ..Context::default() });
+    for (from, to) in TYPES.into_iter().flat_map(|from| TYPES.map(|to| (from, to))) {
+        for _ in 0..if from == Type::Text { 30_000 } else { 100 } {
+            answers_or_refuses(coerce(Expr::Literal(awkward(random, from), from), to, Coercion::Explicit), &context);
+        }
+    }
+}
