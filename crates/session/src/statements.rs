@@ -219,6 +219,7 @@ impl Session {
                 done("ROLLBACK")
             }
             Statement::Set { name, value, local } => self.set(&name, value.as_deref(), local).and(done("SET")),
+            Statement::Reset(name) => self.set(&name, None, false).and(done("RESET")),
             Statement::ResetAll => {
                 self.settings_to_change().reset_all();
                 done("RESET")

@@ -44,6 +44,7 @@ pub enum Statement {
         value: Option<String>,
         local: bool,
     },
+    Reset(String),
     ResetAll,
     /// No name means all.
     Show(Option<String>),

@@ -1,18 +1,16 @@
 //! ALTER TABLE and ALTER VIEW. Only what needs no stored row to be read or rewritten is offered.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use model::catalog::{Distribution, QualifiedName, Relation, Table, View};
 use model::{Result, SqlError, SqlState, Value};
-use sqlparser::ast;
 
-use super::table::check_column_name;
+use super::table::{check_column_name, respell_columns};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::relation::{no_such_relation, wrong_kind};
 use crate::scope::refuse;
-use crate::syntax::{Alteration, ColumnDefinition, ObjectKind, byte_range, parse_expr};
+use crate::syntax::{Alteration, ColumnDefinition, ObjectKind};
 use crate::write::{column_position, no_such_column};
 
 fn column_exists(table: &Table, name: &str) -> SqlError {
@@ -95,6 +93,9 @@ impl Binder<'_> {
                 check_column_name(new)?;
                 let position = column_position(table, old)?;
                 table.columns[position].name.clone_from(new);
+                for check in &mut table.checks {
+                    check.sql = respell_columns(&check.sql, Some((old, new)))?;
+                }
             }
             Alteration::SetDefault { column, default } => {
                 let position = column_position(table, column)?;
@@ -115,9 +116,6 @@ impl Binder<'_> {
                     }
                 }
             }
-        }
-        for check in &mut table.checks {
-            check.sql = follow_rename(&check.sql, action)?;
         }
         Ok(())
     }
@@ -169,30 +167,4 @@ impl Binder<'_> {
         table.columns.remove(position);
         Ok(())
     }
-}
-
-/// Respells the columns in a CHECK so that it survives a rename: without their table, and under their new name.
-fn follow_rename(sql: &str, action: &Alteration) -> Result<String> {
-    let mut edits = Vec::new();
-    let _: ControlFlow<()> = ast::visit_expressions(&parse_expr(sql)?, |expr| {
-        let parts = match expr {
-            ast::Expr::Identifier(name) => std::slice::from_ref(name),
-            ast::Expr::CompoundIdentifier(parts) => parts.as_slice(),
-            _ => &[],
-        };
-        if let (Some(first), Some(last)) = (parts.first(), parts.last()) {
-            let spelling = match action {
-                Alteration::RenameColumn { old, new } if *old == last.value => {
-                    format!("\"{}\"", new.replace('"', "\"\""))
-                }
-                _ => sql[byte_range(last.span)].to_owned(),
-            };
-            edits.push((byte_range(first.span).start..byte_range(last.span).end, spelling));
-        }
-        ControlFlow::Continue(())
-    });
-    edits.sort_by_key(|(range, _)| std::cmp::Reverse(range.start));
-    let mut sql = sql.to_owned();
-    edits.into_iter().for_each(|(range, spelling)| sql.replace_range(range, &spelling));
-    Ok(sql)
 }

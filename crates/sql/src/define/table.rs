@@ -1,5 +1,6 @@
 //! CREATE TABLE, in all its forms, and TRUNCATE.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use model::catalog::{CatalogChange, CheckConstraint, Distribution, QualifiedName, Relation, Table, TableColumn};
@@ -11,7 +12,8 @@ use crate::query::Rows;
 use crate::relation::SEGMENT_ID;
 use crate::scope::Field;
 use crate::syntax::{
-    CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, syntax_error,
+    CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, byte_range,
+    parse_expr, syntax_error,
 };
 use crate::write::{check_distinct_columns, row_of};
 use crate::{Statement, WriteVerb};
@@ -186,7 +188,7 @@ impl Binder<'_> {
                 numbered.find(|name| !is_taken(name)).expect("numbers do not run out")
             }
         };
-        table.checks.push(CheckConstraint { name, sql: check.sql.clone() });
+        table.checks.push(CheckConstraint { name, sql: respell_columns(&check.sql, None)? });
         Ok(())
     }
 
@@ -218,4 +220,28 @@ impl Binder<'_> {
         }
         Ok(self.defined("TRUNCATE TABLE"))
     }
+}
+
+/// Drops the table's name from the columns in a CHECK, so that it survives a rename or a copy; and renames one column.
+pub(super) fn respell_columns(sql: &str, rename: Option<(&str, &str)>) -> Result<String> {
+    let mut edits = Vec::new();
+    let _: ControlFlow<()> = ast::visit_expressions(&parse_expr(sql)?, |expr| {
+        let parts = match expr {
+            ast::Expr::Identifier(name) => std::slice::from_ref(name),
+            ast::Expr::CompoundIdentifier(parts) => parts.as_slice(),
+            _ => &[],
+        };
+        if let (Some(first), Some(last)) = (parts.first(), parts.last()) {
+            let spelling = match rename {
+                Some((old, new)) if old == last.value => crate::quote_identifier(new),
+                _ => sql[byte_range(last.span)].to_owned(),
+            };
+            edits.push((byte_range(first.span).start..byte_range(last.span).end, spelling));
+        }
+        ControlFlow::Continue(())
+    });
+    edits.sort_by_key(|(range, _)| std::cmp::Reverse(range.start));
+    let mut sql = sql.to_owned();
+    edits.into_iter().for_each(|(range, spelling)| sql.replace_range(range, &spelling));
+    Ok(sql)
 }

@@ -14,9 +14,9 @@ use sqlparser::ast;
 
 use super::ordering::Targets;
 use crate::binder::Binder;
-use crate::scalar::{Deferred, over_whole_partition, plain_call, resolve_unknown, unnested};
+use crate::scalar::{Deferred, over_whole_partition, plain_call, resolve_unknown, row_fields, unnested};
 use crate::scope::{Clause, unqualified_fields};
-use crate::syntax::Marker;
+use crate::syntax::{GROUPING_SETS, Marker};
 
 const MAX_SETS: usize = 4096;
 const MAX_CUBE_ELEMENTS: usize = 12;
@@ -73,28 +73,18 @@ impl Binder<'_> {
 
     /// The sets that one item of GROUP BY stands for.
     fn grouping_sets(&mut self, item: &ast::Expr, keys: &mut Vec<Expr>, targets: &mut Targets) -> Result<Vec<Set>> {
-        let (is_cube, elements): (bool, Vec<&[ast::Expr]>) = match item {
-            ast::Expr::GroupingSets(listed) => {
-                let mut sets = Vec::new();
-                for set in listed {
-                    match set.as_slice() {
-                        [only] => sets.extend(self.grouping_sets(only, keys, targets)?),
-                        items => sets.push(self.grouping_set(items, keys, targets)?),
-                    }
-                    check_set_count(sets.len())?;
-                }
-                return Ok(sets);
+        if let Some(listed) = plain_call(item, GROUPING_SETS) {
+            let mut sets = Vec::new();
+            for item in listed {
+                sets.extend(self.grouping_sets(item, keys, targets)?);
+                check_set_count(sets.len())?;
             }
-            ast::Expr::Rollup(elements) => (false, elements.iter().map(Vec::as_slice).collect()),
-            ast::Expr::Cube(elements) => (true, elements.iter().map(Vec::as_slice).collect()),
-            // Inside GROUPING SETS, these two are parsed as calls.
-            _ if let Some(args) = plain_call(item, "rollup") => {
-                (false, args.into_iter().map(std::slice::from_ref).collect())
-            }
-            _ if let Some(args) = plain_call(item, "cube") => {
-                (true, args.into_iter().map(std::slice::from_ref).collect())
-            }
-            _ => return Ok(vec![self.grouping_set(std::slice::from_ref(item), keys, targets)?]),
+            return Ok(sets);
+        }
+        let (is_cube, elements) = match (plain_call(item, "cube"), plain_call(item, "rollup")) {
+            (Some(elements), _) => (true, elements),
+            (_, Some(elements)) => (false, elements),
+            _ => return Ok(vec![self.grouping_set(item, keys, targets)?]),
         };
         if is_cube && elements.len() > MAX_CUBE_ELEMENTS {
             return Err(SqlError::new(
@@ -104,27 +94,22 @@ impl Binder<'_> {
         }
         check_set_count(elements.len())?;
         let elements =
-            elements.into_iter().map(|items| self.grouping_set(items, keys, targets)).collect::<Result<Vec<_>>>()?;
+            elements.into_iter().map(|item| self.grouping_set(item, keys, targets)).collect::<Result<Vec<_>>>()?;
         Ok(match is_cube {
             true => elements.into_iter().powerset().map(|chosen| chosen.concat()).collect(),
             false => (0..=elements.len()).rev().map(|length| elements[..length].concat()).collect(),
         })
     }
 
-    fn grouping_set(&mut self, items: &[ast::Expr], keys: &mut Vec<Expr>, targets: &mut Targets) -> Result<Set> {
-        let mut set = Vec::new();
-        for item in items {
-            if let ast::Expr::Tuple(inner) = unnested(item) {
-                set.extend(self.grouping_set(inner, keys, targets)?);
-                continue;
-            }
-            let key = self.grouping_key(item, targets)?;
-            set.push(keys.iter().position(|existing| *existing == key).unwrap_or_else(|| {
-                keys.push(key);
-                keys.len() - 1
-            }));
+    fn grouping_set(&mut self, item: &ast::Expr, keys: &mut Vec<Expr>, targets: &mut Targets) -> Result<Set> {
+        if let Some(items) = row_fields(item) {
+            return items.into_iter().map(|item| self.grouping_set(item, keys, targets)).flatten_ok().collect();
         }
-        Ok(set)
+        let key = self.grouping_key(item, targets)?;
+        Ok(vec![keys.iter().position(|existing| *existing == key).unwrap_or_else(|| {
+            keys.push(key);
+            keys.len() - 1
+        })])
     }
 
     /// Here, unlike in ORDER BY, a column of FROM wins over an output of the same name.

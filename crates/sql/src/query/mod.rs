@@ -83,6 +83,11 @@ impl Binder<'_> {
         self.in_level(level, |binder| {
             let Rows { plan, outputs } = Rows::new(plan, fields);
             let targets = binder.targets(outputs, ordering, None)?;
+            let is_set_operation = matches!(body, ast::SetExpr::SetOperation { .. });
+            refuse(
+                is_set_operation && targets.exprs.len() > targets.names.len(),
+                "ordering a set operation by an expression",
+            )?;
             binder.deliver(plan, targets, ordering)
         })
     }

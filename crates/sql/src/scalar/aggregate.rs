@@ -184,7 +184,7 @@ impl Binder<'_> {
         let clause = if call.over.is_some() { Clause::WindowArgument } else { Clause::AggregateArgument };
         let keys = if call.within_group.is_empty() { call.order_by } else { call.within_group };
         let (args, mut order_by) =
-            self.in_clause(clause, |binder| Ok((binder.scalars(call.args.iter().copied())?, binder.sort_keys(keys)?)))?;
+            self.in_clause(clause, |binder| Ok((binder.aggregate_arguments(call)?, binder.sort_keys(keys)?)))?;
         let args: Vec<_> = args.into_iter().map(expr::fixed_scale).collect();
         let filter = call.filter.map(|filter| self.condition(Clause::Filter, filter)).transpose()?;
         if call.distinct && order_by.iter().any(|key| !args.contains(&expr::fixed_scale(key.expr.clone()))) {
@@ -202,6 +202,27 @@ impl Binder<'_> {
             [_] => request.ordered_set(&call.name, args, order_by.remove(0)),
             _ => Err(no_such_function(&call.name, &args)),
         }
+    }
+
+    /// A row is not a value, but `count(DISTINCT (a, b))` needs only one that tells rows apart: their text, quoted.
+    fn aggregate_arguments(&mut self, call: &Call) -> Result<Vec<Expr>> {
+        let fields = match call.args.as_slice() {
+            [only]
+                if call.name == "count"
+                    && let Some(fields) = super::row_fields(only) =>
+            {
+                self.scalars(fields)?
+            }
+            args => return self.scalars(args.iter().copied()),
+        };
+        let spell = |field: Expr| {
+            let is_ambiguous = matches!(field.ty(), Type::Float4 | Type::Float8 | Type::Interval);
+            refuse(is_ambiguous, &format!("counting rows with a field of type {}", field.ty()))?;
+            let field = if field.ty() == Type::Numeric { expr::call("trim_scale", vec![field])? } else { field };
+            expr::call("quote_nullable", vec![expr::coerce(field, Type::Text, Coercion::Explicit)?])
+        };
+        let parts = [Ok(super::literal::quoted(","))].into_iter().chain(fields.into_iter().map(spell));
+        Ok(vec![expr::call("concat_ws", parts.collect::<Result<_>>()?)?])
     }
 
     pub(super) fn grouping_call(&mut self, args: &[&sqlparser::ast::Expr]) -> Result<Expr> {

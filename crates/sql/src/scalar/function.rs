@@ -11,15 +11,6 @@ use crate::binder::Binder;
 use crate::scope::{Clause, name_parts, refuse};
 use crate::type_name;
 
-/// Words that PostgreSQL never takes for a column's name, and `sqlparser` may.
-const RESERVED: &str = "all and any array as asc both case cast check collate column constraint create desc distinct do \
-    else end except fetch for foreign from grant group having in intersect into lateral leading limit not offset on \
-    only or order primary references returning select some table then to trailing union unique using when where window with";
-
-pub(super) fn is_reserved(name: &ast::Ident) -> bool {
-    name.quote_style.is_none() && RESERVED.split_whitespace().any(|word| word == name.value)
-}
-
 /// A call, with everything that may hang on it.
 pub(super) struct Call<'a> {
     pub name: String,

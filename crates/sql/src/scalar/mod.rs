@@ -12,15 +12,14 @@ mod window;
 pub(crate) use comparison::row_fields;
 use expr::{Coercion, CompareOp, Expr, unify};
 pub(crate) use function::{function_name, plain_call, positional};
-use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 pub(crate) use subquery::Deferred;
 pub(crate) use window::over_whole_partition;
 
 use crate::binder::Binder;
-use crate::scope::{Clause, name_parts, refuse};
-use crate::syntax::syntax_error;
+use crate::scope::{Clause, name_parts};
+use crate::syntax::{is_reserved, syntax_error};
 use crate::type_name::check_collation;
 
 pub(crate) fn unnested(mut expr: &ast::Expr) -> &ast::Expr {
@@ -109,7 +108,7 @@ impl Binder<'_> {
             _ if is_keyword(node, "default") => Err(syntax_error("DEFAULT is not allowed in this context")),
             _ if is_keyword(node, "current_schema") => self.scalar_function("current_schema", Vec::new()),
             _ if is_keyword(node, "current_role") => self.scalar_function("current_user", Vec::new()),
-            Node::Identifier(name) if function::is_reserved(name) => {
+            Node::Identifier(name) if name.quote_style.is_none() && is_reserved(&name.value) => {
                 Err(syntax_error(format!("syntax error at or near \"{}\"", name.value)))
             }
             Node::Identifier(name) => self.column(&[], &name.value).map(Expr::Column),
@@ -153,11 +152,11 @@ impl Binder<'_> {
                 self.quantified(left, &symbol(compare_op), right, false)
             }
             Node::AllOp { left, compare_op, right } => self.quantified(left, &symbol(compare_op), right, true),
-            Node::Like { negated, any, expr, pattern, escape_char } => {
-                self.like(if *negated { "!~~" } else { "~~" }, expr, pattern, escape_char.as_deref(), *any)
+            Node::Like { negated, any: false, expr, pattern, escape_char } => {
+                self.like(if *negated { "!~~" } else { "~~" }, expr, pattern, escape_char.as_deref())
             }
-            Node::ILike { negated, any, expr, pattern, escape_char } => {
-                self.like(if *negated { "!~~*" } else { "~~*" }, expr, pattern, escape_char.as_deref(), *any)
+            Node::ILike { negated, any: false, expr, pattern, escape_char } => {
+                self.like(if *negated { "!~~*" } else { "~~*" }, expr, pattern, escape_char.as_deref())
             }
             Node::SimilarTo { negated, expr, pattern, escape_char } => {
                 let text = self.scalar(expr)?;
@@ -223,13 +222,7 @@ impl Binder<'_> {
         text: &ast::Expr,
         pattern: &ast::Expr,
         escape: Option<&ast::Expr>,
-        any: bool,
     ) -> Result<Expr> {
-        let all = plain_call(pattern, "all").and_then(|args| args.into_iter().exactly_one().ok());
-        if any || all.is_some() {
-            refuse(escape.is_some(), "ESCAPE with ANY or ALL")?;
-            return self.quantified(text, symbol, all.unwrap_or(pattern), all.is_some());
-        }
         let text = self.scalar(text)?;
         let pattern = match escape {
             Some(escape) => self.call("like_escape", [pattern, escape])?,

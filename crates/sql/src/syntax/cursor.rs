@@ -6,7 +6,7 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::tokens::{byte_range, is_word};
+use super::tokens::{byte_range, is_reserved, is_word};
 use super::{Name, syntax_error, too_complex};
 use crate::type_name;
 
@@ -90,6 +90,14 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn identifier(&mut self) -> Result<String> {
+        match self.peek(0) {
+            Token::Word(word) if word.quote_style.is_none() && is_reserved(&word.value) => Err(self.unexpected()),
+            _ => self.word(),
+        }
+    }
+
+    /// A name, or a reserved word.
+    pub fn word(&mut self) -> Result<String> {
         let Token::Word(word) = self.peek(0) else { return Err(self.unexpected()) };
         let name = word.value.clone();
         self.advance();
@@ -99,7 +107,7 @@ impl<'a> Cursor<'a> {
     pub fn name(&mut self) -> Result<Name> {
         let mut parts = vec![self.identifier()?];
         while self.eat_token(Token::Period) {
-            parts.push(self.identifier()?);
+            parts.push(self.word()?);
         }
         Ok(parts)
     }

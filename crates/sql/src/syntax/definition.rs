@@ -187,7 +187,7 @@ impl Cursor<'_> {
     fn like(&mut self) -> Result<TableElement> {
         let (table, mut defaults, mut constraints) = (self.name()?, false, false);
         while let Some(verb) = self.eat_any(&["including", "excluding"]) {
-            let what = self.identifier()?;
+            let what = self.word()?;
             if what == "all" || what == "defaults" {
                 defaults = verb == "including";
             }
@@ -280,7 +280,7 @@ impl Cursor<'_> {
                 None => Err(SqlError::unsupported("this form of ALTER COLUMN")),
             }
         } else {
-            Err(SqlError::unsupported(format!("{PREFIX}{}", self.identifier()?.to_uppercase())))
+            Err(SqlError::unsupported(format!("{PREFIX}{}", self.word()?.to_uppercase())))
         }
     }
 }

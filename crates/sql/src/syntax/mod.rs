@@ -1,6 +1,6 @@
 //! Text to syntax trees.
 //!
-//! Queries, INSERT, UPDATE and DELETE are parsed by `sqlparser`, after [`tokens`] has respelled what it would
+//! Queries, INSERT, UPDATE and DELETE are parsed by `sqlparser`, after [`respell`] has changed what it would
 //! misread. Every other statement is short and flat, and Greenplum's differ from anything that `sqlparser` knows, so
 //! those are parsed here, into a [`Command`] that has room only for what Ledgerline implements.
 //!
@@ -9,6 +9,7 @@
 mod command;
 mod cursor;
 mod definition;
+mod respell;
 mod session;
 mod tokens;
 mod utility;
@@ -19,9 +20,10 @@ use std::sync::Arc;
 pub(crate) use command::*;
 use cursor::Cursor;
 use model::{Result, SqlError, SqlState};
+pub(crate) use respell::{GROUPING_SETS, Marker};
 use sqlparser::ast;
 use sqlparser::tokenizer::Token;
-pub(crate) use tokens::{Marker, byte_range};
+pub(crate) use tokens::{byte_range, is_reserved};
 
 use crate::Statement;
 

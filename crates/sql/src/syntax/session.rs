@@ -40,7 +40,7 @@ impl Cursor<'_> {
             "release" => Statement::Release(self.savepoint_name()?),
             "set" => self.set()?,
             "reset" if self.eat("all") => Statement::ResetAll,
-            "reset" => Statement::Set { name: self.setting_name()?, value: None, local: false },
+            "reset" => Statement::Reset(self.setting_name()?),
             "show" if self.eat("all") => Statement::Show(None),
             "show" => Statement::Show(Some(self.setting_name()?)),
             "discard" => {

@@ -36,7 +36,7 @@ impl Cursor<'_> {
         }
         self.refuse("", MISSING)?;
         let unexpected = self.unexpected();
-        match self.identifier()?.as_str() {
+        match self.word()?.as_str() {
             "create" => self.create(),
             "alter" => self.alter(),
             "drop" => self.drop_objects(),
@@ -64,7 +64,7 @@ impl Cursor<'_> {
     }
 
     fn option(&mut self) -> Result<(String, OptionValue)> {
-        let name = self.identifier()?;
+        let name = self.word()?;
         let value = match self.peek(0) {
             Token::Comma | Token::RParen => OptionValue::None,
             Token::LParen => OptionValue::Names(self.optional_list(Self::identifier)?),

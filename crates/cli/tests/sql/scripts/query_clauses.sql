@@ -24,6 +24,7 @@ SELECT 1 +;
 SELECT * FROM a WHERE k;
 SELECT * FROM a, (SELECT a.k) t;
 TABLE r;
+SELECT ((SELECT 1) UNION (SELECT 1)), 1 IN (VALUES (1), (2)), 1 = ALL (VALUES (1)), EXISTS (TABLE r), 2 IN ((SELECT 1) UNION (SELECT 2));
 -- Operators.
 SELECT -2 ^ 2, 2 ^ 3 ^ 2, true = 'a' ~ 'a', 'a' || 'b' ~ 'ab', 1 ISNULL, 1 NOTNULL, -2147483648, 2 + 3 * -4, NOT 1 = 2 IS NULL, 'a' OPERATOR(pg_catalog.~) 'a';
 SELECT id, k BETWEEN SYMMETRIC 3 AND 2, k NOT BETWEEN SYMMETRIC 1 + 2 AND 2, k IN (1, NULL), k IN (id, 2, 3), k = ANY (ARRAY[1, 2]), k > ALL ('{1,2}'), s = ANY ('{"x", NULL}'::text[]) FROM a;
@@ -67,7 +68,9 @@ SELECT k + 1, count(*) FROM a GROUP BY ROLLUP ((k) + 1) HAVING k + 1 IS NULL;
 SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY v), percentile_disc(0.5) WITHIN GROUP (ORDER BY s DESC), mode() WITHIN GROUP (ORDER BY k) FROM a;
 SELECT k, round(variance(id), 8), round(stddev_pop(v), 8), round(var_samp(v / 3), 8) FROM a GROUP BY k;
 SELECT round(stddev(1e9::float8 + id / 8.0::float8)::numeric, 8), round(corr(1e9::float8 + id, k)::numeric, 8), round(regr_slope(v, id)::numeric, 8), round(regr_intercept(v, id)::numeric, 8), round(regr_r2(v, id)::numeric, 8), round(covar_samp(v, k)::numeric, 8), regr_avgx(v, k), round(regr_sxy(v, k)::numeric, 8) FROM a;
-SELECT count(DISTINCT (k, s)), round(variance(DISTINCT k), 8) FROM a;
+SELECT count(DISTINCT (k, s)), count(DISTINCT (k / 2, s IS NULL)) FROM a;
+-- expect: 0A000
+SELECT variance(DISTINCT k) FROM a;
 SELECT id FROM a GROUP BY k;
 SELECT count(*) FROM a WHERE sum(k) > 1;
 SELECT sum(count(*)) FROM a;
