@@ -32,39 +32,33 @@ pub fn hash_values(keys: &[(Value, Type)]) -> Result<u64> {
 }
 
 /// Lamping and Veach's jump consistent hash.
-pub fn segment_of(mut hash: u64, segments: u16) -> SegmentId {
-    let mut segment = 0;
-    loop {
-        match jump(&mut hash, segment) {
-            next if next < i64::from(segments) => segment = next as u16,
-            _ => return SegmentId(segment),
-        }
-    }
+pub fn segment_of(hash: u64, segments: u16) -> SegmentId {
+    SegmentId(jump([hash], segments)[0])
 }
 
-/// [`segment_of`] for many hashes. All take their first jump, then those that landed on a segment take their second,
-/// and so on. The divisions then overlap, and no branch depends on a hash.
+/// [`segment_of`] for many hashes, several times as fast.
 pub fn segments_of(hashes: &[u64], segments: u16) -> Vec<u16> {
-    let mut homes = vec![0; hashes.len()];
-    let mut moving: Vec<(u64, u32, u16)> = hashes.iter().zip(0..).map(|(&hash, row)| (hash, row, 0)).collect();
-    while !moving.is_empty() {
-        let mut landed = 0;
-        for position in 0..moving.len() {
-            let (mut hash, row, segment) = moving[position];
-            homes[row as usize] = segment;
-            let next = jump(&mut hash, segment);
-            moving[landed] = (hash, row, next as u16);
-            landed += usize::from(next < i64::from(segments));
-        }
-        moving.truncate(landed);
-    }
+    let (chunks, rest) = hashes.as_chunks::<16>();
+    let mut homes = Vec::with_capacity(hashes.len());
+    chunks.iter().for_each(|&chunk| homes.extend(jump(chunk, segments)));
+    homes.extend(rest.iter().map(|&hash| segment_of(hash, segments).0));
     homes
 }
 
-#[inline(always)]
-fn jump(hash: &mut u64, from: u16) -> i64 {
-    *hash = hash.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
-    ((f64::from(from) + 1.0) * ((1u64 << 31) as f64 / ((*hash >> 33) + 1) as f64)) as i64
+/// Each lane jumps forward by random leaps, and its home is the last segment that it landed on. All lanes jump until
+/// the last has left the cluster, so the loop runs in vector registers and no branch depends on one hash.
+fn jump<const LANES: usize>(mut hashes: [u64; LANES], segments: u16) -> [u16; LANES] {
+    let end = f64::from(segments);
+    let (mut homes, mut places) = ([0.0; LANES], [0.0; LANES]);
+    while places.iter().fold(false, |any, &place| any | (place < end)) {
+        for ((hash, home), place) in hashes.iter_mut().zip(&mut homes).zip(&mut places) {
+            *home = if *place < end { *place } else { *home };
+            *hash = hash.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
+            let draw = f64::from((*hash >> 33) as i32) + 1.0;
+            *place = ((*place + 1.0) * (f64::from(1u32 << 31) / draw)).floor();
+        }
+    }
+    homes.map(|home| home as u16)
 }
 
 fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
@@ -131,11 +125,20 @@ mod tests {
     }
 
     #[test]
-    fn many_hashes_at_once_go_where_each_would_alone() {
-        let hashes: Vec<u64> = (0..1000).map(|key| hash(Value::Int(key), Type::Int8)).collect();
+    fn segments_are_those_of_the_published_algorithm() {
+        let published = |mut hash: u64, segments: u16| {
+            let (mut bucket, mut next) = (0, 0);
+            while next < i64::from(segments) {
+                bucket = next;
+                hash = hash.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
+                next = ((bucket + 1) as f64 * ((1u64 << 31) as f64 / ((hash >> 33) + 1) as f64)) as i64;
+            }
+            bucket as u16
+        };
+        let hashes: Vec<u64> = (0..10_001).map(|key| hash(Value::Int(key), Type::Int8)).collect();
         for segments in [1, 2, 8, 192, u16::MAX] {
-            let alone = hashes.iter().map(|&hash| segment_of(hash, segments).0);
-            assert_eq!(segments_of(&hashes, segments), alone.collect::<Vec<_>>());
+            let expected: Vec<_> = hashes.iter().map(|&hash| published(hash, segments)).collect();
+            assert_eq!(segments_of(&hashes, segments), expected);
         }
     }
 
