@@ -1,57 +1,121 @@
 //! One buffer for rows that are bound for many places: the receivers of a motion, or the partitions of a join.
 //!
-//! Rows are sorted by target only when the buffer is emptied, so its size does not grow with the number of targets.
+//! There is no buffer for each target, so its size does not grow with their number. Each batch is sorted by target
+//! as it comes, while it is still in the processor's cache. Emptying the buffer joins each target's runs.
 
-use arrow::array::UInt32Array;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, PrimitiveArray, UInt32Array};
+use arrow::datatypes::{Int16Type, Int32Type, Int64Type};
 use model::batch::BATCH_ROWS;
-use model::{Batch, Result};
+use model::{Batch, Layout, Result};
 
-#[derive(Default)]
 pub struct Scatter {
-    batches: Vec<Batch>,
-    /// One for each row.
-    targets: Vec<u16>,
+    ways: usize,
+    batches: Vec<Sorted>,
+    rows: usize,
     bytes: usize,
 }
 
+struct Sorted {
+    batch: Batch,
+    /// Where each target's rows end.
+    ends: Vec<u32>,
+}
+
 impl Scatter {
-    pub fn push(&mut self, batch: &Batch, targets: impl IntoIterator<Item = u16>) -> Result<()> {
-        let batch = batch.flatten()?;
-        // Each row also costs its target now, and its place in the order later.
-        self.bytes += batch.flat_bytes() + batch.rows() * (size_of::<u16>() + size_of::<u32>());
-        self.targets.extend(targets);
-        self.batches.push(batch);
+    /// Targets are below `ways`.
+    pub fn new(ways: usize) -> Self {
+        Self { ways, batches: Vec::new(), rows: 0, bytes: 0 }
+    }
+
+    pub fn push(&mut self, batch: &Batch, targets: &[u16]) -> Result<()> {
+        // A counting sort. Each target's count becomes its start, and moves on to its end as its rows are placed.
+        let mut ends = vec![0u32; self.ways];
+        targets.iter().for_each(|&target| ends[usize::from(target)] += 1);
+        ends.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        let mut order = vec![0; targets.len()];
+        for (row, &target) in (0..).zip(targets) {
+            let place = &mut ends[usize::from(target)];
+            order[*place as usize] = row;
+            *place += 1;
+        }
+        let batch = batch.take(&UInt32Array::from(order))?.flatten()?;
+        self.rows += batch.rows();
+        self.bytes += batch.held_bytes() + size_of_val(ends.as_slice());
+        self.batches.push(Sorted { batch, ends });
         Ok(())
     }
 
     pub fn rows(&self) -> usize {
-        self.targets.len()
+        self.rows
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    /// Empties the buffer. Each target, of `ways`, gets its rows in the order in which they came; target `first`
-    /// gets them first. A batch is copied out only when it is asked for.
-    pub fn drain(&mut self, ways: usize, first: usize) -> Result<impl Iterator<Item = Result<(usize, Batch)>> + use<>> {
-        let Scatter { batches, targets, .. } = std::mem::take(self);
-        let all = if batches.is_empty() { Batch::new(Vec::new(), 0) } else { Batch::concat(&batches)? };
-        debug_assert_eq!(all.rows(), targets.len(), "each row has one target");
-        let mut starts = vec![0; ways + 1];
-        targets.iter().for_each(|&target| starts[usize::from(target) + 1] += 1);
-        (0..ways).for_each(|way| starts[way + 1] += starts[way]);
-        let (mut next, mut order) = (starts.clone(), vec![0; targets.len()]);
-        for (row, &target) in targets.iter().enumerate() {
-            let place = &mut next[usize::from(target)];
-            order[*place] = row as u32;
-            *place += 1;
-        }
-        let order = UInt32Array::from(order);
-        let spans = (first..ways).chain(0..first).flat_map(move |way| {
-            let end = starts[way + 1];
-            (starts[way]..end).step_by(BATCH_ROWS).map(move |start| (way, start, BATCH_ROWS.min(end - start)))
-        });
-        Ok(spans.map(move |(way, start, rows)| Ok((way, all.take(&order.slice(start, rows))?))))
+    /// Empties the buffer. Each target gets its rows in the order in which they came; target `first` gets them first.
+    /// A batch is copied out only when it is asked for.
+    pub fn drain(&mut self, first: usize) -> impl Iterator<Item = Result<(usize, Batch)>> + use<> {
+        let Scatter { ways, batches, .. } = std::mem::replace(self, Scatter::new(self.ways));
+        let mut targets = (first..ways).chain(0..first).peekable();
+        let mut next_batch = 0;
+        std::iter::from_fn(move || {
+            loop {
+                let target = *targets.peek()?;
+                let (mut runs, mut rows) = (Vec::new(), 0);
+                for sorted in &batches[next_batch..] {
+                    let run = sorted.run(target);
+                    if rows > 0 && rows + run.len() > BATCH_ROWS {
+                        break;
+                    }
+                    (rows, next_batch) = (rows + run.len(), next_batch + 1);
+                    runs.extend((!run.is_empty()).then_some((&sorted.batch, run)));
+                }
+                if next_batch == batches.len() {
+                    (_, next_batch) = (targets.next(), 0);
+                }
+                if rows > 0 {
+                    return Some(join_runs(&runs, rows).map(|batch| (target, batch)));
+                }
+            }
+        })
     }
+}
+
+impl Sorted {
+    fn run(&self, target: usize) -> Range<usize> {
+        let start = if target == 0 { 0 } else { self.ends[target - 1] };
+        start as usize..self.ends[target] as usize
+    }
+}
+
+type Run<'a> = (&'a Batch, Range<usize>);
+
+fn join_runs(runs: &[Run<'_>], rows: usize) -> Result<Batch> {
+    let column = |position: usize| {
+        let has_nulls = runs.iter().any(|(batch, _)| batch.column(position).null_count() > 0);
+        Ok(match Layout::of(runs[0].0.column(position)) {
+            Layout::I16 if !has_nulls => join_values::<Int16Type>(runs, position, rows),
+            Layout::I32 if !has_nulls => join_values::<Int32Type>(runs, position, rows),
+            Layout::I64 if !has_nulls => join_values::<Int64Type>(runs, position, rows),
+            _ => {
+                let slice = |(batch, run): &Run<'_>| batch.column(position).slice(run.start, run.len());
+                let slices: Vec<_> = runs.iter().map(slice).collect();
+                arrow::compute::concat(&slices.iter().map(AsRef::as_ref).collect::<Vec<_>>())?
+            }
+        })
+    };
+    Ok(Batch::new((0..runs[0].0.columns().len()).map(column).collect::<Result<_>>()?, rows))
+}
+
+/// With many targets a run is a few rows, and making an array of each would cost more than copying it.
+fn join_values<T: ArrowPrimitiveType>(runs: &[Run<'_>], position: usize, rows: usize) -> ArrayRef {
+    let mut values = Vec::with_capacity(rows);
+    for (batch, run) in runs {
+        values.extend_from_slice(&batch.column(position).as_primitive::<T>().values()[run.clone()]);
+    }
+    Arc::new(PrimitiveArray::<T>::new(values.into(), None))
 }

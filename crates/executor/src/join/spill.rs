@@ -66,7 +66,7 @@ impl Splitter {
     pub fn new(files: Arc<PartitionFiles>, memory: &Account) -> Result<Self> {
         let mut held = memory.reservation();
         held.require(BUFFER_BYTES)?;
-        Ok(Self { files, buffer: Scatter::default(), hashes: Vec::new(), _held: held })
+        Ok(Self { files, buffer: Scatter::new(PARTITIONS), hashes: Vec::new(), _held: held })
     }
 
     /// The partitions below `together` are sure to stay in memory, and need not be told apart.
@@ -74,7 +74,8 @@ impl Splitter {
         // Tables take their seeds from 0 upwards.
         keys::hash(&side.keys_of(batch), !self.files.depth, batch.rows(), &mut self.hashes);
         let partitions = self.hashes.iter().map(|hash| *hash as usize % PARTITIONS);
-        self.buffer.push(batch, partitions.map(|partition| if partition < together { 0 } else { partition as u16 }))
+        let targets = partitions.map(|partition| if partition < together { 0 } else { partition as u16 });
+        self.buffer.push(batch, &targets.collect::<Vec<_>>())
     }
 
     pub fn is_full(&self) -> bool {
@@ -84,7 +85,7 @@ impl Splitter {
     /// Writes the rows of the partitions from `resident` on, and returns the others.
     pub fn flush(&mut self, resident: usize) -> Result<Vec<Batch>> {
         let mut kept = Vec::new();
-        for piece in self.buffer.drain(PARTITIONS, 0)? {
+        for piece in self.buffer.drain(0) {
             match piece? {
                 (partition, batch) if partition < resident => kept.push(batch),
                 (partition, batch) => self.files.write(partition, &batch)?,

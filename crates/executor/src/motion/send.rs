@@ -13,6 +13,7 @@ use plan::physical::{Gang, Motion, Node, Routing};
 
 use super::receive::is_merged;
 use super::route::Router;
+use crate::coalesce::coalesce;
 use crate::meter::Meter;
 use crate::phases;
 use crate::rowwise::positions;
@@ -95,10 +96,11 @@ impl Outlet {
         if self.may_stop && !self.sender.is_wanted() { Ok(None) } else { rows.try_next().await }
     }
 
-    async fn send_by_row(&self, router: &Router, mut rows: Rows) -> Result<()> {
-        let (mut buffer, mut held) = (Scatter::default(), self.meter.memory.reservation());
+    async fn send_by_row(&self, router: &Router, rows: Rows) -> Result<()> {
+        let mut rows = coalesce(rows);
+        let (mut buffer, mut held) = (Scatter::new(usize::from(self.receivers) + 1), self.meter.memory.reservation());
         while let Some(batch) = self.next(&mut rows).await? {
-            self.meter.time(|| buffer.push(&batch.project(&self.sent), router.targets(&batch, self.receivers)?))?;
+            self.meter.time(|| buffer.push(&batch.project(&self.sent), &router.targets(&batch, self.receivers)?))?;
             grow(&mut held, buffer.bytes())?;
             if buffer.bytes() >= self.buffer_bytes || buffer.rows() >= usize::from(self.receivers) * BATCH_ROWS * 3 / 4
             {
@@ -110,7 +112,7 @@ impl Outlet {
 
     async fn flush(&self, buffer: &mut Scatter) -> Result<()> {
         let everyone = usize::from(self.receivers);
-        let mut messages = self.meter.time(|| buffer.drain(everyone + 1, self.home.into()))?;
+        let mut messages = buffer.drain(self.home.into());
         while let Some((target, batch)) = self.meter.time(|| messages.next()).transpose()? {
             if target == everyone {
                 self.sender.broadcast(&batch).await?;
