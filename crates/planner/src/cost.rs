@@ -44,7 +44,7 @@ impl Flow {
 
 /// The wait for one random access to a table of this size.
 fn cache_miss(bytes: f64) -> f64 {
-    (1.5 * (bytes / CACHE_BYTES).max(1.0).log2()).min(15.0)
+    if bytes <= CACHE_BYTES { 0.0 } else { (1.5 * (bytes / CACHE_BYTES).log2()).min(15.0) }
 }
 
 /// The fraction of a table of this size that does not stay in memory.
@@ -68,10 +68,12 @@ pub fn copy(rows: Flow) -> f64 {
 
 /// `streams` is the number of peers that the busiest site talks to.
 pub fn motion(sent: Flow, received: Flow, streams: f64) -> f64 {
-    MOTION_START
-        + STREAM_START * streams
-        + sent.rows * (8.0 + 0.6 * sent.width)
-        + received.rows * (1.0 + 0.5 * received.width)
+    MOTION_START + STREAM_START * streams + sent.rows * 0.5 * sent.width + received.rows * (1.0 + 0.5 * received.width)
+}
+
+/// Hashing rows, and sorting them into a batch for each receiver.
+pub fn scatter(sent: Flow) -> f64 {
+    sent.rows * (18.0 + 0.6 * sent.width)
 }
 
 /// Building a hash table and looking rows up in it.

@@ -161,6 +161,14 @@ impl Locus {
         }))
     }
 
+    /// Forgets all terms but these, so that loci which differ in nothing useful compare equal.
+    #[must_use]
+    pub fn known_by(&self, terms: &[Term]) -> Self {
+        self.with_keys(
+            self.keys.iter().map(|equals| equals.iter().copied().filter(|term| terms.contains(term)).collect()),
+        )
+    }
+
     /// What is true of these rows and those together.
     #[must_use]
     pub fn shared_with(&self, other: &Locus) -> Self {

@@ -72,13 +72,16 @@ impl ColumnProfile {
 
     pub fn stored(statistics: &ColumnStatistics, ty: Type, origin: Origin) -> Self {
         let distinct = statistics.distinct.min(origin.rows).max(1.0);
+        // In a sample of evenly spread values, some are commonest by chance.
+        let is_complete = statistics.frequent.len() as f64 >= 0.9 * distinct;
+        let frequent = statistics.frequent.iter().filter(|(_, share)| is_complete || *share > 2.0 / distinct);
         Self {
             distinct,
             domain: distinct,
             null_fraction: statistics.null_fraction,
             range: position(&statistics.min, ty).zip(position(&statistics.max, ty)),
             width: ty.layout().width().map_or(statistics.width.max(1.0), |width| width as f64),
-            frequent: statistics.frequent.as_slice().into(),
+            frequent: frequent.cloned().collect(),
             clustering: statistics.clustering,
             origin,
         }

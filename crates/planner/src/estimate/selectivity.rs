@@ -24,12 +24,23 @@ impl Profile {
         }
         let narrowed = self.narrow(predicate);
         let kept = narrowed.as_ref().map_or_else(|| self.selectivity(predicate), |(_, kept, _)| *kept);
+        let narrowed = narrowed.and_then(|(subject, _, after)| Some((widened_column(subject)?.id, after)));
+        // Two columns that both follow the stored order rise together, so a slice of one is a slice of the other.
+        let slice = |other: &ColumnProfile| match &narrowed {
+            Some((_, tested)) if tested.origin.id == other.origin.id => {
+                kept + 2.0 - tested.clustering - other.clustering
+            }
+            _ => 1.0,
+        };
+        let ceilings: Vec<f64> = self.columns.values().map(|column| column.distinct * slice(column)).collect();
         self.resize(self.rows * kept);
-        if let Some((subject, _, mut narrowed)) = narrowed
-            && let Some(column) = widened_column(subject).and_then(|column| self.columns.get_mut(&column.id))
+        for (column, ceiling) in self.columns.values_mut().zip(ceilings) {
+            column.distinct = column.distinct.min(ceiling).max(1.0);
+        }
+        if let Some((id, after)) = narrowed
+            && let Some(column) = self.columns.get_mut(&id)
         {
-            narrowed.distinct = narrowed.distinct.min(self.rows);
-            *column = ColumnProfile { origin: column.origin, ..narrowed };
+            *column = ColumnProfile { distinct: after.distinct.min(self.rows), origin: column.origin, ..after };
         }
         kept
     }

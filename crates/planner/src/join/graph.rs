@@ -136,6 +136,15 @@ impl Graph {
         members(set).map(|member| self.relations[member].stored_rows).fold(0.0, f64::max) * LEAST_TRUSTED_SELECTIVITY
     }
 
+    /// The values that a join to come, or the operator above, could want a set's rows hashed on.
+    pub fn interesting_terms(&self, set: Set) -> Vec<Term> {
+        let pending = self.conditions.iter().filter(|condition| !is_within(condition.relations, set));
+        let operands = pending.filter_map(|condition| condition.equality.as_ref()).flat_map(|it| &it.operands);
+        let wanted = self.columns.iter().filter(|column| column.is_wanted && column.relation & set != 0);
+        let keys = operands.filter(|operand| is_within(operand.relations, set)).map(|operand| operand.term);
+        keys.chain(wanted.map(|column| column.column.id.into())).collect()
+    }
+
     /// The attachment, if the set is one attached relation.
     pub fn attachment(&self, set: Set) -> Option<&Attachment> {
         self.relations[set.trailing_zeros() as usize].attachment.as_ref().filter(|_| set.is_power_of_two())

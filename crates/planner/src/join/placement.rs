@@ -171,7 +171,8 @@ impl Rules {
     pub fn cost(&self, split: &Split, placement: &Placement, mut inputs: [Input; 2], build: usize, work: &Work) -> f64 {
         let (probe, mut total) = (1 - build, 0.0);
         inputs[build].flow.rows = inputs[build].flow.rows.max(inputs[build].cautious_rows);
-        if work.filtered[build] < 1.0 {
+        let reaches_the_scan = placement.sites == Sites::Spread || placement.moves[probe] == Move::Stay;
+        if work.filtered[build] < 1.0 && reaches_the_scan {
             total += cost::runtime_filter(inputs[probe].flow.rows * self.cluster.share(inputs[probe].locus.sites));
             inputs[probe].flow.rows *= work.filtered[build];
         }

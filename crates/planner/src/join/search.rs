@@ -12,7 +12,7 @@ use super::split::{LEFT, RIGHT, Split};
 use super::summary::EarlyAggregation;
 use super::{Set, is_within};
 use crate::cost::{self, Flow};
-use crate::locus::{Locus, Sites};
+use crate::locus::{Locus, Sites, Term};
 use crate::place::Move;
 
 /// How many ways are kept for a set; and as many again that have aggregated early.
@@ -51,6 +51,9 @@ pub struct Entry {
     pub rows: f64,
     pub width: f64,
     cautious_rows: f64,
+    /// The values that a later join, or the operator above, could want the rows hashed on.
+    interesting: Vec<Term>,
+    /// The best first.
     pub ways: Vec<WayId>,
     /// Whether early aggregation has been tried on the ways as they now are.
     is_sealed: bool,
@@ -62,6 +65,7 @@ impl Entry {
             rows,
             width: graph.width(set),
             cautious_rows: graph.cautious_rows(set),
+            interesting: graph.interesting_terms(set),
             ways: Vec::new(),
             is_sealed: false,
         }
@@ -213,7 +217,7 @@ impl Memo<'_> {
             let locus = placement.sites.into();
             let mut way = Way { set, step, locus, rows: work.rows.max(1.0), cost: input_cost + cost, is_summarised };
             if !self.is_hopeless(&way) {
-                way.locus = with_equalities(placement.locus(split, loci), graph, set);
+                way.locus = with_equalities(placement.locus(split, loci), graph, set).known_by(&self.entry.interesting);
                 self.offer(way);
             }
         }
@@ -230,11 +234,11 @@ impl Memo<'_> {
 
     /// Whether no locus could make up for what the way costs.
     fn is_hopeless(&self, way: &Way) -> bool {
+        let Some(best) = self.rivals(way).next().map(|best| self.score(best)) else { return false };
         let cluster = self.rules.cluster;
         let how = if way.locus.sites.has_copies() { Move::Broadcast } else { Move::Redistribute };
         let flow = Flow { rows: way.rows, width: self.entry.width };
-        let worth = cluster.motion_cost(Sites::Spread, how, flow, cluster.share(Sites::Spread));
-        self.rivals(way).any(|other| self.score(other) + worth < self.score(way))
+        best + cluster.motion_cost(Sites::Spread, how, flow, cluster.share(Sites::Spread)) < self.score(way)
     }
 
     fn offer(&mut self, way: Way) {
@@ -245,20 +249,23 @@ impl Memo<'_> {
         if self.rivals(&way).any(|other| beats(other, &way)) {
             return;
         }
-        let mut kept = self.entry.ways.clone();
-        kept.retain(|id| !beats(&way, &self.ways[id.0 as usize]));
-        kept.push(WayId(self.ways.len() as u32));
+        let mut kept: Vec<WayId> = self.entry.ways.iter().copied().filter(|id| !beats(&way, self.way(*id))).collect();
+        let place = kept.partition_point(|id| self.score(self.way(*id)) <= self.score(&way));
+        kept.insert(place, WayId(self.ways.len() as u32));
         self.ways.push(way);
-        self.entry.ways = kept.clone();
+        self.entry.ways.clone_from(&kept);
 
-        kept.sort_by(|a, b| self.score(&self.ways[a.0 as usize]).total_cmp(&self.score(&self.ways[b.0 as usize])));
         let mut counts = [0; 2];
         kept.retain(|id| {
-            let way = &self.ways[id.0 as usize];
-            counts[usize::from(way.is_summarised)] += 1;
-            counts[usize::from(way.is_summarised)] <= KEPT && !self.is_hopeless(way)
+            let count = &mut counts[usize::from(self.way(*id).is_summarised)];
+            *count += 1;
+            *count == 1 || *count <= KEPT && !self.is_hopeless(self.way(*id))
         });
         self.entry.ways = kept;
+    }
+
+    fn way(&self, id: WayId) -> &Way {
+        &self.ways[id.0 as usize]
     }
 }
 

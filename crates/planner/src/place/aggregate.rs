@@ -11,7 +11,7 @@ use plan::physical::{HotKeys, Operator};
 
 use super::Planner;
 use crate::cost::{self, Flow};
-use crate::estimate::{Profile, drawn};
+use crate::estimate::{ColumnProfile, Profile, drawn};
 use crate::join::{self, Summary};
 use crate::locus::{Sites, Term};
 use crate::path::{Choices, Path};
@@ -89,7 +89,8 @@ impl Planner<'_> {
 
         let local_rows = self.rows_per_site(&input);
         let local_groups = self.local_groups(&input, keys, output);
-        let reduces = local_groups.output.rows < 0.85 * local_rows;
+        // Skew and correlation make groups fewer than estimated, and a partial stage that does not reduce gives up.
+        let reduces = widest(keys, output).is_none_or(|key| 2.0 * key.distinct < input.rows);
         let is_decomposable = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
         if !is_decomposable || !reduces && local_rows > ALWAYS_PARTIAL_ROWS {
             let moved = self.bring_together(input, keys, grouping.input, self.cluster.worker, input_width);
@@ -133,17 +134,14 @@ impl Planner<'_> {
     pub fn local_groups(&self, input: &Path, keys: &[Column], grouped: &Profile) -> LocalGroups {
         let (rows, width) = (self.rows_per_site(input), grouped.width());
         let scattered = Flow { rows: drawn(grouped.rows, rows).max(1.0), width };
-        let widest = keys.iter().map(|key| &grouped.columns[&key.id]).max_by(|a, b| a.distinct.total_cmp(&b.distinct));
-        if cost::fits_partial_aggregate(scattered) {
-            LocalGroups { output: scattered, table: scattered }
-        } else if widest.is_some_and(|key| key.clustering > 0.9) {
-            // Equal keys were loaded together. Whether they went to one segment is not known, so split the difference.
-            let together = grouped.rows * self.cluster.share(input.locus.sites);
-            let output = Flow { rows: scattered.rows.midpoint(together).min(rows), width };
-            LocalGroups { output, table: Flow { rows: cost::CACHED_GROUPS, width } }
-        } else {
-            LocalGroups { output: Flow { rows, width }, table: Flow { rows: cost::CACHED_GROUPS, width } }
-        }
+        let clustering = widest(keys, grouped).map_or(0.0, |key| key.clustering);
+        let fits = cost::fits_partial_aggregate(scattered);
+        // Clustered keys were loaded together. Whether they went to one segment is not known, so split the difference.
+        let together = (grouped.rows * self.cluster.share(input.locus.sites)).min(scattered.rows);
+        let apart = if fits { scattered.rows } else { rows };
+        let output = Flow { rows: apart + (together - apart) * clustering / 2.0, width };
+        let held = if fits && clustering < 0.5 { output.rows } else { output.rows.min(cost::CACHED_GROUPS) };
+        LocalGroups { output, table: Flow { rows: held, width } }
     }
 
     /// Combines the rows that each site has.
@@ -159,6 +157,11 @@ impl Planner<'_> {
         let rows = groups.output.rows / self.cluster.share(input.locus.sites);
         input.then(Operator::Aggregate { keys, aggregates, partial: true }, rows, cost)
     }
+}
+
+/// The key with the most values.
+fn widest<'a>(keys: &[Column], grouped: &'a Profile) -> Option<&'a ColumnProfile> {
+    keys.iter().map(|key| &grouped.columns[&key.id]).max_by(|a, b| a.distinct.total_cmp(&b.distinct))
 }
 
 /// Whether the result is the same in whatever order the rows come.

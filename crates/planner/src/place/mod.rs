@@ -88,8 +88,13 @@ impl Planner<'_> {
                         Logical::Window { input, window } => self.window(*input, window, &predicate)?,
                         input => self.plan_towards(input, home)?,
                     };
-                    let kept = profile.filter(&predicate);
-                    Choices::new(profile, paths.into_iter().map(|path| self.filter(path, &predicate, kept)).collect())
+                    profile.filter(&predicate);
+                    let filter = |path: Path| {
+                        let kept = (profile.rows / path.rows).min(1.0);
+                        self.filter(path, &predicate, kept)
+                    };
+                    let paths = paths.into_iter().map(filter).collect();
+                    Choices::new(profile, paths)
                 }
             },
             Logical::Project { input, exprs } => {

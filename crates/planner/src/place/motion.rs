@@ -51,7 +51,7 @@ impl Cluster {
             Move::Gather => cost::motion(sent, rows, if from == Sites::Spread { self.segments } else { 1.0 }),
             // A batch is encoded once, and sent many times.
             Move::Broadcast => cost::motion(sent, rows, 2.0 * self.segments) + cost::copy(sent) * self.segments,
-            Move::Redistribute => cost::motion(sent, rows.times(received), 2.0 * self.segments),
+            Move::Redistribute => cost::scatter(sent) + cost::motion(sent, rows.times(received), 2.0 * self.segments),
         }
     }
 }
