@@ -87,6 +87,15 @@ impl ColumnProfile {
         }
     }
 
+    /// How many values two columns that are equated draw theirs from.
+    ///
+    /// That is the larger domain, with one exception. A dimension often has far more keys than its facts use, as a
+    /// calendar of two centuries has. A query that picks out a few of them surely picks some that are in use.
+    pub fn joint_domain(&self, other: &ColumnProfile) -> f64 {
+        let (smaller, larger) = if self.domain < other.domain { (self, other) } else { (other, self) };
+        if larger.distinct < smaller.domain { smaller.domain } else { larger.domain }
+    }
+
     /// The values, NULL among them, that each hold more than this fraction of the rows.
     pub fn values_above(&self, fraction: f64) -> impl Iterator<Item = (&Value, f64)> {
         let frequent = self.frequent.iter().map(|(value, share)| (value, *share));

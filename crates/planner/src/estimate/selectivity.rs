@@ -60,7 +60,7 @@ impl Profile {
             Expr::IsNull(tested) if tested.as_column().is_some() => self.of(tested).null_fraction.max(0.001),
             Expr::IsNull(_) => 0.05,
             Expr::Compare(op, left, right) => {
-                let equal = 1.0 / self.of(left).domain.max(self.of(right).domain);
+                let equal = 1.0 / self.of(left).joint_domain(&self.of(right));
                 match op {
                     CompareOp::Eq | CompareOp::NotDistinct => equal,
                     CompareOp::NotEq => (1.0 - equal).max(0.5),
@@ -86,6 +86,11 @@ impl Profile {
         let (subject, (kept, after)) = match predicate {
             Expr::InList(sought, items) => {
                 (&**sought, equal_to(sought, &items.iter().map(as_literal).collect::<Option<Vec<_>>>()?))
+            }
+            Expr::Or(arms) => {
+                let (subject, ..) = as_bound(arms.first()?)?;
+                let value = |arm| as_bound(arm).filter(|(own, op, _)| *own == subject && *op == CompareOp::Eq);
+                (subject, equal_to(subject, &arms.iter().map(|arm| Some(value(arm)?.2)).collect::<Option<Vec<_>>>()?))
             }
             Expr::Not(negated) => {
                 let Expr::IsNull(tested) = &**negated else { return None };

@@ -186,7 +186,7 @@ fn profile(search: &Search, way: &Way) -> Profile {
             let before = [LEFT, RIGHT].map(|side| sides[side].of(&key.operands[side].expr));
             for side in [LEFT, RIGHT] {
                 let (own, other) = (&before[side], &before[1 - side]);
-                let coverage = (other.distinct / own.domain.max(other.domain)).min(1.0);
+                let coverage = (other.distinct / own.joint_domain(other)).min(1.0);
                 sides[side].resize(sides[side].rows * coverage);
                 let column = widened_column(&key.operands[side].expr);
                 if let Some(after) = column.and_then(|column| sides[side].columns.get_mut(&column.id)) {

@@ -105,9 +105,8 @@ impl Graph {
             }
             !is_local
         });
-        for (index, leaf) in leaves.into_iter().enumerate() {
-            let own = conditions.iter().filter(|(_, owner)| *owner == Some(index)).map(|(condition, _)| condition);
-            graph.add_relation(planner, leaf, &own.collect_vec())?;
+        for leaf in leaves {
+            graph.add_relation(planner, leaf, &conditions)?;
         }
         if conditions.iter().any(|(condition, _)| condition.is_volatile()) {
             let left = &mut graph.relations[0].paths;
@@ -161,28 +160,13 @@ impl Graph {
             .sum()
     }
 
-    /// `own` are the conjuncts of an attached relation's ON clause.
-    fn add_relation(&mut self, planner: &mut Planner, leaf: Leaf, own: &[&Expr]) -> Result<()> {
-        let (bit, outputs) = (1 << self.relations.len(), leaf.node.outputs());
+    fn add_relation(&mut self, planner: &mut Planner, leaf: Leaf, conditions: &[(Expr, Option<usize>)]) -> Result<()> {
+        let (index, outputs) = (self.relations.len(), leaf.node.outputs());
         let Choices { mut profile, mut paths } = planner.plan(leaf.node)?;
-        let attachment = leaf.attachment.map(|(kind, left)| {
-            let named = own.iter().fold(0, |all, condition| all | self.relations_of(condition)) & !bit;
-            // A join that can fail must not see rows which the joins beneath it would have removed.
-            let can_fail = kind == JoinKind::Single || own.iter().any(|condition| condition.can_fail());
-            let first = left & left.wrapping_neg();
-            Attachment {
-                kind,
-                requires: if can_fail {
-                    left
-                } else if named == 0 {
-                    first
-                } else {
-                    named
-                },
-            }
-        });
+        let own = conditions.iter().filter(|(_, owner)| *owner == Some(index)).map(|(condition, _)| condition);
+        let attachment = leaf.attachment.map(|(kind, left)| self.attach(index, kind, left, conditions));
         if let Some(Attachment { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark { .. }, .. }) = attachment {
-            let used = columns_of(own.iter().copied());
+            let used = columns_of(own);
             let keys = outputs.into_iter().filter(|column| used.contains(&column.id)).collect();
             paths.extend(without_most_duplicates(planner, &paths[0], &profile, keys));
         }
@@ -194,6 +178,25 @@ impl Graph {
         self.profile.columns.append(&mut profile.columns);
         self.relations.push(Relation { rows: profile.rows, stored_rows, paths, attachment, neighbours: 0 });
         Ok(())
+    }
+
+    /// Finds how little of `left`, all that the query joined before it, an attached relation can be joined to.
+    fn attach(&self, index: usize, kind: JoinKind, left: Set, conditions: &[(Expr, Option<usize>)]) -> Attachment {
+        let owned_by =
+            |wanted| conditions.iter().filter(move |(_, owner)| *owner == wanted).map(|(condition, _)| condition);
+        let named = owned_by(Some(index)).fold(0, |all, condition| all | self.relations_of(condition)) & left;
+        // An uncorrelated subquery goes with the relations that a predicate compares it to.
+        let mut predicates = owned_by(None).map(|condition| self.relations_of(condition));
+        let compared = predicates.find(|set| set & 1 << index != 0 && set & left != 0).filter(|_| named == 0);
+        // A join that can fail must not see rows which the joins beneath it would have removed.
+        let can_fail = kind == JoinKind::Single || owned_by(Some(index)).any(Expr::can_fail);
+        let requires = match compared {
+            Some(set) => set & left,
+            None if can_fail => left,
+            None if named == 0 => left & left.wrapping_neg(),
+            None => named,
+        };
+        Attachment { kind, requires }
     }
 
     fn add_conditions(&mut self, planner: &mut Planner, conditions: Vec<(Expr, Option<usize>)>) {

@@ -40,7 +40,7 @@ impl Key<'_> {
     /// The fraction of the other side's rows whose key is among those of `side`, which has so many rows.
     pub fn coverage(&self, side: usize, rows: f64) -> f64 {
         let (own, other) = (self.operands[side], self.operands[1 - side]);
-        (surviving(own.profile.distinct, own.rows, rows) / own.profile.domain.max(other.profile.domain)).min(1.0)
+        (surviving(own.profile.distinct, own.rows, rows) / own.profile.joint_domain(&other.profile)).min(1.0)
     }
 }
 
@@ -117,7 +117,9 @@ impl<'a> Split<'a> {
             JoinKind::Left => (pairs * residual + rows[LEFT] * (1.0 - matched)).max(rows[LEFT]),
             JoinKind::Full => pairs * residual + rows[LEFT] * (1.0 - matched) + rows[RIGHT] * (1.0 - matched_by(LEFT)),
         };
-        let kept: f64 = self.filters.iter().map(|condition| condition.selectivity.max(LEAST_UNMATCHED)).product();
+        // The filters' selectivities know nothing of the NULLs that an outer join adds.
+        let least = if *self.kind == JoinKind::Single { 0.0 } else { LEAST_UNMATCHED };
+        let kept: f64 = self.filters.iter().map(|condition| condition.selectivity.max(least)).product();
         let bounded = |rows: f64| rows.clamp(1.0, 1e30);
         Size { pairs: bounded(pairs), joined: bounded(joined), rows: bounded(joined * kept), matched }
     }
@@ -144,7 +146,7 @@ fn link_selectivity(keys: &[Key]) -> f64 {
         let stored_rows = profiles(side).map(|profile| profile.origin.stored_rows).fold(1.0, f64::max);
         profiles(side).map(|profile| profile.domain).product::<f64>().min(stored_rows)
     };
-    let widest = profiles(LEFT).chain(profiles(RIGHT)).map(|profile| profile.domain).fold(1.0, f64::max);
+    let widest = profiles(LEFT).zip(profiles(RIGHT)).map(|(left, right)| left.joint_domain(right)).fold(1.0, f64::max);
     let comparable = keys.iter().filter(|key| !key.nulls_equal).flat_map(|key| key.operands);
     let not_null: f64 = comparable.map(|operand| 1.0 - operand.profile.null_fraction).product();
     not_null / together(LEFT).min(together(RIGHT)).max(widest)

@@ -46,7 +46,7 @@ impl Pushdown<'_> {
         filtered(self.sink_repeatable(node, predicates), volatile)
     }
 
-    fn sink_repeatable(&self, mut node: Logical, predicates: Vec<Expr>) -> Logical {
+    fn sink_repeatable(&self, mut node: Logical, mut predicates: Vec<Expr>) -> Logical {
         let passable: ColumnSet = match node {
             Logical::Filter { input, predicate } => {
                 return self.sink(*input, [predicate.into_conjuncts(), predicates].concat());
@@ -86,10 +86,11 @@ impl Pushdown<'_> {
             Logical::Sort { ref input, .. } | Logical::Series { ref input, .. } => ids(&input.outputs()),
             _ => return filtered(node, predicates),
         };
-        let (below, above) = predicates.into_iter().partition(|predicate| predicate.columns().is_subset(&passable));
+        let mut below = Vec::new();
+        hand_down(&mut predicates, &passable, &mut below);
         let input = node.inputs_mut().remove(0);
         *input = self.sink(input.take(), below);
-        filtered(without_empty_inputs(node), above)
+        filtered(without_empty_inputs(node), predicates)
     }
 
     /// Builds a join, and applies `predicates` to its result.
