@@ -35,6 +35,8 @@ pub struct ColumnProfile {
     pub width: f64,
     pub frequent: Rc<[(Value, f64)]>,
     pub clustering: f64,
+    /// Whether its values come straight from a scan, which a run-time filter could reach.
+    pub is_scanned: bool,
     pub origin: Origin,
 }
 
@@ -66,6 +68,7 @@ impl ColumnProfile {
             width: default_width(ty),
             frequent: Rc::new([]),
             clustering: 0.0,
+            is_scanned: false,
             origin,
         }
     }
@@ -83,6 +86,7 @@ impl ColumnProfile {
             width: ty.layout().width().map_or(statistics.width.max(1.0), |width| width as f64),
             frequent: frequent.cloned().collect(),
             clustering: statistics.clustering,
+            is_scanned: true,
             origin,
         }
     }

@@ -17,6 +17,8 @@ use crate::scalar::widened_column;
 
 /// A run-time filter that would keep more than this fraction of the rows is not worth testing.
 const USEFUL_FILTER: f64 = 0.6;
+/// The fraction of other keys that a run-time filter lets through.
+const FALSE_POSITIVES: f64 = 0.02;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Placement {
@@ -60,6 +62,7 @@ pub struct Input<'a> {
     pub flow: Flow,
     /// See [`Graph::cautious_rows`].
     pub cautious_rows: f64,
+    pub cost: f64,
 }
 
 /// What a join does, over all sites.
@@ -67,8 +70,17 @@ pub struct Input<'a> {
 pub struct Work {
     pub pairs: f64,
     pub rows: f64,
-    /// For each side as the build side: the fraction of the other side's rows that its run-time filters keep.
-    pub filtered: [f64; 2],
+    /// For each side, as the build side.
+    pub filtering: [Filtering; 2],
+}
+
+/// What a build side's run-time filters do to the probe side.
+#[derive(Clone, Copy)]
+pub struct Filtering {
+    /// The fraction of its rows that are left.
+    kept: f64,
+    /// The fraction of its cost that is saved.
+    saved: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -167,14 +179,33 @@ impl Rules {
             .filter(|(_, kept)| *kept < USEFUL_FILTER)
     }
 
+    pub fn filtering(&self, split: &Split, build: usize, rows: f64) -> Filtering {
+        let mut filtering = Filtering { kept: 1.0, saved: 0.0 };
+        for (key, kept) in self.runtime_filters(split, build, rows) {
+            let probe = &split.keys()[key].operands[1 - build].profile;
+            if probe.is_scanned {
+                filtering.kept = filtering.kept.min(kept + FALSE_POSITIVES);
+                // Only the key is read of a row that is dropped; and not even that, if such rows lie together.
+                filtering.saved = filtering.saved.max((1.0 - kept) * (0.4 + 0.5 * probe.clustering));
+            }
+        }
+        // What the joins within a larger set would save is not counted, so that a selective join is still done first.
+        if !split.sets[1 - build].is_power_of_two() {
+            filtering.saved = 0.0;
+        }
+        filtering
+    }
+
     /// The cost of the motions and the join.
     pub fn cost(&self, split: &Split, placement: &Placement, mut inputs: [Input; 2], build: usize, work: &Work) -> f64 {
         let (probe, mut total) = (1 - build, 0.0);
         inputs[build].flow.rows = inputs[build].flow.rows.max(inputs[build].cautious_rows);
         let reaches_the_scan = placement.sites == Sites::Spread || placement.moves[probe] == Move::Stay;
-        if work.filtered[build] < 1.0 && reaches_the_scan {
+        let Filtering { kept, saved } = work.filtering[build];
+        if kept < 1.0 && reaches_the_scan {
+            total -= saved * inputs[probe].cost;
             total += cost::runtime_filter(inputs[probe].flow.rows * self.cluster.share(inputs[probe].locus.sites));
-            inputs[probe].flow.rows *= work.filtered[build];
+            inputs[probe].flow.rows *= kept;
         }
         let local = [LEFT, RIGHT].map(|side| {
             let Input { locus, flow, .. } = inputs[side];

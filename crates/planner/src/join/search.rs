@@ -134,9 +134,8 @@ impl<'a> Search<'a> {
             JoinKind::Inner => rows / split.residual_selectivity().max(1e-9),
             _ => split.size(input_rows).pairs,
         };
-        let filtered = [LEFT, RIGHT].map(|build| {
-            self.rules.runtime_filters(&split, build, input_rows[build]).map(|(_, kept)| kept).fold(1.0, f64::min)
-        });
+        let filtering = [LEFT, RIGHT].map(|build| self.rules.filtering(&split, build, input_rows[build]));
+        let work = Work { pairs, rows, filtering };
 
         let Some(mut entry) = self.entries.remove(&(a | b)) else { return };
         let mut placements = std::mem::take(&mut self.placements);
@@ -144,7 +143,6 @@ impl<'a> Search<'a> {
         let mut memo = Memo { rules: &self.rules, ways: &mut self.ways, entry: &mut entry };
         for left in &inputs[LEFT].ways {
             for right in &inputs[RIGHT].ways {
-                let work = Work { pairs, rows, filtered };
                 memo.join(self.graph, &split, inputs, [*left, *right], work, &mut placements);
             }
         }
@@ -206,6 +204,7 @@ impl Memo<'_> {
             locus: loci[side],
             flow: Flow { rows: ways[side].rows, width: entries[side].width },
             cautious_rows: entries[side].cautious_rows * thinned[side],
+            cost: ways[side].cost,
         });
         self.rules.placements(split, loci, placements);
         for placement in placements.iter() {

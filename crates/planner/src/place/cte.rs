@@ -80,6 +80,7 @@ impl Planner<'_> {
         let mut profile = spool.profile.project(&names.collect::<Vec<_>>());
         // Two scans of one CTE are as independent as two tables.
         for column in profile.columns.values_mut() {
+            column.is_scanned = false;
             let sibling = columns.iter().find(|(_, id)| {
                 spool.profile.columns.get(id).is_some_and(|shared| shared.origin.id == column.origin.id)
             });

@@ -85,20 +85,28 @@ impl Planner<'_> {
             let is_it = |source: &ScanColumn| matches!(source, ScanColumn::Stored(stored) if stored.number == *number);
             scan.columns.iter().find(|(_, source)| is_it(source)).map(|(column, _)| *column)
         };
+        let named_segment =
+            scan.columns.iter().find(|(_, source)| *source == ScanColumn::SegmentId).and_then(|(column, _)| {
+                u16::try_from(fixed_value(*column, filters).filter(|(_, ty)| ty.is_integer())?.0.as_int()?).ok()
+            });
+        let holders = match named_segment {
+            Some(segment) if segment < self.environment.segments => Sites::One(SegmentId(segment)),
+            _ => Sites::Spread,
+        };
         Ok(match &scan.table.distribution {
             // The copies differ in `gp_segment_id`. A delete, which also reads row ids, wants them all.
             Distribution::Replicated if has(ScanColumn::SegmentId) && !has(ScanColumn::RowId) => {
-                self.cluster.worker.into()
+                if holders == Sites::Spread { self.cluster.worker } else { holders }.into()
             }
             Distribution::Replicated => Sites::Replicated.into(),
-            Distribution::Random => Sites::Spread.into(),
+            Distribution::Random => holders.into(),
             Distribution::Hashed(numbers) => {
                 let Some(keys) = numbers.iter().map(stored).collect::<Option<Vec<Column>>>() else {
-                    return Ok(Sites::Spread.into());
+                    return Ok(holders.into());
                 };
                 let sites = match keys.iter().map(|key| fixed_value(*key, filters)).collect::<Option<Vec<_>>>() {
                     Some(values) => Sites::One(self.segment_of(&values)?),
-                    None => Sites::Spread,
+                    None => holders,
                 };
                 Locus::hashed(sites, keys.iter().map(|key| key.id.into()))
             }

@@ -50,6 +50,7 @@ impl Planner<'_> {
         }
         let at_most = |rows: f64, limit: Option<u64>| limit.map_or(rows, |limit| rows.min(limit as f64));
         profile.resize(at_most(profile.rows - offset as f64, limit));
+        profile.columns.values_mut().for_each(|column| column.is_scanned = false);
         let limited = paths.into_iter().map(|path| {
             let mut path = self.pin(path);
             if path.locus.sites == Sites::Spread {

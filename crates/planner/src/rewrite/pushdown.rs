@@ -3,6 +3,8 @@
 //! A predicate that the query wrote sinks wherever PostgreSQL would let it, even if it can fail; those that reach
 //! one filter keep the order in which the query applied them. A volatile one stays where it was written.
 
+use std::collections::HashSet;
+
 use expr::{Column, Context, Expr};
 use itertools::Itertools;
 use model::Value;
@@ -24,7 +26,7 @@ impl Pushdown<'_> {
         match map_inputs(node, |input| self.normalise(input)) {
             Logical::Filter { input, predicate } => self.sink(*input, predicate.into_conjuncts()),
             Logical::Join { kind, left, right, condition } => {
-                self.join(kind, unsorted(*left), unsorted(*right), condition.into_conjuncts(), Vec::new())
+                self.join(kind, [unsorted(*left), unsorted(*right)], condition, false, Vec::new())
             }
             Logical::Project { input, exprs } => self.project(*input, exprs),
             Logical::Limit { input, offset, limit } => limited(*input, offset, limit),
@@ -52,7 +54,7 @@ impl Pushdown<'_> {
                 return self.sink(*input, [predicate.into_conjuncts(), predicates].concat());
             }
             Logical::Join { kind, left, right, condition } => {
-                return self.join(kind, *left, *right, condition.into_conjuncts(), predicates);
+                return self.join(kind, [*left, *right], condition, true, predicates);
             }
             Logical::Project { input, exprs } => {
                 let (mut below, mut above) = (Vec::new(), Vec::new());
@@ -93,41 +95,49 @@ impl Pushdown<'_> {
         filtered(without_empty_inputs(node), predicates)
     }
 
-    /// Builds a join, and applies `predicates` to its result.
+    /// Builds a join, and applies `predicates` to its result. A `settled` condition has given all that it implies.
     fn join(
         &self,
         kind: JoinKind,
-        left: Logical,
-        right: Logical,
-        mut condition: Vec<Expr>,
+        [left, right]: [Logical; 2],
+        condition: Expr,
+        settled: bool,
         mut predicates: Vec<Expr>,
     ) -> Logical {
+        let mut condition = condition.into_conjuncts();
         let (lefts, rights) = (ids(&left.outputs()), ids(&right.outputs()));
         if let Some((position, kind, constants)) = as_existence_test(&kind, &right, &condition, &predicates) {
             predicates.remove(position);
-            return self.sink(self.join(kind, left, right, condition, Vec::new()).extend(constants), predicates);
+            let join = self.join(kind, [left, right], Expr::all(condition), false, Vec::new());
+            return self.sink(join.extend(constants), predicates);
         }
+        let mut fresh = if settled { Vec::new() } else { std::mem::take(&mut condition) };
         if kind == JoinKind::Inner {
-            condition.append(&mut predicates);
-            (predicates, condition) = condition.into_iter().unique().partition(Expr::is_volatile);
+            fresh.append(&mut predicates);
+            predicates = fresh.extract_if(.., |conjunct| conjunct.is_volatile()).collect();
         }
         let drops_left = matches!(kind, JoinKind::Inner | JoinKind::Semi);
         let drops_right = kind != JoinKind::Full;
 
         let (mut for_left, mut for_right) = (Vec::new(), Vec::new());
         if drops_left {
-            hand_down(&mut condition, &lefts, &mut for_left);
+            hand_down(&mut fresh, &lefts, &mut for_left);
         }
         if drops_right {
-            hand_down(&mut condition, &rights, &mut for_right);
+            hand_down(&mut fresh, &rights, &mut for_right);
             hand_down(&mut predicates, &lefts, &mut for_left);
         }
+        // Facts cross only when something has changed. Otherwise each join would repeat the work of all below it.
+        let (left_changed, mut right_changed) =
+            (!fresh.is_empty() || !for_left.is_empty(), !fresh.is_empty() || !for_right.is_empty());
+        let condition = merged(condition, fresh);
         let (mut left, mut right) = (self.sink(left, for_left), self.sink(right, for_right));
-        if drops_right {
+        if drops_right && left_changed {
             let derived = carried_across(&condition, &left, &right, &rights);
+            right_changed |= !derived.is_empty();
             right = self.sink(right, derived);
         }
-        if drops_left {
+        if drops_left && right_changed {
             let derived = carried_across(&condition, &right, &left, &lefts);
             left = self.sink(left, derived);
         }
@@ -229,19 +239,23 @@ fn demands_on(node: &Logical, cte: CteId, demands: &mut Vec<Option<Expr>>) {
     }
 }
 
+/// Leaves out repetitions, which a volatile predicate never is.
+fn merged(earlier: Vec<Expr>, later: Vec<Expr>) -> Vec<Expr> {
+    let mut seen = HashSet::new();
+    earlier
+        .into_iter()
+        .chain(later)
+        .filter(|conjunct| conjunct.is_volatile() || seen.insert(conjunct.clone()))
+        .collect()
+}
+
 fn filtered(node: Logical, predicates: Vec<Expr>) -> Logical {
     let (input, earlier) = match node {
         _ if predicates.is_empty() || is_empty(&node) => return node,
         Logical::Filter { input, predicate } => (*input, predicate.into_conjuncts()),
         other => (other, Vec::new()),
     };
-    let mut conjuncts: Vec<Expr> = Vec::new();
-    for conjunct in earlier.into_iter().chain(predicates) {
-        if conjunct.is_volatile() || !conjuncts.contains(&conjunct) {
-            conjuncts.push(conjunct);
-        }
-    }
-    input.filter(Expr::all(conjuncts))
+    input.filter(Expr::all(merged(earlier, predicates)))
 }
 
 /// Puts a limit below projections, where it meets the sort that it bounds.

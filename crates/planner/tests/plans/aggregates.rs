@@ -5,42 +5,127 @@ use crate::freight::freight;
 #[test]
 fn few_groups_are_combined_on_the_segments_and_merged_by_the_coordinator() {
     let sql = "SELECT service_id, count(*) FROM shipment GROUP BY 1";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Aggregate
+      Group Key: shipment.service_id
+      ->  Gather Motion 8:1  (stage 1 on all segments)
+            ->  Partial Aggregate
+                  Group Key: shipment.service_id
+                  ->  Scan on shipment
+    ");
 }
 
 #[test]
 fn groups_on_the_distribution_key_need_one_stage() {
     let sql = "SELECT shipment_id, carrier_id, count(*) FROM shipment_event GROUP BY 1, 2";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Aggregate
+            Group Key: shipment_event.shipment_id, shipment_event.carrier_id
+            ->  Scan on shipment_event
+    ");
 }
 
 #[test]
 fn a_partial_stage_that_would_not_reduce_is_left_out() {
     let sql = "SELECT tracking_no, count(*) FROM shipment GROUP BY 1";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Aggregate
+            Group Key: shipment.tracking_no
+            ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                  Hash Key: shipment.tracking_no
+                  ->  Scan on shipment
+    ");
 }
 
 #[test]
 fn facts_are_summed_by_their_key_before_the_join() {
     let sql = "SELECT f.name, sum(e.weight_kg) FROM shipment_event e JOIN facility f USING (facility_id) GROUP BY 1";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Aggregate
+      Group Key: f.name
+      ->  Gather Motion 8:1  (stage 1 on all segments)
+            ->  Partial Aggregate
+                  Group Key: f.name
+                  ->  Hash Join
+                        Hash Cond: e.facility_id = f.facility_id
+                        ->  Partial Aggregate
+                              Group Key: e.facility_id
+                              ->  Scan on shipment_event e
+                        ->  Scan on facility f
+    ");
 }
 
 #[test]
 fn an_argument_that_can_fail_waits_for_the_join() {
     let sql = "SELECT f.name, sum(1000 / e.delay_minutes) FROM shipment_event e JOIN facility f USING (facility_id)
                GROUP BY 1";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Aggregate
+      Group Key: f.name
+      ->  Gather Motion 8:1  (stage 1 on all segments)
+            ->  Partial Aggregate
+                  Group Key: f.name
+                  ->  Hash Join
+                        Hash Cond: e.facility_id = f.facility_id
+                        ->  Scan on shipment_event e
+                        ->  Scan on facility f
+    ");
 }
 
 #[test]
 fn a_distinct_count_is_a_grouping_that_all_segments_share() {
     let sql = "SELECT count(DISTINCT consignee_id), count(*) FROM shipment";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Project
+      ->  Aggregate
+            ->  Gather Motion 8:1  (stage 1 on all segments)
+                  ->  Partial Aggregate
+                        ->  Aggregate
+                              Group Key: shipment.consignee_id
+                              ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                                    Hash Key: shipment.consignee_id
+                                    ->  Partial Aggregate
+                                          Group Key: shipment.consignee_id
+                                          ->  Scan on shipment
+    ");
 }
 
 #[test]
 fn grouping_sets_are_computed_from_the_finest() {
     let sql = "SELECT service_id, lane_id, count(*) FROM shipment GROUP BY ROLLUP (service_id, lane_id)";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    With cte0 kept on all segments
+      ->  Aggregate
+            Group Key: shipment.service_id, shipment.lane_id
+            ->  Redistribute Motion 8:8  (stage 1 on all segments)
+                  Hash Key: shipment.lane_id
+                  ->  Partial Aggregate
+                        Group Key: shipment.service_id, shipment.lane_id
+                        ->  Scan on shipment
+      ->  Gather Motion 8:1  (stage 2 on all segments)
+            ->  Project
+                  ->  Append
+                        ->  Project
+                              ->  Aggregate
+                                    Group Key: shipment.service_id, shipment.lane_id
+                                    ->  CTE Scan on cte0
+                        ->  Redistribute Motion 1:8  (stage 3 on segment 2)
+                              Hash Key: none, dealt evenly
+                              ->  Project
+                                    ->  Aggregate
+                                          Group Key: shipment.service_id
+                                          ->  Gather Motion 8:1  (stage 4 on all segments)
+                                                ->  Partial Aggregate
+                                                      Group Key: shipment.service_id
+                                                      ->  CTE Scan on cte0
+                        ->  Redistribute Motion 1:8  (stage 5 on segment 2)
+                              Hash Key: none, dealt evenly
+                              ->  Project
+                                    ->  Aggregate
+                                          ->  Gather Motion 8:1  (stage 6 on all segments)
+                                                ->  Partial Aggregate
+                                                      ->  CTE Scan on cte0
+    ");
 }

@@ -7,42 +7,118 @@ fn a_snowflake_arm_is_joined_first_and_the_most_selective_probe_comes_first() {
     let sql = "SELECT e.event_id FROM shipment_event e, carrier c, facility f, region r WHERE c.carrier_id =
                e.carrier_id AND c.mode <> 'air' AND f.facility_id = e.facility_id AND r.region_id = f.region_id AND
                r.name = 'Region 7'";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Hash Join
+            Hash Cond: e.carrier_id = c.carrier_id
+            ->  Hash Join
+                  Hash Cond: e.facility_id = f.facility_id
+                  Builds: rf1 from f.facility_id
+                  ->  Scan on shipment_event e
+                        Runtime Filter: e.facility_id in rf1
+                  ->  Hash Join
+                        Hash Cond: f.region_id = r.region_id
+                        Builds: rf0 from r.region_id
+                        ->  Scan on facility f
+                              Runtime Filter: f.region_id in rf0
+                        ->  Scan on region r
+                              Filter: r.name = 'Region 7'
+            ->  Scan on carrier c
+                  Filter: c.mode <> 'air'
+    ");
 }
 
 #[test]
 fn a_filter_on_the_calendar_reaches_the_facts() {
     let sql =
         "SELECT e.event_id FROM shipment_event e JOIN calendar c ON c.day = e.event_date WHERE c.fiscal_month = 3";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Hash Join
+            Hash Cond: e.event_date = c.day
+            Builds: rf0 from c.day
+            ->  Scan on shipment_event e
+                  Runtime Filter: e.event_date in rf0
+            ->  Scan on calendar c
+                  Filter: c.fiscal_month = 3
+    ");
 }
 
 #[test]
 fn an_outer_join_builds_on_its_smaller_side() {
     let sql = "SELECT s.tracking_no, e.event_id FROM shipment s LEFT JOIN shipment_event e USING (shipment_id)
                WHERE s.lane_id = 9";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Hash Right Join
+            Hash Cond: e.shipment_id = s.shipment_id
+            Builds: rf0 from s.shipment_id
+            ->  Scan on shipment_event e
+                  Runtime Filter: e.shipment_id in rf0
+            ->  Scan on shipment s
+                  Filter: s.lane_id = 9
+    ");
 }
 
 #[test]
 fn a_selective_semi_join_goes_below_the_other_joins() {
     let sql = "SELECT e.event_id, s.lane_id FROM shipment_event e JOIN shipment s USING (shipment_id) WHERE
                s.lane_id IN (SELECT lane_id FROM lane WHERE origin_id = 5)";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Hash Join
+            Hash Cond: e.shipment_id = s.shipment_id
+            Builds: rf1 from s.shipment_id
+            ->  Scan on shipment_event e
+                  Runtime Filter: e.shipment_id in rf1
+            ->  Hash Semi Join
+                  Hash Cond: s.lane_id = lane.lane_id
+                  Builds: rf0 from lane.lane_id
+                  ->  Scan on shipment s
+                        Runtime Filter: s.lane_id in rf0
+                  ->  Broadcast Motion 8:8  (stage 2 on all segments)
+                        ->  Scan on lane
+                              Filter: lane.origin_id = 5
+    ");
 }
 
 #[test]
 fn the_searched_side_of_a_semi_join_loses_its_duplicates_before_it_moves() {
     let sql =
         "SELECT name FROM shipper p WHERE EXISTS (SELECT FROM shipment_event e WHERE e.shipper_id = p.shipper_id)";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Hash Right Semi Join
+            Hash Cond: e.shipper_id = p.shipper_id
+            ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                  Hash Key: e.shipper_id
+                  ->  Partial Aggregate
+                        Group Key: e.shipper_id
+                        ->  Scan on shipment_event e
+            ->  Scan on shipper p
+    ");
 }
 
 #[test]
 fn a_runtime_filter_passes_through_a_grouping_on_its_key() {
     let sql = "SELECT p.name, t.kg FROM shipper p JOIN (SELECT shipper_id, sum(weight_kg) kg FROM shipment GROUP BY
                1) t USING (shipper_id) WHERE p.region_id = 4";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Hash Join
+            Hash Cond: shipment.shipper_id = p.shipper_id
+            Builds: rf0 from p.shipper_id (exchanged)
+            ->  Aggregate
+                  Group Key: shipment.shipper_id
+                  ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                        Hash Key: shipment.shipper_id
+                        ->  Partial Aggregate
+                              Group Key: shipment.shipper_id
+                              ->  Scan on shipment
+                                    Runtime Filter: shipment.shipper_id in rf0
+            ->  Scan on shipper p
+                  Filter: p.region_id = 4
+    ");
 }
 
 #[test]
