@@ -7,6 +7,7 @@ use super::string::spelled;
 use super::{ANY, Overload, function, ok};
 use crate::cell::{Cell, check_size};
 use crate::eval::call::{Compiled, Row};
+use crate::numeric::{Rounding, divide_rounding, round};
 use crate::template::moment::{Fields, Template};
 use crate::template::{number, read_moment};
 use crate::time::zone::Zone;
@@ -36,6 +37,10 @@ pub const FUNCTIONS: &[Overload] = &[
     }),
     function("format", &[Text], Text, format),
     function("format", &[Text, ANY], Text, format).variadic().sees_nulls(),
+    function("pg_size_pretty", &[Int8], Text, |r| ok(pretty_size(r.int(0).into()))),
+    function("pg_size_pretty", &[Numeric], Text, |r| {
+        ok(pretty_size(round(r.numeric(0), 0, Rounding::TowardsZero)?.mantissa))
+    }),
     function("quote_ident", &[Text], Text, |r| ok(quote_identifier(r.text(0)))),
     function("quote_literal", &[ANY], Text, |r| ok(quote_literal(as_text(r).as_deref()))),
     function("quote_nullable", &[ANY], Text, |r| ok(quote_literal(as_text(r).as_deref()))).sees_nulls(),
@@ -75,6 +80,14 @@ fn as_text(r: Row) -> Option<String> {
         Cell::Text(text) => Some(text.into_owned()),
         _ => spelled(r, 0).map(Into::into),
     }
+}
+
+/// In the smallest unit of which there are fewer than 10,240.
+fn pretty_size(bytes: i128) -> String {
+    let units = ["bytes", "kB", "MB", "GB", "TB", "PB"];
+    let count = |power: usize| divide_rounding(bytes, 1 << (10 * power));
+    let power = (0..units.len()).find(|&power| count(power).abs() < 10_240).unwrap_or(units.len() - 1);
+    format!("{} {}", count(power), units[power])
 }
 
 fn quote_identifier(name: &str) -> String {

@@ -148,6 +148,15 @@ pub fn has_function(name: &str) -> bool {
     !overloads(name).is_empty()
 }
 
+/// Whether PostgreSQL has such a function, so that a call is no mistake of the client's. The list is not complete.
+pub(crate) fn is_known_but_absent(name: &str) -> bool {
+    const PREFIXES: &str = "array_ json to_json row_to_json xml to_ts ts_ txid_ pg_advisory pg_sleep regexp_match \
+        regexp_split string_to_";
+    const NAMES: &str = "acosd asind atan2d atand cardinality cosd cotd current_time currval get_bit hashtext lastval \
+        nextval normalize parse_ident set_bit setseed setval sind tand timeofday to_ascii unistr unnest";
+    PREFIXES.split(' ').any(|prefix| name.starts_with(prefix)) || NAMES.split(' ').any(|absent| absent == name)
+}
+
 /// The type by which an argument is matched with a parameter.
 pub(crate) fn family(ty: Type) -> Type {
     match ty {

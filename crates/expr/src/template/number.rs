@@ -190,9 +190,9 @@ impl Picture {
             }
         }
         let whole = if whole == "0" && !fraction.is_empty() && !whole_slots.is_empty() { "" } else { whole };
-        let point = self.has(Mark::Point).then_some('.').filter(|_| places > 0 || self.places == 0);
+        let point = self.has(Mark::Point).then_some('.');
         let Some(missing) = whole_slots.len().checked_sub(whole.len()) else {
-            return whole_slots.iter().map(|_| '#').chain(point).chain(fraction_slots.iter().map(|_| '#')).collect();
+            return whole_slots.iter().map(|_| '#').chain(point).chain(std::iter::repeat_n('#', places)).collect();
         };
         let first_zero = whole_slots.iter().position(|&slot| slot == Mark::Zero).unwrap_or(missing);
         let padding = (0..missing).map(|position| if position < first_zero { ' ' } else { '0' });

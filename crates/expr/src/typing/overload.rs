@@ -4,7 +4,7 @@ use model::{Layout, Result, SqlError, SqlState, Type};
 
 use super::coercion::{Category, classify, required};
 use super::{Coercion, coerce, comparison, fixed_scale, scale, unify};
-use crate::functions::{ANY, Overload, family, overloads};
+use crate::functions::{ANY, Overload, family, is_known_but_absent, overloads};
 use crate::{CompareOp, Expr};
 
 /// Picks an overload and coerces the arguments to it. Operators go by their symbols (`+`, `||`, `~~`, `~*`), unary
@@ -113,6 +113,7 @@ fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
     }
     match candidates[..] {
         [overload] => Ok(overload),
+        [] if is_known_but_absent(name) => Err(SqlError::unsupported(format_args!("function {name}"))),
         [] if is_operator(name) => Err(no_such_operator(name, types)),
         [] => Err(SqlError::new(
             SqlState::UNDEFINED_FUNCTION,
