@@ -65,7 +65,7 @@ fn random_expr(random: &mut StdRng, depth: u32) -> Expr {
         use CompareOp::*;
         [Eq, NotEq, Lt, LtEq, Gt, GtEq, NotDistinct]
     };
-    const NAMES: &str = "+ - * / % + - * || ~~ extract date_part date_trunc round substr greatest least nullif";
+    const NAMES: &str = "+ - * / % + - * || ~~ ~ extract date_part date_trunc round substr greatest least nullif";
     if depth == 0 {
         let position = random.random_range(0..TYPES.len());
         return match random.random_range(0..20) {

@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::ops::Deref;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use model::{Interval, Numeric, Result, Type};
 
@@ -26,6 +26,7 @@ pub struct Call {
 pub enum Compiled<'a, T> {
     Shared(&'a T),
     ForThisRow(T),
+    Remembered(Arc<T>),
 }
 
 impl<T> Deref for Compiled<'_, T> {
@@ -35,6 +36,7 @@ impl<T> Deref for Compiled<'_, T> {
         match self {
             Compiled::Shared(compiled) => compiled,
             Compiled::ForThisRow(compiled) => compiled,
+            Compiled::Remembered(compiled) => compiled,
         }
     }
 }
@@ -73,7 +75,12 @@ impl Call {
         args.iter().zip(&self.argument_types).map(|(arg, &ty)| View::new(&arg.array, ty, arg.scalar)).collect()
     }
 
-    /// Compiles once for the whole query if the arguments at these positions are literals, or absent.
+    /// An argument that was left out counts as one.
+    pub fn are_literals(&self, positions: &[usize]) -> bool {
+        positions.iter().all(|&position| self.is_literal.get(position) != Some(&false))
+    }
+
+    /// Compiles once for the whole query if the arguments at these positions are literals.
     pub fn compiled<T: Any + Send + Sync>(
         &self,
         positions: &[usize],
@@ -81,7 +88,7 @@ impl Call {
     ) -> Result<Compiled<'_, T>> {
         if self.compiled.get().is_none() {
             let compiled = compile()?;
-            if positions.iter().any(|&position| self.is_literal.get(position) == Some(&false)) {
+            if !self.are_literals(positions) {
                 return Ok(Compiled::ForThisRow(compiled));
             }
             self.compiled.get_or_init(|| Box::new(compiled));

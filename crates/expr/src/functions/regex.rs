@@ -3,8 +3,11 @@
 //! PostgreSQL's dialect is translated for an engine that runs in linear time, so no pattern can hold a worker hostage.
 //! The price is that back-references and look-around are refused.
 
+use std::sync::Arc;
+
 use model::Type::{Bool, Int4, Text};
 use model::{Result, SqlError, SqlState};
+use parking_lot::Mutex;
 use regex_automata::meta::Regex;
 use regex_automata::util::captures::Captures;
 use regex_automata::util::syntax;
@@ -69,7 +72,7 @@ impl Pattern {
     fn new(source: &str, flags: &str) -> Result<Self> {
         const MAX_SOURCE_BYTES: usize = 64 << 10;
         const MAX_AUTOMATON_BYTES: usize = 1 << 20;
-        const CACHE_BYTES: usize = 256 << 10;
+        const CACHE_BYTES: usize = 64 << 10;
         if source.len() > MAX_SOURCE_BYTES {
             return Err(invalid("regular expression is too complex"));
         }
@@ -272,12 +275,36 @@ fn from_similar(mut rest: &str, escape: &str) -> Result<String> {
 }
 
 fn is_match(r: Row, flags: &str) -> Result<bool> {
-    Ok(r.call.compiled(&[1], || Pattern::new(r.text(1), flags))?.first.is_match(&*subject(r)))
+    Ok(compile(r, &[1], flags)?.first.is_match(&*subject(r)))
+}
+
+/// Compiling takes far longer than matching, so patterns that come from a column are remembered too, within bounds.
+fn compile<'a>(r: Row<'a>, positions: &[usize], flags: &str) -> Result<Compiled<'a, Pattern>> {
+    const REMEMBERED: usize = 32;
+    const MAX_REMEMBERED_BYTES: usize = 64 << 10;
+    let source = r.text(1);
+    if r.call.are_literals(positions) {
+        return r.call.compiled(positions, || Pattern::new(source, flags));
+    }
+    let known = r.call.compiled(&[], || Ok(Mutex::new(Vec::<(String, String, Arc<Pattern>)>::new())))?;
+    if let Some((.., pattern)) = known.lock().iter().find(|known| known.0 == source && known.1 == flags) {
+        return Ok(Compiled::Remembered(pattern.clone()));
+    }
+    let pattern = Arc::new(Pattern::new(source, flags)?);
+    if pattern.first.memory_usage() + flags.len() <= MAX_REMEMBERED_BYTES {
+        let mut known = known.lock();
+        // A join cycles through its patterns, and so would always miss if the oldest were the one to go.
+        if known.len() == REMEMBERED {
+            known.swap_remove(rand::random_range(0..REMEMBERED));
+        }
+        known.push((source.to_owned(), flags.to_owned(), pattern.clone()));
+    }
+    Ok(Compiled::Remembered(pattern))
 }
 
 /// The second argument, with the flags at this position if there are any.
 fn pattern(r: Row<'_>, flags: usize) -> Result<Compiled<'_, Pattern>> {
-    r.call.compiled(&[1, flags], || Pattern::new(r.text(1), r.text_or(flags, "")))
+    compile(r, &[1, flags], r.text_or(flags, ""))
 }
 
 fn single(r: Row<'_>, flags: usize) -> Result<Compiled<'_, Pattern>> {
