@@ -114,7 +114,7 @@ impl Picture {
             let (figures, exponent) = spelled.split_once('e').expect("the format has an exponent");
             return Ok(self.scientific(value < 0.0, figures, exponent.parse().expect("an exponent is an integer")));
         }
-        let value = value * 10_f64.powi(self.shift as i32);
+        let value = (value * 10_f64.powi(self.shift as i32)).clamp(f64::MIN, f64::MAX);
         let places = self.places.min(significant.saturating_sub(format!("{:.0}", value.abs()).len()));
         Ok(self.lay_out(&format!("{value:.places$}"), places))
     }
@@ -194,6 +194,7 @@ impl Picture {
         let Some(missing) = whole_slots.len().checked_sub(whole.len()) else {
             return whole_slots.iter().map(|_| '#').chain(point).chain(std::iter::repeat_n('#', places)).collect();
         };
+        let point = point.filter(|_| places > 0 || self.places == 0);
         let first_zero = whole_slots.iter().position(|&slot| slot == Mark::Zero).unwrap_or(missing);
         let padding = (0..missing).map(|position| if position < first_zero { ' ' } else { '0' });
         padding.chain(whole.chars()).chain(point).chain(fraction).collect()

@@ -44,7 +44,7 @@ fn null_if(args: Vec<Expr>) -> Result<Expr> {
         _ if first.is_integer() && (second.is_integer() || second == Type::Unknown) => first,
         _ if shared.is_exact_number() => scale::covering([first]).unwrap_or(shared),
         Type::Varchar(_) if matches!(second, Type::Char(_)) => Type::Char(None),
-        _ if matches!(shared, Type::Varchar(_)) => Type::Text,
+        _ if matches!(shared, Type::Varchar(_)) || second == Type::Text => Type::Text,
         _ => shared,
     };
     coerce(Expr::Call { name: "nullif".to_owned(), args, ty: shared }, ty, Coercion::Explicit)

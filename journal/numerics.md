@@ -1,0 +1,61 @@
+# Numerics: two types behind one name
+
+## The problem
+
+Money is `numeric`, so most sums and many filters in the close are numeric arithmetic. PostgreSQL gives every *value* a
+scale of its own and shows it: `coalesce(amount, 0)` is `12.50` in one row and `0` in the next, and a quotient's places
+depend on its operands' digits. Columnar engines give each *column* one scale, which is fast and prints differently. The
+contract asks for PostgreSQL's text, and the benchmark asks for DuckDB's speed.
+
+## Options
+
+Nanoseconds a row on batches of 4,096, best of 500, from `cargo run --release --example kernels`. `price` and `paid`
+are `numeric(12,2)`, and 30% of `paid` is NULL.
+
+| Expression | Held as | ns a row |
+| --- | --- | --- |
+| `price + price` | 64 bits, unchecked | 0.3 |
+| `price * int` | 64 x 64 into 128 bits, unchecked | 1.2 |
+| `price * (1 - paid) * (1 + price)` | 128 bits, checked | 3.7 |
+| `price - coalesce(paid, 0)` | one scale for the column | 1.2 |
+| the same | a scale for each value | 12.0 |
+| `price / int` | a scale for each value | 68 |
+
+1. **A scale for each value, always.** Right, but ten times slower on the line that was measured both ways, and 32 bytes
+   a value in every hash table and motion.
+2. **One scale for each column, always.** Fast, but `0` becomes `0.00` and quotients need a scale chosen in advance.
+   That is how DataFusion comes to give `round(1.5 / 7.0, 5)` as `0.21428`.
+3. **Both**, chosen by the type checker. This is what was built; the two rows above are its two paths.
+
+`Decimal(p,s)` is used whenever PostgreSQL would show all rows with the same places. Its precision is derived so that no
+result can exceed it, which is why up to 18 digits nothing is checked. A literal is as narrow as its value, so
+`1 - discount` stays in 64 bits. `Numeric` is for the rest, and `typing/scale.rs` turns it back into a `Decimal` where
+the scale cannot be seen: in a comparison, under a cast, or added to something with as many places.
+
+That was first meant to be a rewrite in `simplify`. It is done while the expression is built instead, because by the time
+`simplify` runs the type of the `sum` above it has been fixed.
+
+## Near 38 digits
+
+A quotient has up to 20 places, so the product of two has 40, and analytical queries do multiply ratios. Three rules were considered:
+
+- *Exact or fail.* It refuses `(1.0/3) * (1.0/3)`.
+- *Round silently.* It breaks the contract for exact inputs.
+- *Mark quotients as inexact*, and round only those. Every sum, file and motion would have to carry the mark.
+
+We round only if an operand is a `Numeric`, only places beyond the 16th, and only when 38 digits are exceeded after dropping
+trailing zeros. Otherwise the result is 22003. So `Decimal` arithmetic is exact or fails, and a product of quotients keeps
+what the contract promises of a quotient. The gap: a value with more than 16 places in a column declared plain `numeric`
+cannot be told from a quotient, and is rounded like one.
+
+## Wrong guesses
+
+- Capping a product's precision at 38 and keeping its scale looked harmless. The comparison with PostgreSQL showed
+  `numeric(30,10) * numeric(30,10)` failing on 15-digit values: 20 places leave 18 digits, and two `numeric(38,18)` would leave
+  2. A capped product with more than 12 places is now a `Numeric`, which makes room by dropping zeros.
+- One loop for all row-at-a-time functions keeps the crate's code to 0.86 MB, but costs more than expected: `round(price, 1)`
+  took 31 ns a row and `substr` 30. With kernels of their own they take 3.5 and 15.
+
+## Not measured
+
+`ln`, `exp`, `sqrt` and `^` of numerics use 100-place big integers, chosen for correct rounding and not for speed. Division has no kernel.
