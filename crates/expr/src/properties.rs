@@ -56,6 +56,12 @@ impl Expr {
                 // A precision below the cap was derived to hold any result.
                 ("+" | "-" | "*" | "round", Type::Decimal { precision, .. }, _) => *precision == Type::MAX_PRECISION,
                 ("/" | "%", Type::Int2 | Type::Int4 | Type::Int8, [_, Expr::Literal(Value::Int(1..), _)]) => false,
+                // The quotient is no larger than the dividend, and digits that do not fit are rounded away.
+                ("/", Type::Numeric, [_, Expr::Literal(divisor, ty)]) => match (divisor, ty) {
+                    (Value::Numeric(divisor), _) => divisor.mantissa < 10i128.pow(divisor.scale.into()),
+                    (Value::Int(units), Type::Decimal { scale, .. }) => *units < 10i128.pow((*scale).into()),
+                    _ => true,
+                },
                 (
                     "substring" | "substr",
                     _,

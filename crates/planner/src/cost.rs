@@ -21,8 +21,9 @@ pub const CACHED_GROUPS: f64 = 16e3;
 const CACHE_BYTES: f64 = 256e3;
 /// What a hash table adds to each row.
 const ENTRY_BYTES: f64 = 12.0;
-/// Memory that one query holds is memory that makes another spill or wait.
+/// Memory that one query holds is memory that makes another spill or wait; the more so, the more it holds.
 const HOLD_PER_BYTE: f64 = 0.3;
+const CROWDING_BYTES: f64 = 8e6;
 const SPILL_PER_BYTE: f64 = 1.5;
 const MOTION_START: f64 = 200e3;
 const STREAM_START: f64 = 15e3;
@@ -50,6 +51,10 @@ fn cache_miss(bytes: f64) -> f64 {
 /// The fraction of a table of this size that does not stay in memory.
 fn spilled(bytes: f64) -> f64 {
     (1.0 - MEMORY_BYTES / bytes.max(1.0)).max(0.0)
+}
+
+fn hold(bytes: f64) -> f64 {
+    HOLD_PER_BYTE * bytes * (1.0 + bytes.min(MEMORY_BYTES) / CROWDING_BYTES)
 }
 
 pub fn scan(read: Flow) -> f64 {
@@ -81,12 +86,12 @@ pub fn hash_join(build: Flow, probe: Flow) -> f64 {
     let bytes = build.table_bytes();
     let miss = cache_miss(bytes);
     let spill = spilled(bytes) * (SPILL_PER_BYTE * (build.bytes() + probe.bytes()) + 8.0 * (build.rows + probe.rows));
-    build.rows * (8.0 + miss) + (HOLD_PER_BYTE + 0.2) * bytes + probe.rows * (2.0 + miss) + spill
+    build.rows * (8.0 + miss) + copy(build) + hold(bytes) + probe.rows * (2.0 + miss) + spill
 }
 
 /// Fetching the build side's columns for so many matches.
-pub fn matches(pairs: f64, build: Flow) -> f64 {
-    pairs * (1.0 + 0.2 * build.width + 0.5 * cache_miss(build.bytes()))
+pub fn matches(rows: f64, build: Flow) -> f64 {
+    rows * (0.2 * build.width + 0.5 * cache_miss(build.bytes()))
 }
 
 /// Testing rows against a run-time filter.
@@ -97,10 +102,7 @@ pub fn runtime_filter(rows: f64) -> f64 {
 pub fn aggregate(input: Flow, groups: Flow) -> f64 {
     let bytes = groups.table_bytes();
     let spill = spilled(bytes) * SPILL_PER_BYTE * input.table_bytes();
-    input.rows * (2.0 + 0.15 * input.width + 1.5 * cache_miss(bytes))
-        + groups.rows * 10.0
-        + HOLD_PER_BYTE * bytes
-        + spill
+    input.rows * (2.0 + 0.15 * input.width + 1.5 * cache_miss(bytes)) + groups.rows * 10.0 + hold(bytes) + spill
 }
 
 pub fn fits_partial_aggregate(groups: Flow) -> bool {
@@ -113,7 +115,7 @@ pub fn sort(input: Flow) -> f64 {
 
 /// Holding rows until they are read again.
 pub fn keep(rows: Flow) -> f64 {
-    rows.bytes() * (HOLD_PER_BYTE + SPILL_PER_BYTE * spilled(rows.bytes()))
+    hold(rows.bytes()) + SPILL_PER_BYTE * spilled(rows.bytes()) * rows.bytes()
 }
 
 pub fn write(rows: Flow) -> f64 {

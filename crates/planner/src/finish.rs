@@ -4,7 +4,7 @@
 use expr::Column;
 use itertools::Itertools;
 use model::{MotionId, Result, SqlError, SqlState};
-use plan::physical::{Gang, Node, NodeId, Operator, Plan};
+use plan::physical::{Gang, Node, NodeId, Operator, Plan, Routing};
 
 use crate::path::Path;
 use crate::scalar::{columns_of, ids};
@@ -75,7 +75,12 @@ impl Finisher {
                 wanted.extend(columns_of(&scan.filters));
                 scan.columns.retain(|(column, _)| wanted.contains(&column.id));
             }
-            Operator::Motion(motion) => motion.id = self.motions.take()?,
+            Operator::Motion(motion) => {
+                motion.id = self.motions.take()?;
+                if matches!(motion.routing, Routing::Broadcast) && gang != Gang::All {
+                    motion.routing = Routing::Gather { merge: Vec::new() };
+                }
+            }
             _ => {}
         }
         wanted.extend(dataflow::read(&operator));

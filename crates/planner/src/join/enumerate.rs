@@ -13,14 +13,19 @@ use super::search::Search;
 use super::split::Split;
 use super::{Set, members};
 
-/// The most pairs that are tried exhaustively. A star of a fact table and ten dimensions has 5,120.
-const PAIR_BUDGET: usize = 6000;
+/// Trying one pair takes about as long as joining a hundred rows, so this keeps the search to about 1% of the query.
+const ROWS_PER_PAIR: f64 = 10_000.0;
+/// The bounds of the budget. A star has 1,024 pairs with eight dimensions, and 24,576 with twelve.
+const FEWEST_PAIRS: f64 = 1200.0;
+const MOST_PAIRS: f64 = 25_000.0;
 
 pub fn explore(graph: &Graph, search: &mut Search) {
     let mut parts = (0..graph.relations.len()).map(|index| 1 << index).collect_vec();
+    let rows: f64 = graph.relations.iter().map(|relation| relation.rows).sum();
+    let budget = (rows / ROWS_PER_PAIR).clamp(FEWEST_PAIRS, MOST_PAIRS) as usize;
     let mut has_searched = false;
     while !search.is_planned(graph.all()) {
-        if !has_searched && let Some(pairs) = connected_pairs(graph, &parts) {
+        if !has_searched && let Some(pairs) = connected_pairs(graph, &parts, budget) {
             pairs.into_iter().for_each(|(a, b)| search.join(a, b));
             has_searched = true;
         } else {
@@ -45,14 +50,14 @@ fn join_greedily(graph: &Graph, search: &mut Search, parts: &mut Vec<Set>) {
     parts.push(a | b);
 }
 
-/// Smaller unions come first. `None` if there are too many.
-fn connected_pairs(graph: &Graph, parts: &[Set]) -> Option<Vec<(Set, Set)>> {
+/// Smaller unions come first. `None` if there are more than the budget.
+fn connected_pairs(graph: &Graph, parts: &[Set], budget: usize) -> Option<Vec<(Set, Set)>> {
     let touched = |reach: Set| parts.iter().positions(|part| part & reach != 0).fold(0, |all, index| all | 1 << index);
     let walk = Walk { neighbours: parts.iter().map(|part| touched(graph.neighbours(*part))).collect() };
     let mut pairs = Vec::new();
     let mut found = |a: Set, b: Set| {
         pairs.push((a, b));
-        if pairs.len() > PAIR_BUDGET { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if pairs.len() > budget { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     };
     for first in (0..parts.len()).rev() {
         let before = up_to(first);

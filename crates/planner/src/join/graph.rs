@@ -47,6 +47,8 @@ pub struct Attachment {
     pub kind: JoinKind,
     /// What the left side must hold.
     pub requires: Set,
+    /// The fraction of the left rows that find a match, judging by the keys seen so far.
+    matched: f64,
 }
 
 pub struct Condition {
@@ -196,7 +198,7 @@ impl Graph {
             None if named == 0 => left & left.wrapping_neg(),
             None => named,
         };
-        Attachment { kind, requires }
+        Attachment { kind, requires, matched: 1.0 }
     }
 
     fn add_conditions(&mut self, planner: &mut Planner, conditions: Vec<(Expr, Option<usize>)>) {
@@ -247,12 +249,19 @@ impl Graph {
         relations |= self.attachment(relations).map_or(0, |attachment| attachment.requires);
         let equality = match &expr {
             Expr::Compare(op @ (CompareOp::Eq | CompareOp::NotDistinct), a, b) if !expr.is_volatile() => {
-                let operands = [a, b].map(|operand| self.operand(planner, operand));
+                let operands = [a, b].map(|operand| self.operand(planner, operand, owner));
                 let is_joining = operands.iter().all(|operand| operand.relations != 0);
                 is_joining.then_some(Equality { operands, nulls_equal: *op == CompareOp::NotDistinct, class })
             }
             _ => None,
         };
+        if let (Some(owner), Some(Equality { operands, .. })) = (owner, &equality)
+            && let Some(attachment) = &mut self.relations[owner].attachment
+            && let Some(own) = operands.iter().find(|operand| operand.relations == 1 << owner)
+        {
+            let covered = own.profile.distinct / operands[0].profile.joint_domain(&operands[1].profile);
+            attachment.matched = attachment.matched.min(covered);
+        }
         let selectivity = self.profile.selectivity(&expr);
         self.conditions.push(Condition { expr, relations, owner, equality, selectivity });
     }
@@ -261,8 +270,12 @@ impl Graph {
         members(set).for_each(|member| self.relations[member].neighbours |= set & !(1 << member));
     }
 
-    fn operand(&self, planner: &mut Planner, expr: &Expr) -> Operand {
-        let (relations, profile) = (self.relations_of(expr), self.profile.of(expr));
+    fn operand(&self, planner: &mut Planner, expr: &Expr, owner: Option<usize>) -> Operand {
+        let (relations, mut profile) = (self.relations_of(expr), self.profile.of(expr));
+        // To the joins after its own, an outer join's right side is NULL wherever it found no match.
+        if let Some(attachment) = self.attachment(relations).filter(|_| owner.is_none_or(|it| relations != 1 << it)) {
+            profile.null_fraction = 1.0 - attachment.matched * (1.0 - profile.null_fraction);
+        }
         let hot = profile.values_above(planner.cluster.hot_fraction());
         Operand {
             expr: expr.clone(),

@@ -224,8 +224,8 @@ impl Rules {
         let copied = Flow { rows: if passes_through { 0.0 } else { work.rows * share }, width: local[probe].width };
         total
             + cost::hash_join(local[build], local[probe])
-            + cost::matches(pairs, local[build])
-            + cost::evaluate(pairs, 4 * split.residual.len())
+            + cost::matches(work.rows * share, local[build])
+            + cost::evaluate(pairs, 2 + 4 * split.residual.len())
             + cost::copy(copied)
     }
 

@@ -97,13 +97,17 @@ fn nulls_that_an_outer_join_made_are_a_hot_key_for_the_next_join() {
             Hash Cond: n.shipment_id = k.contract_id
             ->  Redistribute Motion 8:8  (stage 2 on all segments)
                   Hash Key: n.shipment_id
+                  Hot Keys: 1 left in place
                   ->  Hash Left Join
                         Hash Cond: s.shipment_id = n.shipment_id
                         ->  Scan on shipment s
                         ->  Redistribute Motion 8:8  (stage 3 on all segments)
                               Hash Key: n.shipment_id
                               ->  Scan on note n
-            ->  Scan on contract k
+            ->  Redistribute Motion 8:8  (stage 4 on all segments)
+                  Hash Key: k.contract_id
+                  Hot Keys: 1 broadcast
+                  ->  Scan on contract k
     ");
 }
 
@@ -205,5 +209,35 @@ fn a_recursion_gets_its_other_inputs_once() {
                               Hash Cond: l.origin_id = r.id
                               ->  CTE Scan on cte2
                               ->  CTE Scan on cte0
+    ");
+}
+
+#[test]
+fn each_segment_ranks_its_own_rows_before_the_first_few_are_sent() {
+    let sql = "SELECT * FROM (SELECT shipment_id, rank() OVER (PARTITION BY service_id ORDER BY weight_kg) AS place
+                              FROM shipment) ranked WHERE place <= 3";
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 1:1  (stage 1 on segment 2)
+      ->  Filter
+            Condition: rank <= 3
+            ->  Window
+                  Partition By: shipment.service_id
+                  Order By: shipment.weight_kg
+                  ->  Gather Motion 8:1  (stage 2 on all segments)
+                        ->  Filter
+                              Condition: rank <= 3
+                              ->  Window
+                                    Partition By: shipment.service_id
+                                    Order By: shipment.weight_kg
+                                    ->  Scan on shipment
+    ");
+}
+
+#[test]
+fn naming_a_segment_sends_the_query_there() {
+    insta::assert_snapshot!(freight().explain("SELECT body FROM note WHERE gp_segment_id = 5"), @"
+    Gather Motion 1:1  (stage 1 on segment 5)
+      ->  Scan on note
+            Filter: note.gp_segment_id = 5
     ");
 }

@@ -99,18 +99,26 @@ fn grouping_after_a_full_join_moves_rows() {
 
 #[test]
 fn grouping_after_a_hot_key_join_moves_rows() {
-    let sql = "SELECT p.shipper_id, string_agg(e.scanner, p.name) FROM shipment_event e JOIN shipper p USING
-               (shipper_id) GROUP BY 1";
-    insta::assert_snapshot!(freight().with(|it| (it.options.broadcast, it.options.early_aggregation) = (false, false)).explain(sql), @"
-    Gather Motion 8:1  (stage 1 on all segments)
+    let sql = "SELECT p.shipper_id, sum(e.weight_kg * p.region_id)
+               FROM shipment_event e JOIN shipper p USING (shipper_id) GROUP BY 1";
+    insta::assert_snapshot!(freight().with(|it| (it.segments, it.options.broadcast) = (32, false)).explain(sql), @"
+    Gather Motion 32:1  (stage 1 on all segments)
       ->  Aggregate
             Group Key: p.shipper_id
-            ->  Hash Join
-                  Hash Cond: e.shipper_id = p.shipper_id
-                  ->  Redistribute Motion 8:8  (stage 2 on all segments)
-                        Hash Key: e.shipper_id
-                        ->  Scan on shipment_event e
-                  ->  Scan on shipper p
+            ->  Redistribute Motion 32:32  (stage 2 on all segments)
+                  Hash Key: p.shipper_id
+                  ->  Partial Aggregate
+                        Group Key: p.shipper_id
+                        ->  Hash Join
+                              Hash Cond: e.shipper_id = p.shipper_id
+                              ->  Redistribute Motion 32:32  (stage 3 on all segments)
+                                    Hash Key: e.shipper_id
+                                    Hot Keys: 2 left in place
+                                    ->  Scan on shipment_event e
+                              ->  Redistribute Motion 32:32  (stage 4 on all segments)
+                                    Hash Key: p.shipper_id
+                                    Hot Keys: 2 broadcast
+                                    ->  Scan on shipper p
     ");
 }
 
@@ -135,7 +143,7 @@ fn a_replicated_preserved_side_is_not_joined_in_place() {
     Gather Motion 1:1  (stage 1 on segment 2)
       ->  Hash Right Join
             Hash Cond: l.origin_id = f.facility_id
-            ->  Broadcast Motion 8:1  (stage 2 on all segments)
+            ->  Gather Motion 8:1  (stage 2 on all segments)
                   ->  Scan on lane l
             ->  Scan on facility f
     ");

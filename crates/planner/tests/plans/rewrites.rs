@@ -172,3 +172,21 @@ fn facts_from_forty_dimensions_reach_a_union_once_each() {
     let plan = freight().explain(&format!("SELECT 1 FROM {union} {joins}"));
     assert_eq!(plan.matches("shipper.shipper_id <> ").count(), 40);
 }
+
+#[test]
+fn a_derived_predicate_leaves_out_what_can_fail() {
+    let sql = "SELECT 1 FROM facility f JOIN region r USING (region_id)
+               WHERE (r.name = 'a' AND 100 / f.facility_id > 1) OR (r.name = 'b' AND f.kind = 'hub')";
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Gather Motion 1:1  (stage 1 on segment 2)
+      ->  Project
+            ->  Hash Join
+                  Hash Cond: f.region_id = r.region_id
+                  Join Filter: (r.name = 'a' AND 100 / f.facility_id > 1) OR (r.name = 'b' AND f.kind = 'hub')
+                  Builds: rf0 from r.region_id
+                  ->  Scan on facility f
+                        Runtime Filter: f.region_id in rf0
+                  ->  Scan on region r
+                        Filter: r.name = 'a' OR r.name = 'b'
+    ");
+}
