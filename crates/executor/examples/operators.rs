@@ -91,8 +91,10 @@ fn cases(input: &mut Input) -> Vec<(&'static str, (Operator, Vec<Column>))> {
         (input.dictionary(100_000, 8, random(2, 100_000)), input.dictionary(100_000, 3, random(2, 100_000)));
     let sparse = input.bigints(|row| random(3, 1000)(row) << 30);
     let (medium, unique) = (input.bigints(random(4, 200_000)), input.bigints(random(5, u64::MAX)));
-    let (clustered, owner) = (input.bigints(|row| row / 6), input.integers(|row| random(6, 100_000)(row / 6)));
-    let currency = input.dictionary(5, 5, |row| row / 6);
+    // Three batches in a row have the same keys.
+    let near = |row: u64| row / (3 * 4096) * 4096 + row % 4096;
+    let (clustered, owner) = (input.bigints(|row| 24 * near(row)), input.integers(|row| random(6, 100_000)(near(row))));
+    let currency = input.dictionary(5, 5, near);
     let (tens, serial) = (input.bigints(|row| (row + random(7, 20_000)(row)) / 10), input.bigints(|row| row));
     let only = input.integers(|_| 1);
     let names = StringArray::from_iter_values((0..ROWS).map(|row| format!("Customer#{:09}", random(8, 1 << 20)(row))));
@@ -117,7 +119,7 @@ fn cases(input: &mut Input) -> Vec<(&'static str, (Operator, Vec<Column>))> {
         ("group: 48 by two texts and a year", grouping(&[industry, tier, year], &totals)),
         ("group: 1,000 sparse", grouping(&[sparse], &totals)),
         ("group: 200,000 random", grouping(&[medium], &totals)),
-        ("group: 700,000 clustered, 3 keys", grouping(&[clustered, owner, currency], &totals)),
+        ("group: 1.4M clustered, 3 keys", grouping(&[clustered, owner, currency], &totals)),
         ("group: 1M names", grouping(&[name], &totals)),
         ("group: all unique", grouping(&[unique], &totals)),
         ("group: medians of 3", grouping(&[tier], &[median])),

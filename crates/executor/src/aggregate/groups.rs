@@ -77,6 +77,8 @@ pub struct Groups {
     is_direct: bool,
     /// For each word, its value in each row of the current batch.
     packed: Vec<Vec<u64>>,
+    /// How many groups to make slots for at once, so as not to make them again and again.
+    pub expected: usize,
 }
 
 impl Groups {
@@ -84,7 +86,15 @@ impl Groups {
         let coders: Vec<_> = keys.iter().map(|&layout| Coder::new(layout, memory)).collect();
         let field = |counts_from_zero| Field { counts_from_zero, ..Field::default() };
         let fields = coders.iter().flat_map(Coder::counts_from_zero).map(field).collect();
-        Self { coders, fields, words: vec![Vec::new()], slots: Vec::new(), is_direct: true, packed: Vec::new() }
+        Self {
+            coders,
+            fields,
+            words: vec![Vec::new()],
+            slots: Vec::new(),
+            is_direct: true,
+            packed: Vec::new(),
+            expected: 0,
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -93,7 +103,7 @@ impl Groups {
 
     /// What it holds, with room for its vectors to double.
     pub fn held_bytes(&self) -> usize {
-        let slots = 4 * self.slots.len().max(4 * self.count());
+        let slots = 4 * self.slots.len();
         slots + 16 * self.words.len() * self.count() + self.coders.iter().map(Coder::heap_bytes).sum::<usize>() * 3 / 2
     }
 
@@ -108,7 +118,9 @@ impl Groups {
             let misfits = self.pack(&codes, rows);
             assert!(misfits.is_empty(), "a widened field holds the codes that it was widened for");
         }
-        if self.slots.is_empty() || !self.is_direct && 2 * (self.count() + rows) > self.slots.len() {
+        if self.slots.is_empty()
+            || !self.is_direct && self.slots.len() < (3 * self.count()).max(self.count() + rows + rows / 2)
+        {
             self.index(rows);
         }
         ids.clear();
@@ -183,9 +195,9 @@ impl Groups {
 
     /// Makes slots for the groups that there are, and for so many more.
     fn index(&mut self, more: usize) {
-        let hashed_slots = (2 * (self.count() + more)).next_power_of_two();
+        let hashed_slots = (3 * self.count().max(self.expected) + 2 * more).next_power_of_two();
         let bits: u32 = self.fields.iter().map(|field| field.bits).sum();
-        self.is_direct = bits <= DIRECT_SLOTS.max(hashed_slots).ilog2();
+        self.is_direct = bits <= DIRECT_SLOTS.max(2 * hashed_slots).ilog2();
         self.slots = Vec::new();
         self.slots = vec![VACANT; if self.is_direct { 1 << bits } else { hashed_slots }];
         let mask = self.slots.len() - 1;
@@ -200,18 +212,15 @@ impl Groups {
 
     fn find_directly(&mut self, ids: &mut Vec<u32>) {
         let (packed, slots, words) = (&self.packed[0], &mut self.slots[..], &mut self.words[0]);
-        ids.extend(packed.iter().map(|&word| slots[word as usize]));
-        if !ids.contains(&VACANT) {
-            return;
-        }
-        for (id, &word) in ids.iter_mut().zip(packed).filter(|(id, _)| **id == VACANT) {
+        ids.extend(packed.iter().map(|&word| {
             let slot = &mut slots[word as usize];
             if *slot == VACANT {
+                std::hint::cold_path();
                 *slot = words.len() as u32;
                 words.push(word);
             }
-            *id = *slot;
-        }
+            *slot
+        }));
     }
 
     /// The first pass only loads each row's first slot. It has no branch, so its cache misses overlap.

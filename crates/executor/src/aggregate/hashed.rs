@@ -89,7 +89,7 @@ struct HashedReader {
     levels: Vec<Arc<Buckets>>,
     combining: Option<Combining>,
     output: VecDeque<Batch>,
-    /// The table that `output` came from, whose reservation pays for it.
+    /// The table that `output` came from. Its reservation pays for that, and its sizes will suit the next bucket.
     drained: Option<Table>,
 }
 
@@ -125,11 +125,13 @@ impl HashedReader {
     fn claim(&mut self) -> Result<Option<Combining>> {
         while let Some(buckets) = self.levels.last() {
             if let Some(rows) = buckets.claim()? {
-                let table = Table::new(&self.hashed.aggregation.shape.combining(), &self.hashed.setup.memory)?;
+                let new = || Table::new(&self.hashed.aggregation.shape.combining(), &self.hashed.setup.memory);
+                let table = self.drained.take().map_or_else(new, Ok)?;
                 return Ok(Some(Combining { rows, level: buckets.level(), table, overflow: None }));
             }
             self.levels.pop();
         }
+        self.drained = None;
         Ok(None)
     }
 
@@ -150,7 +152,7 @@ impl Reader for HashedReader {
         if let Some(groups) = self.output.pop_front() {
             return Ok(Some(groups.project(&self.hashed.aggregation.outputs)));
         }
-        self.drained = None;
+
         let Some(mut combining) = self.combining.take().map_or_else(|| self.claim(), |taken| Ok(Some(taken)))? else {
             return Ok(None);
         };

@@ -34,7 +34,7 @@ pub struct Partial {
 impl Partial {
     pub fn new(aggregation: Arc<Aggregation>, setup: &Setup) -> Result<Self> {
         let table = Table::new(&aggregation.shape, &setup.memory)?;
-        let (input, output, sharers) = (VecDeque::new(), VecDeque::new(), 2 * setup.workers.max(1));
+        let (input, output, sharers) = (VecDeque::new(), VecDeque::new(), setup.workers + 1);
         Ok(Self { aggregation, table, sharers, input, output, rows_in_table: 0, rows_to_bypass: 0 })
     }
 

@@ -59,6 +59,7 @@ pub struct Table {
     ids: Vec<u32>,
     memory: Account,
     reservation: Reservation,
+    is_short_of_memory: bool,
 }
 
 impl Table {
@@ -74,6 +75,7 @@ impl Table {
             ids: Vec::new(),
             memory: memory.clone(),
             reservation: memory.reservation(),
+            is_short_of_memory: false,
         })
     }
 
@@ -118,7 +120,8 @@ impl Table {
         // Draining a single group frees nothing for long.
         let floor = if self.groups() <= 1 { bytes } else { LEAST_TABLE_BYTES };
         let fits = bytes <= floor || bytes <= MOST_TABLE_BYTES.min(self.memory.share() / sharers);
-        Ok(fits && may_hold(&mut self.reservation, bytes, floor)?)
+        self.is_short_of_memory = !(fits && may_hold(&mut self.reservation, bytes, floor)?);
+        Ok(!self.is_short_of_memory)
     }
 
     /// Accounts for a table that cannot be drained.
@@ -130,6 +133,7 @@ impl Table {
     pub fn drain(&mut self) -> Result<VecDeque<Batch>> {
         let groups = self.groups();
         let mut columns = self.groups.finish()?;
+        self.groups.expected = if self.is_short_of_memory { groups / 2 } else { groups };
         for (key, original) in &mut self.originals {
             columns[*key] = Some(original.finish(groups)?);
         }

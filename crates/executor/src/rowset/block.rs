@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
+use arrow::buffer::OffsetBuffer;
 use arrow::compute;
 use arrow::datatypes::UInt32Type;
 use model::batch::{BATCH_ROWS, flat_bytes};
@@ -11,28 +12,37 @@ use model::{Batch, Result};
 /// The size of what is written to be read back beside many others, as a merge reads its runs.
 pub const BLOCK_BYTES: usize = 64 << 10;
 
-/// Tells what each row of some columns takes when it is flat.
-pub struct Widths<'a> {
+/// A column with no string longer than this is counted as if all were as long as its longest.
+const SHORT_STRING: usize = 32;
+
+/// Tells the most that each row of some columns takes when it is flat.
+pub struct Widths {
     fixed: usize,
-    /// For each column of strings, its offsets; and, for a dictionary, its keys.
-    variable: Vec<(&'a [i32], Option<&'a UInt32Array>)>,
+    /// For each column with long strings, its offsets; and, for a dictionary, its keys.
+    variable: Vec<(OffsetBuffer<i32>, Option<UInt32Array>)>,
 }
 
-impl<'a> Widths<'a> {
-    pub fn of(columns: &'a [ArrayRef]) -> Self {
-        let fixed = columns.iter().map(|column| column.data_type().primitive_width().unwrap_or(4)).sum();
-        let variable = columns.iter().filter_map(|column| match column.as_dictionary_opt::<UInt32Type>() {
-            Some(dictionary) => Some((offsets(dictionary.values())?, Some(dictionary.keys()))),
-            None => Some((offsets(column)?, None)),
-        });
-        Self { fixed, variable: variable.collect() }
+impl Widths {
+    pub fn of(columns: &[ArrayRef]) -> Self {
+        let mut widths = Self { fixed: 0, variable: Vec::new() };
+        for column in columns {
+            widths.fixed += column.data_type().primitive_width().unwrap_or(4);
+            let dictionary = column.as_dictionary_opt::<UInt32Type>();
+            let Some(offsets) = offsets(dictionary.map_or(column, |dictionary| dictionary.values())) else { continue };
+            match (offsets.len() / 8 <= column.len()).then(|| longest_string(offsets)) {
+                Some(longest @ ..=SHORT_STRING) => widths.fixed += longest,
+                _ => widths.variable.push((offsets.clone(), dictionary.map(|dictionary| dictionary.keys().clone()))),
+            }
+        }
+        widths
     }
 
-    pub fn row(&self, row: usize) -> usize {
-        let length = |&(offsets, keys): &(&[i32], Option<&UInt32Array>)| match keys {
+    #[inline]
+    fn row(&self, row: usize) -> usize {
+        let length = |(offsets, keys): &(OffsetBuffer<i32>, Option<UInt32Array>)| match keys {
             Some(keys) if keys.is_null(row) => 0,
             _ => {
-                let at = keys.map_or(row, |keys| keys.value(row) as usize);
+                let at = keys.as_ref().map_or(row, |keys| keys.value(row) as usize);
                 (offsets[at + 1] - offsets[at]) as usize
             }
         };
@@ -54,16 +64,17 @@ impl<'a> Widths<'a> {
     }
 }
 
-pub fn offsets(array: &dyn Array) -> Option<&[i32]> {
-    let text = array.as_string_opt::<i32>().map(|text| text.value_offsets());
-    text.or_else(|| array.as_binary_opt::<i32>().map(|bytes| bytes.value_offsets()))
+pub fn offsets(array: &dyn Array) -> Option<&OffsetBuffer<i32>> {
+    let text = array.as_string_opt::<i32>().map(|text| text.offsets());
+    text.or_else(|| array.as_binary_opt::<i32>().map(|bytes| bytes.offsets()))
+}
+
+pub fn longest_string(offsets: &[i32]) -> usize {
+    offsets.iter().zip(&offsets[1..]).fold(0, |longest, (start, end)| longest.max(end - start)) as usize
 }
 
 /// Slices of a batch, none empty, and none over `bytes` unless it is a single row.
 pub fn pieces(batch: &Batch, bytes: usize) -> Vec<Batch> {
-    if (1..=BATCH_ROWS).contains(&batch.rows()) && batch.flat_bytes() <= bytes {
-        return vec![batch.clone()];
-    }
     let widths = Widths::of(batch.columns());
     let mut rest: Range<usize> = 0..batch.rows();
     let mut pieces = Vec::new();

@@ -51,18 +51,26 @@ impl Buckets {
     }
 
     pub fn scatter(self: &Arc<Self>) -> Scatter {
-        Scatter { buckets: self.clone(), gathered: Vec::new(), bytes: 0, reservation: self.memory.reservation() }
+        Scatter {
+            buckets: self.clone(),
+            gathered: Vec::new(),
+            destinations: Vec::new(),
+            bytes: 0,
+            reservation: self.memory.reservation(),
+        }
     }
 
     /// Takes a bucket that nobody has taken. Every [`Scatter`] must have finished.
-    pub fn claim(&self) -> Result<Option<BucketRows>> {
+    pub fn claim(self: &Arc<Self>) -> Result<Option<BucketRows>> {
         let mut undivided = self.undivided.lock();
         if !undivided.is_empty() {
             let rows = undivided.take(&self.memory);
             if !self.is_divided() {
                 return Ok(Some(rows));
             }
-            rows.into_iter().try_for_each(|batch| self.deal(&batch?))?;
+            let mut scatter = self.scatter();
+            rows.into_iter().try_for_each(|batch| scatter.push(&batch?))?;
+            scatter.deal()?;
         }
         let mut claimed = None;
         for bucket in &self.buckets {
@@ -82,21 +90,36 @@ impl Buckets {
         self.buckets.iter().any(|bucket| !bucket.lock().is_empty())
     }
 
-    fn deal(&self, batch: &Batch) -> Result<()> {
+    fn destinations(&self, batch: &Batch) -> Result<impl Iterator<Item = u8> + use<>> {
         let mut hashes = vec![mix(self.level.into()); batch.rows()];
         for &key in &self.keys {
             Key::new(batch.column(key))?.hash_into(&mut hashes);
         }
-        let share = batch.rows() / FAN_OUT;
-        let mut hands: [Vec<u32>; FAN_OUT] = std::array::from_fn(|_| Vec::with_capacity(share + share / 2));
-        for (row, hash) in hashes.into_iter().enumerate() {
-            // The high bits of a product: consecutive integers differ too regularly in `mix` alone.
-            hands[(hash.wrapping_mul(0xd6e8_feb8_6659_fd93) >> (64 - FAN_OUT_BITS)) as usize].push(row as u32);
+        // The high bits of a product: consecutive integers differ too regularly in `mix` alone.
+        Ok(hashes.into_iter().map(|hash| (hash.wrapping_mul(0xd6e8_feb8_6659_fd93) >> (64 - FAN_OUT_BITS)) as u8))
+    }
+
+    fn deal(&self, batch: &Batch, destinations: &[u8]) -> Result<()> {
+        let mut counts = [0u32; FAN_OUT];
+        destinations.iter().for_each(|&bucket| counts[usize::from(bucket) % FAN_OUT] += 1);
+        let (mut ends, mut total) = (counts, 0);
+        ends.iter_mut().for_each(|end| total += std::mem::replace(end, total));
+        let mut positions = vec![0; destinations.len()];
+        for (&bucket, row) in destinations.iter().zip(0..) {
+            let end = &mut ends[usize::from(bucket) % FAN_OUT];
+            positions[*end as usize] = row;
+            *end += 1;
         }
+        let positions = UInt32Array::from(positions);
         // Buckets leave most of the query's memory to whatever reads them, and to the operators around it.
         let room = self.memory.share() / 4 / FAN_OUT;
-        for (bucket, hand) in self.buckets.iter().zip(hands).filter(|(_, hand)| !hand.is_empty()) {
-            let rows = batch.take(&UInt32Array::from(hand))?;
+        for ((bucket, count), end) in self.buckets.iter().zip(counts).zip(ends).filter(|((_, count), _)| *count > 0) {
+            let is_all = count == total;
+            let rows = if is_all {
+                batch.clone()
+            } else {
+                batch.take(&positions.slice((end - count) as usize, count as usize))?
+            };
             bucket.lock().add(rows, room, &self.memory)?;
         }
         Ok(())
@@ -169,6 +192,8 @@ impl Iterator for BucketRows {
 pub struct Scatter {
     buckets: Arc<Buckets>,
     gathered: Vec<Batch>,
+    /// The bucket of each gathered row.
+    destinations: Vec<u8>,
     bytes: usize,
     reservation: Reservation,
 }
@@ -178,8 +203,9 @@ impl Scatter {
         for piece in block::pieces(batch, MOST_GATHERED / 4) {
             let piece = block::owned(&piece)?;
             self.bytes += piece.held_bytes().max(4 * piece.rows());
+            self.destinations.extend(self.buckets.destinations(&piece)?);
             self.gathered.push(piece);
-            // Dealing takes as much again, for hashes and positions.
+            // Dealing takes as much again, to join the batches.
             if self.bytes >= MOST_GATHERED || !may_hold(&mut self.reservation, 2 * self.bytes, 2 * LEAST_GATHERED)? {
                 self.deal()?;
             }
@@ -199,7 +225,8 @@ impl Scatter {
 
     fn deal(&mut self) -> Result<()> {
         if !self.gathered.is_empty() {
-            self.buckets.deal(&block::concat(std::mem::take(&mut self.gathered))?)?;
+            self.buckets.deal(&block::concat(std::mem::take(&mut self.gathered))?, &self.destinations)?;
+            self.destinations.clear();
         }
         self.bytes = 0;
         self.reservation.require(0)

@@ -1,6 +1,6 @@
 //! Numbers distinct strings 1, 2, 3 ... in the order in which they appear. The number 0 stands for NULL.
 //!
-//! Each string has a 64-bit *tag*. Up to seven bytes, the tag is the string itself with its length, so the codes
+//! Each string has a 128-bit *tag*. Up to fifteen bytes, the tag is the string itself with its length, so the codes
 //! and flags that most text keys are cost one load and one comparison. A longer string's tag is its hash.
 
 use arrow::array::{Array, BinaryArray};
@@ -9,13 +9,27 @@ use arrow::buffer::{Buffer, OffsetBuffer};
 use super::key::hash_bytes;
 use super::mix;
 
-const LONG: u64 = 0xff << 56;
+const LONG: u128 = 0xff << 120;
+/// For each length, the bits of a tag that hold the string.
+const MASKS: [u128; 16] = {
+    let (mut masks, mut length) = ([0; 16], 0);
+    while length < 16 {
+        masks[length] = (1 << (8 * length)) - 1;
+        length += 1;
+    }
+    masks
+};
+
+#[inline(always)]
+fn spread(tag: u128) -> usize {
+    mix(tag as u64 ^ mix((tag >> 64) as u64)) as usize
+}
 
 #[derive(Clone)]
 pub struct Interner {
     /// Open addressing, at most half full; 0 is an empty slot.
     slots: Vec<u32>,
-    tags: Vec<u64>,
+    tags: Vec<u128>,
     offsets: Vec<i32>,
     bytes: Vec<u8>,
 }
@@ -33,7 +47,7 @@ impl Interner {
     }
 
     pub fn held_bytes(&self) -> usize {
-        4 * self.slots.len() + 8 * self.tags.capacity() + 4 * self.offsets.capacity() + self.bytes.capacity()
+        4 * self.slots.len() + 16 * self.tags.capacity() + 4 * self.offsets.capacity() + self.bytes.capacity()
     }
 
     #[inline]
@@ -57,13 +71,15 @@ impl Interner {
         let (start, end) = (offsets[row] as usize, offsets[row + 1] as usize);
         let onward = &strings.value_data()[start..];
         let value = &onward[..end - start];
-        let tag = match (value.len(), onward.first_chunk::<8>()) {
-            (8.., _) => hash_bytes(value) | LONG,
-            (length, Some(&word)) => u64::from_le_bytes(word) & ((1 << (8 * length)) - 1) | (length as u64) << 56,
-            (length, None) => value.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)) | (length as u64) << 56,
+        let tag = match (value.len(), onward.first_chunk()) {
+            (16.., _) => u128::from(hash_bytes(value)) | LONG,
+            (length, Some(&word)) => u128::from_le_bytes(word) & MASKS[length] | (length as u128) << 120,
+            (length, None) => {
+                value.iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)) | (length as u128) << 120
+            }
         };
         let mask = self.slots.len() - 1;
-        let mut slot = mix(tag) as usize & mask;
+        let mut slot = spread(tag) & mask;
         loop {
             match self.slots[slot] {
                 0 => return self.insert(slot, tag, value),
@@ -74,7 +90,7 @@ impl Interner {
     }
 
     #[inline(never)]
-    fn insert(&mut self, slot: usize, tag: u64, value: &[u8]) -> u32 {
+    fn insert(&mut self, slot: usize, tag: u128, value: &[u8]) -> u32 {
         let code = self.tags.len() as u32;
         self.slots[slot] = code;
         self.tags.push(tag);
@@ -84,7 +100,7 @@ impl Interner {
             self.slots = vec![0; self.slots.len() * 2];
             let mask = self.slots.len() - 1;
             for (code, &tag) in self.tags.iter().enumerate().skip(1) {
-                let mut slot = mix(tag) as usize & mask;
+                let mut slot = spread(tag) & mask;
                 while self.slots[slot] != 0 {
                     slot = (slot + 1) & mask;
                 }

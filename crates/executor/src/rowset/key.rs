@@ -98,6 +98,7 @@ impl Key {
                 };
                 lanes[1..].iter().fold(changes(&lanes[0]), |differs, lane| &differs | &changes(lane))
             }
+            KeyValues::Bytes(bytes) if are_all_equal(bytes) => BooleanBuffer::new_unset(pairs),
             KeyValues::Bytes(bytes) => {
                 BooleanBuffer::collect_bool(pairs, |row| bytes.value(row) != bytes.value(row + 1))
             }
@@ -137,6 +138,16 @@ pub fn compare_rows(left: &[Key], left_row: usize, right: &[Key], right_row: usi
 #[inline]
 pub fn hash_bytes(bytes: &[u8]) -> u64 {
     foldhash::fast::FixedState::default().hash_one(bytes)
+}
+
+/// Whether one or more strings are all the same, as they are within a large partition. It takes one comparison:
+/// of their bytes with the same bytes one string further on.
+pub fn are_all_equal(strings: &BinaryArray) -> bool {
+    let offsets = strings.value_offsets();
+    let (bytes, length) =
+        (&strings.value_data()[offsets[0] as usize..offsets[strings.len()] as usize], offsets[1] - offsets[0]);
+    bytes[length as usize..] == bytes[..bytes.len() - length as usize]
+        && offsets.iter().zip(&offsets[1..]).fold(true, |same, (start, end)| same & (end - start == length))
 }
 
 pub fn nulls_of(array: &ArrayRef) -> Option<&NullBuffer> {

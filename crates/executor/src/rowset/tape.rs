@@ -97,11 +97,15 @@ impl Tape {
         while let Some(&first) = positions.iter().find(|&&position| position != NOWHERE) {
             let block = self.block_of(first);
             let rows = self.block_rows(block);
-            let count = positions.iter().take_while(|&at| rows.contains(at) || *at == NOWHERE).count();
+            let count = if rows.len() == self.rows() {
+                positions.len()
+            } else {
+                positions.iter().take_while(|&at| rows.contains(at) || *at == NOWHERE).count()
+            };
             let (here, later) = positions.split_at(count);
+            let valid = BooleanBuffer::collect_bool(count, |row| here[row] != NOWHERE);
             let offsets: Vec<u32> =
                 here.iter().map(|&at| if at == NOWHERE { 0 } else { (at - rows.start) as u32 }).collect();
-            let valid = BooleanBuffer::collect_bool(count, |row| here[row] != NOWHERE);
             let offsets = UInt32Array::new(offsets.into(), (valid.count_set_bits() < count).then(|| valid.into()));
             parts.push(compute::take(self.block(block)?.column(column), &offsets, None)?);
             positions = later;
@@ -131,8 +135,13 @@ impl<T> Default for Cursor<T> {
 }
 
 impl<T> Cursor<T> {
-    /// The view of the block that has `position`, and that block's rows.
     #[inline]
+    pub fn current(&self) -> Option<(&T, Range<usize>)> {
+        Some((self.view.as_ref()?, self.rows.clone()))
+    }
+
+    /// The view of the block that has `position`, and that block's rows.
+    #[inline(always)]
     pub fn seek(
         &mut self,
         tape: &Tape,
@@ -140,11 +149,16 @@ impl<T> Cursor<T> {
         view: impl FnOnce(&Batch) -> Result<T>,
     ) -> Result<(&T, Range<usize>)> {
         if !self.rows.contains(&position) {
-            let block = tape.block_of(position);
-            self.view = Some(view(&tape.block(block)?)?);
-            self.rows = tape.block_rows(block);
+            self.load(tape, position, view)?;
         }
-        Ok((self.view.as_ref().expect("a cursor with rows has a view"), self.rows.clone()))
+        Ok(self.current().expect("a cursor with rows has a view"))
+    }
+
+    #[cold]
+    fn load(&mut self, tape: &Tape, position: usize, view: impl FnOnce(&Batch) -> Result<T>) -> Result<()> {
+        let block = tape.block_of(position);
+        (self.view, self.rows) = (Some(view(&tape.block(block)?)?), tape.block_rows(block));
+        Ok(())
     }
 }
 
@@ -255,8 +269,7 @@ impl Recording {
         }
         self.rows += batch.rows();
         for offsets in batch.columns().iter().filter_map(|column| block::offsets(column)) {
-            let longest = offsets.iter().zip(&offsets[1..]).map(|(start, end)| end - start).max().unwrap_or(0);
-            self.longest_string = self.longest_string.max(longest as usize);
+            self.longest_string = self.longest_string.max(block::longest_string(offsets));
         }
         let bytes = self.reservation.size() + batch.flat_bytes();
         self.batches.push(batch);

@@ -154,7 +154,7 @@ impl Sorter {
         let rows = block::concat(std::mem::take(&mut self.gathered))?;
         let positions = sorted_positions(&rows, &self.order)?;
         let end = rows.rows().min(self.limit.unwrap_or(usize::MAX));
-        let run = MemoryRun { rows, positions, next: 0, end };
+        let run = MemoryRun { widths: Widths::of(rows.columns()), rows, positions, next: 0, end };
         if self.limit == Some(end) {
             self.threshold = Some(Key::of_batch(&block::owned(&run.slice(end - 1, 1)?)?, &self.order)?);
         }
@@ -178,6 +178,7 @@ impl Sorter {
 
 struct MemoryRun {
     rows: Batch,
+    widths: Widths,
     positions: Option<UInt32Array>,
     next: usize,
     end: usize,
@@ -193,7 +194,7 @@ impl MemoryRun {
 
     fn next(&mut self, bytes: usize) -> Result<Option<Batch>> {
         let position = |at: usize| self.positions.as_ref().map_or(at, |positions| positions.value(at) as usize);
-        let rows = Widths::of(self.rows.columns()).fitting((self.next..self.end).map(position), bytes);
+        let rows = self.widths.fitting((self.next..self.end).map(position), bytes);
         self.next += rows;
         (rows > 0).then(|| self.slice(self.next - rows, rows)).transpose()
     }

@@ -14,7 +14,7 @@ use model::{Batch, Layout, Result};
 
 use super::radix;
 use crate::rowset::interner::Interner;
-use crate::rowset::key::{Key, KeyValues, Order, bits_for, fill_nulls, first_valid, range_of};
+use crate::rowset::key::{Key, KeyValues, Order, are_all_equal, bits_for, fill_nulls, first_valid, range_of};
 
 /// The memory that [`sorted_positions`] needs for a batch, besides the batch.
 pub fn scratch_bytes(batch: &Batch, order: &[Order]) -> usize {
@@ -22,7 +22,7 @@ pub fn scratch_bytes(batch: &Batch, order: &[Order]) -> usize {
         let column = batch.column(order.column);
         match Layout::of(column) {
             Layout::I64 if column.null_count() == 0 => 0,
-            Layout::Text | Layout::Bytes => model::batch::flat_bytes(column) + 40 * batch.rows(),
+            Layout::Text | Layout::Bytes => model::batch::flat_bytes(column) + 48 * batch.rows(),
             layout => (2 * layout.width().unwrap_or(0)).max(8) * batch.rows(),
         }
     };
@@ -47,6 +47,7 @@ pub fn sorted_positions(batch: &Batch, order: &[Order]) -> Result<Option<UInt32A
             KeyValues::Lanes(lanes) => lanes.iter().for_each(|lane| {
                 sort.append(&fill_nulls(lane, nulls.as_ref(), first_valid(lane, nulls.as_ref())), order.descending);
             }),
+            KeyValues::Bytes(strings) if nulls.is_none() && are_all_equal(&strings) => {}
             KeyValues::Bytes(strings) => sort.append(&ranks(&strings), order.descending),
         }
     }
@@ -54,12 +55,12 @@ pub fn sorted_positions(batch: &Batch, order: &[Order]) -> Result<Option<UInt32A
 }
 
 struct DigitSort {
-    /// In the order so far: a row's last digit, above its position.
-    words: Vec<u64>,
+    /// In the order so far: a row's last digit, above its position, with the sign flipped.
+    words: Vec<i64>,
     /// The stretches of `words` whose rows are equal in every digit so far.
     ties: Vec<Range<u32>>,
     /// Each row's next digit, by position.
-    digits: Vec<u64>,
+    digits: Vec<i64>,
     digit_bits: u32,
     position_bits: u32,
 }
@@ -78,9 +79,9 @@ impl DigitSort {
         while bits_left > 0 && !self.ties.is_empty() {
             let bits = bits_left.min(u64::BITS - self.position_bits - self.digit_bits);
             bits_left -= bits;
-            let mask = (1 << bits) - 1;
+            let mask = (u64::MAX >> (u64::BITS - bits)) as i64;
             for (digit, &value) in self.digits.iter_mut().zip(lane) {
-                *digit = *digit << bits | ((value ^ flip).wrapping_sub(origin) as u64 >> bits_left) & mask;
+                *digit = *digit << bits | ((value ^ flip).wrapping_sub(origin) as u64 >> bits_left) as i64 & mask;
             }
             self.digit_bits += bits;
             if self.digit_bits + self.position_bits == u64::BITS {
@@ -93,20 +94,21 @@ impl DigitSort {
     }
 
     fn sort_ties(&mut self) {
-        let (shift, mut scratch) = (self.position_bits, Vec::new());
+        let shift = self.position_bits;
+        let word_of = |digit: i64, position: i64| (digit << shift | position) ^ i64::MIN;
         self.digit_bits = 0;
         if self.words.is_empty() {
             self.words = std::mem::take(&mut self.digits);
-            self.words.iter_mut().zip(0..).for_each(|(word, position)| *word = *word << shift | position);
-            return radix::sort(&mut self.words, &mut scratch);
+            self.words.iter_mut().zip(0..).for_each(|(word, position)| *word = word_of(*word, position));
+            return radix::sort(&mut self.words);
         }
         for tie in &self.ties {
             let words = &mut self.words[tie.start as usize..tie.end as usize];
             for word in words.iter_mut() {
                 let position = *word & ((1 << shift) - 1);
-                *word = self.digits[position as usize] << shift | position;
+                *word = word_of(self.digits[position as usize], position);
             }
-            radix::sort(words, &mut scratch);
+            radix::sort(words);
         }
     }
 

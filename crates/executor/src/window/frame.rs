@@ -21,6 +21,11 @@ pub struct Spans {
 }
 
 impl Spans {
+    /// Each of these rows by itself.
+    fn single(rows: Range<usize>) -> Self {
+        Self { starts: rows.clone().collect(), ends: (rows.start + 1..rows.end + 1).collect() }
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Range<usize>> {
         self.starts.iter().zip(&self.ends).map(|(&start, &end)| start..end)
     }
@@ -29,9 +34,21 @@ impl Spans {
         self.starts[row]..self.ends[row]
     }
 
-    fn push(&mut self, span: Range<usize>, rows: usize) {
-        self.starts.resize(self.starts.len() + rows, span.start);
-        self.ends.resize(self.ends.len() + rows, span.end);
+    /// Each row's partition.
+    fn partitions(tape: &Tape, rows: Range<usize>) -> Self {
+        // Whole strides are written, and the excess overwritten, because a loop of varying length is mispredicted.
+        const STRIDE: usize = 16;
+        let (mut starts, mut ends, mut filled) = (vec![0; rows.len() + STRIDE], vec![0; rows.len() + STRIDE], 0);
+        for (_, partition, count) in tape.partitions_in(rows) {
+            for at in (filled..filled + count).step_by(STRIDE) {
+                starts[at..][..STRIDE].fill(partition.start);
+                ends[at..][..STRIDE].fill(partition.end);
+            }
+            filled += count;
+        }
+        starts.truncate(filled);
+        ends.truncate(filled);
+        Self { starts, ends }
     }
 }
 
@@ -53,8 +70,7 @@ impl<'a> Stretch<'a> {
         let block_rows = tape.block_rows(block);
         let positions = start..block_rows.end.min(start + most);
         let rows = tape.block(block)?.slice(start - block_rows.start, positions.len());
-        let mut partitions = Spans { starts: Vec::with_capacity(rows.rows()), ends: Vec::with_capacity(rows.rows()) };
-        tape.partitions_in(positions.clone()).for_each(|(_, partition, count)| partitions.push(partition, count));
+        let partitions = Spans::partitions(tape, positions.clone());
         Ok(Self { tape, positions, rows, partitions, peers: Spans::default(), dense_ranks: Vec::new() })
     }
 }
@@ -69,7 +85,24 @@ pub struct PeerTracker {
 
 impl PeerTracker {
     pub fn fill(&mut self, stretch: &mut Stretch) -> Result<()> {
-        let rows = stretch.positions.len();
+        let (rows, positions) = (stretch.positions.len(), stretch.positions.clone());
+        let last = positions.end - 1;
+        let mut end =
+            if last < self.peers.end { self.peers.end } else { next_peers(&mut self.cursor, stretch.tape, last)? };
+        if end == positions.end && starts_peers(&stretch.rows).count_set_bits() == rows {
+            // No row has a peer, as is usual.
+            let rank = |(position, &start): (usize, &usize)| {
+                if start < positions.start {
+                    self.dense_rank + (position + 1 - positions.start) as i64
+                } else {
+                    (position + 1 - start) as i64
+                }
+            };
+            stretch.dense_ranks = positions.clone().zip(&stretch.partitions.starts).map(rank).collect();
+            stretch.peers = Spans::single(positions);
+            (self.peers, self.dense_rank) = (last..end, stretch.dense_ranks[rows - 1]);
+            return Ok(());
+        }
         let (mut starts, mut ends, mut dense_ranks) = (vec![0; rows], vec![0; rows], vec![0; rows]);
         let (mut start, mut dense_rank) = (self.peers.start, self.dense_rank);
         for (row, (position, is_first)) in stretch.positions.clone().zip(starts_peers(&stretch.rows)).enumerate() {
@@ -77,9 +110,6 @@ impl PeerTracker {
             dense_rank = if position == stretch.partitions.starts[row] { 1 } else { dense_rank + i64::from(is_first) };
             (starts[row], dense_ranks[row]) = (start, dense_rank);
         }
-        let last = stretch.positions.end - 1;
-        let mut end =
-            if last < self.peers.end { self.peers.end } else { next_peers(&mut self.cursor, stretch.tape, last)? };
         (self.peers, self.dense_rank) = (start..end, dense_rank);
         for (row, position) in stretch.positions.clone().enumerate().rev() {
             ends[row] = end;
@@ -170,8 +200,7 @@ impl FrameFinder {
         if self.rule.exclusion == FrameExclusion::NoOthers {
             return Ok(vec![frames]);
         }
-        let positions = stretch.positions.clone();
-        let current = Spans { starts: positions.clone().collect(), ends: positions.map(|row| row + 1).collect() };
+        let current = Spans::single(stretch.positions.clone());
         let hole = if self.rule.exclusion == FrameExclusion::CurrentRow { &current } else { &stretch.peers };
         let within = |starts: &[usize], ends: &[usize]| Spans {
             starts: starts.iter().zip(&frames.starts).map(|(a, b)| *a.max(b)).collect(),

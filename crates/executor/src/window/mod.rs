@@ -158,7 +158,7 @@ impl Reader for WindowReader {
         if self.pass.is_none() {
             let Some(bucket) = self.bucket.take() else {
                 let sorter =
-                    Sorter::new(window.partitioning.order(), None, &window.setup.memory, window.setup.workers + 1);
+                    Sorter::new(window.partitioning.order(), None, &window.setup.memory, window.setup.workers.max(2));
                 self.bucket = window.buckets.claim()?.map(|rows| Bucket::Sorting(rows, sorter));
                 return Ok(self.bucket.is_some().then(no_rows));
             };

@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, BooleanBufferBuilder};
+use arrow::array::ArrayRef;
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use model::{Batch, Result};
 
@@ -100,18 +100,38 @@ impl<F: Fold> FrameAggregate for Sliders<F> {
     fn compute(&mut self, tape: &Tape, pieces: &[Spans]) -> Result<ArrayRef> {
         self.sliders.resize_with(pieces.len(), Slider::new);
         let rows = pieces[0].starts.len();
-        let (mut states, mut has_value) = (Vec::with_capacity(rows), BooleanBufferBuilder::new(rows));
-        for row in 0..rows {
-            let mut state = None;
+        let mut results = Results { states: Vec::with_capacity(rows), empty_rows: Vec::new() };
+        while results.states.len() < rows {
+            let (row, mut state) = (results.states.len(), None);
             for (slider, spans) in self.sliders.iter_mut().zip(pieces) {
                 slider.slide(spans.at(row), &self.source, tape, &mut state)?;
             }
-            has_value.append(state.is_some());
-            states.push(state.unwrap_or_else(|| self.source.fold.empty()));
+            results.push(state, &self.source.fold);
+            if let ([slider], [frames]) = (&mut self.sliders[..], pieces) {
+                slider.run(frames, &self.source.fold, &mut results);
+            }
         }
-        self.source
-            .fold
-            .finish(states, Some(NullBuffer::new(has_value.finish())).filter(|nulls| nulls.null_count() > 0))
+        let nulls = (!results.empty_rows.is_empty()).then(|| {
+            let mut has_value = vec![true; rows];
+            results.empty_rows.iter().for_each(|&row| has_value[row] = false);
+            NullBuffer::from(has_value)
+        });
+        self.source.fold.finish(results.states, nulls)
+    }
+}
+
+struct Results<F: Fold> {
+    states: Vec<F::State>,
+    empty_rows: Vec<usize>,
+}
+
+impl<F: Fold> Results<F> {
+    #[inline(always)]
+    fn push(&mut self, state: State<F>, fold: &F) {
+        if state.is_none() {
+            self.empty_rows.push(self.states.len());
+        }
+        self.states.push(state.unwrap_or_else(|| fold.empty()));
     }
 }
 
@@ -164,6 +184,32 @@ impl<F: Fold> Slider<F> {
         }
         source.merge(result, &self.back);
         Ok(())
+    }
+
+    /// Goes on for as long as frames only grow, or start afresh, within the block in hand: the loop of a running
+    /// total and of a partition's total, with its state in registers.
+    fn run(&mut self, frames: &Spans, fold: &F, results: &mut Results<F>) {
+        let Some(((values, counted), block)) = self.back_cursor.current() else { return };
+        let (mut rows, mut state) = (self.back_rows.clone(), self.back.take());
+        let next = results.states.len();
+        for (&start, &end) in frames.starts[next..].iter().zip(&frames.ends[next..]) {
+            let is_in_block = end == rows.end || block.start <= rows.end && end <= block.end;
+            if !is_in_block || start >= end || start != rows.start && start != rows.end {
+                break;
+            }
+            if start != rows.start {
+                (rows.start, state) = (start, None);
+            }
+            while rows.end < end {
+                let row = rows.end - block.start;
+                if counted.as_ref().is_none_or(|counted| counted.value(row)) {
+                    fold.add(state.get_or_insert_with(|| fold.empty()), values, row);
+                }
+                rows.end += 1;
+            }
+            results.push(state.clone(), fold);
+        }
+        (self.back_rows, self.back) = (rows, state);
     }
 
     fn turn_back_into_front(&mut self, start: usize, source: &Source<F>, tape: &Tape) -> Result<()> {
