@@ -55,12 +55,12 @@ pub fn sorted_positions(batch: &Batch, order: &[Order]) -> Result<Option<UInt32A
 }
 
 struct DigitSort {
-    /// In the order so far: a row's last digit, above its position, with the sign flipped.
-    words: Vec<i64>,
+    /// In the order so far: a row's last digit, above its position.
+    words: Vec<u64>,
     /// The stretches of `words` whose rows are equal in every digit so far.
     ties: Vec<Range<u32>>,
     /// Each row's next digit, by position.
-    digits: Vec<i64>,
+    digits: Vec<u64>,
     digit_bits: u32,
     position_bits: u32,
 }
@@ -79,9 +79,9 @@ impl DigitSort {
         while bits_left > 0 && !self.ties.is_empty() {
             let bits = bits_left.min(u64::BITS - self.position_bits - self.digit_bits);
             bits_left -= bits;
-            let mask = (u64::MAX >> (u64::BITS - bits)) as i64;
+            let mask = (1 << bits) - 1;
             for (digit, &value) in self.digits.iter_mut().zip(lane) {
-                *digit = *digit << bits | ((value ^ flip).wrapping_sub(origin) as u64 >> bits_left) as i64 & mask;
+                *digit = *digit << bits | ((value ^ flip).wrapping_sub(origin) as u64 >> bits_left) & mask;
             }
             self.digit_bits += bits;
             if self.digit_bits + self.position_bits == u64::BITS {
@@ -94,21 +94,20 @@ impl DigitSort {
     }
 
     fn sort_ties(&mut self) {
-        let shift = self.position_bits;
-        let word_of = |digit: i64, position: i64| (digit << shift | position) ^ i64::MIN;
+        let (shift, mut scratch) = (self.position_bits, Vec::new());
         self.digit_bits = 0;
         if self.words.is_empty() {
             self.words = std::mem::take(&mut self.digits);
-            self.words.iter_mut().zip(0..).for_each(|(word, position)| *word = word_of(*word, position));
-            return radix::sort(&mut self.words);
+            self.words.iter_mut().zip(0..).for_each(|(word, position)| *word = *word << shift | position);
+            return radix::sort(&mut self.words, &mut scratch);
         }
         for tie in &self.ties {
             let words = &mut self.words[tie.start as usize..tie.end as usize];
             for word in words.iter_mut() {
                 let position = *word & ((1 << shift) - 1);
-                *word = word_of(self.digits[position as usize], position);
+                *word = self.digits[position as usize] << shift | position;
             }
-            radix::sort(words);
+            radix::sort(words, &mut scratch);
         }
     }
 
