@@ -92,7 +92,8 @@ pub fn owned(batch: &Batch) -> Result<Batch> {
         if column.get_buffer_memory_size() <= flat_bytes(column) * 5 / 4 + 256 {
             return Ok(column.clone());
         }
-        Ok(compute::take(column, &UInt32Array::from_iter_values(0..column.len() as u32), None)?)
+        // Arrow copies what it joins, but only if there are two parts.
+        Ok(compute::concat(&[column, &column.slice(0, 0)])?)
     };
     Ok(Batch::new(batch.flatten()?.columns().iter().map(own).collect::<Result<_>>()?, batch.rows()))
 }

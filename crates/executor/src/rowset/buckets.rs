@@ -9,13 +9,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use arrow::array::UInt32Array;
 use memory::{Account, Reservation, SpillReader, SpillWriter};
 use model::{Batch, Result};
 use parking_lot::Mutex;
 
 use super::block::{self, BLOCK_BYTES};
 use super::key::Key;
+use super::regroup::regroup;
 use super::{may_hold, mix};
 
 const FAN_OUT_BITS: u32 = 6;
@@ -72,13 +72,9 @@ impl Buckets {
             rows.into_iter().try_for_each(|batch| scatter.push(&batch?))?;
             scatter.deal()?;
         }
-        let mut claimed = None;
-        for bucket in &self.buckets {
-            let mut bucket = bucket.lock();
-            if claimed.is_none() && !bucket.is_empty() {
-                claimed = Some(bucket.take(&self.memory));
-            }
-        }
+        let unclaimed = self.buckets.iter().map(Mutex::lock).find(|bucket| !bucket.is_empty());
+        let claimed = unclaimed.map(|mut bucket| bucket.take(&self.memory));
+        // Buckets that are waiting their turn give way to those that are being read.
         let mut waiting = self.memory.reservation();
         if claimed.is_some() && !may_hold(&mut waiting, MOST_GATHERED, 0)? {
             self.buckets.iter().try_for_each(|bucket| bucket.lock().spill(&self.memory))?;
@@ -90,37 +86,21 @@ impl Buckets {
         self.buckets.iter().any(|bucket| !bucket.lock().is_empty())
     }
 
-    fn destinations(&self, batch: &Batch) -> Result<impl Iterator<Item = u8> + use<>> {
+    fn destinations(&self, batch: &Batch) -> Result<impl Iterator<Item = u16> + use<>> {
         let mut hashes = vec![mix(self.level.into()); batch.rows()];
         for &key in &self.keys {
             Key::new(batch.column(key))?.hash_into(&mut hashes);
         }
         // The high bits of a product: consecutive integers differ too regularly in `mix` alone.
-        Ok(hashes.into_iter().map(|hash| (hash.wrapping_mul(0xd6e8_feb8_6659_fd93) >> (64 - FAN_OUT_BITS)) as u8))
+        Ok(hashes.into_iter().map(|hash| (hash.wrapping_mul(0xd6e8_feb8_6659_fd93) >> (64 - FAN_OUT_BITS)) as u16))
     }
 
-    fn deal(&self, batch: &Batch, destinations: &[u8]) -> Result<()> {
-        let mut counts = [0u32; FAN_OUT];
-        destinations.iter().for_each(|&bucket| counts[usize::from(bucket) % FAN_OUT] += 1);
-        let (mut ends, mut total) = (counts, 0);
-        ends.iter_mut().for_each(|end| total += std::mem::replace(end, total));
-        let mut positions = vec![0; destinations.len()];
-        for (&bucket, row) in destinations.iter().zip(0..) {
-            let end = &mut ends[usize::from(bucket) % FAN_OUT];
-            positions[*end as usize] = row;
-            *end += 1;
-        }
-        let positions = UInt32Array::from(positions);
+    fn deal(&self, batches: Vec<Batch>, destinations: &[u16]) -> Result<()> {
+        let (rows, spans) = regroup(batches, destinations, FAN_OUT)?;
         // Buckets leave most of the query's memory to whatever reads them, and to the operators around it.
         let room = self.memory.share() / 4 / FAN_OUT;
-        for ((bucket, count), end) in self.buckets.iter().zip(counts).zip(ends).filter(|((_, count), _)| *count > 0) {
-            let is_all = count == total;
-            let rows = if is_all {
-                batch.clone()
-            } else {
-                batch.take(&positions.slice((end - count) as usize, count as usize))?
-            };
-            bucket.lock().add(rows, room, &self.memory)?;
+        for (bucket, span) in self.buckets.iter().zip(spans).filter(|(_, span)| !span.is_empty()) {
+            bucket.lock().add(rows.slice(span.start, span.len()), room, &self.memory)?;
         }
         Ok(())
     }
@@ -136,9 +116,13 @@ impl Bucket {
     }
 
     fn add(&mut self, batch: Batch, room: usize, memory: &Account) -> Result<()> {
-        let bytes = self.reservation.size() + batch.held_bytes();
+        let bytes = self.reservation.size() + charge(&batch);
+        if bytes <= room && may_hold(&mut self.reservation, bytes, 0)? {
+            self.batches.push_back(block::owned(&batch)?);
+            return Ok(());
+        }
         self.batches.push_back(batch);
-        if bytes <= room && may_hold(&mut self.reservation, bytes, 0)? { Ok(()) } else { self.spill(memory) }
+        self.spill(memory)
     }
 
     fn spill(&mut self, memory: &Account) -> Result<()> {
@@ -158,11 +142,16 @@ impl Bucket {
     }
 }
 
+/// What a batch that owns its rows takes, with its arrays' own few words.
+fn charge(batch: &Batch) -> usize {
+    batch.flat_bytes() + 192 * (1 + batch.columns().len())
+}
+
 /// Takes the first batch, joined with those after it if they are small.
 fn pop_block(batches: &mut VecDeque<Batch>) -> Result<Option<Batch>> {
     let mut bytes = 0;
     let fits = |batch: &&Batch| {
-        bytes += batch.held_bytes().max(1);
+        bytes += charge(batch);
         bytes <= BLOCK_BYTES
     };
     let count = batches.iter().take_while(fits).count().max(1);
@@ -182,7 +171,7 @@ impl Iterator for BucketRows {
     fn next(&mut self) -> Option<Result<Batch>> {
         self.file.as_mut().and_then(Iterator::next).or_else(|| {
             let batch = pop_block(&mut self.batches).transpose()?;
-            let left = self.batches.iter().map(Batch::held_bytes).sum::<usize>().min(self.reservation.size());
+            let left = self.batches.iter().map(charge).sum::<usize>().min(self.reservation.size());
             Some(self.reservation.require(left).and(batch))
         })
     }
@@ -193,7 +182,7 @@ pub struct Scatter {
     buckets: Arc<Buckets>,
     gathered: Vec<Batch>,
     /// The bucket of each gathered row.
-    destinations: Vec<u8>,
+    destinations: Vec<u16>,
     bytes: usize,
     reservation: Reservation,
 }
@@ -225,7 +214,7 @@ impl Scatter {
 
     fn deal(&mut self) -> Result<()> {
         if !self.gathered.is_empty() {
-            self.buckets.deal(&block::concat(std::mem::take(&mut self.gathered))?, &self.destinations)?;
+            self.buckets.deal(std::mem::take(&mut self.gathered), &self.destinations)?;
             self.destinations.clear();
         }
         self.bytes = 0;
