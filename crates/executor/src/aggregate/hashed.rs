@@ -14,7 +14,7 @@ use super::partial::Partial;
 use super::table::Table;
 use crate::operator::{Breaker, Reader, Setup, Transform, Writer};
 use crate::rowset::block::no_rows;
-use crate::rowset::buckets::{BucketRows, Buckets, Scatter};
+use crate::rowset::buckets::{BucketRows, Buckets, Dealer};
 
 /// Groups that are still together after this many divisions have the same hash, and will never be parted.
 const DEEPEST_LEVEL: u32 = 8;
@@ -39,7 +39,7 @@ impl Hashed {
     fn new_writer(&self) -> Result<HashedWriter> {
         Ok(HashedWriter {
             partial: Partial::new(self.aggregation.clone(), &self.setup)?,
-            scatter: self.buckets.scatter(),
+            dealer: self.buckets.dealer(),
         })
     }
 }
@@ -57,13 +57,13 @@ impl Breaker for Hashed {
 
 struct HashedWriter {
     partial: Partial,
-    scatter: Scatter,
+    dealer: Dealer,
 }
 
 impl HashedWriter {
-    fn scatter_output(&mut self) -> Result<()> {
+    fn deal_output(&mut self) -> Result<()> {
         while let Some(batch) = self.partial.pull()? {
-            self.scatter.push(&batch)?;
+            self.dealer.push(&batch)?;
         }
         Ok(())
     }
@@ -72,14 +72,14 @@ impl HashedWriter {
 impl Writer for HashedWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
         self.partial.push(batch)?;
-        self.scatter_output()
+        self.deal_output()
     }
 
     fn finish(mut self: Box<Self>) -> Result<()> {
         self.partial.finish()?;
-        self.scatter_output()?;
+        self.deal_output()?;
         drop(self.partial);
-        self.scatter.finish()
+        self.dealer.finish()
     }
 }
 
@@ -99,7 +99,7 @@ struct Combining {
     level: u32,
     table: Table,
     /// Where groups go once they have outgrown the table.
-    overflow: Option<(Arc<Buckets>, Scatter)>,
+    overflow: Option<(Arc<Buckets>, Dealer)>,
 }
 
 impl Combining {
@@ -108,12 +108,12 @@ impl Combining {
             if self.level == DEEPEST_LEVEL {
                 self.table.must_keep()?;
             } else if !self.table.may_keep(hashed.setup.workers + 1)? {
-                let (_, scatter) = self.overflow.get_or_insert_with(|| {
+                let (_, dealer) = self.overflow.get_or_insert_with(|| {
                     let keys = (0..hashed.aggregation.shape.keys.len()).collect();
                     let buckets = Buckets::new(keys, self.level + 1, &hashed.setup.memory);
-                    (buckets.clone(), buckets.scatter())
+                    (buckets.clone(), buckets.dealer())
                 });
-                self.table.drain()?.iter().try_for_each(|groups| scatter.push(groups))?;
+                self.table.drain()?.iter().try_for_each(|groups| dealer.push(groups))?;
             }
             self.table.update(&piece)?;
         }
@@ -137,13 +137,13 @@ impl HashedReader {
 
     fn conclude(&mut self, Combining { mut table, overflow, .. }: Combining) -> Result<()> {
         let groups = table.drain()?;
-        let Some((buckets, mut scatter)) = overflow else {
+        let Some((buckets, mut dealer)) = overflow else {
             (self.output, self.drained) = (groups, Some(table));
             return Ok(());
         };
-        groups.iter().try_for_each(|groups| scatter.push(groups))?;
+        groups.iter().try_for_each(|groups| dealer.push(groups))?;
         self.levels.push(buckets);
-        scatter.finish()
+        dealer.finish()
     }
 }
 

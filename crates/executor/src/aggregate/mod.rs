@@ -61,7 +61,7 @@ pub fn minimum_memory(node: &Node) -> usize {
     match aggregates.iter().filter(|(_, aggregate)| !aggregate.is_decomposable()).count() {
         0 if keys.is_empty() => 64 << 10,
         0 if matches!(node.operator, Operator::Aggregate { partial: true, .. }) => 2 * LEAST_TABLE_BYTES,
-        0 => 2 * (LEAST_TABLE_BYTES + 2 * LEAST_GATHERED),
+        0 => 2 * (LEAST_TABLE_BYTES + LEAST_GATHERED),
         sorts => sorts * sorted::LEAST_BYTES_PER_SORT,
     }
 }

@@ -1,6 +1,6 @@
 //! Divides rows among buckets by the hash of their keys, so that each bucket can be finished by itself.
 //!
-//! Every worker has a [`Scatter`], which gathers about a megabyte and deals it out. A bucket keeps what it is
+//! Every worker has a [`Dealer`], which gathers about a megabyte and deals it out. A bucket keeps what it is
 //! dealt in memory while that is plentiful, and otherwise in a file. Input too small to be worth dividing stays
 //! one bucket. The hash is unrelated to the one that chose the segment, and differs at each level of recursion.
 //!
@@ -15,13 +15,14 @@ use parking_lot::Mutex;
 
 use super::block::{self, BLOCK_BYTES};
 use super::key::Key;
-use super::regroup::regroup;
+
 use super::{may_hold, mix};
+use crate::scatter::Scatter;
 
 const FAN_OUT_BITS: u32 = 6;
 const FAN_OUT: usize = 1 << FAN_OUT_BITS;
-/// What a [`Scatter`] gathers when it is lent nothing, and when it is lent all that it asks for.
-pub const LEAST_GATHERED: usize = 128 << 10;
+/// What a [`Dealer`] gathers when it is lent nothing, and when it is lent all that it asks for.
+pub const LEAST_GATHERED: usize = 256 << 10;
 const MOST_GATHERED: usize = 1 << 20;
 
 pub struct Buckets {
@@ -50,17 +51,16 @@ impl Buckets {
         self.level
     }
 
-    pub fn scatter(self: &Arc<Self>) -> Scatter {
-        Scatter {
+    pub fn dealer(self: &Arc<Self>) -> Dealer {
+        Dealer {
             buckets: self.clone(),
-            gathered: Vec::new(),
-            destinations: Vec::new(),
-            bytes: 0,
+            whole: (self.level == 0).then(Vec::new),
+            scatter: Scatter::new(FAN_OUT),
             reservation: self.memory.reservation(),
         }
     }
 
-    /// Takes a bucket that nobody has taken. Every [`Scatter`] must have finished.
+    /// Takes a bucket that nobody has taken. Every [`Dealer`] must have finished.
     pub fn claim(self: &Arc<Self>) -> Result<Option<BucketRows>> {
         let mut undivided = self.undivided.lock();
         if !undivided.is_empty() {
@@ -68,9 +68,9 @@ impl Buckets {
             if !self.is_divided() {
                 return Ok(Some(rows));
             }
-            let mut scatter = self.scatter();
-            rows.into_iter().try_for_each(|batch| scatter.push(&batch?))?;
-            scatter.deal()?;
+            let mut dealer = Dealer { whole: None, ..self.dealer() };
+            rows.into_iter().try_for_each(|batch| dealer.push(&batch?))?;
+            dealer.deal()?;
         }
         let unclaimed = self.buckets.iter().map(Mutex::lock).find(|bucket| !bucket.is_empty());
         let claimed = unclaimed.map(|mut bucket| bucket.take(&self.memory));
@@ -86,23 +86,16 @@ impl Buckets {
         self.buckets.iter().any(|bucket| !bucket.lock().is_empty())
     }
 
-    fn destinations(&self, batch: &Batch) -> Result<impl Iterator<Item = u16> + use<>> {
+    fn destinations(&self, batch: &Batch) -> Result<Vec<u16>> {
         let mut hashes = vec![mix(self.level.into()); batch.rows()];
         for &key in &self.keys {
             Key::new(batch.column(key))?.hash_into(&mut hashes);
         }
         // The high bits of a product: consecutive integers differ too regularly in `mix` alone.
-        Ok(hashes.into_iter().map(|hash| (hash.wrapping_mul(0xd6e8_feb8_6659_fd93) >> (64 - FAN_OUT_BITS)) as u16))
-    }
-
-    fn deal(&self, batches: Vec<Batch>, destinations: &[u16]) -> Result<()> {
-        let (rows, spans) = regroup(batches, destinations, FAN_OUT)?;
-        // Buckets leave most of the query's memory to whatever reads them, and to the operators around it.
-        let room = self.memory.share() / 4 / FAN_OUT;
-        for (bucket, span) in self.buckets.iter().zip(spans).filter(|(_, span)| !span.is_empty()) {
-            bucket.lock().add(rows.slice(span.start, span.len()), room, &self.memory)?;
-        }
-        Ok(())
+        Ok(hashes
+            .into_iter()
+            .map(|hash| (hash.wrapping_mul(0xd6e8_feb8_6659_fd93) >> (64 - FAN_OUT_BITS)) as u16)
+            .collect())
     }
 }
 
@@ -117,12 +110,8 @@ impl Bucket {
 
     fn add(&mut self, batch: Batch, room: usize, memory: &Account) -> Result<()> {
         let bytes = self.reservation.size() + charge(&batch);
-        if bytes <= room && may_hold(&mut self.reservation, bytes, 0)? {
-            self.batches.push_back(block::owned(&batch)?);
-            return Ok(());
-        }
         self.batches.push_back(batch);
-        self.spill(memory)
+        if bytes <= room && may_hold(&mut self.reservation, bytes, 0)? { Ok(()) } else { self.spill(memory) }
     }
 
     fn spill(&mut self, memory: &Account) -> Result<()> {
@@ -178,24 +167,29 @@ impl Iterator for BucketRows {
 }
 
 /// One worker's way into the buckets.
-pub struct Scatter {
+pub struct Dealer {
     buckets: Arc<Buckets>,
-    gathered: Vec<Batch>,
-    /// The bucket of each gathered row.
-    destinations: Vec<u16>,
-    bytes: usize,
+    /// The first rows, as they came, until it is clear that they must be divided. Below the first level that is
+    /// clear from the start: they are here because they were too many for one bucket.
+    whole: Option<Vec<Batch>>,
+    scatter: Scatter,
     reservation: Reservation,
 }
 
-impl Scatter {
+impl Dealer {
     pub fn push(&mut self, batch: &Batch) -> Result<()> {
         for piece in block::pieces(batch, MOST_GATHERED / 4) {
-            let piece = block::owned(&piece)?;
-            self.bytes += piece.held_bytes().max(4 * piece.rows());
-            self.destinations.extend(self.buckets.destinations(&piece)?);
-            self.gathered.push(piece);
-            // Dealing takes as much again, to join the batches.
-            if self.bytes >= MOST_GATHERED || !may_hold(&mut self.reservation, 2 * self.bytes, 2 * LEAST_GATHERED)? {
+            let bytes = match &mut self.whole {
+                Some(whole) => {
+                    whole.push(block::owned(&piece)?);
+                    self.reservation.size() + charge(&piece)
+                }
+                None => {
+                    self.scatter.push(&piece, &self.buckets.destinations(&piece)?)?;
+                    self.scatter.bytes()
+                }
+            };
+            if bytes >= MOST_GATHERED || !may_hold(&mut self.reservation, bytes, LEAST_GATHERED)? {
                 self.deal()?;
             }
         }
@@ -203,21 +197,23 @@ impl Scatter {
     }
 
     pub fn finish(mut self) -> Result<()> {
-        // Below the first level, these rows are here because they were too many for one bucket.
-        if self.buckets.level > 0 || self.buckets.is_divided() {
-            return self.deal();
-        }
+        let Some(whole) = self.whole.take_if(|_| !self.buckets.is_divided()) else { return self.deal() };
         self.reservation.require(0)?;
         let mut undivided = self.buckets.undivided.lock();
-        self.gathered.into_iter().try_for_each(|batch| undivided.add(batch, usize::MAX, &self.buckets.memory))
+        whole.into_iter().try_for_each(|batch| undivided.add(batch, usize::MAX, &self.buckets.memory))
     }
 
     fn deal(&mut self) -> Result<()> {
-        if !self.gathered.is_empty() {
-            self.buckets.deal(std::mem::take(&mut self.gathered), &self.destinations)?;
-            self.destinations.clear();
+        let Buckets { buckets, memory, .. } = &*self.buckets;
+        for batch in self.whole.take().unwrap_or_default() {
+            self.scatter.push(&batch, &self.buckets.destinations(&batch)?)?;
         }
-        self.bytes = 0;
+        // Buckets leave most of the query's memory to whatever reads them, and to the operators around it.
+        let room = memory.share() / 4 / FAN_OUT;
+        for hand in self.scatter.drain(0) {
+            let (bucket, rows) = hand?;
+            buckets[bucket].lock().add(rows, room, memory)?;
+        }
         self.reservation.require(0)
     }
 }

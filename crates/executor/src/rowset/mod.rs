@@ -5,7 +5,7 @@ pub mod buckets;
 pub mod interner;
 pub mod key;
 pub mod projection;
-pub mod regroup;
+
 #[cfg(test)]
 pub mod samples;
 pub mod tape;

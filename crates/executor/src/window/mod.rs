@@ -23,7 +23,7 @@ use self::frame::{PeerTracker, Stretch};
 use self::function::{Call, Evaluation};
 use crate::operator::{Breaker, Reader, Setup, Writer};
 use crate::rowset::block::no_rows;
-use crate::rowset::buckets::{BucketRows, Buckets, Scatter};
+use crate::rowset::buckets::{BucketRows, Buckets, Dealer};
 use crate::rowset::key::Order;
 use crate::rowset::projection::Projection;
 use crate::rowset::tape::{LEAST_TAPE_BYTES, Partitioning, Splitter, Tape};
@@ -93,7 +93,7 @@ enum Output {
 
 impl Breaker for Window {
     fn writer(self: Arc<Self>) -> Result<Box<dyn Writer>> {
-        Ok(Box::new(WindowWriter { scatter: self.buckets.scatter(), window: self }))
+        Ok(Box::new(WindowWriter { dealer: self.buckets.dealer(), window: self }))
     }
 
     fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>> {
@@ -103,16 +103,16 @@ impl Breaker for Window {
 
 struct WindowWriter {
     window: Arc<Window>,
-    scatter: Scatter,
+    dealer: Dealer,
 }
 
 impl Writer for WindowWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
-        if batch.rows() == 0 { Ok(()) } else { self.scatter.push(&self.window.to_sort.apply(&batch)?) }
+        if batch.rows() == 0 { Ok(()) } else { self.dealer.push(&self.window.to_sort.apply(&batch)?) }
     }
 
     fn finish(self: Box<Self>) -> Result<()> {
-        self.scatter.finish()
+        self.dealer.finish()
     }
 }
 
