@@ -128,10 +128,6 @@ impl Aggregation {
             Shape { keys: keys.iter().map(|key| key.ty.layout()).collect(), calls: calls.collect::<Result<_>>()? };
         Ok(Self { projection, shape, outputs: output_positions(node)? })
     }
-
-    fn inputs(&self, batch: &Batch) -> Result<Batch> {
-        self.projection.apply(batch)
-    }
 }
 
 struct PartialNode {

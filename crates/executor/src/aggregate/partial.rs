@@ -25,6 +25,8 @@ pub struct Partial {
     aggregation: Arc<Aggregation>,
     table: Table,
     sharers: usize,
+    /// Rows whose arguments have not been computed yet, the last first; and rows whose arguments have.
+    unprojected: Vec<Batch>,
     input: VecDeque<Batch>,
     output: VecDeque<Batch>,
     rows_in_table: usize,
@@ -35,7 +37,16 @@ impl Partial {
     pub fn new(aggregation: Arc<Aggregation>, setup: &Setup) -> Result<Self> {
         let table = Table::new(&aggregation.shape, &setup.memory)?;
         let (input, output, sharers) = (VecDeque::new(), VecDeque::new(), setup.workers + 1);
-        Ok(Self { aggregation, table, sharers, input, output, rows_in_table: 0, rows_to_bypass: 0 })
+        Ok(Self {
+            aggregation,
+            table,
+            sharers,
+            unprojected: Vec::new(),
+            input,
+            output,
+            rows_in_table: 0,
+            rows_to_bypass: 0,
+        })
     }
 
     fn aggregate(&mut self, batch: &Batch) -> Result<()> {
@@ -61,9 +72,7 @@ impl Partial {
 
 impl Transform for Partial {
     fn push(&mut self, batch: Batch) -> Result<()> {
-        if batch.rows() > 0 {
-            self.input.extend(self.table.pieces(&self.aggregation.inputs(&batch)?));
-        }
+        self.unprojected.push(batch);
         Ok(())
     }
 
@@ -74,8 +83,13 @@ impl Transform for Partial {
 
     fn pull(&mut self) -> Result<Option<Batch>> {
         while self.output.is_empty() {
-            let Some(batch) = self.input.pop_front() else { break };
-            self.aggregate(&batch)?;
+            if let Some(batch) = self.input.pop_front() {
+                self.aggregate(&batch)?;
+            } else if let Some(batch) = self.aggregation.projection.apply_to_next(&mut self.unprojected)? {
+                self.input = self.table.pieces(&batch).into();
+            } else {
+                break;
+            }
         }
         Ok(self.output.pop_front())
     }

@@ -174,8 +174,10 @@ struct SortedWriter {
 
 impl Writer for SortedWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
-        let mut streams = self.aggregation.streams.iter().zip(&mut self.sorters).filter(|_| batch.rows() > 0);
-        streams.try_for_each(|(stream, sorter)| sorter.push(&stream.projection.apply(&batch)?))
+        let mut streams = self.aggregation.streams.iter().zip(&mut self.sorters);
+        streams.try_for_each(|(stream, sorter)| {
+            stream.projection.apply_in_pieces(batch.clone(), |rows| sorter.push(&rows))
+        })
     }
 
     fn finish(mut self: Box<Self>) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Gives each expression that an operator needs a position in a batch, so that the rest knows only positions.
 
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
-use model::{Batch, Result};
+use model::{Batch, Result, SqlState};
 
 /// Computes each distinct expression once.
 pub struct Projection {
@@ -40,6 +40,30 @@ impl Projection {
         };
         self.outputs.push((expr.clone(), source));
         Ok(self.outputs.len() - 1)
+    }
+
+    /// Applies it to some of the first rows that are `pending`, a stack. A batch whose computed strings would be
+    /// too large together is halved until they are not.
+    pub fn apply_to_next(&self, pending: &mut Vec<Batch>) -> Result<Option<Batch>> {
+        while let Some(batch) = pending.pop() {
+            match (batch.rows() > 0).then(|| self.apply(&batch)) {
+                Some(Err(error)) if error.state == SqlState::OUT_OF_MEMORY && batch.rows() > 1 => {
+                    let half = batch.rows() / 2;
+                    pending.extend([batch.slice(half, batch.rows() - half), batch.slice(0, half)]);
+                }
+                Some(result) => return result.map(Some),
+                None => {}
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn apply_in_pieces(&self, batch: Batch, mut take: impl FnMut(Batch) -> Result<()>) -> Result<()> {
+        let mut pending = vec![batch];
+        while let Some(piece) = self.apply_to_next(&mut pending)? {
+            take(piece)?;
+        }
+        Ok(())
     }
 
     pub fn apply(&self, batch: &Batch) -> Result<Batch> {

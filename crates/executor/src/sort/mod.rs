@@ -7,6 +7,7 @@ pub(crate) mod external;
 mod merge;
 mod permutation;
 mod radix;
+mod strings;
 #[cfg(test)]
 mod tests;
 
@@ -75,7 +76,7 @@ struct SortWriter {
 
 impl Writer for SortWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
-        if batch.rows() == 0 { Ok(()) } else { self.sorter.push(&self.sort.projection.apply(&batch)?) }
+        self.sort.projection.apply_in_pieces(batch, |rows| self.sorter.push(&rows))
     }
 
     fn finish(mut self: Box<Self>) -> Result<()> {

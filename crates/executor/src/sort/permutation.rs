@@ -1,7 +1,7 @@
 //! Finds the order of rows in memory, without ever comparing two rows.
 //!
-//! Each key becomes a number of as few bits as its range here needs: a lane less its least value, or a string's
-//! rank among the distinct strings. Those bits are laid end to end, and cut into *digits* that leave room in a
+//! Each key becomes a number of as few bits as its range here needs: a lane less its least value, or what
+//! [`strings`] makes of a string. Those bits are laid end to end, and cut into *digits* that leave room in a
 //! 64-bit word for the row's position. The words are sorted by the first digit. Only rows that tie go on to the
 //! next, so most sorts end after one digit and never look at their later keys.
 //!
@@ -13,8 +13,12 @@ use arrow::array::{Array, BinaryArray, UInt32Array};
 use model::{Batch, Layout, Result};
 
 use super::radix;
-use crate::rowset::interner::Interner;
+use super::strings::{self, CHUNK_BYTES};
+use crate::rowset::block::longest_string;
 use crate::rowset::key::{Key, KeyValues, Order, are_all_equal, bits_for, fill_nulls, first_valid, range_of};
+
+/// Strings that still tie after so many chunks are ranked.
+const MOST_CHUNKS: usize = 3;
 
 /// The memory that [`sorted_positions`] needs for a batch, besides the batch.
 pub fn scratch_bytes(batch: &Batch, order: &[Order]) -> usize {
@@ -48,7 +52,7 @@ pub fn sorted_positions(batch: &Batch, order: &[Order]) -> Result<Option<UInt32A
                 sort.append(&fill_nulls(lane, nulls.as_ref(), first_valid(lane, nulls.as_ref())), order.descending);
             }),
             KeyValues::Bytes(strings) if nulls.is_none() && are_all_equal(&strings) => {}
-            KeyValues::Bytes(strings) => sort.append(&ranks(&strings), order.descending),
+            KeyValues::Bytes(strings) => sort.append_strings(&strings, order.descending),
         }
     }
     Ok(sort.finish())
@@ -85,11 +89,35 @@ impl DigitSort {
             }
             self.digit_bits += bits;
             if self.digit_bits + self.position_bits == u64::BITS {
-                self.sort_ties();
-                self.find_ties();
-                self.digits.clear();
-                self.digits.resize(if self.ties.is_empty() { 0 } else { self.words.len() }, 0);
+                self.end_digit();
             }
+        }
+    }
+
+    fn append_strings(&mut self, values: &BinaryArray, descending: bool) {
+        if !self.ties.is_empty() && strings::are_mostly_distinct(values) {
+            let (shared, longest) = (strings::shared_prefix(values.iter().flatten()), longest_string(values.offsets()));
+            for start in (shared..longest).step_by(CHUNK_BYTES).take(MOST_CHUNKS) {
+                if !self.ties.is_empty() {
+                    self.append(&strings::chunks(values, start), descending);
+                }
+            }
+            if longest <= shared + MOST_CHUNKS * CHUNK_BYTES {
+                return;
+            }
+            self.end_digit();
+        }
+        if !self.ties.is_empty() {
+            self.append(&strings::ranks(values), descending);
+        }
+    }
+
+    fn end_digit(&mut self) {
+        if self.digit_bits > 0 {
+            self.sort_ties();
+            self.find_ties();
+            self.digits.clear();
+            self.digits.resize(if self.ties.is_empty() { 0 } else { self.words.len() }, 0);
         }
     }
 
@@ -132,31 +160,4 @@ impl DigitSort {
         let positions: Vec<u32> = self.words.iter().map(|word| (word & mask) as u32).collect();
         (!positions.is_sorted()).then(|| positions.into())
     }
-}
-
-/// Each string's place among the distinct strings.
-fn ranks(strings: &BinaryArray) -> Vec<i64> {
-    let mut interner = Interner::default();
-    let mut codes = interner.intern_all(strings);
-    let distinct = 1..interner.codes() as u32;
-    // Names and addresses often all start alike, and the eight bytes that are compared first should differ.
-    let shared = distinct
-        .clone()
-        .map(|code| interner.value(code))
-        .reduce(|prefix, value| &prefix[..prefix.iter().zip(value).take_while(|(a, b)| a == b).count()]);
-    let shared = shared.map_or(0, <[u8]>::len);
-    let head = |code| {
-        let mut head = [0; 8];
-        head.iter_mut().zip(&interner.value(code)[shared..]).for_each(|(to, from)| *to = *from);
-        u64::from_be_bytes(head)
-    };
-    let mut sorted: Vec<(u64, u32)> = distinct.map(|code| (head(code), code)).collect();
-    sorted.sort_unstable_by_key(|&(head, _)| head);
-    for tie in sorted.chunk_by_mut(|a, b| a.0 == b.0) {
-        tie.sort_unstable_by_key(|&(_, code)| interner.value(code));
-    }
-    let mut rank_of = vec![0u32; interner.codes()];
-    sorted.iter().zip(0..).for_each(|(&(_, code), rank)| rank_of[code as usize] = rank);
-    codes.iter_mut().for_each(|code| *code = rank_of[*code as usize].into());
-    codes
 }

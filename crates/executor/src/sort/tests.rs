@@ -40,6 +40,20 @@ fn one_worker_sorts_every_layout_stably_in_any_memory() {
 }
 
 #[test]
+fn strings_are_told_apart_at_any_depth_and_by_trailing_zero_bytes() {
+    let random = &mut StdRng::seed_from_u64(0);
+    for longest in [3, 9, 21, 22, 60] {
+        let stem =
+            |random: &mut StdRng| (0..longest).map(|_| *[0, 1, 255].choose(random).unwrap()).collect::<Vec<u8>>();
+        let stems: Vec<_> = (0..2000).map(|_| stem(random)).collect();
+        let cut = |stem: &Vec<u8>| vec![Value::Bytes([b"same", &stem[..random.random_range(0..=longest)]].concat())];
+        let sample = Sample::of_rows(&[Type::Bytea], stems.iter().cycle().take(10_000).map(cut));
+        let keys = [random_key(sample.columns[0], random)];
+        assert_eq!(sorted(&sample, &keys, None, &setup(1 << 30, 1)), reference(&sample, &keys), "{longest}");
+    }
+}
+
+#[test]
 fn a_limit_keeps_the_first_rows_however_many_it_asks_for() {
     for seed in 0..22 {
         let (sample, mut keys) = random_case(seed, 30_000);

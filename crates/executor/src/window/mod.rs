@@ -108,7 +108,7 @@ struct WindowWriter {
 
 impl Writer for WindowWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
-        if batch.rows() == 0 { Ok(()) } else { self.dealer.push(&self.window.to_sort.apply(&batch)?) }
+        self.window.to_sort.apply_in_pieces(batch, |rows| self.dealer.push(&rows))
     }
 
     fn finish(self: Box<Self>) -> Result<()> {
