@@ -82,7 +82,7 @@ pub struct Report {
     /// copy should be let go on the strength of it.
     pub is_suspect: bool,
     pub sweep: u64,
-    /// How long its own log has been waiting for the disk.
+    /// How long its own disk has been stuck, full or failing.
     pub disk_stall: Duration,
     /// How long commits have been waiting for a mirror that makes no progress.
     pub mirror_stall: Duration,

@@ -48,12 +48,13 @@ pub enum Command {
     },
 }
 
-/// A few dozen bytes and a bit for each segment, besides any DDL.
+/// A few dozen bytes besides any DDL, whether it touches one segment or all of them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CommitRecord {
     pub txn: TxnId,
     /// [`ClusterState::epoch`] of the state from which the [`Prepare`]s were made.
     pub prepared_in: Epoch,
+    #[serde(serialize_with = "as_runs")]
     pub segments: RoaringBitmap,
     pub storages: Vec<StorageId>,
     pub catalog: Vec<CatalogChange>,
@@ -342,6 +343,12 @@ impl ClusterState {
 
 fn require(assumption: bool) -> Result<(), Rejection> {
     if assumption { Ok(()) } else { Err(Rejection::Superseded) }
+}
+
+fn as_runs<S: serde::Serializer>(segments: &RoaringBitmap, serializer: S) -> Result<S::Ok, S::Error> {
+    let mut runs = segments.clone();
+    runs.optimize();
+    runs.serialize(serializer)
 }
 
 fn storages_of(catalog: &Catalog) -> BTreeSet<StorageId> {

@@ -75,10 +75,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     let listening = network.listen(&address).await;
     listening.map_err(|error| SqlError::from(error).context(format!("listening on {address}")))?;
     tracing::info!(%segment, %address, applied = %server.store.applied(), "started");
-    tokio::select! {
-        error = server.store.broken() => Err(error),
-        never = upkeep::run(&server) => Ok(never),
-    }
+    upkeep::run(&server).await
 }
 
 fn answer<C: Call, F>(network: &Network, server: &Arc<Server>, f: impl Fn(Arc<Server>, C) -> F + Send + Sync + 'static)

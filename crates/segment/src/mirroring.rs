@@ -112,17 +112,14 @@ async fn send_to_mirror(server: &Server, mirror: Member, request: &Mirror) -> Re
     let mut last_progress = None;
     loop {
         match server.peers.call(mirror.place, request).await {
-            Ok(Mirrored::FlushedBy(process)) => return Ok(stall.end_with(process)),
+            Ok(Mirrored::FlushedBy(process)) => return Ok(process),
             Ok(Mirrored::Fetching { chunks_fetched }) => {
                 if chunks_fetched >= *last_progress.get_or_insert(chunks_fetched) + CHUNKS_THAT_ARE_PROGRESS {
                     last_progress = Some(chunks_fetched);
                     stall.restart();
                 }
             }
-            Err(CallError::Refused(error)) if error.state == SqlState::DISK_FULL => {
-                stall.leave_running();
-                return Err(error);
-            }
+            Err(CallError::Refused(error)) if error.state == SqlState::DISK_FULL => return Err(error),
             Ok(Mirrored::NotTheMirror) | Err(_) => sleep(RETRY_AFTER).await,
         }
     }
@@ -149,17 +146,12 @@ pub async fn mirror(server: Arc<Server>, call: Mirror) -> Result<Mirrored> {
 
 /// Since when each transaction has seen no progress from the mirror.
 #[derive(Default)]
-pub struct Stalls {
-    waiting: Mutex<HashMap<(Epoch, TxnId), Instant>>,
-    /// When the mirror of an epoch first refused for lack of space, if it has taken nothing since.
-    full_since: Mutex<Option<(Epoch, Instant)>>,
-}
+pub struct Stalls(Mutex<HashMap<(Epoch, TxnId), Instant>>);
 
 impl Stalls {
     pub fn longest(&self, epoch: Epoch) -> Duration {
-        let (waiting, full_since) = (self.waiting.lock(), *self.full_since.lock());
-        let stalls = waiting.iter().map(|((epoch, _), since)| (*epoch, *since)).chain(full_since);
-        stalls.filter(|stall| stall.0 == epoch).map(|(_, since)| since.elapsed()).max().unwrap_or_default()
+        let stalls = self.0.lock();
+        stalls.iter().filter(|(key, _)| key.0 == epoch).map(|(_, since)| since.elapsed()).max().unwrap_or_default()
     }
 
     fn begin(&self, epoch: Epoch, txn: TxnId) -> Stall<'_> {
@@ -176,22 +168,12 @@ struct Stall<'a> {
 
 impl Stall<'_> {
     fn restart(&self) {
-        self.stalls.waiting.lock().insert(self.key, Instant::now());
-    }
-
-    fn leave_running(self) {
-        let mut full_since = self.stalls.full_since.lock();
-        *full_since = full_since.filter(|(epoch, _)| *epoch >= self.key.0).or(Some((self.key.0, Instant::now())));
-    }
-
-    fn end_with(self, process: Member) -> Member {
-        self.stalls.full_since.lock().take();
-        process
+        self.stalls.0.lock().insert(self.key, Instant::now());
     }
 }
 
 impl Drop for Stall<'_> {
     fn drop(&mut self) {
-        self.stalls.waiting.lock().remove(&self.key);
+        self.stalls.0.lock().remove(&self.key);
     }
 }

@@ -74,7 +74,10 @@ impl Server {
             is_suspect: awaits_scrub || count(Condition::Damaged) > 0,
             sweep: self.store.sweep(),
             disk_stall: self.store.disk_stall(),
-            mirror_stall: self.stalls.longest(epoch).saturating_sub(self.store.files().slowest_flush_lately() * 2),
+            mirror_stall: self
+                .stalls
+                .longest(epoch)
+                .saturating_sub(self.store.files().disk().slowest_flush_lately() * 2),
             oldest_work: self.store.oldest_work(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
         })

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use model::Result;
 use rand::seq::SliceRandom;
 use storage::Condition;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -25,13 +26,15 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const RETRY_MANIFEST_AFTER: Duration = Duration::from_millis(100);
 const MOST_UNTIDY_REPORTED: usize = 16;
 
-pub async fn run(server: &Arc<Server>) -> Infallible {
+/// Returns only if the copy's folder or its log fails.
+pub async fn run(server: &Arc<Server>) -> Result<Infallible> {
     tokio::select! {
-        never = keep_manifest_current(server) => never,
-        never = backfill(server) => never,
-        never = repair(server) => never,
-        never = scrub(server) => never,
-        never = tidy(server) => never,
+        never = keep_manifest_current(server) => Ok(never),
+        never = backfill(server) => Ok(never),
+        never = repair(server) => Ok(never),
+        never = scrub(server) => Ok(never),
+        failure = tidy(server) => failure,
+        error = server.store.broken() => Err(error),
     }
 }
 
@@ -134,17 +137,12 @@ async fn scrub(server: &Server) -> Infallible {
     }
 }
 
-async fn tidy(server: &Arc<Server>) -> Infallible {
+async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
     loop {
         sleep(LOOK_EVERY).await;
-        let server = server.clone();
-        let _ = blocking(move || {
-            server.store.tidy();
-            let untidy = server.store.untidy().into_iter().take(MOST_UNTIDY_REPORTED).collect();
-            *server.untidy.lock() = untidy;
-            Ok(())
-        })
-        .await;
+        let store = server.store.clone();
+        let untidy = blocking(move || store.tidy().map(|()| store.untidy())).await?;
+        *server.untidy.lock() = untidy.into_iter().take(MOST_UNTIDY_REPORTED).collect();
     }
 }
 

@@ -10,20 +10,17 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use columnar::FileBytes;
 use model::{Result, SqlError};
 use parking_lot::Mutex;
 
-use crate::{FileId, FileRecord};
+use crate::{Disk, FileId, FileRecord};
 
 const MOST_OPEN_FILES: usize = 256;
 /// A long file is flushed as it grows, so that no one flush takes long or holds up the log's.
 const FLUSH_EVERY_BYTES: u64 = 8 << 20;
-/// How long a slow flush is remembered.
-const LATELY: Duration = Duration::from_secs(10);
 
 /// Reads a range of a file from another copy of the segment, blocking.
 pub type OtherCopy = Box<dyn Fn(FileId, u64, usize) -> Result<Bytes> + Send + Sync>;
@@ -44,9 +41,11 @@ pub struct Files {
     incoming: PathBuf,
     /// With the length of each.
     present: Mutex<HashMap<FileId, (u64, Condition)>>,
+    /// Rises after any file has stopped being sound.
+    doubts: AtomicU64,
     open: Mutex<HashMap<FileId, Arc<File>>>,
     drafts: AtomicU64,
-    slowest_flush: Mutex<(Instant, Duration)>,
+    disk: Disk,
     other_copy: OtherCopy,
 }
 
@@ -73,9 +72,10 @@ impl Files {
             dir,
             incoming,
             present: Mutex::new(present),
+            doubts: AtomicU64::new(0),
             open: Mutex::default(),
             drafts: AtomicU64::new(0),
-            slowest_flush: Mutex::new((Instant::now(), Duration::ZERO)),
+            disk: Disk::default(),
             other_copy,
         }))
     }
@@ -102,6 +102,7 @@ impl Files {
         for (_, condition) in self.present.lock().values_mut().filter(|(_, it)| *it == Condition::Sound) {
             *condition = Condition::Unverified;
         }
+        self.doubts.fetch_add(1, Ordering::SeqCst);
     }
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -132,23 +133,16 @@ impl Files {
 
     pub fn draft(self: &Arc<Self>) -> io::Result<Draft> {
         let path = self.incoming.join(self.drafts.fetch_add(1, Ordering::Relaxed).to_string());
-        let file = File::create_new(&path)?;
+        let file = self.disk.observe(File::create_new(&path))?;
         Ok(Draft { files: self.clone(), path, file, hasher: crc32fast::Hasher::new(), length: 0, flushed: 0 })
     }
 
-    /// How long the slowest recent flush took: what a mirror on an equally busy disk should be forgiven.
-    pub fn slowest_flush_lately(&self) -> Duration {
-        let (at, took) = *self.slowest_flush.lock();
-        if at.elapsed() < LATELY { took } else { Duration::ZERO }
+    pub fn disk(&self) -> &Disk {
+        &self.disk
     }
 
-    pub(crate) fn flush(&self, file: &File) -> io::Result<()> {
-        let began = Instant::now();
-        file.sync_data()?;
-        if began.elapsed() >= self.slowest_flush_lately() {
-            *self.slowest_flush.lock() = (Instant::now(), began.elapsed());
-        }
-        Ok(())
+    pub(crate) fn doubts(&self) -> u64 {
+        self.doubts.load(Ordering::SeqCst)
     }
 
     pub(crate) fn present(&self) -> Vec<FileId> {
@@ -189,6 +183,7 @@ impl Files {
     fn note(&self, id: FileId, found: Condition) {
         let before = self.present.lock().get_mut(&id).map(|(_, condition)| std::mem::replace(condition, found));
         if found == Condition::Damaged && before.is_some_and(|before| before != found) {
+            self.doubts.fetch_add(1, Ordering::SeqCst);
             tracing::warn!(file = %id, "a file is damaged, and will be fetched from another copy");
         }
     }
@@ -210,11 +205,11 @@ pub struct Draft {
 
 impl Draft {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all(bytes)?;
+        self.files.disk.observe(self.file.write_all(bytes))?;
         self.hasher.update(bytes);
         self.length += bytes.len() as u64;
         if self.length - self.flushed >= FLUSH_EVERY_BYTES {
-            self.files.flush(&self.file)?;
+            self.files.disk.flush(&self.file)?;
             self.flushed = self.length;
         }
         Ok(())
@@ -235,8 +230,8 @@ impl Draft {
     /// Gives it its final name, in place of any damaged file that had it.
     pub fn publish(self, id: FileId) -> io::Result<()> {
         // Without this, a power cut could leave the name on a file that lacks its bytes.
-        self.files.flush(&self.file)?;
-        fs::rename(&self.path, self.files.path(id))?;
+        self.files.disk.flush(&self.file)?;
+        self.files.disk.observe(fs::rename(&self.path, self.files.path(id)))?;
         // Without this, it could leave a prepared transaction in the log and its file gone.
         File::open(&self.files.dir)?.sync_all()?;
         self.files.present.lock().insert(id, (self.length, Condition::Sound));

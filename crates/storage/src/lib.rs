@@ -13,6 +13,7 @@
 
 mod compaction;
 mod conflicts;
+mod disk;
 mod files;
 mod log;
 mod log_writer;
@@ -23,6 +24,7 @@ mod store;
 mod transaction;
 mod write_set;
 
+pub use disk::Disk;
 pub use files::{Condition, Draft, Files, OtherCopy};
 pub use log::Identity;
 pub use recovery::Recovered;

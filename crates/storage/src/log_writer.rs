@@ -7,6 +7,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -66,7 +67,7 @@ impl LogWriter {
         };
         // The last process may have written records without flushing them, and they are about to be called durable.
         log.cut_to_end()?;
-        files.flush(&log.file)?;
+        files.disk().flush(&log.file)?;
         let (queue, jobs) = mpsc::channel();
         let (progress, watcher) = watch::channel(Progress { durable: applied, ..Progress::default() });
         let thread = std::thread::Builder::new().name("log".into()).spawn(move || log.run(&jobs, &progress, &files))?;
@@ -100,7 +101,7 @@ impl OpenLog {
         let (file, mut end) = (File::create(&draft)?, End::default());
         write_records(&file, &mut end, records)?;
         // The old log is the only one until the new one is wholly on the disk.
-        files.flush(&file)?;
+        files.disk().flush(&file)?;
         fs::rename(&draft, path)?;
         // Otherwise a power cut could bring the old log back, without what is appended to the new.
         File::open(path.parent().unwrap_or(path))?.sync_all()?;
@@ -145,11 +146,12 @@ impl OpenLog {
         }
         let mut end = self.extent.end;
         // This is the flush that makes a prepared transaction survive a power cut.
-        match write_records(&self.file, &mut end, appended).and_then(|()| files.flush(&self.file)) {
+        match write_records(&self.file, &mut end, appended).and_then(|()| files.disk().flush(&self.file)) {
             Ok(()) => self.extent.end = end,
             Err(error) => return self.cut_to_end().and(Err(error)),
         }
-        Ok(())
+        // Writes to a removed file succeed, and would be acknowledged.
+        if self.file.metadata()?.nlink() == 0 { Err(io::Error::other("the log has been removed")) } else { Ok(()) }
     }
 
     fn cut_to_end(&mut self) -> io::Result<()> {

@@ -51,6 +51,8 @@ struct State {
     open: OpenTransactions,
     sweep: u64,
     inline_bytes: usize,
+    /// Set while every file that the manifest names is sound, to [`Files::doubts`] then. Spares each heartbeat a look.
+    all_sound_at: Option<u64>,
 }
 
 /// Opening, and what the copy knows of itself.
@@ -65,7 +67,16 @@ impl Store {
         let files = Files::open(folder, other_copy)?;
         let (log, progress) = LogWriter::start(&log_path, from, logged.applied(), files.clone())?;
         let open = OpenTransactions::default();
-        let state = State { logged, log, tenure: None, work: BTreeMap::new(), open, sweep: 0, inline_bytes: 0 };
+        let state = State {
+            logged,
+            log,
+            tenure: None,
+            work: BTreeMap::new(),
+            open,
+            sweep: 0,
+            inline_bytes: 0,
+            all_sound_at: None,
+        };
         let (state, file_numbers) = (Mutex::new(state), AtomicU32::new(0));
         Ok(Arc::new(Store { identity, log_path, files, file_numbers, progress, state }))
     }
@@ -94,8 +105,10 @@ impl Store {
         self.state.lock().sweep
     }
 
+    /// How long the disk has been stuck, full or failing.
     pub fn disk_stall(&self) -> Duration {
-        self.progress.borrow().busy_since.map_or(Duration::ZERO, |since| since.elapsed())
+        let stuck_for = self.progress.borrow().busy_since.map_or(Duration::ZERO, |since| since.elapsed());
+        stuck_for.max(self.files.disk().unfit_for())
     }
 
     pub fn oldest_work(&self) -> Option<Duration> {
@@ -104,9 +117,15 @@ impl Store {
 
     /// The files that the manifest names and that are not known to be sound, oldest first within a table.
     pub fn unsound_files(&self) -> Vec<(Arc<FileRecord>, Condition)> {
-        let state = self.state.lock();
+        let (mut state, doubts) = (self.state.lock(), self.files.doubts());
+        if state.all_sound_at == Some(doubts) {
+            return Vec::new();
+        }
         let files = state.logged.manifest.files().map(|file| (file, self.files.condition(file)));
-        files.filter(|(_, it)| *it != Condition::Sound).map(|(file, condition)| (file.clone(), condition)).collect()
+        let unsound: Vec<_> =
+            files.filter(|(_, it)| *it != Condition::Sound).map(|(file, it)| (file.clone(), it)).collect();
+        state.all_sound_at = unsound.is_empty().then_some(doubts);
+        unsound
     }
 
     pub fn files_that_are(&self, wanted: Condition) -> Vec<Arc<FileRecord>> {
@@ -229,7 +248,7 @@ impl Store {
             let horizon = state.logged.manifest.horizon;
             state.logged.manifest = other.manifest;
             state.logged.manifest.reclaim(horizon, &[]);
-            state.sweep = 0;
+            (state.sweep, state.all_sound_at) = (0, None);
             state.rewrite_log(self.identity);
         }
     }
@@ -249,8 +268,10 @@ impl Store {
         }
     }
 
-    /// Removes garbage files and shortens the log. It uses the disk.
-    pub fn tidy(&self) {
+    /// Removes garbage files and shortens the log. It uses the disk, and fails if the folder has gone from under it.
+    pub fn tidy(&self) -> Result<()> {
+        self.log_path.metadata().map_err(|error| SqlError::from(error).context("looking for the log"))?;
+        self.files.disk().examine(&self.log_path);
         let mut garbage = self.files.present();
         let mut state = self.state.lock();
         let named: HashSet<_> = state.logged.manifest.files().map(|file| file.id).collect();
@@ -262,6 +283,7 @@ impl Store {
         }
         drop(state);
         garbage.into_iter().for_each(|file| self.files.remove(file));
+        Ok(())
     }
 
     /// The tables that compaction would improve.
@@ -282,6 +304,10 @@ impl Ledger for &Store {
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {
         let mut state = self.state.lock();
+        let is_unsound = |file: &Arc<FileRecord>| self.files.condition(file) != Condition::Sound;
+        if state.logged.prepared.get(&txn).is_some_and(|writes| writes.files().any(is_unsound)) {
+            state.all_sound_at = None;
+        }
         let was_prepared = state.logged.commit(commit, txn);
         if was_prepared {
             state.work.remove(&txn);

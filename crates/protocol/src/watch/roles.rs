@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use model::{CommitNumber, SegmentId};
 
-use super::sightings::{Sightings, is_caught_up};
+use super::sightings::{Sightings, has_working_disk, is_caught_up};
 use crate::{ClusterState, Command, Member, Membership, Place, Report};
 
 /// Replacing a primary interrupts statements, so it gets longer than a mirror, whose loss only costs copying.
@@ -16,7 +16,7 @@ const PRIMARY_SILENCE: Duration = Duration::from_secs(4);
 /// With the time to start another, this keeps a paused or slow mirror from holding commits for five seconds.
 const MIRROR_SILENCE: Duration = Duration::from_secs(3);
 const MIRROR_STALL: Duration = Duration::from_secs(3);
-const DISK_STALL: Duration = Duration::from_secs(6);
+const DISK_STALL: Duration = Duration::from_secs(5);
 /// How long a copy must have answered before it is given back a role that another is filling.
 const PROBATION: Duration = Duration::from_secs(2);
 /// A primary hands over when no transaction would be lost. After this long, it settles for losing only young ones.
@@ -52,7 +52,10 @@ impl<'a> Roles<'a> {
         // Until the primary is either heard or given up on, there is nothing to build on.
         let report = self.answer_of(primary)?.clone();
         let mirror_is_stalled = report.epoch == self.membership().epoch && report.mirror_stall > MIRROR_STALL;
-        let is_at_fault = self.disk_is_at_fault(&report) || (mirror_is_stalled && self.has_stalled_another_mirror());
+        let mirrors = mirror.and_then(|mirror| self.answer_of(mirror));
+        let mirror_has_bad_disk = mirrors.is_some_and(|mirrors| has_worse_disk(mirrors, &report));
+        let is_at_fault = mirrors.is_some_and(|mirrors| has_worse_disk(&report, mirrors))
+            || (mirror_is_stalled && self.has_stalled_another_mirror());
         if is_at_fault && let Some(successor) = self.successor(|other| other != primary && self.is_trusted(other)) {
             self.sightings.distrust(self.now, self.segment, primary.place);
             self.trouble.stalled_mirror = None;
@@ -63,6 +66,10 @@ impl<'a> Roles<'a> {
             Some(mirror) if mirror_is_stalled => {
                 self.sightings.distrust(self.now, self.segment, mirror.place);
                 self.trouble.stalled_mirror = Some((mirror.place, self.state.last_commit(self.segment)));
+                self.replace_mirror(primary)
+            }
+            Some(mirror) if mirror_has_bad_disk => {
+                self.sightings.distrust(self.now, self.segment, mirror.place);
                 self.replace_mirror(primary)
             }
             Some(mirror) => self.restore_balance(primary, &report, mirror),
@@ -135,12 +142,6 @@ impl<'a> Roles<'a> {
         Some(Command::DropCopy { segment: self.segment, epoch: membership.epoch, place })
     }
 
-    /// A disk that every copy is waiting for, as when one machine plays many hosts, is no reason to move.
-    fn disk_is_at_fault(&self, primary: &Report) -> bool {
-        let mirror = self.membership().mirror.and_then(|mirror| self.answer_of(mirror));
-        primary.disk_stall > DISK_STALL && mirror.is_some_and(|mirror| mirror.disk_stall < MIRROR_STALL / 3)
-    }
-
     /// When two mirrors in a row stall with no commit between, the fault is more likely the primary's.
     fn has_stalled_another_mirror(&self) -> bool {
         self.trouble.stalled_mirror.is_some_and(|(place, commit)| {
@@ -184,7 +185,9 @@ impl<'a> Roles<'a> {
     }
 
     fn is_reliable(&self, process: Member) -> bool {
-        self.is_trusted(process) && self.sightings.steady_for(self.now, self.segment, process.place) >= PROBATION
+        self.is_trusted(process)
+            && self.answer_of(process).is_some_and(has_working_disk)
+            && self.sightings.steady_for(self.now, self.segment, process.place) >= PROBATION
     }
 
     /// The copies that are answering, home first.
@@ -203,4 +206,9 @@ impl<'a> Roles<'a> {
     fn membership(&self) -> &'a Membership {
         self.state.membership(self.segment)
     }
+}
+
+/// Trouble that both copies have, as when one machine plays many hosts, is no reason to move.
+fn has_worse_disk(copy: &Report, other: &Report) -> bool {
+    copy.disk_stall > DISK_STALL && has_working_disk(other)
 }

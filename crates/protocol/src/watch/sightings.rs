@@ -97,9 +97,11 @@ impl Sightings {
         self.0.get(&(segment, place)).is_none_or(|sighting| now >= sighting.distrusted_until)
     }
 
-    /// The hosts on which some copy is answering.
-    pub fn answering_hosts(&self, now: Duration) -> BTreeSet<HostId> {
-        let answering = self.0.keys().filter(|(segment, place)| self.answer_at(now, *segment, *place).is_some());
+    /// The hosts on which some copy is answering, and has a disk that works.
+    pub fn fit_hosts(&self, now: Duration) -> BTreeSet<HostId> {
+        let is_fit = |(_, report): (Member, &Report)| has_working_disk(report);
+        let answering =
+            self.0.keys().filter(|(segment, place)| self.answer_at(now, *segment, *place).is_some_and(is_fit));
         answering.map(|(_, place)| place.host).collect()
     }
 
@@ -117,4 +119,8 @@ impl Sightings {
 /// Whether a copy has everything from before this epoch. For a member, that is being whole.
 pub(super) fn is_caught_up(report: &Report, membership: &Membership) -> bool {
     report.applied >= membership.base && report.missing_files == 0 && !report.is_suspect
+}
+
+pub(super) fn has_working_disk(report: &Report) -> bool {
+    report.disk_stall < Duration::from_secs(1)
 }

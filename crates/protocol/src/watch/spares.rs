@@ -25,7 +25,7 @@ impl Spares {
         if lost_lately > (hosts / 8).max(1) || lost.len() > (hosts / 3).max(2) {
             return Spares(BTreeMap::new());
         }
-        let mut loads: BTreeMap<_, _> = sightings.answering_hosts(now).into_iter().map(|host| (host, 0)).collect();
+        let mut loads: BTreeMap<_, _> = sightings.fit_hosts(now).into_iter().map(|host| (host, 0)).collect();
         for (_, place) in state.copies() {
             loads.entry(place.host).and_modify(|load| *load += 1);
         }

@@ -83,13 +83,23 @@ pub struct Process {
     /// The files that are to be fetched before any backfill.
     urgent: BTreeSet<TxnId>,
     has_gaps: bool,
+    stuck_since: Option<Duration>,
 }
 
 impl Process {
     pub fn start(segment: SegmentId, me: Member, disk: &Disk) -> Process {
         let store = Store { image: disk.log.clone(), ..Store::default() };
         let (waiting, preparing, urgent) = Default::default();
-        Process { segment, replica: Replica::new(me), store, waiting, preparing, urgent, has_gaps: true }
+        Process {
+            segment,
+            replica: Replica::new(me),
+            store,
+            waiting,
+            preparing,
+            urgent,
+            has_gaps: true,
+            stuck_since: None,
+        }
     }
 
     pub fn node(&self) -> Node {
@@ -118,6 +128,7 @@ impl Process {
     }
 
     pub fn tick(&mut self, context: &mut Context, disk: &mut Disk, disk_is_stuck: bool) {
+        self.stuck_since = self.stuck_since.or(Some(context.now)).filter(|_| disk_is_stuck);
         if !disk_is_stuck && context.random.random_bool(0.4) {
             disk.log.clone_from(&self.store.image);
             disk.log.prepared.iter().for_each(|txn| context.checker.flushed(self.segment, *txn, self.replica.me()));
@@ -168,7 +179,8 @@ impl Process {
             }
         }
         let epoch = self.replica.membership().epoch;
-        let waits = self.preparing.iter().filter(|preparing| preparing.call.epoch == epoch);
+        let waits =
+            self.preparing.iter().filter(|preparing| preparing.call.epoch == epoch && self.stuck_since.is_none());
         let missing_files = self.missing(disk).count() as u64;
         self.has_gaps = missing_files > 0;
         Report {
@@ -179,7 +191,7 @@ impl Process {
             missing_files,
             is_suspect: false,
             sweep: 0,
-            disk_stall: Duration::ZERO,
+            disk_stall: self.stuck_since.map_or(Duration::ZERO, |since| context.now - since),
             mirror_stall: waits.map(|preparing| context.now - preparing.began).max().unwrap_or_default(),
             oldest_work: (!self.store.work.is_empty()).then_some(Duration::ZERO),
             untidy: Vec::new(),

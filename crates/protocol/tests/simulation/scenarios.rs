@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledgerline_protocol::{Layout, Place};
-use model::{HostId, SegmentId};
+use ledgerline_protocol::{Command, CommitRecord, Layout, Place};
+use model::{Epoch, HostId, SegmentId, StorageId, Term, TxnId};
 
 use crate::copy::Disk;
 use crate::world::World;
@@ -87,6 +87,20 @@ fn a_mirror_that_answers_but_cannot_flush_is_replaced() {
 }
 
 #[test]
+fn a_primary_whose_disk_is_stuck_is_replaced_and_stays_out_until_it_works() {
+    for seed in SEEDS {
+        let (mut world, [primary, _]) = busy_cluster(seed, 4, 1);
+        world.folders.get_mut(&(SEGMENT, primary)).unwrap().disk_is_stuck = true;
+        within(&mut world, 10, |world| has_members(world, |_, place| place != primary));
+        let returned =
+            world.run_until(seconds(60), |world| world.state.membership(SEGMENT).primary.unwrap().place == primary);
+        assert_eq!(returned.unwrap(), None);
+        world.folders.get_mut(&(SEGMENT, primary)).unwrap().disk_is_stuck = false;
+        within(&mut world, 60, World::is_balanced);
+    }
+}
+
+#[test]
 fn a_dead_hosts_copies_are_rebuilt_on_many_hosts() {
     let (mut world, _) = busy_cluster(0, 12, 4);
     world.cut_power(HostId(5));
@@ -148,4 +162,14 @@ fn a_tail_and_an_old_copy_make_a_whole_one() {
 
     world.dead_hosts.remove(&mirror.host);
     within(&mut world, 20, |world| world.has_two_whole_members(SEGMENT));
+}
+
+#[test]
+fn a_commit_across_four_thousand_segments_is_a_small_record() {
+    let txn = TxnId { term: Term(9), sequence: 1 << 30 };
+    let (segments, storages) = ((0..4000).collect(), vec![StorageId(1 << 50)]);
+    let mut record = CommitRecord { txn, prepared_in: Epoch(1 << 20), segments, storages, catalog: Vec::new() };
+    record.segments.remove(17);
+    let bytes = postcard::to_stdvec(&Command::Commit(record)).unwrap().len();
+    assert!(bytes < 100, "{bytes} bytes");
 }

@@ -100,7 +100,7 @@ impl Folder {
     pub fn reclaim(&self, horizon: CommitNumber) {
         (&*self.store).discard_ended(&OpenTransactions { term: Term(2), ..OpenTransactions::default() });
         self.store.reclaim(horizon, None);
-        self.store.tidy();
+        self.store.tidy().unwrap();
     }
 
     pub fn files_at(&self, snapshot: CommitNumber) -> Result<Arc<[VisibleFile]>> {

@@ -132,3 +132,25 @@ fn an_old_copy_adopts_a_newer_manifest_and_lacks_only_the_new_files() {
     old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), IDENTITY).unwrap().unwrap());
     assert_eq!(old.store.applied(), CommitNumber(4), "a manifest never goes back");
 }
+
+#[tokio::test]
+async fn nothing_is_acknowledged_into_a_folder_that_has_been_removed() {
+    let folder = Folder::new();
+    fs::remove_dir_all(folder.dir.path()).unwrap();
+    folder.autocommit(|it| insert(it, &[1]));
+    assert!(folder.store.flushed().await.is_err());
+    assert!(folder.store.tidy().is_err());
+}
+
+#[test]
+fn a_file_lost_between_prepare_and_commit_counts_as_missing() {
+    let folder = Folder::new();
+    let mut txn = folder.begin();
+    folder.run(&mut txn, |it| insert(it, &many_rows(1))).unwrap();
+    folder.store.prepare(txn.own.txn, &txn.own.earlier).unwrap();
+    let file = folder.data_files().remove(0);
+    let folder = folder.restart_after(|_| fs::remove_file(file).unwrap());
+    assert!(folder.store.unsound_files().is_empty());
+    folder.commit(txn).unwrap();
+    assert_eq!(folder.store.files_that_are(Condition::Missing).len(), 1);
+}

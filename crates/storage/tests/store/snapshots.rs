@@ -153,7 +153,7 @@ fn a_file_is_removed_only_once_the_horizon_passes_it() {
 fn an_open_transactions_files_are_kept_and_an_ended_ones_removed() {
     let folder = Folder::new();
     folder.run(&mut folder.begin(), |it| insert(it, &many_rows(1))).unwrap();
-    folder.store.tidy();
+    folder.store.tidy().unwrap();
     assert_eq!(folder.data_files().len(), 1);
     folder.reclaim(CommitNumber(0));
     assert!(folder.data_files().is_empty());
