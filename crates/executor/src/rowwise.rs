@@ -70,9 +70,11 @@ pub fn keep(batch: Batch, bits: BooleanBuffer) -> Result<Batch> {
     }
 }
 
-/// Cuts a batch of any size into batches of the usual size.
+/// Cuts a batch of any size into equal batches of at most the usual size.
 pub fn pieces(batch: Batch) -> impl Iterator<Item = Batch> {
-    (0..batch.rows()).step_by(BATCH_ROWS).map(move |start| batch.slice(start, BATCH_ROWS.min(batch.rows() - start)))
+    let (rows, count) = (batch.rows(), batch.rows().div_ceil(BATCH_ROWS));
+    let size = rows.div_ceil(count.max(1)).next_multiple_of(64).max(1);
+    (0..rows).step_by(size).map(move |start| batch.slice(start, size.min(rows - start)))
 }
 
 pub fn values(node: &Node, columns: &[Column], rows: &[Vec<Expr>], context: &Context) -> Result<Rows> {

@@ -8,13 +8,11 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, PrimitiveArray, UInt32Array};
 use arrow::datatypes::{Int16Type, Int32Type, Int64Type};
-use model::batch::BATCH_ROWS;
 use model::{Batch, Layout, Result};
 
 pub struct Scatter {
     ways: usize,
     batches: Vec<Sorted>,
-    rows: usize,
     bytes: usize,
 }
 
@@ -27,7 +25,7 @@ struct Sorted {
 impl Scatter {
     /// Targets are below `ways`.
     pub fn new(ways: usize) -> Self {
-        Self { ways, batches: Vec::new(), rows: 0, bytes: 0 }
+        Self { ways, batches: Vec::new(), bytes: 0 }
     }
 
     pub fn push(&mut self, batch: &Batch, targets: &[u16]) -> Result<()> {
@@ -42,14 +40,9 @@ impl Scatter {
             *place += 1;
         }
         let batch = batch.take(&UInt32Array::from(order))?.flatten()?;
-        self.rows += batch.rows();
         self.bytes += batch.held_bytes() + size_of_val(ends.as_slice());
         self.batches.push(Sorted { batch, ends });
         Ok(())
-    }
-
-    pub fn rows(&self) -> usize {
-        self.rows
     }
 
     pub fn bytes(&self) -> usize {
@@ -57,8 +50,8 @@ impl Scatter {
     }
 
     /// Empties the buffer. Each target gets its rows in the order in which they came; target `first` gets them first.
-    /// A batch is copied out only when it is asked for.
-    pub fn drain(&mut self, first: usize) -> impl Iterator<Item = Result<(usize, Batch)>> + use<> {
+    /// Runs are joined into batches of up to `most_rows`, each only when it is asked for.
+    pub fn drain(&mut self, first: usize, most_rows: usize) -> impl Iterator<Item = Result<(usize, Batch)>> + use<> {
         let Scatter { ways, batches, .. } = std::mem::replace(self, Scatter::new(self.ways));
         let mut targets = (first..ways).chain(0..first).peekable();
         let mut next_batch = 0;
@@ -68,7 +61,7 @@ impl Scatter {
                 let (mut runs, mut rows) = (Vec::new(), 0);
                 for sorted in &batches[next_batch..] {
                     let run = sorted.run(target);
-                    if rows > 0 && rows + run.len() > BATCH_ROWS {
+                    if rows > 0 && rows + run.len() > most_rows {
                         break;
                     }
                     (rows, next_batch) = (rows + run.len(), next_batch + 1);

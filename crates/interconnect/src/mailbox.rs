@@ -93,7 +93,12 @@ impl Mailbox {
     pub fn deliver(&self, stream: StreamId, notice: Notice, contents: Contents, path: Path) {
         self.state.lock().paths_back.entry(stream.from).or_insert(path);
         let received = self.with_inbox(stream.motion, |inbox, changed| {
-            changed.notify_waiters();
+            // One batch is work for one reader, but an end concerns them all.
+            if matches!(notice, Notice::End { .. }) {
+                changed.notify_waiters();
+            } else {
+                changed.notify_one();
+            }
             inbox.receive(stream.from, notice, contents)
         });
         if let Ok(Err(error)) = received {

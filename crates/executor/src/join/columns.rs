@@ -37,7 +37,7 @@ pub fn deduplicate(column: ArrayRef) -> ArrayRef {
     Arc::new(TextDictionary::new(keys, Arc::new(StringArray::from(values))))
 }
 
-/// The values of a build column at these rows.
+/// The values of a build column at these rows. A NULL row gives NULL, but must still hold a valid position.
 pub fn gather(column: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
     if column.as_string_opt::<i32>().is_none() {
         return Ok(arrow::compute::take(column, rows, None)?);
@@ -45,7 +45,8 @@ pub fn gather(column: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
     let nulls = column.nulls().map(|nulls| {
         NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), |i| nulls.is_valid(rows.value(i) as usize)))
     });
-    Ok(Arc::new(TextDictionary::try_new(UInt32Array::new(rows.values().clone(), nulls), column.clone())?))
+    let keys = UInt32Array::new(rows.values().clone(), NullBuffer::union(rows.nulls(), nulls.as_ref()));
+    Ok(Arc::new(TextDictionary::try_new(keys, column.clone())?))
 }
 
 fn offsets(array: &dyn Array) -> Option<&[i32]> {

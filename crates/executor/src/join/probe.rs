@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array, new_null_array};
-use arrow::buffer::BooleanBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Result, SqlError, SqlState};
 use plan::physical::JoinKind;
@@ -64,6 +64,11 @@ impl<'a> Prober<'a> {
                 self.matched.iter_mut().zip(groups).for_each(|(matched, group)| *matched |= group != NONE);
             }
             Members::Many { starts, rows } => self.expand(batch, &groups, starts, rows, output).await?,
+            members if is_last_chunk && earlier.is_none() && self.can_pad_in_place(batch) => {
+                members.pick_one(&mut groups);
+                output.emit(self.pad_in_place(batch, groups)?).await;
+                return Ok(());
+            }
             members => {
                 let (probe, mut build) = found(groups);
                 members.pick_one(&mut build);
@@ -79,6 +84,21 @@ impl<'a> Prober<'a> {
 
     pub fn matched(&self) -> BooleanBuffer {
         BooleanBuffer::collect_bool(self.matched.len(), |row| self.matched[row])
+    }
+
+    fn can_pad_in_place(&self, batch: &Batch) -> bool {
+        matches!(self.shape.kind, JoinKind::Left | JoinKind::Single)
+            && self.shape.residual.is_none()
+            && !self.table.is_empty()
+            && batch.rows() * self.table.widest_row <= BATCH_BYTES
+    }
+
+    /// A left join in which each row has one partner or [`NONE`]: its own columns pass on untouched.
+    fn pad_in_place(&self, batch: &Batch, mut partners: Vec<u32>) -> Result<Batch> {
+        let has_partner = NullBuffer::new(BooleanBuffer::collect_bool(partners.len(), |row| partners[row] != NONE));
+        partners.iter_mut().for_each(|partner| *partner = if *partner == NONE { 0 } else { *partner });
+        let build = UInt32Array::new(partners.into(), (has_partner.null_count() > 0).then_some(has_partner));
+        self.assemble(&self.shape.outputs, batch, &Pairs { probe: None, build })
     }
 
     /// Pairs each row with all the members of its group.

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray};
 use memory::{Account, Reservation, SpillFile, SpillWriter};
+use model::batch::BATCH_ROWS;
 use model::{Batch, Result};
 use parking_lot::Mutex;
 
@@ -85,7 +86,7 @@ impl Splitter {
     /// Writes the rows of the partitions from `resident` on, and returns the others.
     pub fn flush(&mut self, resident: usize) -> Result<Vec<Batch>> {
         let mut kept = Vec::new();
-        for piece in self.buffer.drain(0) {
+        for piece in self.buffer.drain(0, BATCH_ROWS) {
             match piece? {
                 (partition, batch) if partition < resident => kept.push(batch),
                 (partition, batch) => self.files.write(partition, &batch)?,

@@ -188,11 +188,13 @@ impl Members {
 
     /// Replaces each group by one of its rows.
     pub fn pick_one(&self, groups: &mut [u32]) {
-        let groups = groups.iter_mut().filter(|group| **group != NONE);
+        let groups = groups.iter_mut();
+        // Looking beyond the end gives `NONE` again, with no branch to mispredict.
+        let look_up = |entries: &[u32], at: u32| *entries.get(at as usize).unwrap_or(&NONE);
         match self {
             Members::Identity => {}
-            Members::One(rows) => groups.for_each(|group| *group = rows[*group as usize]),
-            Members::Many { starts, rows } => groups.for_each(|group| *group = rows[starts[*group as usize] as usize]),
+            Members::One(rows) => groups.for_each(|group| *group = look_up(rows, *group)),
+            Members::Many { starts, rows } => groups.for_each(|group| *group = look_up(rows, look_up(starts, *group))),
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use model::Result;
 use plan::physical::{Motion, Node, Routing};
 
-use crate::rowwise::{self, positions};
+use crate::rowwise::{self, pieces, positions};
 use crate::run::Run;
 use crate::sort::{MergeStep, Merger};
 use crate::stream::{self, Rows};
@@ -33,8 +33,10 @@ pub fn receive(run: &Run, node: &Node, motion: &Motion, workers: usize) -> Resul
     let worker = |_| {
         let receiver = receiver.clone();
         stream::generate(|output| async move {
-            while let Some(batch) = receiver.next().await? {
-                output.emit(batch).await;
+            while let Some(message) = receiver.next().await? {
+                for batch in pieces(message) {
+                    output.emit(batch).await;
+                }
             }
             Ok(())
         })

@@ -21,6 +21,8 @@ use crate::run::Run;
 use crate::scatter::Scatter;
 use crate::stream::Rows;
 
+/// A message costs system calls and wakes threads at both ends, so one of narrow rows holds several batches.
+const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
 /// How long a gather lets rows collect, so that a client sees a slow query's rows as they are found.
 const GATHER_PATIENCE: Duration = Duration::from_millis(20);
 /// How often a motion that takes long looks whether its receivers have all hung up.
@@ -102,8 +104,7 @@ impl Outlet {
         while let Some(batch) = self.next(&mut rows).await? {
             self.meter.time(|| buffer.push(&batch.project(&self.sent), &router.targets(&batch, self.receivers)?))?;
             grow(&mut held, buffer.bytes())?;
-            if buffer.bytes() >= self.buffer_bytes || buffer.rows() >= usize::from(self.receivers) * BATCH_ROWS * 3 / 4
-            {
+            if buffer.bytes() >= self.buffer_bytes {
                 self.flush(&mut buffer).await?;
             }
         }
@@ -112,7 +113,7 @@ impl Outlet {
 
     async fn flush(&self, buffer: &mut Scatter) -> Result<()> {
         let everyone = usize::from(self.receivers);
-        let mut messages = buffer.drain(self.home.into());
+        let mut messages = buffer.drain(self.home.into(), MESSAGE_ROWS);
         while let Some((target, batch)) = self.meter.time(|| messages.next()).transpose()? {
             if target == everyone {
                 self.sender.broadcast(&batch).await?;
