@@ -94,15 +94,19 @@ impl Generator {
             let Some(walk) = self.walk(start, stop, step)? else { continue };
             let (mut value, mut number) = (Some(walk.start), 0);
             while let Some(current) = value.filter(|v| if walk.step > 0 { *v <= walk.stop } else { *v >= walk.stop }) {
-                let (block, mut steps) = (number / BATCH_ROWS as u64, 1);
-                let blocks_to_skip = match self.share {
-                    (_, 1) => 0,
-                    (mine, sites) => (mine + sites - block % sites) % sites,
+                let (block, (mine, sites)) = (number / BATCH_ROWS as u64, self.share);
+                let blocks_to_skip = (mine + sites - block % sites) % sites;
+                let rest_of_block = BATCH_ROWS as u64 - number % BATCH_ROWS as u64;
+                let steps = match blocks_to_skip {
+                    _ if walk.calendar_step.is_some() => 1,
+                    0 => {
+                        let left = walk.stop.abs_diff(current) / walk.step.unsigned_abs() + 1;
+                        left.min(rest_of_block.into()).min((batch_rows - pending.rows.len()) as u128) as u64
+                    }
+                    _ => blocks_to_skip * BATCH_ROWS as u64,
                 };
                 if blocks_to_skip == 0 {
-                    pending.push(row, current, &walk, number == 0, self.ty);
-                } else if walk.calendar_step.is_none() {
-                    steps = blocks_to_skip * BATCH_ROWS as u64;
+                    pending.push(row, current, steps as usize, &walk, self.ty);
                 }
                 value = match walk.calendar_step {
                     Some(step) => self.step_by_calendar(current, step)?,
@@ -171,14 +175,22 @@ impl Generator {
 }
 
 impl Pending {
-    fn push(&mut self, row: usize, mut value: i128, walk: &Walk, is_first: bool, ty: Type) {
+    /// Adds `count` values from `first` on.
+    fn push(&mut self, row: usize, first: i128, count: usize, walk: &Walk, ty: Type) {
+        let (before, mut next) = (self.rows.len(), first);
+        self.rows.resize(before + count, row as u32);
+        self.values.resize_with(before + count, || {
+            let value = next;
+            next = value.wrapping_add(walk.step);
+            value
+        });
         if ty == Type::Numeric {
-            let scale = if is_first { walk.scales.0 } else { walk.scales.1 };
-            value /= 10i128.pow((walk.scales.1 - scale).into());
-            self.scales.push(scale);
+            self.scales.resize(before + count, walk.scales.1);
+            if first == walk.start {
+                self.values[before] /= 10i128.pow((walk.scales.1 - walk.scales.0).into());
+                self.scales[before] = walk.scales.0;
+            }
         }
-        self.rows.push(row as u32);
-        self.values.push(value);
     }
 }
 

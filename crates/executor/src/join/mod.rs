@@ -14,6 +14,7 @@ mod filters;
 mod index;
 mod key_set;
 mod keys;
+mod pairs;
 mod probe;
 mod shape;
 mod spill;
@@ -91,7 +92,7 @@ pub fn probe(built: Arc<Built>, input: Vec<Rows>) -> Vec<Rows> {
 }
 
 async fn probe_resident(built: &Built, mut rows: Rows, output: &Output) -> Result<()> {
-    let mut prober = Prober::new(&built.shape, &built.table);
+    let mut prober = Prober::new(&built.shape, &built.table, &built.memory);
     let mut probe = async |batch: Batch| prober.probe(&batch, None, true, output).await;
     let Some(spilled) = &built.spilled else {
         while let Some(batch) = rows.try_next().await? {

@@ -11,12 +11,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
+use memory::Account;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Result, SqlError, SqlState};
 use plan::physical::JoinKind;
 
 use super::columns::{gather, value_bytes, widest_value};
 use super::keys::NONE;
+use super::pairs::{Candidates, Pairs, Unmatched};
 use super::shape::{Shape, Source};
 use super::table::{Members, Table};
 use crate::rowwise::keep;
@@ -29,18 +31,12 @@ pub struct Prober<'a> {
     codes: Vec<u64>,
     /// For each row of the last batch, if the kind of join needs to know.
     matched: Vec<bool>,
-}
-
-/// Rows of the probe batch, each beside a row of the table.
-struct Pairs {
-    /// `None` is every row once, in order.
-    probe: Option<UInt32Array>,
-    build: UInt32Array,
+    unmatched: Unmatched,
 }
 
 impl<'a> Prober<'a> {
-    pub fn new(shape: &'a Shape, table: &'a Table) -> Self {
-        Self { shape, table, codes: Vec::new(), matched: Vec::new() }
+    pub fn new(shape: &'a Shape, table: &'a Table, memory: &Account) -> Self {
+        Self { shape, table, codes: Vec::new(), matched: Vec::new(), unmatched: Unmatched::new(memory) }
     }
 
     /// Joins an arranged batch. When the build side comes in chunks, `earlier` says which rows have matched in other
@@ -123,27 +119,30 @@ impl<'a> Prober<'a> {
             return Ok(());
         }
         let widest_probe_row = self.payload(batch).iter().map(|column| widest_value(column)).sum();
-        // If one match settles a row, it is tried with a few members first, and with more only while it has none.
+        let mut candidates = Candidates::default();
+        if matches!(self.shape.kind, JoinKind::RightSemi | JoinKind::RightAnti) {
+            // A build row's first match settles it, so each probe row meets only those that have none yet.
+            for (row, span) in spans {
+                let open = self.unmatched.take(span.start, &members[span.clone()], &self.table.matched);
+                let mut rest = open.as_deref().unwrap_or(&members[span.clone()]);
+                while let Some(pairs) = candidates.fill(row, &mut rest) {
+                    self.offer(batch, pairs, widest_probe_row, output).await?;
+                }
+                self.unmatched.put_back(span.start, open);
+            }
+            return self.offer(batch, candidates.take(), widest_probe_row, output).await;
+        }
+        // If one match settles a probe row, it is tried with a few members first, and with more only while it has none.
         let mut quota = if self.shape.needs_one_match() { 2 } else { usize::MAX };
-        let room = || Vec::with_capacity(BATCH_ROWS);
         while !spans.is_empty() {
-            let (mut probe, mut build): (Vec<u32>, Vec<u32>) = (room(), room());
             for (row, span) in &mut spans {
-                let end = span.end.min(span.start.saturating_add(quota));
-                while span.start < end {
-                    let count = (end - span.start).min(BATCH_ROWS - build.len());
-                    build.extend_from_slice(&members[span.start..][..count]);
-                    probe.resize(build.len(), *row);
-                    span.start += count;
-                    if build.len() == BATCH_ROWS {
-                        let [probe, build] = [&mut probe, &mut build].map(|rows| std::mem::replace(rows, room()));
-                        let pairs = Pairs { probe: Some(probe.into()), build: build.into() };
-                        self.offer(batch, pairs, widest_probe_row, output).await?;
-                    }
+                let mut rest = &members[span.start..][..span.len().min(quota)];
+                span.start += rest.len();
+                while let Some(pairs) = candidates.fill(*row, &mut rest) {
+                    self.offer(batch, pairs, widest_probe_row, output).await?;
                 }
             }
-            let pairs = Pairs { probe: Some(probe.into()), build: build.into() };
-            self.offer(batch, pairs, widest_probe_row, output).await?;
+            self.offer(batch, candidates.take(), widest_probe_row, output).await?;
             spans.retain(|(row, span)| !span.is_empty() && !self.matched[*row as usize]);
             quota = quota.saturating_mul(4);
         }
@@ -156,14 +155,21 @@ impl<'a> Prober<'a> {
 
     /// Handles candidates, in as many steps as their width calls for. `widest_probe_row` is 0 if no row repeats.
     async fn offer(&mut self, batch: &Batch, pairs: Pairs, widest_probe_row: usize, output: &Output) -> Result<()> {
-        let (table, mut done) = (self.table, 0);
+        let (table, mut done, mut most) = (self.table, 0, usize::MAX);
         while done < pairs.build.len() {
             let pair_bytes = |pair: usize| {
                 row_bytes(self.payload(batch), pairs.probe_row(pair))
                     + row_bytes(&table.columns, pairs.build.value(pair))
             };
-            let count = fitting(done..pairs.build.len(), widest_probe_row + table.widest_row, pair_bytes);
-            let matches = self.matches(batch, pairs.slice(done, count))?;
+            let count = fitting(done..pairs.build.len(), widest_probe_row + table.widest_row, pair_bytes).min(most);
+            let matches = match self.matches(batch, pairs.slice(done, count)) {
+                // An expression refuses to make too much text at once.
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY && count > 1 => {
+                    most = count / 2;
+                    continue;
+                }
+                matches => matches?,
+            };
             self.record(&matches)?;
             if self.shape.outputs_pairs() {
                 output.emit(self.assemble(&self.shape.outputs, batch, &matches)?).await;
@@ -237,21 +243,6 @@ impl<'a> Prober<'a> {
             Source::Mark => Arc::new(BooleanArray::new(matched.clone(), None)),
         };
         Ok(Batch::new(self.shape.outputs.iter().map(column).collect(), kept.rows()))
-    }
-}
-
-impl Pairs {
-    fn probe_row(&self, pair: usize) -> u32 {
-        self.probe.as_ref().map_or(pair as u32, |rows| rows.value(pair))
-    }
-
-    fn slice(&self, first: usize, count: usize) -> Pairs {
-        let probe = match &self.probe {
-            Some(rows) => Some(rows.slice(first, count)),
-            None if count == self.build.len() => None,
-            None => Some(UInt32Array::from_iter_values(first as u32..(first + count) as u32)),
-        };
-        Pairs { probe, build: self.build.slice(first, count) }
     }
 }
 

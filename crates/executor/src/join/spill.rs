@@ -164,7 +164,7 @@ impl Joiner<'_> {
                 return self.split(partition).await;
             }
             let table = rows.into_table(self.shape, held)?;
-            let mut prober = Prober::new(self.shape, &table);
+            let mut prober = Prober::new(self.shape, &table, self.memory);
             let mut earlier_marks = batches(&earlier);
             let mut marks = (!is_last && self.shape.tracks_probe_rows()).then(|| self.memory.spill()).transpose()?;
             for batch in batches(&partition.probe) {

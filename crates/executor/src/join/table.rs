@@ -21,7 +21,7 @@ use crate::spool::compact;
 pub struct BuildRows {
     batches: Vec<Batch>,
     rows: usize,
-    bytes: usize,
+    column_bytes: Vec<usize>,
     /// For each key that is an integer.
     extents: Vec<Option<Extent>>,
 }
@@ -66,7 +66,12 @@ impl BuildRows {
 
     pub fn new(shape: &Shape) -> Self {
         let extents = shape.build.key_layouts().map(|layout| keys::is_integer(layout).then_some(Extent::EMPTY));
-        Self { batches: Vec::new(), rows: 0, bytes: 0, extents: extents.collect() }
+        Self {
+            batches: Vec::new(),
+            rows: 0,
+            column_bytes: vec![0; shape.build.layouts.len()],
+            extents: extents.collect(),
+        }
     }
 
     pub fn push(&mut self, shape: &Shape, batch: Batch) {
@@ -74,7 +79,9 @@ impl BuildRows {
             extent.iter_mut().for_each(|extent| extent.include(batch.column(key)));
         }
         self.rows += batch.rows();
-        self.bytes += batch.held_bytes();
+        for (bytes, column) in self.column_bytes.iter_mut().zip(batch.columns()) {
+            *bytes += column.get_array_memory_size();
+        }
         self.batches.push(batch);
     }
 
@@ -90,7 +97,9 @@ impl BuildRows {
     pub fn table_bytes(&self, shape: &Shape) -> usize {
         let span = Coding::choose(&self.extents, &shape.nulls_equal).span();
         // Each row's group while the table is built, and its place among the members.
-        self.bytes + Index::bytes_for(span, self.rows) + self.rows * 2 * size_of::<u32>()
+        let index = Index::bytes_for(span, self.rows) + self.rows * 2 * size_of::<u32>();
+        // Before there is an index, each column in turn is held twice while its pieces are joined.
+        self.column_bytes.iter().sum::<usize>() + self.column_bytes.iter().copied().fold(index, usize::max)
     }
 
     /// Asks for [`Self::table_bytes`].

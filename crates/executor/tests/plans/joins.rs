@@ -244,6 +244,20 @@ async fn a_semi_join_on_sparse_keys_does_not_hold_their_repeats() {
     assert!(outcome.metrics(id).all(|metrics| metrics.peak_memory_bytes < 6 << 20));
 }
 
+/// Trying every pair would take hours.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_row_of_a_semi_join_is_not_tried_again_once_it_has_matched() {
+    let cluster = Cluster::start().await;
+    for (kind, kept) in [(JoinKind::LeftSemi, 0), (JoinKind::RightSemi, 1)] {
+        let mut join = join_on_first(kind, keyed(1_000_000, 0), keyed(1_000_000, 0));
+        let [probe, build] = [0, 1].map(|side| Box::new(Expr::from(join.inputs[side].columns[1])));
+        let Operator::Join(Join { residual, .. }) = &mut join.operator else { unreachable!() };
+        *residual = Some(Expr::Compare(CompareOp::NotEq, probe, build));
+        join.columns = vec![join.inputs[kept].columns[1]];
+        assert_eq!(sorted_ints(&cluster.rows(gather(join), ROOMY).await), (1..=1_000_000).collect::<Vec<_>>());
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn output_batches_stay_small_however_many_matches_a_row_has() {
     let cluster = Cluster::start().await;
