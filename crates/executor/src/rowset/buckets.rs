@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use memory::{Account, Reservation, SpillReader, SpillWriter};
+use model::batch::BATCH_ROWS;
 use model::{Batch, Result};
 use parking_lot::Mutex;
 
@@ -210,7 +211,7 @@ impl Dealer {
         }
         // Buckets leave most of the query's memory to whatever reads them, and to the operators around it.
         let room = memory.share() / 4 / FAN_OUT;
-        for hand in self.scatter.drain(0) {
+        for hand in self.scatter.drain(0, BATCH_ROWS) {
             let (bucket, rows) = hand?;
             buckets[bucket].lock().add(rows, room, memory)?;
         }
