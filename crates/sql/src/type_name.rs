@@ -57,6 +57,7 @@ pub(crate) fn resolve(data_type: &DataType) -> Result<NamedType> {
             by_name(if zoned(zone) { "timestamptz" } else { "timestamp" }, digits.as_slice())
         }
         DataType::Interval { fields: None, precision: None } => by_name("interval", &[]),
+        DataType::Array(_) => Err(SqlError::unsupported("an array")),
         DataType::Custom(name, modifiers) => {
             let number = |modifier: &TypeModifier| match modifier {
                 TypeModifier::Number(digits, _) => digits.parse().map_err(|_| unsupported()),

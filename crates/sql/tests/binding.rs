@@ -121,6 +121,7 @@ fn long_flat_statements_are_bound() {
         format!("SELECT * FROM load WHERE {}", list("id = 1", " OR ", 10_000)),
         format!("SELECT * FROM load WHERE id IN ({})", list("1", ", ", 10_000)),
         list("SELECT 1", " UNION ", 10_000),
+        format!("{}SELECT 1{}", "SELECT * FROM (".repeat(300), ") t".repeat(300)),
         format!("INSERT INTO load VALUES {}", list("(1, 2.5, NULL, 'a')", ", ", 100_000)),
     ] {
         assert_eq!(refusal(&sql), None, "{}", &sql[..40]);
@@ -138,6 +139,8 @@ fn deep_or_exploding_statements_are_refused_without_exhausting_stack_or_memory()
         nest("", " + 1", 90_000),
         nest("", "::int", 90_000),
         nest("", " + 1", 400_000),
+        format!("SELECT 1 LIMIT 1{}", " + 1".repeat(90_000)),
+        format!("SELECT rank() OVER (ORDER BY 1{})", " + 1".repeat(90_000)),
         nest("", " EXCEPT SELECT 1", 10_000),
         nest("(", "::int BETWEEN 1 AND 2)", 60),
         format!("SELECT 1 FROM load{}", ", (SELECT)".repeat(10_000)),

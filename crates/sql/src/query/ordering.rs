@@ -1,5 +1,7 @@
 //! The end of a query: its outputs, DISTINCT, ORDER BY and LIMIT.
 
+use std::sync::LazyLock;
+
 use expr::{CompareOp, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
@@ -17,7 +19,7 @@ use crate::syntax::syntax_error;
 pub(super) struct Ordering<'a> {
     order_by: &'a [ast::OrderByExpr],
     offset: Option<&'a ast::Expr>,
-    limit: Option<ast::Expr>,
+    limit: Option<&'a ast::Expr>,
     with_ties: bool,
 }
 
@@ -50,14 +52,15 @@ impl<'a> Ordering<'a> {
         match limit_clause {
             None => {}
             Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
-                (ordering.limit, ordering.offset) = (limit.clone(), offset.as_ref().map(|offset| &offset.value));
+                (ordering.limit, ordering.offset) = (limit.as_ref(), offset.as_ref().map(|offset| &offset.value));
             }
             Some(_) => return Err(syntax_error("LIMIT #,# syntax is not supported")),
         }
         if let Some(ast::Fetch { with_ties, percent, quantity }) = fetch {
             refuse(*percent, "FETCH ... PERCENT")?;
-            let one = || ast::Expr::value(ast::Value::Number("1".to_owned(), false));
-            if ordering.limit.replace(quantity.clone().unwrap_or_else(one)).is_some() {
+            static ONE: LazyLock<ast::Expr> =
+                LazyLock::new(|| ast::Expr::value(ast::Value::Number("1".to_owned(), false)));
+            if ordering.limit.replace(quantity.as_ref().unwrap_or(&ONE)).is_some() {
                 return Err(syntax_error("multiple LIMIT clauses not allowed"));
             }
             if *with_ties && ordering.order_by.is_empty() {
@@ -253,7 +256,7 @@ impl Binder<'_> {
         let mut count = |clause, count: Option<&ast::Expr>| {
             count.map_or(Ok(Expr::null(Type::Int8)), |count| self.count(clause, count))
         };
-        let (offset, limit) = (count(Clause::Offset, ordering.offset)?, count(Clause::Limit, ordering.limit.as_ref())?);
+        let (offset, limit) = (count(Clause::Offset, ordering.offset)?, count(Clause::Limit, ordering.limit)?);
         let known_offset = self.row_count(&offset, Clause::Offset, SqlState::INVALID_ROW_COUNT_IN_OFFSET)?;
         let known_limit = self.row_count(&limit, Clause::Limit, SqlState::INVALID_ROW_COUNT_IN_LIMIT)?;
         let sorted =

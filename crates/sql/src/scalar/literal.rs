@@ -40,7 +40,7 @@ impl Binder<'_> {
     pub(super) fn typed_literal(&mut self, text: Expr, data_type: &ast::DataType) -> Result<Expr> {
         match data_type {
             _ if text.ty() != Type::Unknown => {
-                Err(crate::syntax::syntax_error(format!("syntax error after \"{data_type}\"")))
+                Err(crate::syntax::syntax_error("syntax error: a type must be followed by a quoted literal"))
             }
             ast::DataType::Char(None) | ast::DataType::Character(None) => {
                 expr::coerce(text, Type::Char(None), Coercion::Explicit)
@@ -51,7 +51,8 @@ impl Binder<'_> {
 
     pub(super) fn cast(&mut self, input: Expr, data_type: &ast::DataType) -> Result<Expr> {
         if let Expr::Literal(Value::Text(name), _) = &input
-            && matches!(data_type.to_string().as_str(), "regclass" | "pg_catalog.regclass")
+            && let ast::DataType::Custom(type_name, _) = data_type
+            && matches!(type_name.to_string().as_str(), "regclass" | "pg_catalog.regclass")
         {
             return self.relation_id(name);
         }

@@ -9,7 +9,7 @@ use super::function::{Call, no_such_function, wrong_use};
 use super::{coerce_or, resolve_unknown, unify};
 use crate::binder::Binder;
 use crate::scope::{Clause, refuse};
-use crate::syntax::Marker;
+use crate::syntax::{Marker, check_shallow};
 
 const FUNCTIONS: [&str; 11] = [
     "row_number",
@@ -76,6 +76,7 @@ impl Binder<'_> {
 
     /// Fills in what a window takes from the one that it names.
     fn inherit(&mut self, window: &ast::WindowSpec) -> Result<ast::WindowSpec> {
+        check_shallow(window)?;
         let Some(name) = &window.window_name else { return Ok(window.clone()) };
         let (base, name) = (self.named_window(name)?, &name.value);
         if !split_exclusion(window).1.is_empty() {

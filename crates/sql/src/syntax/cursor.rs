@@ -6,11 +6,12 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::tokens::{byte_range, is_reserved, is_word};
+use super::tokens::{MAX_NESTING, byte_range, is_reserved, is_word};
 use super::{Name, syntax_error, too_complex};
 use crate::type_name;
 
-const MAX_NESTING: usize = 400;
+/// How many times `sqlparser` may recurse for each parenthesis.
+const CALLS_PER_LEVEL: usize = 4;
 
 pub(super) struct Cursor<'a> {
     sql: &'a str,
@@ -21,7 +22,7 @@ pub(super) struct Cursor<'a> {
 
 impl<'a> Cursor<'a> {
     pub fn new(sql: &'a str, tokens: Vec<TokenWithSpan>, depth: usize) -> Self {
-        let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING);
+        let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING * CALLS_PER_LEVEL);
         Self { sql, parser: parser.with_tokens_with_locations(tokens), depth }
     }
 

@@ -15,6 +15,7 @@ mod tokens;
 mod utility;
 
 use std::fmt;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 pub(crate) use command::*;
@@ -110,4 +111,15 @@ fn with_stack_for<T>(depth: usize, work: impl FnOnce() -> T) -> T {
     const BASE_BYTES: usize = 256 << 10;
     let bytes = BASE_BYTES + depth * BYTES_PER_LEVEL;
     stacker::maybe_grow(bytes, 2 * bytes, work)
+}
+
+/// Refuses a part of a tree that is too deep to be cloned safely.
+pub(crate) fn check_shallow(tree: &impl ast::Visit) -> Result<()> {
+    const MAX_NODES: usize = 1000;
+    let mut nodes = 0;
+    let count = |_: &ast::Expr| {
+        nodes += 1;
+        if nodes > MAX_NODES { ControlFlow::Break(too_complex()) } else { ControlFlow::Continue(()) }
+    };
+    ast::visit_expressions(tree, count).break_value().map_or(Ok(()), Err)
 }

@@ -107,6 +107,14 @@ impl Respeller {
                 None
             }
             (Token::RParen, _) => (self.open.pop() == Some(Open::Doubled)).then(|| (vec![Token::RParen; 2], 0)),
+            // `sqlparser` would take the word for an alias of the table that INSERT fills.
+            (_, "table")
+                if *previous == Token::RParen
+                    || !matches!(word_of(previous), "temp" | "temporary" | "unlogged")
+                        && [2, 4].iter().any(|n| is_word(self.before(here, *n), "into")) =>
+            {
+                Some((select_all_from(), 0))
+            }
             (_, "values" | "table" | "union" | "intersect" | "except") => {
                 self.make_select(word, ahead(0));
                 None
@@ -165,8 +173,7 @@ impl Respeller {
             },
         };
         if needs_select && is_expression {
-            let select = [keywords("select"), vec![Token::Mul], keywords("from"), vec![Token::LParen]].concat();
-            self.insertions.push((start + 1, select));
+            self.insertions.push((start + 1, [select_all_from(), vec![Token::LParen]].concat()));
             self.open.pop();
             self.open.push(Open::Doubled);
         }
@@ -211,6 +218,10 @@ fn word_of(token: &Token) -> &str {
 
 fn keywords(words: &str) -> Vec<Token> {
     words.split(' ').map(Token::make_keyword).collect()
+}
+
+fn select_all_from() -> Vec<Token> {
+    [keywords("select"), vec![Token::Mul], keywords("from")].concat()
 }
 
 fn is_quantifier(token: &Token) -> bool {

@@ -17,6 +17,7 @@ use super::{syntax_error, too_complex};
 /// A syntax tree takes a few hundred bytes for each piece of punctuation.
 const MAX_PUNCTUATION: usize = 2_000_000;
 const MAX_DEPTH: usize = 200_000;
+pub(super) const MAX_NESTING: usize = 400;
 const MAX_NAME_BYTES: usize = 63;
 
 /// The words that mean something in PostgreSQL's queries. To `sqlparser`, all others are made to look like names.
@@ -135,7 +136,14 @@ pub(super) fn depth_bound(tokens: &[TokenWithSpan]) -> Result<usize> {
     }
     let depth = |group: Group| group.set_operations + group.chain.max(group.longest_chain) + group.deepest_inner + 1;
     let (mut outer, mut group) = (Vec::new(), Group::default());
+    // When nested too deeply, `sqlparser` tries CASE and NOT as names, and reports the syntax error that follows.
+    let (mut cases, mut negations) = (0usize, 0);
     for TokenWithSpan { token, .. } in tokens {
+        cases = (cases + usize::from(is_word(token, "case"))).saturating_sub(usize::from(is_word(token, "end")));
+        negations = if is_word(token, "not") { negations + 1 } else { 0 };
+        if outer.len() + cases + negations > MAX_NESTING {
+            return Err(too_complex());
+        }
         match token {
             Token::LParen | Token::LBracket => outer.push(std::mem::take(&mut group)),
             Token::RParen | Token::RBracket if let Some(parent) = outer.pop() => {
