@@ -16,7 +16,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::marks::is_never_null;
 use super::reuse::{Kept, can_be_copied};
-use super::{Decorrelator, Outer, compare, pass_on, substitute, take_order};
+use super::{Decorrelator, Outer, compare, has_exactly_one_row, pass_on, substitute, take_order};
 
 struct Domain<'a> {
     outer: &'a Outer,
@@ -80,6 +80,9 @@ impl Decorrelator<'_> {
         condition: Expr,
         outer: &Outer,
     ) -> Result<Logical> {
+        // A left join is the same thing then, and lets the next subquery's domain be read from beneath it.
+        let is_total = kind == JoinKind::Inner && condition == Expr::TRUE && has_exactly_one_row(&right);
+        let kind = if is_total { JoinKind::Left } else { kind };
         let nullable = outer.0.iter().map(|column| !is_never_null(&(*column).into(), &left)).collect();
         let kept =
             if can_be_copied(source_of(&left, &outer.0)) { Kept::NOTHING } else { self.make_copyable(&mut left)? };

@@ -14,6 +14,8 @@ mod domain;
 mod lift;
 mod marks;
 mod reuse;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{HashMap, HashSet};
 
@@ -25,7 +27,7 @@ use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 use lift::Lifted;
 
 pub fn decorrelate(mut root: Logical, columns: &mut Columns) -> Result<Logical> {
-    Decorrelator { columns, null_as: HashMap::new() }.rewrite(&mut root)?;
+    Decorrelator { columns, null_as: HashMap::new(), copied_columns: 0 }.rewrite(&mut root)?;
     Ok(root)
 }
 
@@ -33,6 +35,7 @@ struct Decorrelator<'a> {
     columns: &'a mut Columns,
     /// The marks whose only reader cannot tell NULL from this value.
     null_as: HashMap<ColumnId, bool>,
+    copied_columns: usize,
 }
 
 /// The columns of a join's left side that its right side uses.

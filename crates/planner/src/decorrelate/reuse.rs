@@ -13,7 +13,7 @@ use super::Decorrelator;
 
 const MAX_COPIED_NODES: usize = 24;
 /// Copies of subqueries that hold copies can double a plan at each level of nesting.
-const MAX_COLUMNS: usize = 1_000_000;
+const MAX_COPIED_COLUMNS: usize = 50_000;
 
 /// What must enclose all the copies of a plan.
 #[must_use]
@@ -63,9 +63,11 @@ impl Decorrelator<'_> {
     }
 
     pub(super) fn copy(&mut self, plan: &Logical) -> Result<(Logical, HashMap<ColumnId, Column>)> {
-        if self.columns.count() > MAX_COLUMNS {
+        let (copy, renamed) = plan.duplicate(self.columns);
+        self.copied_columns += renamed.len() + 1;
+        if self.copied_columns > MAX_COPIED_COLUMNS {
             return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "subqueries are nested too deeply"));
         }
-        Ok(plan.duplicate(self.columns))
+        Ok((copy, renamed))
     }
 }

@@ -28,6 +28,11 @@ pub(crate) use tokens::{byte_range, is_reserved};
 
 use crate::Statement;
 
+/// Generous bounds on the stack that parsing takes, and that dropping takes for each level of a tree.
+const MAX_PARSER_CALLS: usize = 2000;
+const BYTES_PER_PARSER_CALL: usize = 32 << 10;
+const BYTES_PER_DROP: usize = 512;
+
 /// One statement whose syntax is good. Cheap to clone.
 #[derive(Clone)]
 pub struct Parsed(Arc<Tree>);
@@ -46,7 +51,8 @@ pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
         let statement: Vec<_> = tokens.by_ref().take_while(|token| token.token != Token::SemiColon).collect();
         if !statement.is_empty() {
             let depth = tokens::depth_bound(&statement)?;
-            let command = with_stack_for(depth, || Cursor::new(sql, statement, depth).whole(Cursor::command))?;
+            let stack_bytes = statement.len().min(MAX_PARSER_CALLS) * BYTES_PER_PARSER_CALL + depth * BYTES_PER_DROP;
+            let command = with_stack(stack_bytes, || Cursor::new(sql, statement, depth).whole(Cursor::command))?;
             statements.push(Parsed::new(command, depth));
         }
     }
@@ -102,15 +108,14 @@ impl fmt::Debug for Parsed {
 impl Drop for Tree {
     fn drop(&mut self) {
         let command = std::mem::replace(&mut self.command, Command::Analyze(Vec::new()));
-        with_stack_for(self.depth, || drop(command));
+        with_stack(self.depth * BYTES_PER_DROP, || drop(command));
     }
 }
 
-fn with_stack_for<T>(depth: usize, work: impl FnOnce() -> T) -> T {
-    const BYTES_PER_LEVEL: usize = 512;
+/// Runs on a new stack if this one has less room than is asked for. Only the pages that are used take memory.
+fn with_stack<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
     const BASE_BYTES: usize = 256 << 10;
-    let bytes = BASE_BYTES + depth * BYTES_PER_LEVEL;
-    stacker::maybe_grow(bytes, 2 * bytes, work)
+    stacker::maybe_grow(BASE_BYTES + bytes, BASE_BYTES + bytes, work)
 }
 
 /// Refuses a part of a tree that is too deep to be cloned safely.

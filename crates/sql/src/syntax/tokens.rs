@@ -136,12 +136,14 @@ pub(super) fn depth_bound(tokens: &[TokenWithSpan]) -> Result<usize> {
     }
     let depth = |group: Group| group.set_operations + group.chain.max(group.longest_chain) + group.deepest_inner + 1;
     let (mut outer, mut group) = (Vec::new(), Group::default());
-    // When nested too deeply, `sqlparser` tries CASE and NOT as names, and reports the syntax error that follows.
-    let (mut cases, mut negations) = (0usize, 0);
+    // These nest without parentheses. Past its limit `sqlparser` takes CASE and NOT for names, and JOIN has no limit.
+    let (mut cases, mut negations, mut joins) = (0usize, 0, 0usize);
     for TokenWithSpan { token, .. } in tokens {
         cases = (cases + usize::from(is_word(token, "case"))).saturating_sub(usize::from(is_word(token, "end")));
         negations = if is_word(token, "not") { negations + 1 } else { 0 };
-        if outer.len() + cases + negations > MAX_NESTING {
+        joins = (joins + usize::from(is_word(token, "join")))
+            .saturating_sub(usize::from(is_word(token, "on") || is_word(token, "using")));
+        if outer.len() + cases + negations + joins > MAX_NESTING {
             return Err(too_complex());
         }
         match token {

@@ -1,0 +1,59 @@
+//! The shapes that keep subqueries cheap. Their answers are compared with PostgreSQL's by the SQL scripts.
+
+use plan::logical::{JoinKind, Logical};
+
+use super::decorrelate;
+
+/// The scans, joins and `With`s of a decorrelated query, parents first.
+fn shape(query: &str) -> String {
+    let mut environment = sql::InMemory::new();
+    environment.define("CREATE TABLE o (id int NOT NULL, k int); CREATE TABLE i (id int NOT NULL, k int)").unwrap();
+    let mut query = environment.query(query).unwrap();
+    let (root, mut words) = (decorrelate(query.root, &mut query.columns).unwrap(), Vec::new());
+    root.visit(&mut |node| match node {
+        Logical::Scan(scan) => words.push(scan.alias.clone()),
+        Logical::With { .. } => words.push("With".to_owned()),
+        Logical::Join { kind, right, .. } => {
+            assert_eq!(right.free_columns(), [], "a join is still dependent");
+            words.push(match kind {
+                JoinKind::Mark { test, .. } if *test == expr::Expr::TRUE => "Mark".to_owned(),
+                other => format!("{other:?}"),
+            });
+        }
+        _ => {}
+    });
+    words.join(" ")
+}
+
+#[test]
+fn equality_is_lifted_through_groupings_and_limits_so_each_table_is_read_once() {
+    assert_eq!(shape("SELECT (SELECT count(*) FROM i WHERE i.k = o.k) FROM o"), "Left o i");
+    assert_eq!(shape("SELECT (SELECT id FROM i WHERE i.k = o.k ORDER BY id LIMIT 1) FROM o"), "Left o i");
+    assert_eq!(shape("SELECT FROM o WHERE EXISTS (SELECT FROM i WHERE i.k = o.k AND i.id < o.id)"), "Mark o i");
+}
+
+#[test]
+fn only_a_subquery_that_may_have_two_rows_is_checked_for_them() {
+    assert_eq!(shape("SELECT (SELECT id FROM i WHERE i.k = o.k) FROM o"), "Single o i");
+    assert_eq!(shape("SELECT (SELECT max(id) FROM i) FROM o"), "Inner o i");
+}
+
+#[test]
+fn a_second_join_looks_for_nulls_only_where_they_could_show() {
+    assert_eq!(shape("SELECT FROM o WHERE k IN (SELECT k FROM i)"), "Mark o i");
+    assert_eq!(shape("SELECT FROM o WHERE id NOT IN (SELECT id FROM i)"), "Mark o i");
+    assert_eq!(shape("SELECT FROM o WHERE id NOT IN (SELECT k FROM i)"), "Mark Mark o i i");
+}
+
+#[test]
+fn outer_rows_that_could_differ_on_a_second_reading_are_computed_once() {
+    let count = "(SELECT count(*) FROM i WHERE i.k < o.k)";
+    assert!(!shape(&format!("SELECT {count} FROM o")).contains("With"));
+    assert!(shape(&format!("SELECT {count} FROM (SELECT k FROM o LIMIT 5) o")).starts_with("With o Left"));
+}
+
+#[test]
+fn many_subqueries_side_by_side_do_not_copy_one_another() {
+    let counts = vec!["(SELECT count(*) FROM i WHERE i.k < o.k)"; 100].join(", ");
+    assert_eq!(shape(&format!("SELECT {counts} FROM o")).split(' ').filter(|word| *word == "i").count(), 100);
+}
