@@ -11,9 +11,6 @@ use super::{Decorrelator, Outer, pass_on, substitute, take_order, used_among, us
 /// Substituting projections into one another can double an expression at each step.
 const MAX_LIFTED_NODES: usize = 1000;
 
-/// Leaves every correlated subquery to the general method.
-const ONLY_DOMAINS: bool = true;
-
 /// A subquery as `plan`, which uses no outer column, filtered by `predicates` and extended by `computed`, which may.
 pub(super) struct Lifted {
     pub plan: Logical,
@@ -48,9 +45,6 @@ impl Decorrelator<'_> {
     pub(super) fn lift(&mut self, mut plan: Logical, outer: &Outer) -> Option<Lifted> {
         if !outer.is_used_in(&plan) {
             return Some(Lifted { plan, predicates: Vec::new(), computed: Vec::new() });
-        }
-        if ONLY_DOMAINS {
-            return None;
         }
         let is_local = !outer.is_used_at(&plan);
         match plan {
