@@ -3,6 +3,9 @@
 //! Counting the busiest site, and not the sum, makes one formula serve every cluster size: work that is spread is
 //! divided by the number of segments, while work that is gathered or repeated on every segment is not.
 
+use expr::Expr;
+use model::Layout;
+
 /// The rows that one site handles.
 #[derive(Clone, Copy, Debug)]
 pub struct Flow {
@@ -61,9 +64,20 @@ pub fn scan(read: Flow) -> f64 {
     20e3 + read.rows * (0.2 + 0.15 * read.width)
 }
 
-/// Evaluating expressions with so many nodes in all.
-pub fn evaluate(rows: f64, nodes: usize) -> f64 {
-    rows * 0.5 * nodes as f64
+/// Evaluating an expression for one row. Whatever makes text or digits of no fixed scale is slow.
+pub fn expression(expr: &Expr) -> f64 {
+    let own = match expr {
+        Expr::Column(_) | Expr::Literal(..) => 0.0,
+        Expr::Call { .. } | Expr::Cast { .. } if matches!(expr.ty().layout(), Layout::Text | Layout::Numeric) => 30.0,
+        Expr::Call { name, .. } if name.starts_with(char::is_alphabetic) => 6.0,
+        _ => 1.0,
+    };
+    own + expr.children().into_iter().map(expression).sum::<f64>()
+}
+
+/// So many simple steps for each row.
+pub fn evaluate(rows: f64, steps: usize) -> f64 {
+    rows * 0.5 * steps as f64
 }
 
 /// Copying the chosen rows of a batch.

@@ -51,9 +51,9 @@ fn split_of<'a>(search: &Search<'a>, inputs: [WayId; 2]) -> Split<'a> {
 fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
     Ok(match way.step {
         Step::Leaf(position) => search.graph.relations[way.set.trailing_zeros() as usize].paths[position].clone(),
-        Step::Summarise { input, groups } => {
+        Step::Summarise { input, point, groups } => {
             let summary = search.summary.expect("only a summary makes this step");
-            let (keys, computed) = summary.keys_at(search.graph, way.set);
+            let (keys, computed) = summary.keys_at(search.graph, point);
             let input = path(planner, search, search.way(input))?;
             let input = planner.extend(input, &computed);
             planner.partial_groups(

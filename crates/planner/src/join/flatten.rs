@@ -56,7 +56,11 @@ pub fn is_join_tree(node: &Logical) -> bool {
 
 pub fn flatten(tree: Logical) -> Flat {
     let mut flat = Flat::default();
-    flat.add(tree);
+    let is_repeatable = !tree.exprs().into_iter().any(Expr::is_volatile);
+    match tree {
+        Logical::Project { input, exprs } if is_repeatable => flat.add_projected(*input, exprs),
+        other => flat.add(other),
+    };
     flat
 }
 
@@ -73,15 +77,8 @@ impl Flat {
                 self.add_condition(predicate, None);
                 set
             }
-            Logical::Project { input, mut exprs }
-                if self.computing_projections < MAX_COMPUTING_PROJECTIONS || is_top =>
-            {
-                exprs.retain(|(column, expr)| expr.as_column() != Some(*column));
-                let computes = exprs.iter().any(|(_, expr)| !expr.children().is_empty());
-                self.computing_projections += usize::from(computes);
-                let set = self.add(*input);
-                self.projections.0.push(exprs);
-                set
+            Logical::Project { input, exprs } if self.computing_projections < MAX_COMPUTING_PROJECTIONS => {
+                self.add_projected(*input, exprs)
             }
             Logical::Join { kind, left, right, condition } if is_top || is_movable(&kind, &condition) => {
                 self.joins += 1;
@@ -95,6 +92,14 @@ impl Flat {
             }
             other => self.add_leaf(other, None),
         }
+    }
+
+    fn add_projected(&mut self, input: Logical, mut exprs: Vec<(Column, Expr)>) -> Set {
+        exprs.retain(|(column, expr)| expr.as_column() != Some(*column));
+        self.computing_projections += usize::from(exprs.iter().any(|(_, expr)| !expr.children().is_empty()));
+        let set = self.add(input);
+        self.projections.0.push(exprs);
+        set
     }
 
     fn add_leaf(&mut self, node: Logical, attachment: Option<(JoinKind, Set)>) -> Set {

@@ -148,7 +148,7 @@ impl Graph {
 
     /// The attachment, if the set is one attached relation.
     pub fn attachment(&self, set: Set) -> Option<&Attachment> {
-        self.relations[set.trailing_zeros() as usize].attachment.as_ref().filter(|_| set.is_power_of_two())
+        self.relations.get(set.trailing_zeros() as usize)?.attachment.as_ref().filter(|_| set.is_power_of_two())
     }
 
     /// The bytes of each of a set's rows that something later needs.

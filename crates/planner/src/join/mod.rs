@@ -46,11 +46,13 @@ pub struct Joined {
 }
 
 /// `summary` is the grouping that will be applied to the result, if part of it may be done early.
+/// A tree without any join is a graph of one relation, for which only that choice is left.
 pub fn plan(planner: &mut Planner, tree: Logical, wanted: &ColumnSet, summary: Option<Summary>) -> Result<Joined> {
     let graph = graph::Graph::new(planner, flatten::flatten(tree), wanted)?;
-    let summary = summary.and_then(|summary| summary::EarlyAggregation::new(&graph, summary));
+    let summary = summary.map(|summary| summary::EarlyAggregation::new(&graph, summary));
     let rules = placement::Rules::new(planner, &graph);
     let mut search = search::Search::new(&graph, rules, summary.as_ref());
     enumerate::explore(&graph, &mut search);
+    search.seal(graph.all());
     build::winners(planner, &search, wanted)
 }

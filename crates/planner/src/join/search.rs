@@ -9,7 +9,7 @@ use plan::logical::JoinKind;
 use super::graph::Graph;
 use super::placement::{Input, Placement, Rules, Work, build_sides};
 use super::split::{LEFT, RIGHT, Split};
-use super::summary::EarlyAggregation;
+use super::summary::{EarlyAggregation, Point};
 use super::{Set, is_within};
 use crate::cost::{self, Flow};
 use crate::locus::{Locus, Sites, Term};
@@ -43,6 +43,7 @@ pub enum Step {
     },
     Summarise {
         input: WayId,
+        point: Point,
         groups: Flow,
     },
 }
@@ -151,21 +152,23 @@ impl<'a> Search<'a> {
     }
 
     /// Adds the ways that aggregate a set's rows before they are joined further.
-    fn seal(&mut self, set: Set) {
+    pub fn seal(&mut self, set: Set) {
         let (Some(summary), Some(entry)) = (self.summary, self.entries.get_mut(&set)) else { return };
         if std::mem::replace(&mut entry.is_sealed, true) {
             return;
         }
-        let Some(reduction) = summary.reduction(self.graph, set, entry.rows, self.rules.cluster) else { return };
-        let (share, width) = (self.rules.cluster.share(Sites::Spread), entry.width);
-        let inputs = entry.ways.clone();
+        let (share, rows, width) = (self.rules.cluster.share(Sites::Spread), entry.rows, entry.width);
+        let mut inputs = entry.ways.clone();
         let mut memo = Memo { rules: &self.rules, ways: &mut self.ways, entry };
-        for input in inputs {
-            let way = memo.ways[input.0 as usize];
-            if way.locus.sites == Sites::Spread && !way.is_summarised {
-                let cost = way.cost + cost::aggregate(Flow { rows: way.rows * share, width }, reduction);
-                let step = Step::Summarise { input, groups: reduction };
-                memo.offer(Way { step, rows: reduction.rows / share, cost, is_summarised: true, ..way });
+        inputs.retain(|id| memo.way(*id).locus.sites == Sites::Spread && !memo.way(*id).is_summarised);
+        for point in summary.points(self.graph, set) {
+            let Some(groups) = summary.reduction(self.graph, point, rows, self.rules.cluster) else { continue };
+            for input in inputs.iter().copied() {
+                let way = *memo.way(input);
+                let flow = Flow { rows: way.rows * share, width };
+                let cost = way.cost + flow.rows * summary.key_cost(point) + cost::aggregate(flow, groups);
+                let step = Step::Summarise { input, point, groups };
+                memo.offer(Way { step, rows: groups.rows / share, cost, is_summarised: true, ..way });
             }
         }
     }

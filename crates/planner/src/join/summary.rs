@@ -9,7 +9,7 @@ use expr::{Aggregate, Column, Expr};
 use itertools::Itertools;
 use plan::logical::JoinKind;
 
-use super::graph::Graph;
+use super::graph::{Graph, Relation};
 use super::{Set, is_within};
 use crate::cost::{self, Flow};
 use crate::estimate::{ColumnProfile, combinations, drawn};
@@ -43,27 +43,39 @@ struct FinalKey {
     can_fail: bool,
 }
 
+/// Where in a plan a partial aggregate stands.
+#[derive(Clone, Copy)]
+pub struct Point {
+    pub set: Set,
+    /// Whether final keys that are expressions are computed beneath it. If not, it groups by their columns, which
+    /// makes more groups, but `to_char(day, 'YYYY-MM')` is then computed for each day and not for each row.
+    pub computes_keys: bool,
+}
+
 impl FinalKey {
-    fn is_computed_at(&self, set: Set) -> bool {
-        self.relations != 0 && is_within(self.relations, set) && !self.can_fail
+    fn is_expression(&self) -> bool {
+        self.expr.as_column().is_none()
+    }
+
+    fn is_computed_at(&self, point: Point) -> bool {
+        let is_allowed = !self.is_expression() || point.computes_keys && !self.can_fail;
+        self.relations != 0 && is_within(self.relations, point.set) && is_allowed
     }
 }
 
 impl EarlyAggregation {
-    pub fn new(graph: &Graph, summary: Summary) -> Option<Self> {
+    pub fn new(graph: &Graph, summary: Summary) -> Self {
         let mut aggregates = summary.aggregates.to_vec();
         let mut sources = 0;
         for expr in aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.exprs_mut()) {
             *expr = graph.projections.expand(expr.clone());
-            // It would be evaluated for rows that a later join removes, and only once for those that one repeats.
-            if expr.can_fail() || expr.is_volatile() {
-                return None;
-            }
-            sources |= graph.relations_of(expr);
+            // Below a join, it would be evaluated for rows that the join removes, and once for those that it repeats.
+            sources |= if expr.can_fail() || expr.is_volatile() { graph.all() } else { graph.relations_of(expr) };
         }
-        let is_full = |set: Set| graph.attachment(set).is_some_and(|attachment| attachment.kind == JoinKind::Full);
-        if is_full(0b10) || graph.conditions.iter().any(|condition| condition.expr.is_volatile()) {
-            return None;
+        let is_full = |relation: &Relation| relation.attachment.as_ref().is_some_and(|it| it.kind == JoinKind::Full);
+        if graph.relations.iter().any(is_full) || graph.conditions.iter().any(|condition| condition.expr.is_volatile())
+        {
+            sources = graph.all();
         }
         let key = |column: &Column| {
             let expr = graph.projections.expand((*column).into());
@@ -71,22 +83,28 @@ impl EarlyAggregation {
             FinalKey { column: *column, inputs: expr.columns(), relations, profile, can_fail: expr.can_fail(), expr }
         };
         let result_width = aggregates.iter().map(|(column, _)| column.ty.layout().width().unwrap_or(16) as f64).sum();
-        Some(Self { keys: summary.keys.iter().map(key).collect(), aggregates, sources, result_width })
+        Self { keys: summary.keys.iter().map(key).collect(), aggregates, sources, result_width }
     }
 
-    /// The groups that each segment would make of a set's rows, if that is allowed and clearly worth it.
-    pub fn reduction(&self, graph: &Graph, set: Set, rows: f64, cluster: Cluster) -> Option<Flow> {
-        if !is_within(self.sources, set) || graph.attachment(set).is_some() {
-            return None;
-        }
+    /// The points worth trying on top of a set. Above the last join, the final grouping itself computes the keys.
+    pub fn points(&self, graph: &Graph, set: Set) -> impl Iterator<Item = Point> {
+        let [computing, carrying] = [true, false].map(|computes_keys| Point { set, computes_keys });
+        let is_allowed = is_within(self.sources, set) && graph.attachment(set).is_none();
+        let has_expressions = self.keys.iter().any(|key| key.is_expression() && is_within(key.relations, set));
+        let points = [(computing, set != graph.all()), (carrying, has_expressions)];
+        points.into_iter().filter(move |(_, is_useful)| is_allowed && *is_useful).map(|(point, _)| point)
+    }
+
+    /// The groups that each segment would make of so many rows in all, if that is allowed and clearly worth it.
+    pub fn reduction(&self, graph: &Graph, point: Point, rows: f64, cluster: Cluster) -> Option<Flow> {
         let mut profiles = Vec::new();
-        for column in self.carried(graph, set) {
+        for column in self.carried(graph, point) {
             // What is done with the column later may tell apart values that grouping takes for one.
             profiles.push(graph.profile.columns.get(&column.id).filter(|_| equal_means_same(column.ty))?);
         }
-        let is_carried = |key: &FinalKey| self.carried(graph, set).any(|column| Some(column) == key.expr.as_column());
-        profiles
-            .extend(self.keys.iter().filter(|key| key.is_computed_at(set) && !is_carried(key)).map(|key| &key.profile));
+        let is_carried =
+            |key: &&FinalKey| self.carried(graph, point).any(|column| Some(column) == key.expr.as_column());
+        profiles.extend(self.computed(point).filter(|key| !is_carried(key)).map(|key| &key.profile));
         let local_rows = rows * cluster.share(Sites::Spread);
         let groups = Flow {
             rows: drawn(combinations(profiles.iter().copied(), rows), local_rows).max(1.0),
@@ -97,20 +115,29 @@ impl EarlyAggregation {
             .then_some(groups)
     }
 
-    /// The columns of a set that later joins, or final keys that cannot be computed yet, will read.
-    fn carried(&self, graph: &Graph, set: Set) -> impl Iterator<Item = Column> {
-        let for_a_key = move |column: Column| {
-            self.keys.iter().any(|key| key.inputs.contains(&column.id) && !key.is_computed_at(set))
-        };
-        let own = graph.columns.iter().filter(move |column| column.relation & set != 0);
-        own.filter(move |column| !is_within(column.users, set) || for_a_key(column.column)).map(|column| column.column)
+    /// What computing the keys costs for each row.
+    pub fn key_cost(&self, point: Point) -> f64 {
+        self.computed(point).map(|key| cost::expression(&key.expr)).sum()
     }
 
-    /// What to group a set by, and how to compute those of them that are final keys.
-    pub fn keys_at(&self, graph: &Graph, set: Set) -> (Vec<Column>, Vec<(Column, Expr)>) {
-        let computed = self.keys.iter().filter(|key| key.is_computed_at(set));
-        let computed = computed.map(|key| (key.column, key.expr.clone())).collect_vec();
-        (self.carried(graph, set).chain(computed.iter().map(|(column, _)| *column)).unique().collect(), computed)
+    fn computed(&self, point: Point) -> impl Iterator<Item = &FinalKey> {
+        self.keys.iter().filter(move |key| key.is_computed_at(point))
+    }
+
+    /// The columns that later joins, or final keys that are not computed yet, will read.
+    fn carried(&self, graph: &Graph, point: Point) -> impl Iterator<Item = Column> {
+        let for_a_key = move |column: Column| {
+            self.keys.iter().any(|key| key.inputs.contains(&column.id) && !key.is_computed_at(point))
+        };
+        let own = graph.columns.iter().filter(move |column| column.relation & point.set != 0);
+        own.filter(move |column| !is_within(column.users, point.set) || for_a_key(column.column))
+            .map(|column| column.column)
+    }
+
+    /// What to group by, and how to compute those of them that are final keys.
+    pub fn keys_at(&self, graph: &Graph, point: Point) -> (Vec<Column>, Vec<(Column, Expr)>) {
+        let computed = self.computed(point).map(|key| (key.column, key.expr.clone())).collect_vec();
+        (self.carried(graph, point).chain(computed.iter().map(|(column, _)| *column)).unique().collect(), computed)
     }
 
     pub fn final_keys(&self) -> Vec<(Column, Expr)> {

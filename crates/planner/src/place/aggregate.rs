@@ -12,7 +12,7 @@ use plan::physical::{HotKeys, Operator};
 use super::Planner;
 use crate::cost::{self, Flow};
 use crate::estimate::{ColumnProfile, Profile, drawn};
-use crate::join::{self, Summary};
+use crate::join::{self, Joined, Summary};
 use crate::locus::{Sites, Term};
 use crate::path::{Choices, Path};
 use crate::rewrite::{Combination, combine};
@@ -49,16 +49,11 @@ impl Planner<'_> {
         let mut wanted = columns_of(aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()));
         wanted.extend(ids(&keys));
         let may_be_early = self.environment.options.early_aggregation
-            && join::is_join_tree(&input)
             && aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
         let early = may_be_early.then(|| combine(&aggregates, keys.is_empty(), self.columns));
-        let (Choices { profile: input, paths }, summarised) = if join::is_join_tree(&input) {
-            let summary = early.as_ref().map(|early| Summary { keys: &keys, aggregates: &early.partial });
-            let joined = join::plan(self, input, &wanted, summary)?;
-            (joined.plain, joined.summarised)
-        } else {
-            (self.plan(input)?, Vec::new())
-        };
+        let summary = early.as_ref().map(|early| Summary { keys: &keys, aggregates: &early.partial });
+        let Joined { plain: Choices { profile: input, paths }, summarised } =
+            join::plan(self, input, &wanted, summary)?;
 
         let mut output = input.group(&keys);
         aggregates.iter().for_each(|(column, aggregate)| output.add_aggregate(*column, aggregate, &input));

@@ -30,7 +30,7 @@ pub use motion::{Cluster, Move};
 use crate::estimate::Profile;
 use crate::locus::{Sites, Terms};
 use crate::path::{Choices, Path};
-use crate::scalar::{ids, size};
+use crate::scalar::ids;
 use crate::{Environment, cost, join, rewrite};
 
 pub struct Planner<'a> {
@@ -127,7 +127,7 @@ impl Planner<'_> {
 
     pub fn filter(&self, path: Path, predicate: &Expr, kept: f64) -> Path {
         let path = if predicate.is_volatile() { self.pin(path) } else { path };
-        let cost = cost::evaluate(self.rows_per_site(&path), size(predicate));
+        let cost = self.rows_per_site(&path) * cost::expression(predicate);
         let rows = path.rows * kept;
         path.then(Operator::Filter(predicate.clone()), rows, cost)
     }
@@ -151,7 +151,7 @@ impl Planner<'_> {
                 resident.push(column.id);
             }
         }
-        let cost = cost::evaluate(self.rows_per_site(&path), exprs.iter().map(|(_, expr)| size(expr) - 1).sum());
+        let cost = self.rows_per_site(&path) * exprs.iter().map(|(_, expr)| cost::expression(expr)).sum::<f64>();
         let rows = path.rows;
         Path { locus, resident_row_ids: resident, ..path.then(Operator::Project(exprs), rows, cost) }
     }

@@ -129,3 +129,9 @@ fn grouping_sets_are_computed_from_the_finest() {
                                                       ->  CTE Scan on cte0
     ");
 }
+
+#[test]
+fn a_costly_key_is_computed_for_each_value_of_its_column_and_not_for_each_row() {
+    let sql = "SELECT substring(booked_date::text, 1, 7), count(*) FROM shipment GROUP BY 1";
+    insta::assert_snapshot!(freight().explain(sql), @"");
+}
