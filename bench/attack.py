@@ -1,0 +1,118 @@
+#!/usr/bin/env python3
+"""Attacks a fresh cluster with sqlsmith's statements, and with garbage bytes on every port, both at once.
+
+It passes if no process died, panicked or passed its cap, no statement gave an internal error, hung or lost its
+connection, and the cluster is healthy and holds the same rows afterwards. Needs Debian's sqlsmith and postgresql-15.
+"""
+
+import argparse
+import sys
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+import psycopg
+
+import servers
+from attacks import smith
+from attacks.garbage import Garbage
+
+# A statement that outlives its one-second timeout by this many seconds has hung.
+PATIENCE = 60
+CONNECTIONS_PER_SECOND = 50
+CONTENTS = "SELECT (SELECT sum(id * weight) FROM parcels), (SELECT count(*) FROM scans), (SELECT count(*) FROM depots)"
+
+
+class Attack:
+    def __init__(self, cluster, args):
+        self.cluster, self.args = cluster, args
+        self.outcomes, self.examples, self.faults = Counter(), {}, []
+        self.statement, self.sent_at = "SELECT 1", time.monotonic()
+        self.over = threading.Event()
+
+    def connect(self):
+        return psycopg.connect(self.cluster.dsn, autocommit=True, prepare_threshold=None)
+
+    def fault(self, what):
+        self.faults.append(what)
+        print(f"-- FAULT: {what}\n{self.statement}", flush=True)
+
+    def send_statements(self, statements):
+        deadline, connection = time.monotonic() + self.args.seconds, self.connect()
+        for self.statement in statements:
+            self.sent_at = time.monotonic()
+            if self.over.is_set() or self.sent_at > deadline or self.outcomes.total() == self.args.statements:
+                break
+            state, text = self.attempt(connection)
+            self.outcomes[state] += 1
+            self.examples[state] = text
+            if state in ["XX000", "XX001", "lost"]:
+                self.fault(f"{state} {text}")
+            if connection.broken:
+                connection = self.connect()
+
+    def attempt(self, connection):
+        try:
+            with connection.transaction(force_rollback=True):
+                connection.execute("SET LOCAL statement_timeout = 1000")
+                connection.execute(self.statement)
+            return "answered", ""
+        except psycopg.Error as error:
+            return error.sqlstate or "lost", str(error).splitlines()[0][:200]
+
+    def send_garbage(self):
+        garbage, connections = Garbage(self.cluster, Random(self.args.seed)), 0
+        while not self.over.wait(1 / CONNECTIONS_PER_SECOND):
+            garbage.send_some(self.statement)
+            connections += 1
+        return f"{connections} connections of garbage to {len(garbage.ports)} ports"
+
+    def run(self, postgres):
+        connection = self.connect()
+        print(f"sqlsmith sees {smith.prepare(postgres, connection)} operators and functions", flush=True)
+        contents, began = connection.execute(CONTENTS).fetchall(), time.monotonic()
+        self.sent_at, pool = began, ThreadPoolExecutor()
+        senders = pool.submit(self.send_statements, smith.statements(postgres, Random(self.args.seed))), pool.submit(self.send_garbage)
+        try:
+            while not any(sender.done() for sender in senders):
+                time.sleep(0.2)
+                if self.cluster.has_lost_a_process():
+                    return self.fault("a process died")
+                if time.monotonic() > self.sent_at + PATIENCE:
+                    return self.fault("a statement hung")
+        finally:
+            self.over.set()
+        senders[0].result()
+        print(f"{self.outcomes.total()} statements and {senders[1].result()} in {time.monotonic() - began:.0f} s")
+        if connection.execute(CONTENTS).fetchall() != contents:
+            self.fault("the tables have changed")
+        connection.execute("INSERT INTO nothing (id) SELECT id FROM parcels")
+        if not self.cluster.status()["healthy"]:
+            self.fault("the cluster is not healthy")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    servers.add_cluster_options(parser)
+    parser.add_argument("--seconds", type=float, default=3600)
+    parser.add_argument("--statements", type=int, help="stop after so many")
+    parser.add_argument("--seed", type=int, default=1)
+    args = parser.parse_args()
+
+    with servers.postgres() as postgres, servers.ledgerline(args) as cluster:
+        attack = Attack(cluster, args)
+        attack.run(postgres)
+        for state, count in attack.outcomes.most_common():
+            print(f"{count:8} {state:8} {attack.examples[state]}")
+        for panic, count in Counter(cluster.panics()).items():
+            attack.faults.append(panic)
+            print(f"{count} times {panic}")
+        processes_held = cluster.check_processes()
+    print(f"{len(attack.faults)} faults")
+    sys.exit(bool(attack.faults) or not processes_held)
+
+
+if __name__ == "__main__":
+    main()

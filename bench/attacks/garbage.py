@@ -1,0 +1,139 @@
+"""Bytes that no client or peer should send, for every port on which a cluster listens.
+
+Noise is turned away by the first check that it meets, so most garbage starts out as a proper conversation: in
+PostgreSQL's protocol, or in the interconnect's, with the right greeting and checksums. Then it is damaged. Every
+port gets every kind, as it would from a client that has the wrong address.
+"""
+
+import os
+import re
+import socket
+import struct
+import tomllib
+import zlib
+from contextlib import suppress
+from pathlib import Path
+
+CRATES = Path(__file__).resolve().parents[2] / "crates"
+LISTENING = "0A"
+EDGES = [b"\0\0\0\0", b"\xff\xff\xff\xff", b"\x7f\xff\xff\xff", b"\x80\0\0\0", b"\xff\xff", b"\xff" * 9 + b"\x01", b"\0"]
+TYPE_OIDS = [0, 16, 17, 20, 21, 23, 25, 700, 701, 1042, 1043, 1082, 1083, 1114, 1184, 1186, 1700, 2950]
+
+
+def listening_ports(pids):
+    """Asks the kernel, so that no port can be forgotten."""
+    sockets = set()
+    for descriptor in (descriptor for pid in pids for descriptor in Path(f"/proc/{pid}/fd").iterdir()):
+        with suppress(OSError):
+            sockets.add(os.readlink(descriptor))
+    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+    return sorted({int(row[1].split(":")[1], 16) for row in rows if row[3] == LISTENING and f"socket:[{row[9]}]" in sockets})
+
+
+def message(kind, body):
+    return kind + struct.pack("!I", len(body) + 4) + body
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def frame(body):
+    return struct.pack("<II", len(body), zlib.crc32(body)) + body
+
+
+class Garbage:
+    def __init__(self, cluster, random):
+        self.random = random
+        self.ports = listening_ports(process["pid"] for process in cluster.processes)
+        self.sql_ports = [int(port) for port in re.findall(r":(\d+)", cluster.dsn)]
+        source = "".join(file.read_text() for file in CRATES.glob("*/src/**/*.rs"))
+        self.calls = sorted(name.encode() for name in re.findall(r'const NAME: &\'static str = "(.*)"', source))
+        version = int(re.search(r"WIRE_VERSION: u32 = (\d+)", source)[1])
+        cluster_id = tomllib.loads((cluster.folder / "cluster.toml").read_text())["cluster_id"]
+        self.greeting = frame(varint(0) + varint(version) + varint(cluster_id))
+
+    def send_some(self, statement):
+        """One connection's worth. `statement` is SQL to start from."""
+        random = self.random
+        port = random.choice(random.choice([self.ports, self.ports, self.sql_ports]))
+        native, foreign = (self.client, self.peer) if port in self.sql_ports else (self.peer, self.client)
+        data = random.choice([native] * 6 + [foreign, self.noise])(statement)
+        data = random.choice([data, data, data, self.damage(data), data[: random.randrange(len(data) + 1)]])
+        with socket.create_connection(("127.0.0.1", port), timeout=60) as connection, suppress(OSError):
+            connection.settimeout(0.2)
+            connection.sendall(data)
+            if random.random() < 0.1:
+                return connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            connection.shutdown(socket.SHUT_WR)
+            while connection.recv(1 << 16):
+                pass
+
+    def noise(self, _):
+        return self.random.choice([b"", b"GET / HTTP/1.1\r\n", *EDGES]) + self.random.randbytes(1 << self.random.randrange(21))
+
+    def damage(self, data):
+        random, data = self.random, bytearray(data)
+        for _ in range(random.choice([1, 1, 2, 5])):
+            at, elsewhere = random.randrange(len(data) + 1), random.randrange(len(data) + 1)
+            patch = random.choice([random.randbytes(1), random.choice(EDGES), data[elsewhere : elsewhere + 20], b""])
+            data[at : at + random.choice([len(patch), len(patch), 0, 3])] = patch
+        return bytes(data)
+
+    def client(self, statement):
+        """Well-framed messages of PostgreSQL's protocol, some damaged inside or out of order."""
+        random = self.random
+        startup = b"\0\3\0\0user\0ledgerline\0database\0ledgerline\0options\0-c statement_timeout=1000\0\0"
+        special = struct.pack("!I", random.randrange(80877102, 80877105)) + random.randbytes(random.choice([0, 8]))
+        messages = random.choice([self.simple_query, self.extended_query, self.copy])(statement)
+        if random.random() < 0.2:
+            messages.insert(random.randrange(len(messages)), (random.randbytes(1), random.randbytes(random.randrange(9))))
+        if random.random() < 0.2:
+            random.shuffle(messages)
+        opening = message(b"", random.choice([startup] * 8 + [self.damage(startup), special])) + message(b"Q", b"BEGIN\0")
+        return opening + b"".join(message(kind, self.damage(body) if random.random() < 0.2 else body) for kind, body in messages)
+
+    def simple_query(self, statement):
+        words = statement.split()
+        for _ in range(self.random.randrange(3)):
+            at = self.random.randrange(len(words))
+            words[at : at + self.random.randrange(2)] = [self.random.choice(words)] * self.random.choice([0, 1, 1, 1, 5000])
+        return [(b"Q", " ".join(words).encode() + b"\0")]
+
+    def binary_value(self):
+        length = self.random.choice([0, 1, 2, 4, 4, 8, 8, 10, 12, 16])
+        return struct.pack("!I", length) + bytes(self.random.choices(b"\0\0\0\1\x27\x40\x7f\x80\xff", k=length))
+
+    def extended_query(self, _):
+        random = self.random
+        sql = random.choice([b"SELECT $1", b"SELECT $1::text", b"SELECT $1 + $1", b"SELECT * FROM parcels WHERE id > $1", b"SELECT * FROM scans LIMIT $1"])
+        formats = [struct.pack("!HH", 1, random.randrange(2)) for _ in range(2)]
+        return [
+            (b"P", b"s\0" + sql + b"\0" + struct.pack("!HI", 1, random.choice(TYPE_OIDS))),
+            (b"D", b"Ss\0"),
+            (b"B", b"p\0s\0" + formats[0] + b"\0\1" + self.binary_value() + formats[1]),
+            (b"D", b"Pp\0"),
+            *[(b"E", b"p\0" + struct.pack("!I", random.randrange(3)))] * 2,
+            (b"C", b"Pp\0"),
+            (b"S", b""),
+        ]
+
+    def copy(self, _):
+        column = self.random.choice([b"parcel", b"seen", b"waited", b"reading", b"price", b"photo", b"note"])
+        binary = b"PGCOPY\n\xff\r\n\0" + bytes(8) + b"\0\1" + self.binary_value() + b"\xff\xff"
+        form, rows = self.random.choice([(b"text", b"1\n\\N\n\\061\n\\.\n"), (b"csv", b'1\n"2"\r\n\n'), (b"binary", binary)])
+        return [(b"Q", b"COPY scans (%s) FROM STDIN (FORMAT %s)\0" % (column, form)), (b"d", rows), (self.random.choice([b"c", b"c", b"f"]), b"")]
+
+    def peer(self, _):
+        """The cluster's own greeting, and then frames with good checksums: calls, rows and worse."""
+        random, frames = self.random, []
+        for _ in range(random.randrange(1, 8)):
+            name = random.choice(self.calls)
+            call = varint(1) + varint(random.randrange(4)) + varint(len(name)) + name
+            frames.append(frame(random.choice([call, call, varint(4), varint(random.randrange(8))]) + self.fields()))
+        return self.greeting + b"".join(frames)
+
+    def fields(self):
+        """Mostly small numbers, which are likely to decode as tags and lengths."""
+        choices = [b"\0"] * 8 + [b"\1"] * 4 + [b"\2", b"\3", varint(self.random.getrandbits(self.random.randrange(1, 65)))]
+        return b"".join(self.random.choices(choices, k=self.random.randrange(1 << self.random.randrange(1, 8))))
