@@ -71,3 +71,8 @@ VALUES (1, (SELECT max(k) FROM a)), (2, 3);
 UPDATE a SET (v, s) = (SELECT sum(w), max(s) FROM b WHERE b.k <= a.k) WHERE id NOT IN (SELECT w FROM b WHERE w > 4);
 DELETE FROM a WHERE id > (SELECT avg(id) FROM a c WHERE c.k <= a.k) + 2 RETURNING id, (SELECT count(*) FROM b WHERE b.id < a.id);
 SELECT * FROM a;
+
+-- An equality between a constant and subqueries, which sqlsmith found: one side names no relation.
+CREATE TABLE lone (n int);
+INSERT INTO lone VALUES (1), (2);
+SELECT n FROM lone WHERE 1 = CASE WHEN n > 0 THEN (SELECT min(n) FROM lone) ELSE (SELECT max(n) FROM lone) END;
