@@ -11,12 +11,13 @@ import socket
 import struct
 import tomllib
 import zlib
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 CRATES = Path(__file__).resolve().parents[2] / "crates"
 LISTENING = "0A"
 EDGES = [b"\0\0\0\0", b"\xff\xff\xff\xff", b"\x7f\xff\xff\xff", b"\x80\0\0\0", b"\xff\xff", b"\xff" * 9 + b"\x01", b"\0"]
+STARTUP = b"\0\3\0\0user\0ledgerline\0database\0ledgerline\0options\0-c statement_timeout=1000\0\0"
 TYPE_OIDS = [0, 16, 17, 20, 21, 23, 25, 700, 701, 1042, 1043, 1082, 1083, 1114, 1184, 1186, 1700, 2950]
 
 
@@ -51,13 +52,15 @@ class Garbage:
         self.calls = sorted(name.encode() for name in re.findall(r'const NAME: &\'static str = "(.*)"', source))
         version = int(re.search(r"WIRE_VERSION: u32 = (\d+)", source)[1])
         cluster_id = tomllib.loads((cluster.folder / "cluster.toml").read_text())["cluster_id"]
-        self.greeting = frame(varint(0) + varint(version) + varint(cluster_id))
+        self.greeting = frame(varint(0) + varint(version) + varint(1) + varint(cluster_id))
 
     def send_some(self, statement):
         """One connection's worth. `statement` is SQL to start from."""
         random = self.random
         port = random.choice(random.choice([self.ports, self.ports, self.sql_ports]))
         native, foreign = (self.client, self.peer) if port in self.sql_ports else (self.peer, self.client)
+        if random.random() < 0.002:
+            return self.flood(port)
         data = random.choice([native] * 6 + [foreign, self.noise])(statement)
         data = random.choice([data, data, data, self.damage(data), data[: random.randrange(len(data) + 1)]])
         with socket.create_connection(("127.0.0.1", port), timeout=60) as connection, suppress(OSError):
@@ -68,6 +71,24 @@ class Garbage:
             connection.shutdown(socket.SHUT_WR)
             while connection.recv(1 << 16):
                 pass
+
+    def flood(self, port):
+        """More than the cap at once, in messages that never end. A stranger greets a peer by echoing it."""
+        is_sql, length = port in self.sql_ports, 60 << 20
+        with ExitStack() as connections:
+            for _ in range(20 if is_sql else 5):
+                connection = connections.enter_context(socket.create_connection(("127.0.0.1", port), timeout=60))
+                with suppress(OSError):
+                    if is_sql:
+                        connection.sendall(message(b"", STARTUP) + b"Q" + struct.pack("!I", length + 5))
+                    else:
+                        connection.sendall(self.first_words(port) + struct.pack("<II", length + 1, 0))
+                    connection.sendall(b" " * length)
+
+    def first_words(self, port):
+        with socket.create_connection(("127.0.0.1", port), timeout=60) as connection:
+            connection.shutdown(socket.SHUT_WR)
+            return connection.recv(64)
 
     def noise(self, _):
         return self.random.choice([b"", b"GET / HTTP/1.1\r\n", *EDGES]) + self.random.randbytes(1 << self.random.randrange(21))
@@ -83,14 +104,13 @@ class Garbage:
     def client(self, statement):
         """Well-framed messages of PostgreSQL's protocol, some damaged inside or out of order."""
         random = self.random
-        startup = b"\0\3\0\0user\0ledgerline\0database\0ledgerline\0options\0-c statement_timeout=1000\0\0"
         special = struct.pack("!I", random.randrange(80877102, 80877105)) + random.randbytes(random.choice([0, 8]))
         messages = random.choice([self.simple_query, self.extended_query, self.copy])(statement)
         if random.random() < 0.2:
             messages.insert(random.randrange(len(messages)), (random.randbytes(1), random.randbytes(random.randrange(9))))
         if random.random() < 0.2:
             random.shuffle(messages)
-        opening = message(b"", random.choice([startup] * 8 + [self.damage(startup), special])) + message(b"Q", b"BEGIN\0")
+        opening = message(b"", random.choice([STARTUP] * 8 + [self.damage(STARTUP), special])) + message(b"Q", b"BEGIN\0")
         return opening + b"".join(message(kind, self.damage(body) if random.random() < 0.2 else body) for kind, body in messages)
 
     def simple_query(self, statement):

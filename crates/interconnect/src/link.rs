@@ -20,7 +20,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use crate::inbox::{Answer, Notice};
 
 /// Changes whenever the encoding of any frame or call does.
-pub const WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 2;
 pub const MAX_FRAME_BYTES: usize = 65 << 20;
 const PREFIX_BYTES: usize = 8;
 /// The kernel gives up on a peer that has acknowledged nothing for this long.
@@ -28,10 +28,10 @@ const SILENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Header {
-    /// The first frame each way.
+    /// The first frame each way. The dialler speaks first, and is told the cluster only if it knew it.
     Hello {
         version: u32,
-        cluster: ClusterId,
+        cluster: Option<ClusterId>,
     },
     Call {
         id: u64,

@@ -69,12 +69,9 @@ impl Network {
         Ok(bound)
     }
 
-    async fn handshake(&self, stream: TcpStream) -> io::Result<(CloseOnDrop, FrameReader)> {
-        let (link, mut reader) = Link::new(stream)?;
-        let link = CloseOnDrop(link);
-        link.0.send(frame(&Header::Hello { version: WIRE_VERSION, cluster: self.cluster }, &[]));
+    async fn hear_greeting(&self, reader: &mut FrameReader) -> io::Result<()> {
         match tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.next(64)).await??.0 {
-            Header::Hello { version: WIRE_VERSION, cluster } if cluster == self.cluster => Ok((link, reader)),
+            Header::Hello { version: WIRE_VERSION, cluster } if cluster == Some(self.cluster) => Ok(()),
             Header::Hello { version: WIRE_VERSION, .. } => Err(io::Error::other("it belongs to another cluster")),
             _ => Err(io::Error::other("it speaks another version of the protocol")),
         }
@@ -82,7 +79,11 @@ impl Network {
 
     /// Reads a connection that a peer dialled: its calls, and its rows.
     async fn serve(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
-        let (link, mut reader) = self.handshake(stream).await?;
+        let (link, mut reader) = CloseOnDrop::open(stream)?;
+        // A peer is trusted with calls and with large frames, so a stranger must not pass for one by echoing us.
+        let greeting = self.hear_greeting(&mut reader).await;
+        link.greet(greeting.is_ok().then_some(self.cluster));
+        greeting?;
         let running = Running::default();
         loop {
             match reader.next(MAX_FRAME_BYTES).await? {
@@ -118,7 +119,9 @@ impl Network {
 
     async fn dial(self: Arc<Self>, to: Address) -> io::Result<Connection> {
         let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(&to)).await??;
-        let (link, mut reader) = self.handshake(stream).await?;
+        let (link, mut reader) = CloseOnDrop::open(stream)?;
+        link.greet(Some(self.cluster));
+        self.hear_greeting(&mut reader).await?;
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {
@@ -139,6 +142,16 @@ impl Network {
 
 /// A link lives as long as its reader.
 struct CloseOnDrop(Arc<Link>);
+
+impl CloseOnDrop {
+    fn open(stream: TcpStream) -> io::Result<(Self, FrameReader)> {
+        Link::new(stream).map(|(link, reader)| (Self(link), reader))
+    }
+
+    fn greet(&self, cluster: Option<ClusterId>) {
+        self.0.send(frame(&Header::Hello { version: WIRE_VERSION, cluster }, &[]));
+    }
+}
 
 impl Drop for CloseOnDrop {
     fn drop(&mut self) {
