@@ -11,6 +11,7 @@ import json
 import math
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -43,7 +44,7 @@ class Suite:
     def __init__(self, name, scale, cache):
         self.name, self.folder = name, cache / f"{name}-{scale:g}"
         if not (self.folder / "queries.json").exists():
-            self.generate(scale, cache / "generators")
+            self.generate(scale)
         self.db = duckdb.connect(self.folder / "tables.duckdb", read_only=True)
         self.db.execute("SET enable_progress_bar = false; SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
         self.queries = {int(number): sql for number, sql in json.loads((self.folder / "queries.json").read_text()).items()}
@@ -51,14 +52,14 @@ class Suite:
             columns = range(1, len(self.db.sql(self.queries[number]).columns) + 1)
             self.queries[number] = re.sub(r"(\s*LIMIT \d+)?\s*;\s*$", "".join(f", {n}" for n in columns) + r"\1;", self.queries[number])
 
-    def generate(self, scale, packages):
-        if not packages.exists():
-            subprocess.run([sys.executable, "-m", "pip", "install", "-qq", "--target", packages, *GENERATORS], check=True)
-        self.folder.mkdir(parents=True, exist_ok=True)
-        for leftover in self.folder.glob("tables.duckdb*"):
-            leftover.unlink()
+    def generate(self, scale):
+        shutil.rmtree(self.folder, ignore_errors=True)
+        self.folder.mkdir(parents=True)
         command = [sys.executable, Path(__file__).with_name("tpc_generate.py"), self.name, str(scale), self.folder / "tables.duckdb"]
-        (self.folder / "queries.json").write_bytes(subprocess.check_output(command, env=os.environ | {"PYTHONPATH": str(packages)}))
+        with tempfile.TemporaryDirectory() as packages:
+            subprocess.run([sys.executable, "-m", "pip", "install", "-qq", "--target", packages, *GENERATORS], check=True)
+            queries = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": packages})
+        (self.folder / "queries.json").write_bytes(queries)
 
     def load(self, dsn, distributed):
         def load_table(table, definition):

@@ -7,7 +7,7 @@ use tokio::net::TcpStream;
 pub struct Wire(BufReader<TcpStream>);
 
 /// A message from the server, without what may differ between two correct servers.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reply {
     /// Each column's name and type oid.
     Columns(Vec<(String, u32)>),

@@ -2,8 +2,10 @@
 
 mod clients;
 mod close;
+mod outside;
 mod protocol;
 mod scripts;
+mod sqllogictest;
 mod transactions;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");

@@ -1,0 +1,31 @@
+//! The outside suites that `bench/` runs, each on a default cluster, at a size that suits a test.
+
+use testbed::Cluster;
+
+use crate::{LEDGERLINE, python};
+
+async fn bench(script: &str, options: &str) -> String {
+    let reserved = Cluster::reserve(LEDGERLINE, 4, 2).await;
+    let (port, dir) = (reserved.port().to_string(), reserved.dir().display().to_string());
+    let mut arguments = vec!["--ledgerline", LEDGERLINE, "--port", &port, "--dir", &dir];
+    arguments.extend(options.split(' '));
+    python(script, &arguments).await
+}
+
+#[tokio::test]
+async fn tpch_at_scale_one_gives_postgresqls_answers() {
+    let report = bench("bench/tpc.py", "tpch --scale 1 --repeats 1").await;
+    assert!(report.contains("22 of 22 answers are PostgreSQL's"), "{report}");
+}
+
+#[tokio::test]
+async fn tpcds_at_scale_one_gives_postgresqls_answers() {
+    let report = bench("bench/tpc.py", "tpcds --scale 1 --repeats 1").await;
+    assert!(report.contains("99 of 99 answers are PostgreSQL's"), "{report}");
+}
+
+#[tokio::test]
+async fn sqlsmith_and_garbage_on_every_port_harm_no_process() {
+    let report = bench("bench/attack.py", "--statements 3000").await;
+    assert!(report.contains("\n3000 statements and ") && report.ends_with("\n0 faults\n"), "{report}");
+}
