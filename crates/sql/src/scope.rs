@@ -85,6 +85,8 @@ impl Clause {
 pub(crate) struct Level {
     pub sources: Vec<Source>,
     pub clause: Clause,
+    /// Equal subqueries are bound to different columns, so an output that has one is recognised by its syntax.
+    pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
     pub aggregates: Vec<(Column, Aggregate)>,
     /// Aggregates whose result each row of a group needs, before the others can be computed.
     pub pivots: Vec<(Column, Aggregate)>,

@@ -84,6 +84,12 @@ impl Binder<'_> {
 
     /// A definition under WITH RECURSIVE, which may turn out not to use itself.
     fn recursive_definition(&mut self, alias: &ast::TableAlias, query: &ast::Query) -> Result<Rows> {
+        if let ast::SetExpr::Query(inner) = &*query.body
+            && query.with.is_none()
+            && is_unordered(query)?
+        {
+            return self.recursive_definition(alias, inner);
+        }
         let (name, id, position) = (&alias.name.value, self.columns.add_cte(), self.ctes.len());
         self.ctes.push(Cte { name: name.clone(), id, fields: None });
         let rows = match &*query.body {

@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use expr::{Aggregate, Column, ColumnId, CompareOp, Expr};
+use expr::{Aggregate, Coercion, Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::Window;
@@ -116,7 +116,8 @@ impl Binder<'_> {
     fn grouping_key(&mut self, item: &ast::Expr, targets: &mut Targets) -> Result<Expr> {
         let is_input = matches!(unnested(item), ast::Expr::Identifier(name)
             if unqualified_fields(&self.level().sources).any(|field| field.name == name.value));
-        let Some(output) = (if is_input { None } else { targets.output(item, "GROUP BY")? }) else {
+        let named = if is_input { None } else { targets.output(item, "GROUP BY")? };
+        let Some(output) = named.or_else(|| self.output_spelled_like(item)) else {
             return resolve_unknown(self.in_clause(Clause::GroupBy, |binder| binder.scalar(item))?);
         };
         targets.settle_type(output)?;
@@ -187,7 +188,13 @@ impl Binder<'_> {
         for (column, args) in groupings {
             replacements.push((column.into(), grouping_function(&args, &keys, &sets, set_number)?));
         }
-        replacements.extend(keys.into_iter().zip(outputs.into_iter().map(Expr::Column)));
+        replacements.extend(keys.iter().cloned().zip(outputs.iter().copied().map(Expr::Column)));
+        for (key, output) in keys.iter().zip(outputs) {
+            for form in other_forms(key) {
+                let value = expr::coerce(output.into(), form.ty(), Coercion::Explicit)?;
+                replacements.push((form, value));
+            }
+        }
         Ok((plan, Grouped { replacements, lost }))
     }
 
@@ -232,6 +239,23 @@ impl Binder<'_> {
         }
         self.rewrite_over_groups(grouped, deferred.exprs_mut())
     }
+}
+
+/// What an operator may have made of a key: it drops a cast that loses nothing, and fixes a scale that cannot be seen.
+fn other_forms(key: &Expr) -> Vec<Expr> {
+    let mut forms = Vec::new();
+    if let Expr::Cast { input, to, .. } = key
+        && (expr::is_lossless_cast(input.ty(), *to) || input.ty() == Type::Date && *to == Type::Timestamp)
+    {
+        forms.push(Expr::clone(input));
+    }
+    if key.ty() == Type::Numeric
+        && let Ok(Expr::Compare(_, operand, _)) = expr::compare(CompareOp::Eq, key.clone(), key.clone())
+    {
+        forms.push(*operand);
+    }
+    forms.retain(|form| !form.columns().is_empty());
+    forms
 }
 
 /// `GROUPING(args)`: a bit for each argument, set where the row's set leaves it out.

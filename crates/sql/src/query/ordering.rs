@@ -209,7 +209,7 @@ impl Binder<'_> {
     }
 
     fn target(&mut self, targets: &mut Targets, item: &ast::Expr, clause: &str) -> Result<usize> {
-        let target = match targets.output(item, clause)? {
+        let target = match targets.output(item, clause)?.or_else(|| self.output_spelled_like(item)) {
             Some(output) => output,
             None => {
                 let expr = self.scalar(item)?;

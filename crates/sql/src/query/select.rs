@@ -13,7 +13,7 @@ use super::Rows;
 use super::ordering::Ordering;
 use crate::binder::Binder;
 use crate::scope::{Clause, Field, Level, name_parts, refuse, unqualified_fields};
-use crate::syntax::syntax_error;
+use crate::syntax::{check_shallow, syntax_error};
 
 const MAX_OUTPUTS: usize = 1664;
 
@@ -78,11 +78,11 @@ impl Binder<'_> {
         for item in items {
             match item {
                 ast::SelectItem::UnnamedExpr(item) => {
-                    let bound = self.scalar(item)?;
+                    let bound = self.output(item, outputs.len())?;
                     outputs.push((self.output_name(item, &bound), bound));
                 }
                 ast::SelectItem::ExprWithAlias { expr, alias } => {
-                    outputs.push((alias.value.clone(), self.scalar(expr)?))
+                    outputs.push((alias.value.clone(), self.output(expr, outputs.len())?))
                 }
                 ast::SelectItem::Wildcard(options) => {
                     let sources = &self.level().sources;
@@ -106,6 +106,18 @@ impl Binder<'_> {
             }
         }
         Ok(outputs)
+    }
+
+    fn output(&mut self, item: &ast::Expr, position: usize) -> Result<Expr> {
+        let bound = self.scalar(item)?;
+        if self.has_deferred(&bound) && check_shallow(item).is_ok() {
+            self.level().outputs_with_subqueries.push((item.clone(), position));
+        }
+        Ok(bound)
+    }
+
+    pub(super) fn output_spelled_like(&mut self, item: &ast::Expr) -> Option<usize> {
+        self.level().outputs_with_subqueries.iter().find(|(output, _)| output == item).map(|(_, position)| *position)
     }
 
     fn wildcard(

@@ -141,7 +141,10 @@ impl Binder<'_> {
 
     pub fn scalar_function(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         match (name, args.as_slice()) {
-            ("coalesce", [_, ..]) => return Ok(Expr::Coalesce(unify("COALESCE", args)?)),
+            ("coalesce", [_, ..]) => {
+                let coalesce = Expr::Coalesce(unify("COALESCE", args)?);
+                return self.guard_subqueries(&coalesce).map(|()| coalesce);
+            }
             ("pg_typeof", [arg]) => return resolve_unknown(quoted(arg.ty().to_string())),
             ("user", []) => return self.scalar_function("current_user", args),
             ("current_catalog", []) => return self.scalar_function("current_database", args),

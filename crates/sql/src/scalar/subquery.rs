@@ -12,7 +12,7 @@ use model::{Result, SqlError, Type};
 use plan::logical::{JoinKind, Logical};
 use sqlparser::ast;
 
-use super::not;
+use super::{is_null, not};
 use crate::binder::Binder;
 use crate::query::columns_of;
 use crate::scope::Clause;
@@ -108,30 +108,57 @@ impl Binder<'_> {
         column.into()
     }
 
-    /// A scalar subquery in a branch of CASE must not fail for having two rows unless the branch is taken. So it is
-    /// joined only to the rows that take it.
-    pub(super) fn guard_subqueries(&mut self, case: &Expr) -> Result<()> {
-        let Expr::Case { branches, otherwise } = case else { return Ok(()) };
-        if !self.has_deferred(case) || branches.iter().any(|(when, _)| when.is_volatile()) {
+    /// A scalar subquery in a branch of CASE or COALESCE must not fail for a row that does not take the branch.
+    pub(super) fn guard_subqueries(&mut self, choice: &Expr) -> Result<()> {
+        if !self.has_deferred(choice) {
             return Ok(());
         }
-        let results = branches.iter().map(|(when, then)| (Some(when), then)).chain([(None, &**otherwise)]);
-        for (position, (when, then)) in results.enumerate() {
-            for id in then.columns() {
-                if !matches!(self.deferred.get(&id), Some(Deferred::Subquery { kind: JoinKind::Single, plan, .. }) if !plan.has_at_most_one_row())
-                {
-                    continue;
-                }
-                let passed_over = branches[..position]
-                    .iter()
-                    .map(|(earlier, _)| Expr::Coalesce(vec![not(earlier.clone()), Expr::TRUE]));
-                let guard = self.copy_of(&Expr::all(passed_over.chain(when.cloned()).collect()))?;
-                if let Some(Deferred::Subquery { condition, .. }) = self.deferred.get_mut(&id) {
-                    *condition = Expr::all([guard.into_conjuncts(), condition.clone().into_conjuncts()].concat());
+        let (conditions, results): (Vec<Expr>, Vec<&Expr>) = match choice {
+            Expr::Case { branches, otherwise } => {
+                branches.iter().map(|(when, then)| (when.clone(), then)).chain([(Expr::TRUE, &**otherwise)]).unzip()
+            }
+            Expr::Coalesce(args) => args.iter().map(|arg| (not(is_null(arg.clone())), arg)).unzip(),
+            _ => return Ok(()),
+        };
+        for (position, result) in results.into_iter().enumerate() {
+            for subquery in self.deferred_in(result) {
+                let passed_over =
+                    conditions[..position].iter().map(|earlier| Expr::Coalesce(vec![not(earlier.clone()), Expr::TRUE]));
+                let chosen = matches!(choice, Expr::Case { .. }).then(|| conditions[position].clone());
+                let guard =
+                    self.copy_of(&Expr::all(Expr::And(passed_over.chain(chosen).collect()).into_conjuncts()))?;
+                if let Some(column) = subquery.as_column().filter(|_| guard != Expr::TRUE && !guard.is_volatile()) {
+                    self.guard(column, guard);
                 }
             }
         }
         Ok(())
+    }
+
+    /// Where `guard` does not hold, the subquery joins no rows, and divides by NULL rather than by an outer value.
+    fn guard(&mut self, column: Column, guard: Expr) {
+        let is_ready = !self.has_deferred(&guard);
+        let Some(Deferred::Subquery { kind: JoinKind::Single, plan, condition }) = self.deferred.get_mut(&column.id)
+        else {
+            return;
+        };
+        let outer: Vec<_> = plan.free_columns().into_iter().filter(|_| is_ready).collect();
+        let mut guard_divisor = |part: &Expr| match part {
+            Expr::Call { name, args, ty }
+                if matches!(name.as_str(), "/" | "%")
+                    && let [dividend, divisor] = args.as_slice()
+                    && outer.iter().any(|column| divisor.columns().contains(&column.id)) =>
+            {
+                let otherwise = Box::new(Expr::null(divisor.ty()));
+                let divisor = Expr::Case { branches: vec![(guard.clone(), divisor.clone())], otherwise };
+                Some(Expr::Call { name: name.clone(), args: vec![dividend.clone(), divisor], ty: *ty })
+            }
+            _ => None,
+        };
+        plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut guard_divisor)));
+        if !plan.has_at_most_one_row() {
+            *condition = Expr::all([guard.into_conjuncts(), condition.clone().into_conjuncts()].concat());
+        }
     }
 
     pub fn has_deferred(&self, expr: &Expr) -> bool {

@@ -10,7 +10,7 @@ use sqlparser::ast;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::tokens::is_word;
+use super::tokens::{is_reserved, is_word};
 
 /// The name of the call that `GROUPING SETS (...)` becomes. ROLLUP and CUBE are calls as they stand.
 pub(crate) const GROUPING_SETS: &str = "grouping sets";
@@ -243,7 +243,11 @@ fn is_match_operator(token: &Token) -> bool {
 
 fn ends_operand(token: &Token) -> bool {
     match token {
-        Token::Word(word) => matches!(word.keyword, Keyword::NoKeyword | Keyword::END | Keyword::NULL),
+        Token::Word(_) => match word_of(token) {
+            "end" | "null" | "true" | "false" => true,
+            "by" | "between" | "like" | "ilike" | "escape" => false,
+            word => !is_reserved(word),
+        },
         Token::RParen | Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_) => true,
         _ => false,
     }

@@ -120,3 +120,11 @@ WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t) SELECT * FROM t 
 WITH RECURSIVE t(n) AS (SELECT n FROM t UNION SELECT 1) SELECT * FROM t;
 WITH RECURSIVE t(n) AS (SELECT 1 UNION SELECT max(n) FROM t) SELECT * FROM t;
 WITH RECURSIVE t(n) AS (SELECT 1 UNION SELECT n + 0.5 FROM t) SELECT * FROM t;
+WITH RECURSIVE t(n) AS ((SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 3)) SELECT * FROM t;
+-- A key is recognised after an operator has recast it, and a subquery by its spelling.
+SELECT k::bigint = 1, k::bigint IN (1, 3) FROM a GROUP BY k::bigint;
+SELECT k::numeric + 1, k::numeric > 1 FROM a GROUP BY k::numeric;
+SELECT coalesce(v, 0), coalesce(v, 0) + 0.25 FROM a GROUP BY coalesce(v, 0) HAVING coalesce(v, 0) < 3;
+SELECT (SELECT name FROM r WHERE r.k = a.k), count(*) FROM a GROUP BY (SELECT name FROM r WHERE r.k = a.k);
+SELECT true = key ~ 'x' FROM a t(id, k, v, key);
+INSERT INTO nothing TABLE nothing;

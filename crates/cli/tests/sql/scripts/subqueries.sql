@@ -37,6 +37,8 @@ SELECT id, CASE WHEN k > 2 THEN (SELECT w FROM b WHERE b.k = a.k) ELSE 0 END FRO
 SELECT (SELECT k FROM nothing), (SELECT (SELECT max(k) FROM a)), (SELECT w FROM b) FROM nothing;
 SELECT id, (SELECT a.k), (SELECT a.k WHERE a.id > 2), (VALUES (a.id)) FROM a;
 SELECT id FROM a WHERE (k, s) = (SELECT k, s FROM b WHERE id = 1);
+SELECT id, coalesce(CASE WHEN k < 3 THEN 0 END, (SELECT w FROM b WHERE b.k = a.k), (SELECT 5)) FROM a;
+SELECT id, CASE WHEN k = 1 THEN 0 ELSE (SELECT 6 / (a.k - 1)) END, CASE WHEN k > 1 THEN (SELECT max(w / (a.k - 1)) FROM b) END FROM a;
 -- Limits, windows, set operations and recursion.
 SELECT id, (SELECT w FROM b WHERE b.k = a.k ORDER BY w DESC NULLS LAST LIMIT 1), (SELECT id FROM b WHERE b.id > a.id ORDER BY id LIMIT 1 OFFSET 1) FROM a;
 SELECT a.id, t.* FROM a LEFT JOIN LATERAL (SELECT id, w FROM b WHERE b.k <= a.k ORDER BY abs(b.id - a.id), id LIMIT 2) t ON t.w > 2;
