@@ -16,7 +16,7 @@
 //!   receiver has rows to read, and is itself waiting only to send, nearer the root. The root's sink never waits
 //!   on another site. If instead every receiver waits for rows, the leaves have credit, and they wait for nothing.
 //! - An ordered gather does wait for one particular sender. But ordered rows come from a sort that an earlier phase
-//!   filled, so that sender depends on none of the others.
+//!   filled, so that sender depends on none of the others. A load prefers one sender too, but only for a while.
 //! - `UNION ALL` reads its inputs one after another, and each site starts an input's senders when those of the input
 //!   before have finished. The argument above then holds for the earliest input that some site has not finished.
 //! - A `With` is written whole in its own phase, so its scans are leaves and cannot hold each other up.
@@ -25,7 +25,9 @@
 //!   so no sender waits for it. It still runs its own senders, for as long as any other site wants their rows.
 //!   Whatever has an `Insert` or `Delete` under it is never cut short: see [`writes`].
 
-use plan::physical::{Gang, Node, Operator};
+use std::collections::HashSet;
+
+use plan::physical::{Gang, Node, NodeId, Operator};
 
 pub struct Phase<'a> {
     /// The rows that go into the sink.
@@ -93,4 +95,15 @@ pub fn streamed_inputs(node: &Node) -> &[Node] {
 pub fn writes(node: &Node) -> bool {
     matches!(node.operator, Operator::Insert { .. } | Operator::Delete { .. })
         || streamed_inputs(node).iter().any(writes)
+}
+
+/// The nodes whose rows flow into an `Insert` without stopping on the way.
+pub fn loading(root: &Node) -> HashSet<NodeId> {
+    let (mut nodes, mut pending) = (HashSet::new(), Vec::new());
+    root.visit(&mut |node| pending.extend(matches!(node.operator, Operator::Insert { .. }).then_some(node)));
+    while let Some(node) = pending.pop() {
+        nodes.insert(node.id);
+        pending.extend(streamed_inputs(node));
+    }
+    nodes
 }

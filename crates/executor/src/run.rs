@@ -3,7 +3,7 @@
 //! Invariant: everything that the query holds here is owned by the future of [`Executor::run`] or by tasks that it
 //! owns, so dropping that future frees it all.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -51,6 +51,7 @@ impl Executor {
             segments: plan.segments,
             context: Arc::new(context),
             tuning,
+            loading: phases::loading(&plan.root),
             streams: self.network.streams(query, here, routes, tuning.motion_buffer_bytes, memory.clone()),
             memory,
             tasks: self.scheduler.admit(),
@@ -91,6 +92,8 @@ pub struct Run {
     pub segments: u16,
     pub context: Arc<expr::Context>,
     pub tuning: Tuning,
+    /// The nodes whose rows flow into an `Insert`.
+    pub loading: HashSet<NodeId>,
     pub streams: Streams,
     pub tasks: Spawner,
     pub client_data: Mutex<Option<mpsc::Receiver<Result<Batch>>>>,

@@ -3,6 +3,7 @@
 //! Invariant: a motion's senders on one site buffer about `Tuning::motion_buffer_bytes` between them, however many
 //! receivers there are.
 
+mod in_step;
 mod receive;
 mod route;
 mod send;

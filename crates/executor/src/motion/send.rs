@@ -53,6 +53,8 @@ pub async fn send(run: &Run, node: &Node, motion: &Motion, receivers: Gang, work
     let home = if let Site::Segment(segment) = run.here { segment.0 % receivers } else { 0 };
     let available = node.inputs[0].column_ids();
     let is_merged = is_merged(motion, motion.senders.sites(run.segments).len());
+    // A buffer's rows are mixed with those of other senders, so a load keeps its order better with a small one.
+    let parts = if run.loading.contains(&node.id) { 4 } else { workers.len() };
     let outlet = Arc::new(Outlet {
         sender: run.streams.sender(motion.id, &sites),
         receivers,
@@ -61,7 +63,7 @@ pub async fn send(run: &Run, node: &Node, motion: &Motion, receivers: Gang, work
         is_gather: matches!(motion.routing, Routing::Gather { .. }),
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
         sent: if is_merged { (0..available.len()).collect() } else { positions(&node.columns, &available)? },
-        buffer_bytes: run.tuning.motion_buffer_bytes / workers.len(),
+        buffer_bytes: run.tuning.motion_buffer_bytes / parts,
         may_stop: !phases::writes(node),
         meter: run.meter(node),
     });

@@ -50,6 +50,18 @@ async fn an_insert_makes_one_file_and_finishes_even_if_its_rows_are_not_wanted()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_load_finishes_when_each_sender_has_rows_for_one_receiver_at_a_time() {
+    let cluster = Cluster::start().await;
+    let input = numbers(300_000);
+    let block = call("/", input.columns[0], 4096);
+    let mut keyed = compute(input, block);
+    let routing = by_keys(&keyed.columns[1..]);
+    keyed = motion(keyed, Gang::All, routing);
+    cluster.rows(gather(insert(keyed, Vec::new())), CRAMPED).await;
+    assert_eq!(stored(&cluster).await, (1..=300_000).collect::<Vec<_>>());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_insert_of_nothing_writes_nothing_and_a_failed_check_is_its_error() {
     let cluster = Cluster::start().await;
     let outcome = cluster.run(gather(insert(numbers(0), Vec::new())), ROOMY).await.unwrap();
