@@ -1,0 +1,67 @@
+# Sorting and windows: one sort of 64-bit words, and tapes
+
+## The problem
+
+The close has a window over 3 million rows a segment in partitions of ten, and a running sum over one partition of 4
+million rows, each with a few megabytes. FINDINGS measured 2.7 to 4.6 GB for such a partition in DataFusion. Two
+implementations, one vectorised and one on disk, would have meant every function and frame twice.
+
+## What was built
+
+- **One in-memory sort.** Keys are reduced to the bits that their ranges need, and sorted as 64-bit words that also hold
+  the row's position. Only ties look at more bits.
+- **A merge that uses that sort.** It cuts every input at a common bound, and sorts the slices together, or passes one on
+  untouched if it is alone. A tournament tree was not built; it would compare row by row even when the input is in order.
+- **Tapes.** Sorted rows are cut into tapes of whole partitions: a batch in memory, or a file. Every function is written
+  once, against positions on a tape.
+- **Frames slide on two stacks**, with a state for each block on disk. That is constant time a row for `min` as for
+  `sum`, and subtracts nothing. A segment tree would have to be as large as the partition.
+
+## Measurements
+
+    cargo run --release -p ledgerline-executor --example operators
+
+One thread, 4 million rows; nanoseconds a row, the best of nine runs, on 32 cores with a load of about 95.
+
+| | 128 MiB | 8 MiB | 2 MiB |
+| --- | --- | --- | --- |
+| Sort random `bigint`s | 71 | 85 | 102 |
+| Sort rows that are already in order | 17 | 23 | 23 |
+| Sort names | 183 | 269 | 370 |
+| Top 100 | 2.6 | 2.6 | 2.6 |
+| `lag` in partitions of ten | 64 | 56 | 73 |
+| One running sum, by three keys | 92 | 101 | 148 |
+| `min` of the last 1,000 rows | 84 | 72 | 78 |
+
+Memory matters less than expected: a sixty-fourth of it costs at most twice the time, because spill files stay in the page cache.
+
+## Sorting the words
+
+Nanoseconds a word, for 48,000 words, the best of seven, from a throwaway harness around `sort/radix.rs`:
+
+| | Uniform | Clusters of ten | Skewed |
+| --- | --- | --- | --- |
+| The standard library's `sort_unstable` | 15.6 | 13.9 | 15.6 |
+| **Radix into piles, then `sort_unstable` on each** | 12.5 | **8.4** | **12.9** |
+| Radix, then counting 15 neighbours each way without branches (`3f6d8b4`) | 12.9 | 12.1 | 16.7 |
+| The same with 7 neighbours | **9.7** | 17.8 | 13.4 |
+
+The guess was that mispredicted branches in the small piles were the cost. Removing them wins only when the piles are even,
+and real keys cluster. `9329197` goes back. At 400,000 uniform words the standard library was slightly ahead (17.9 against 19.4).
+
+## Sorting strings
+
+At first every string was replaced by its rank. That is ideal for a few distinct values, but hashes and sorts all of a
+column of names before the real sort begins: 284, 349 and 492 ns in the three budgets. When a sample says that they are mostly
+distinct, `c97936f` reads their bytes as numbers instead, after any common prefix: 177, 255 and 374 ns in alternating runs.
+
+## What is weak
+
+At 100 million rows `dwell_time` and `rebate_threshold` each cost 3.4 to 4.5 core-seconds, and their profiles are flat: the
+largest items, at 4 to 7% each, are gathering rows, copying them, and the kernel's finding pages for spill files. What is
+left to gain is in making fewer passes.
+
+- Input that is clustered by its partition key is scattered by hash all the same. Sorted runs, read in parallel by ranges
+  of the key, would keep its order.
+- A partition larger than memory is written three times: to its bucket, as runs, and as a tape. A running total needs no tape.
+- One worker sorts and computes that partition, and so any window without PARTITION BY.
