@@ -264,7 +264,7 @@ impl Binder<'_> {
         let (segment_id, row_id) = (source.hidden[0].column, self.columns.add("row_id", Type::Int8));
         scan.columns.push((row_id, ScanColumn::RowId));
         self.level().sources.push(source.aliased(alias)?);
-        let plan = self.from_list(Some(Logical::Scan(scan)), others)?;
+        let plan = self.cross_join_items(Some(Logical::Scan(scan)), others)?;
         Ok(Found { plan: self.where_clause(plan, condition)?, segment_id, row_id })
     }
 

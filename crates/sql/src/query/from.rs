@@ -19,7 +19,7 @@ pub(super) struct FromItem {
 
 impl Binder<'_> {
     /// Cross-joins the items, after the target of an UPDATE or DELETE, and leaves them visible in the level.
-    pub fn from_list(&mut self, target: Option<Logical>, items: &[ast::TableWithJoins]) -> Result<Logical> {
+    pub fn cross_join_items(&mut self, target: Option<Logical>, items: &[ast::TableWithJoins]) -> Result<Logical> {
         let mut plan = target;
         for item in items {
             let item = self.joined_tables(item)?;

@@ -21,7 +21,7 @@ impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, ordering: &Ordering) -> Result<Rows> {
         check_dialect(select)?;
         self.in_level(Level::default(), |binder| {
-            let plan = binder.from_list(None, &select.from)?;
+            let plan = binder.cross_join_items(None, &select.from)?;
             let mut plan = binder.where_clause(plan, select.selection.as_ref())?;
 
             binder.level().clause = Clause::Select;

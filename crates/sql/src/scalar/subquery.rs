@@ -21,7 +21,7 @@ use crate::scope::Clause;
 pub(crate) enum Deferred {
     Subquery {
         kind: JoinKind,
-        plan: Logical,
+        plan: Box<Logical>,
         condition: Expr,
     },
     /// A later column of the subquery whose first column this is.
@@ -78,8 +78,11 @@ impl Binder<'_> {
             fields.iter().map(|field| (self.columns.add(&field.name, field.column.ty), field.column.into())).collect();
         let columns: Vec<Column> = renamed.iter().map(|(column, _)| *column).collect();
         if let [first, rest @ ..] = columns.as_slice() {
-            let subquery =
-                Deferred::Subquery { kind: JoinKind::Single, plan: plan.project(renamed), condition: Expr::TRUE };
+            let subquery = Deferred::Subquery {
+                kind: JoinKind::Single,
+                plan: Box::new(plan.project(renamed)),
+                condition: Expr::TRUE,
+            };
             self.deferred.insert(first.id, subquery);
             self.deferred.extend(rest.iter().map(|column| (column.id, Deferred::Alongside((*first).into()))));
         }
@@ -93,8 +96,10 @@ impl Binder<'_> {
 
     pub(super) fn mark(&mut self, plan: Logical, test: Expr) -> Expr {
         let mark = self.columns.add("subquery", Type::Bool);
-        self.deferred
-            .insert(mark.id, Deferred::Subquery { kind: JoinKind::Mark { mark, test }, plan, condition: Expr::TRUE });
+        self.deferred.insert(
+            mark.id,
+            Deferred::Subquery { kind: JoinKind::Mark { mark, test }, plan: Box::new(plan), condition: Expr::TRUE },
+        );
         mark.into()
     }
 
@@ -198,7 +203,7 @@ impl Binder<'_> {
             let Some(deferred) = self.deferred.remove(&id) else { continue };
             plan = self.nested(|binder| binder.attach(plan, deferred.exprs()))?;
             plan = match deferred {
-                Deferred::Subquery { kind, plan: subquery, condition } => plan.join(kind, subquery, condition),
+                Deferred::Subquery { kind, plan: subquery, condition } => plan.join(kind, *subquery, condition),
                 Deferred::Alongside(_) => plan,
                 Deferred::Computed(column, expr) => plan.extend(vec![(column, expr)]),
             };
