@@ -22,6 +22,8 @@ use crate::blocking;
 use crate::peers::{CHUNK_BYTES, Peers};
 
 const TRANSFERS_AT_ONCE: usize = 3;
+/// Files up to this size take turns of their own, so that a small commit never queues behind a load.
+const SMALL_FILE_BYTES: u64 = 4 << 20;
 
 /// Carries on if it is dropped.
 pub type Transfer = Shared<BoxFuture<'static, Result<()>>>;
@@ -30,14 +32,22 @@ pub struct Fetcher {
     store: Arc<Store>,
     peers: Arc<Peers>,
     under_way: Mutex<HashMap<FileId, Transfer>>,
-    turns: Semaphore,
+    small_turns: Semaphore,
+    large_turns: Semaphore,
     chunks: AtomicU64,
 }
 
 impl Fetcher {
     pub fn new(store: Arc<Store>, peers: Arc<Peers>) -> Arc<Fetcher> {
-        let (under_way, turns, chunks) = (Mutex::default(), Semaphore::new(TRANSFERS_AT_ONCE), AtomicU64::new(0));
-        Arc::new(Fetcher { store, peers, under_way, turns, chunks })
+        let [small_turns, large_turns] = [TRANSFERS_AT_ONCE; 2].map(Semaphore::new);
+        Arc::new(Fetcher {
+            store,
+            peers,
+            under_way: Mutex::default(),
+            small_turns,
+            large_turns,
+            chunks: AtomicU64::new(0),
+        })
     }
 
     /// How many chunks have been written, ever: a sign of life for a primary that is waiting.
@@ -74,7 +84,8 @@ impl Fetcher {
     }
 
     async fn fetch_from_any(&self, file: &FileRecord) -> Result<()> {
-        let _turn = self.turns.acquire().await;
+        let turns = if file.length <= SMALL_FILE_BYTES { &self.small_turns } else { &self.large_turns };
+        let _turn = turns.acquire().await;
         if !self.store.files().wants(file) {
             return Ok(());
         }

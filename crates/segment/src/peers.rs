@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use storage::{FileId, OtherCopy, Store};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::blocking;
 use crate::server::check_segment;
@@ -25,6 +26,7 @@ use crate::server::check_segment;
 /// The most that one call reads.
 pub const CHUNK_BYTES: usize = 1 << 20;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(30);
 
 /// Exactly `length` bytes of a data file.
@@ -65,6 +67,11 @@ pub async fn read_file(store: Arc<Store>, call: ReadFile) -> Result<Bytes> {
 
 pub async fn read_log(store: Arc<Store>, call: ReadLog) -> Result<Bytes> {
     check_segment(store.identity().segment, call.segment)?;
+    if call.offset == 0 {
+        store.refresh_log();
+        // A log that cannot be written may still be worth reading.
+        let _ = timeout(FLUSH_PATIENCE, store.flushed()).await;
+    }
     blocking(move || store.read_log(call.offset, CHUNK_BYTES)).await
 }
 
@@ -136,7 +143,7 @@ impl Peers {
 
     /// A peer's own errors, such as a full disk, are not this copy's: they all come back as an interruption.
     async fn read<C: Call<Reply = Bytes>>(&self, place: Place, call: &C) -> Result<Bytes> {
-        let problem = match tokio::time::timeout(READ_TIMEOUT, self.call(place, call)).await {
+        let problem = match timeout(READ_TIMEOUT, self.call(place, call)).await {
             Ok(Ok(bytes)) => return Ok(bytes),
             Ok(Err(CallError::Refused(error))) => error.message.clone(),
             Ok(Err(_)) | Err(_) => {

@@ -12,7 +12,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId};
@@ -31,6 +31,7 @@ use crate::{Condition, FileRecord, Files, Identity, OtherCopy, Recovered, WriteS
 
 /// Inline files take this much memory at most. Past it, even the smallest file goes to the disk.
 const INLINE_BUDGET_BYTES: usize = 8 << 20;
+const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Store {
     identity: Identity,
@@ -45,6 +46,8 @@ pub struct Store {
 struct State {
     logged: Recovered,
     log: LogWriter,
+    last_rewrite_job: u64,
+    refreshed_at: Option<Instant>,
     tenure: Option<Epoch>,
     work: BTreeMap<TxnId, Transaction>,
     /// As last told, at a moment when the manifest held every commit.
@@ -76,6 +79,8 @@ impl Store {
             sweep: 0,
             inline_bytes: 0,
             all_sound_at: None,
+            last_rewrite_job: 0,
+            refreshed_at: None,
         };
         let (state, file_numbers) = (Mutex::new(state), AtomicU32::new(0));
         Ok(Arc::new(Store { identity, log_path, files, file_numbers, progress, state }))
@@ -163,6 +168,7 @@ impl Store {
             conflicts::reconcile(&state.logged.manifest, *storage, writes)?;
         }
         let writes = Arc::new(WriteSet { txn, statements: statements.clone(), tables });
+        writes.check_size()?;
         state.record_prepared(writes.clone());
         Ok(writes)
     }
@@ -231,6 +237,20 @@ impl Store {
 
 /// Catching up, and keeping the folder small.
 impl Store {
+    /// Queues a new checkpoint. What another copy then reads is short and current, and is sound even if the old log had
+    /// been damaged under this process. It does so rarely, so that two readers cannot keep spoiling each other's reads.
+    pub fn refresh_log(&self) {
+        let mut state = self.state.lock();
+        if state.refreshed_at.is_none_or(|at| at.elapsed() >= REFRESH_AT_MOST_EVERY) && !self.is_rewriting(&state) {
+            state.refreshed_at = Some(Instant::now());
+            state.rewrite_log(self.identity);
+        }
+    }
+
+    fn is_rewriting(&self, state: &State) -> bool {
+        self.progress.borrow().jobs_flushed < state.last_rewrite_job
+    }
+
     /// Part of the log, for a copy that needs a manifest. Should the log be rewritten between two reads, the hashes of
     /// the spliced result will not chain.
     pub fn read_log(&self, offset: u64, most_bytes: usize) -> Result<Bytes> {
@@ -277,8 +297,7 @@ impl Store {
         let named: HashSet<_> = state.logged.manifest.files().map(|file| file.id).collect();
         garbage.retain(|file| !named.contains(file) && state.open.has_ended(file.txn));
         state.inline_bytes = state.count_inline_bytes();
-        let Progress { is_due_for_rewrite, busy_since, .. } = *self.progress.borrow();
-        if is_due_for_rewrite && busy_since.is_none_or(|since| since.elapsed() < Duration::from_secs(1)) {
+        if !self.is_rewriting(&state) && self.progress.borrow().is_due_for_rewrite {
             state.rewrite_log(self.identity);
         }
         drop(state);
@@ -337,6 +356,7 @@ impl State {
 
     fn rewrite_log(&mut self, identity: Identity) {
         self.log.queue(Work::Rewrite(self.logged.checkpoint(identity)), self.logged.applied());
+        self.last_rewrite_job = self.log.jobs_queued;
     }
 
     fn count_inline_bytes(&self) -> usize {

@@ -9,11 +9,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use columnar::FileSummary;
-use model::{Epoch, StorageId, Term, TxnId};
+use model::{Epoch, Result, SqlError, SqlState, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::conflicts::Move;
+
+const LARGEST_WRITE_SET_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId {
@@ -89,6 +91,15 @@ pub struct WriteSet {
 }
 
 impl WriteSet {
+    /// It travels as one message and is held whole, more than once. The limit is a few hundred million scattered deletes.
+    pub(crate) fn check_size(&self) -> Result<()> {
+        if postcard::experimental::serialized_size(self).is_ok_and(|bytes| bytes <= LARGEST_WRITE_SET_BYTES) {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction changes too many rows on one segment")
+            .hint("Split it, or build a new table with CREATE TABLE AS."))
+    }
+
     pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
         self.tables.values().flat_map(|table| &table.added)
     }

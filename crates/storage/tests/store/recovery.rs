@@ -154,3 +154,15 @@ fn a_file_lost_between_prepare_and_commit_counts_as_missing() {
     folder.commit(txn).unwrap();
     assert_eq!(folder.store.files_that_are(Condition::Missing).len(), 1);
 }
+
+#[tokio::test]
+async fn a_log_damaged_under_a_running_copy_is_made_sound_before_another_reads_it() {
+    let folder = Folder::new();
+    let commit = folder.autocommit(|it| insert(it, &[1]));
+    folder.store.flushed().await.unwrap();
+    let log = folder.dir.path().join("log");
+    fs::write(&log, b"damaged").unwrap();
+    folder.store.refresh_log();
+    folder.store.flushed().await.unwrap();
+    assert_eq!(Recovered::from_log(&log, IDENTITY).unwrap().unwrap().applied(), commit);
+}
