@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::Leader;
+use crate::raft::check_size;
 use crate::routes::{FAILOVER_PATIENCE, no_whole_copy};
 
 const REPREPARE_INTERVAL: Duration = Duration::from_millis(100);
@@ -99,6 +100,7 @@ impl Transaction {
     /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
     /// Dropping the future does not stop the commit.
     pub async fn commit(mut self, changes: Changes) -> Result<CommitNumber> {
+        check_size(self.leader.applied().state.catalog(), &changes.catalog)?;
         let (id, (answer, outcome)) = (self.id, oneshot::channel());
         self.leader.runtime.clone().spawn(async move {
             let mut answer = Some(answer);

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use testbed::{Cluster, Role, Session, Status, eventually};
+use testbed::{Cluster, Role, Session, Status, eventually, sqlstate};
 
 use crate::LEDGERLINE;
 
@@ -100,14 +100,39 @@ async fn a_damaged_log_is_replaced_from_the_others_even_after_it_has_been_purged
 }
 
 #[tokio::test]
+async fn huge_definitions_cannot_make_the_log_too_large_to_copy() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    let create = |n: usize| format!("CREATE OR REPLACE VIEW v{n} AS SELECT '{}' AS text", "x".repeat(1 << 20));
+    for _ in 0..40 {
+        session.run(&create(0)).await;
+    }
+    let mut views = 1;
+    let refusal = loop {
+        match session.try_rows(&create(views)).await {
+            Ok(_) => views += 1,
+            Err(error) => break error,
+        }
+        assert!(views < 64, "the catalog has outgrown a message");
+    };
+    assert_eq!(sqlstate(&refusal), Some("54000"));
+
+    let status = cluster.status().await;
+    tamper_with_coordinator(&status, &status.one(Role::Standby).host, |dir| fs::remove_dir_all(dir).unwrap());
+    cluster.await_health().await.assert_within_memory_caps();
+    session.run("DROP VIEW v0").await;
+}
+
+#[tokio::test]
 async fn a_leader_that_slept_through_an_election_does_not_answer_from_the_past() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let before = cluster.connect().await;
-    before.run("CREATE TABLE t AS SELECT 1 AS n").await;
+    // A view, because a segment would refuse the old term's statement in any case.
+    before.run("CREATE VIEW v AS SELECT 1 AS n").await;
     let sleeper = cluster.status().await.one(Role::Coordinator).alone();
     sleeper.pause();
     eventually("a new leader commits", async || {
-        Session::open(&cluster.dsn()).await.ok()?.try_rows("UPDATE t SET n = 2").await.ok()
+        Session::open(&cluster.dsn()).await.ok()?.try_rows("CREATE OR REPLACE VIEW v AS SELECT 2 AS n").await.ok()
     })
     .await;
 
@@ -116,7 +141,7 @@ async fn a_leader_that_slept_through_an_election_does_not_answer_from_the_past()
         tokio::time::sleep(Duration::from_millis(100)).await;
         sleeper.resume();
     };
-    let (answer, ()) = tokio::join!(before.try_rows("SELECT n FROM t"), wake);
+    let (answer, ()) = tokio::join!(before.try_rows("SELECT n FROM v"), wake);
     assert!(answer.as_ref().ok().is_none_or(|rows| rows == &["2"]), "{answer:?}");
 }
 

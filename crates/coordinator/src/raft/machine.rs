@@ -17,6 +17,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, StoredMembership, al
 use protocol::{ClusterState, Layout};
 use tokio::sync::watch;
 
+use super::bounds::encoded_size;
 use super::disk::{decode, encode};
 use super::store::{Change, Store, StoredSnapshot};
 use super::{LogId, SnapshotMeta, Types};
@@ -27,6 +28,8 @@ pub struct Applied {
     /// That entry's term.
     pub term: Term,
     pub state: ClusterState,
+    /// The size of the entries that this process has applied since it started.
+    pub(super) log_bytes: usize,
 }
 
 pub struct Machine {
@@ -38,7 +41,7 @@ pub struct Machine {
 impl Machine {
     pub fn new(layout: Layout, store: Store) -> io::Result<(Machine, watch::Receiver<Arc<Applied>>)> {
         let (applied, subscription) =
-            watch::channel(Arc::new(Applied { term: Term(0), state: ClusterState::new(layout) }));
+            watch::channel(Arc::new(Applied { term: Term(0), state: ClusterState::new(layout), log_bytes: 0 }));
         let snapshot = store.image().snapshot.clone();
         let mut machine = Machine { store, meta: SnapshotMeta::default(), applied };
         snapshot.iter().try_for_each(|snapshot| machine.restore(snapshot))?;
@@ -47,7 +50,8 @@ impl Machine {
 
     fn restore(&mut self, snapshot: &StoredSnapshot) -> io::Result<()> {
         let term = snapshot.meta.last_log_id.map_or(Term(0), term_of);
-        self.applied.send_replace(Arc::new(Applied { term, state: decode(&snapshot.state)? }));
+        let log_bytes = self.applied.borrow().log_bytes;
+        self.applied.send_replace(Arc::new(Applied { term, state: decode(&snapshot.state)?, log_bytes }));
         self.meta = snapshot.meta.clone();
         Ok(())
     }
@@ -80,6 +84,7 @@ impl RaftStateMachine<Types> for Machine {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.meta.last_log_id = Some(entry.log_id);
             next.term = term_of(entry.log_id);
+            next.log_bytes += encoded_size(&entry);
             let mut outcomes = Vec::new();
             match entry.payload {
                 EntryPayload::Blank => {}

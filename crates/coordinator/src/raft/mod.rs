@@ -2,8 +2,10 @@
 //!
 //! openraft elects and replicates. We give it a `store` on a `disk`, a `transport` and a state `machine`, and add two
 //! things: `rejoin`, because a disk may go back in time, and `confirm`, the check of leadership that every statement makes.
+//! `bounds` keeps the log and its snapshots small enough to hold in memory and to send whole.
 //! The members never change; a replaced machine takes the old one's place.
 
+mod bounds;
 mod confirm;
 mod disk;
 mod machine;
@@ -26,6 +28,7 @@ use protocol::{Command, Rejection};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
 
+pub use self::bounds::check_size;
 pub use self::confirm::Verdict;
 use self::disk::Disk;
 pub use self::machine::Applied;
@@ -122,6 +125,7 @@ impl Joining {
             raft.initialize(peers.config.coordinator_ids().collect::<BTreeSet<_>>()).await.map_err(io::Error::other)?;
         }
         running.set(raft.clone()).map_err(|_| io::Error::other("Raft was started twice"))?;
+        tokio::spawn(bounds::purge_when_bulky(raft.clone(), applied.clone()));
         Ok(ReplicatedLog { peers, store, raft, applied })
     }
 }

@@ -20,6 +20,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::bounds::one_message_of;
 use super::disk::{Disk, OnFlush};
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
 
@@ -133,6 +134,10 @@ impl RaftLogReader<Types> for Store {
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
         Ok(self.image().entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        Ok(one_message_of(self.image().entries.range(start..end).map(|(_, entry)| entry)))
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
