@@ -101,7 +101,7 @@ impl HostFolder {
         let dir = self.0.display();
         if self.belongs_to(config, host) {
             return match read_config(&self.0.join(CONFIG_FILE)) {
-                Ok(earlier) if shape(&earlier) != shape(config) => {
+                Ok(earlier) if earlier.shape() != config.shape() && !self.stored_segments()?.is_empty() => {
                     bail!("{dir} was made with other hosts, coordinators or segments_per_host, and these cannot change")
                 }
                 _ => Ok(()),
@@ -201,11 +201,6 @@ impl HostFolder {
 
 fn marker(config: &ClusterConfig, host: HostId) -> String {
     format!("host-{}-of-cluster-{}", config.host(host).name, config.cluster_id)
-}
-
-/// What the placement of the data depends on. Addresses, ports and memory may change between starts.
-fn shape(config: &ClusterConfig) -> (u16, &[String], Vec<&String>) {
-    (config.segments_per_host, &config.coordinators, config.hosts.iter().map(|host| &host.name).collect())
 }
 
 fn whole_file() -> libc::flock {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
-use model::config::ClusterConfig;
+use model::config::{ClusterConfig, Shape};
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot};
 use protocol::{ClusterState, Member, Place};
 use serde::{Deserialize, Serialize};
@@ -28,11 +28,13 @@ const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Serialize, Deserialize)]
 pub struct AwaitAssignment {
     pub host: HostId,
+    pub shape: Shape,
     pub known: Option<Vec<(SegmentId, Slot)>>,
 }
 
 impl Call for AwaitAssignment {
-    type Reply = Vec<(SegmentId, Slot)>;
+    /// `None` if the host's configuration is of another shape than the cluster's.
+    type Reply = Option<Vec<(SegmentId, Slot)>>;
     const NAME: &'static str = "await_assignment";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
@@ -132,13 +134,16 @@ fn member_at(state: &ClusterState, segment: SegmentId, place: Place) -> Option<M
 
 pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     let asked = coordinator.clone();
-    network.handle(move |AwaitAssignment { host, known }| {
+    network.handle(move |AwaitAssignment { host, shape, known }| {
         let coordinator = asked.clone();
         async move {
             let leader = coordinator.leader_here().await;
+            if shape != coordinator.config().shape() {
+                return Ok(None);
+            }
             leader.while_in_office(leader.membership_where(|state| Some(state.copies_on(host)) != known)).await?;
             leader.confirm().await?;
-            Ok(leader.applied().state.copies_on(host))
+            Ok(Some(leader.applied().state.copies_on(host)))
         }
     });
     let asked = coordinator.clone();

@@ -71,6 +71,11 @@ pub struct HostConfig {
     pub port: u16,
 }
 
+/// A digest of the settings that decide where data lies. Addresses, ports and memory may differ between machines and
+/// between starts, but this may not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape(u64);
+
 impl ClusterConfig {
     /// Many hosts played by one machine, on consecutive ports from `port`.
     pub fn loopback(cluster_id: ClusterId, hosts: u16, segments_per_host: u16, port: u16) -> Result<Self> {
@@ -170,6 +175,12 @@ impl ClusterConfig {
             return Err(invalid("the coordinators must be on different hosts"));
         }
         Ok(())
+    }
+
+    pub fn shape(&self) -> Shape {
+        let hosts: Vec<_> = self.hosts.iter().map(|host| host.name.as_str()).collect();
+        let text = format!("{} {} {}", self.segments_per_host, self.coordinators.join(","), hosts.join(","));
+        Shape(xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
     }
 
     pub fn segments(&self) -> u16 {

@@ -77,7 +77,7 @@ pub async fn run(config_file: &Path, name: &str, dir: &Path, overcommit: bool) -
     let coordinators: Vec<_> = config.coordinators_on(host).map(start).collect();
     let mut copies = Copies { folder, running: BTreeMap::new() };
     tokio::select! {
-        () = copies.follow_the_leader(&network, &config, host) => {}
+        followed = copies.follow_the_leader(&network, &config, host) => followed?,
         signalled = told_to_stop() => signalled?,
     }
     tracing::info!("stopping");
@@ -101,10 +101,12 @@ struct Copies {
 }
 
 impl Copies {
-    async fn follow_the_leader(&mut self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) {
-        let mut question = AwaitAssignment { host, known: None };
+    async fn follow_the_leader(&mut self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) -> Result<()> {
+        let mut question = AwaitAssignment { host, shape: config.shape(), known: None };
         loop {
-            if let Some(assigned) = leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await {
+            if let Some(answer) = leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await {
+                let assigned =
+                    answer.context("the cluster has other hosts, coordinators or segments_per_host than this file")?;
                 self.conform_to(&assigned).await;
                 question.known = Some(assigned);
             }

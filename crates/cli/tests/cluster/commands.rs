@@ -156,6 +156,18 @@ async fn flags_that_contradict_the_cluster_are_refused() {
 }
 
 #[tokio::test]
+async fn a_new_machine_whose_file_has_another_shape_is_turned_away() {
+    let cluster = Cluster::start(LEDGERLINE, 4, 2).await;
+    cluster.status().await.on_host("h3").kill();
+    let shared = ClusterConfig::from_toml(&fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap()).unwrap();
+    let config = write_config(&cluster, &ClusterConfig { segments_per_host: 1, ..shared });
+    for dir in [cluster.scratch("new"), cluster.dir().join("h3")] {
+        let outcome = cluster.ledgerline_in(&dir, &["host", &config, "--name=h3"]).await;
+        assert_refused(outcome, "other hosts, coordinators or segments_per_host");
+    }
+}
+
+#[tokio::test]
 async fn a_host_refuses_caps_beyond_its_machine() {
     let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
     let config =

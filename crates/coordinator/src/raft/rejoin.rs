@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use model::call::{Call, Lane};
+use model::config::Shape;
 use model::{CoordinatorId, SqlError, SqlState};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,7 @@ const COMPLAINT_INTERVAL: u32 = 400;
 #[derive(Serialize, Deserialize)]
 struct Inspect {
     from: CoordinatorId,
+    shape: Shape,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -77,10 +79,14 @@ impl Call for DeclareLost {
 
 /// Answers other coordinators' questions, from now on.
 pub fn serve(peers: &Arc<Peers>, store: &Store) {
-    let inspected = store.clone();
-    peers.network.handle(move |Inspect { from }| {
+    let (inspected, my_shape) = (store.clone(), peers.config.shape());
+    peers.network.handle(move |Inspect { from, shape }| {
         let store = inspected.clone();
         async move {
+            if shape != my_shape {
+                // The same log would take the two to different states.
+                return Err(SqlError::new(SqlState::CONFIG_FILE_ERROR, "the configuration files differ"));
+            }
             store.save_if(|image| image.lost == Some(from), Change::Lost(None)).await?;
             Ok(Memory::of(&store.image()))
         }
@@ -106,7 +112,8 @@ pub async fn recover_memory(peers: &Peers, store: &Store) -> io::Result<()> {
         match try_to_recover(peers, store).await {
             Ok(change) => return store.save(change).await,
             Err(silent) if attempt % COMPLAINT_INTERVAL == 0 => tracing::warn!(
-                "waiting to hear from the coordinator on {}; if it is gone for good, run `ledgerline declare-lost`",
+                "waiting for the coordinator on {}, which is down or has a different configuration; \
+                 if it is gone for good, run `ledgerline declare-lost`",
                 peers.config.host(peers.config.coordinator_host(silent)).name
             ),
             Err(_) => {}
@@ -118,7 +125,7 @@ pub async fn recover_memory(peers: &Peers, store: &Store) -> io::Result<()> {
 
 /// What to remember, or the peer that did not answer.
 async fn try_to_recover(peers: &Peers, store: &Store) -> Result<Change, CoordinatorId> {
-    let inspect = Inspect { from: peers.me };
+    let inspect = Inspect { from: peers.me, shape: peers.config.shape() };
     let inspect = &inspect;
     let answers = join_all(peers.others().map(async |peer| (peer, peers.call(peer, inspect, INSPECT_TIMEOUT).await)));
     let mut heard = Vec::new();
