@@ -40,7 +40,7 @@ cores and a load of about 95, and one binary's times varied by up to 80% between
 | Medians of 3 groups, keyed by text | 193 | 215 | 304 |
 
 On a cluster of 8 segments with 10 million events, 30 queries chosen to be hostile ran at once: 10 million groups, keys of
-3 MB, a global median and mode, and windows and sorts to match. The four with a `string_agg` of 90 MB or more failed with
+3 MB, a global median and mode, and windows and sorts to match. The four with a `string_agg` of about 90 MB or more failed with
 53200 and the rest were answered. The highest peak of any segment was 229 MiB, of a cap of 256.
 
 ## What was tried

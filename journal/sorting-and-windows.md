@@ -33,7 +33,7 @@ One thread, 4 million rows; nanoseconds a row, the best of nine runs, on 32 core
 | One running sum, by three keys | 92 | 101 | 148 |
 | `min` of the last 1,000 rows | 84 | 72 | 78 |
 
-Memory matters less than expected: a sixty-fourth of it costs at most twice the time, because spill files stay in the page cache.
+Memory matters less than expected: a sixty-fourth of it costs at most about twice the time, because spill files stay in the page cache.
 
 ## Sorting the words
 

@@ -124,7 +124,7 @@ struct WindowReader {
 
 enum Bucket {
     Sorting(BucketRows, Sorter),
-    Splitting(Sorted, Splitter),
+    Splitting(Box<Sorted>, Splitter),
 }
 
 impl WindowReader {
@@ -137,7 +137,7 @@ impl WindowReader {
                 None => {
                     let splitter =
                         Splitter::new(partitioning.clone(), calls.iter().map(Call::cursors).sum(), &setup.memory);
-                    Ok((Some(Bucket::Splitting(sorter.finish()?, splitter)), None))
+                    Ok((Some(Bucket::Splitting(Box::new(sorter.finish()?), splitter)), None))
                 }
             },
             Bucket::Splitting(mut sorted, mut splitter) => {
