@@ -257,10 +257,10 @@ impl ClusterConfig {
     }
 
     /// For each segment on this host. Unless the file says otherwise, the machine's `cores` are shared out among
-    /// the primaries of all the hosts that it plays.
+    /// the primaries of all the hosts that it plays, twice over, so that one with a hot key can use its neighbours'.
     pub fn worker_threads(&self, host: HostId, cores: usize) -> usize {
         let hosts_here = self.hosts.iter().filter(|other| other.address == self.host(host).address).count();
-        self.threads_per_segment.unwrap_or((cores / (hosts_here * usize::from(self.segments_per_host))).max(2))
+        self.threads_per_segment.unwrap_or((2 * cores / (hosts_here * usize::from(self.segments_per_host))).max(2))
     }
 
     /// The sum of the caps on a host: its own process, its primaries and mirrors, one tail, and any coordinator.
@@ -408,9 +408,9 @@ mod tests {
     #[test]
     fn cores_are_shared_among_the_primaries_of_one_machine() {
         let mut config = loopback(4, 2).unwrap();
-        assert_eq!(config.worker_threads(HostId(0), 32), 4);
+        assert_eq!(config.worker_threads(HostId(0), 32), 8);
         assert_eq!(config.worker_threads(HostId(0), 4), 2);
         config.hosts[0].address = "10.0.0.1".to_owned();
-        assert_eq!(config.worker_threads(HostId(0), 32), 16);
+        assert_eq!(config.worker_threads(HostId(0), 32), 32);
     }
 }

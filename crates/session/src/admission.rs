@@ -4,9 +4,11 @@
 //! all segments and nothing has to be reserved over the network.
 //!
 //! Invariant: the minimums of the running queries fit in a segment's pool. That alone lets each of them finish.
-//! The rest is for speed. Long queries take turns, so that each gets enough memory to spill little. Short ones have
-//! a lane of their own, and part of the pool that long ones cannot fill. In each lane a query's place is its
-//! arrival plus a handicap that grows with its cost: a cheap query passes a dear one, but only for so long.
+//!
+//! The rest is about who waits for whom. Short queries have a quarter of the pool to themselves. Loads go at their
+//! clients' pace, so they may hold only half of the remainder. Long queries are sorted into classes by their work,
+//! each class eight times the last, and a few of each class run at once: enough to keep the processors busy, and
+//! few enough to spill little. So a query waits only for others of its own size, and first come is first served.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,77 +21,110 @@ use tokio::sync::oneshot;
 
 /// A query is short if it costs each segment less than this, and wants little memory.
 const SHORT_WORK: Duration = Duration::from_millis(25);
-const MAX_RUNNING_LONG: usize = 6;
-const HANDICAP_PER_WORK: u32 = 4;
-const MAX_HANDICAP: Duration = Duration::from_secs(60);
+const CLASS_RATIO: u128 = 8;
+const RUNNING_IN_A_CLASS: usize = 4;
+/// A query that has run this many times longer than its work was misjudged, and moves up out of its class.
+const OVERSTAY: u32 = 32;
+const RECHECK: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Demand {
+    pub memory: MemoryNeed,
+    /// The processor time that it is expected to take on each segment.
+    pub work: Duration,
+    /// Whether it reads from its client.
+    pub is_load: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Lane {
     Short,
+    Load,
     Long,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Demand {
-    lane: Lane,
-    minimum: usize,
-    wanted: usize,
-}
-
-/// Its place in the queue, with a serial number to break ties.
-type Place = (Lane, Instant, u64);
-
-/// The pure part: who is running, and who is next.
+/// The pure part: who is running and since when, and who is next. Both are kept by order of arrival.
 struct Queue<T> {
     pool: usize,
-    running: BTreeMap<Place, Demand>,
-    waiting: BTreeMap<Place, (Demand, T)>,
-    serial: u64,
+    running: BTreeMap<u64, (Demand, Instant)>,
+    waiting: BTreeMap<u64, (Demand, T)>,
+    arrivals: u64,
+}
+
+fn class(work: Duration) -> u32 {
+    (work.as_nanos() / SHORT_WORK.as_nanos()).max(1).ilog(CLASS_RATIO)
 }
 
 impl<T> Queue<T> {
     fn new(pool: usize) -> Self {
-        Self { pool, running: BTreeMap::new(), waiting: BTreeMap::new(), serial: 0 }
+        Self { pool, running: BTreeMap::new(), waiting: BTreeMap::new(), arrivals: 0 }
     }
 
-    fn join(&mut self, need: MemoryNeed, work: Duration, now: Instant, waiter: T) -> Place {
-        let lane =
-            if work < SHORT_WORK && need.wanted.max(need.minimum) <= self.pool / 8 { Lane::Short } else { Lane::Long };
-        // A query that wants more than this will spill however long it waits.
-        let wanted = need.wanted.min(self.pool * 2 / 5).max(need.minimum);
-        self.serial += 1;
-        let place = (lane, now + work.saturating_mul(HANDICAP_PER_WORK).min(MAX_HANDICAP), self.serial);
-        self.waiting.insert(place, (Demand { lane, minimum: need.minimum, wanted }, waiter));
-        place
+    fn join(&mut self, demand: Demand, waiter: T) -> u64 {
+        self.arrivals += 1;
+        self.waiting.insert(self.arrivals, (demand, waiter));
+        self.arrivals
     }
 
-    fn leave(&mut self, place: Place) {
+    fn leave(&mut self, place: u64) {
         self.running.remove(&place);
         self.waiting.remove(&place);
     }
 
-    /// Starts the first query of a lane, if one fits. None passes the first of its lane, or a large one could starve.
-    fn start_next(&mut self) -> Option<T> {
-        let first = |lane| self.waiting.iter().find(|(place, _)| place.0 == lane);
-        let (&place, _) =
-            [Lane::Short, Lane::Long].into_iter().filter_map(first).find(|(_, (demand, _))| self.fits(demand))?;
+    /// Starts the first query whose turn it is. If that lacks only memory, none may pass it, or a large one would starve.
+    fn start_next(&mut self, now: Instant) -> Option<T> {
+        let first = |is_short: bool| {
+            let mut side =
+                self.waiting.iter().filter(|(_, (demand, _))| (self.lane(demand) == Lane::Short) == is_short);
+            let (&place, (demand, _)) = side.find(|(_, (demand, _))| self.has_turn(demand, now))?;
+            self.has_memory(demand).then_some(place)
+        };
+        let place = first(true).or_else(|| first(false))?;
         let (demand, waiter) = self.waiting.remove(&place)?;
-        self.running.insert(place, demand);
+        self.running.insert(place, (demand, now));
         Some(waiter)
     }
 
-    fn fits(&self, demand: &Demand) -> bool {
-        let lane = || self.running.values().filter(|running| running.lane == demand.lane);
-        match demand.lane {
-            Lane::Short => lane().map(|running| running.minimum).sum::<usize>() + demand.minimum <= self.pool / 4,
+    fn lane(&self, demand: &Demand) -> Lane {
+        match demand {
+            Demand { is_load: true, .. } => Lane::Load,
+            Demand { memory, work, .. } if *work < SHORT_WORK && memory.wanted <= self.pool / 8 => Lane::Short,
+            _ => Lane::Long,
+        }
+    }
+
+    fn has_turn(&self, demand: &Demand, now: Instant) -> bool {
+        match self.lane(demand) {
+            Lane::Short => true,
+            Lane::Load => {
+                let held = self.held_by(Lane::Load);
+                held == 0 || held + demand.memory.minimum <= self.main_pool() / 2
+            }
             Lane::Long => {
-                let wanted = lane().map(|running| running.wanted).sum::<usize>() + demand.wanted;
-                wanted <= self.long_pool() && lane().count() < MAX_RUNNING_LONG
+                let class_now = |(other, since): &(Demand, Instant)| class(other.work.max((now - *since) / OVERSTAY));
+                let peers = self.running_in(Lane::Long).filter(|running| class_now(running) == class(demand.work));
+                peers.count() < RUNNING_IN_A_CLASS
             }
         }
     }
 
-    fn long_pool(&self) -> usize {
+    fn has_memory(&self, demand: &Demand) -> bool {
+        match self.lane(demand) {
+            Lane::Short => self.held_by(Lane::Short) + demand.memory.minimum <= self.pool - self.main_pool(),
+            _ => self.held_by(Lane::Load) + self.held_by(Lane::Long) + demand.memory.minimum <= self.main_pool(),
+        }
+    }
+
+    fn running_in(&self, lane: Lane) -> impl Iterator<Item = &(Demand, Instant)> {
+        self.running.values().filter(move |(demand, _)| self.lane(demand) == lane)
+    }
+
+    fn held_by(&self, lane: Lane) -> usize {
+        self.running_in(lane).map(|(demand, _)| demand.memory.minimum).sum()
+    }
+
+    /// What the short lane leaves.
+    fn main_pool(&self) -> usize {
         self.pool - self.pool / 4
     }
 }
@@ -99,7 +134,7 @@ pub(crate) struct Admission(Mutex<Queue<oneshot::Sender<()>>>);
 /// A place in the queue, and then the right to run. Dropping it gives up either.
 pub(crate) struct Ticket {
     admission: Arc<Admission>,
-    place: Place,
+    place: u64,
 }
 
 impl Admission {
@@ -108,22 +143,24 @@ impl Admission {
         Arc::new(Self(Mutex::new(Queue::new(pool))))
     }
 
-    /// `work` is the processor time that the query is expected to take on each segment.
-    pub(crate) async fn admit(self: &Arc<Self>, need: MemoryNeed, work: Duration) -> Result<Ticket> {
-        let (admit, admitted) = oneshot::channel();
+    pub(crate) async fn admit(self: &Arc<Self>, demand: Demand) -> Result<Ticket> {
+        let (admit, mut admitted) = oneshot::channel();
         let place = self.change(|queue| {
-            if need.minimum > queue.long_pool() {
-                let (needs, has) = (need.minimum >> 20, queue.long_pool() >> 20);
+            if demand.memory.minimum > queue.main_pool() {
+                let (needs, has) = (demand.memory.minimum >> 20, queue.main_pool() >> 20);
                 return Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
                     .detail(format!(
                         "Even if it spills, the query needs {needs} MiB on each segment, and may have {has}."
                     ))
                     .hint("Split it into steps, with temporary tables between them."));
             }
-            Ok(queue.join(need, work, Instant::now(), admit))
+            Ok(queue.join(demand, admit))
         })?;
         let ticket = Ticket { admission: self.clone(), place };
-        admitted.await.map_err(|_| SqlError::internal("a query lost its place in the queue"))?;
+        // Time alone can bring a turn, when a running query overstays.
+        while tokio::time::timeout(RECHECK, &mut admitted).await.is_err() {
+            self.change(|_| ());
+        }
         Ok(ticket)
     }
 
@@ -134,7 +171,7 @@ impl Admission {
     fn change<R>(&self, change: impl FnOnce(&mut Queue<oneshot::Sender<()>>) -> R) -> R {
         let mut queue = self.0.lock();
         let outcome = change(&mut queue);
-        while let Some(admit) = queue.start_next() {
+        while let Some(admit) = queue.start_next(Instant::now()) {
             let _ = admit.send(());
         }
         outcome
@@ -151,31 +188,49 @@ impl Drop for Ticket {
 mod tests {
     use super::*;
 
-    const LARGE: MemoryNeed = MemoryNeed { minimum: 10, wanted: 1000 };
-    const SMALL: MemoryNeed = MemoryNeed { minimum: 1, wanted: 1 };
-    const SECOND: Duration = Duration::from_secs(1);
+    fn demand(minimum: usize, work_ms: u64) -> Demand {
+        Demand { memory: MemoryNeed { minimum, wanted: minimum }, work: Duration::from_millis(work_ms), is_load: false }
+    }
 
-    fn started(queue: &mut Queue<&'static str>) -> Vec<&'static str> {
-        std::iter::from_fn(|| queue.start_next()).collect()
+    fn queue_of(demands: &[(Demand, &'static str)]) -> Queue<&'static str> {
+        let mut queue = Queue::new(100);
+        demands.iter().for_each(|&(demand, name)| _ = queue.join(demand, name));
+        queue
+    }
+
+    fn started(queue: &mut Queue<&'static str>, now: Instant) -> Vec<&'static str> {
+        std::iter::from_fn(|| queue.start_next(now)).collect()
     }
 
     #[test]
-    fn a_short_query_passes_long_ones_that_wait_for_memory() {
-        let (mut queue, now) = (Queue::new(100), Instant::now());
-        queue.join(LARGE, SECOND, now, "first");
-        queue.join(LARGE, SECOND, now, "second");
-        queue.join(SMALL, Duration::ZERO, now, "short");
-        assert_eq!(started(&mut queue), ["short", "first"]);
+    fn only_a_short_query_passes_one_that_waits_for_memory() {
+        let large = demand(50, 1000);
+        let mut queue =
+            queue_of(&[(large, "first"), (large, "second"), (demand(1, 50), "medium"), (demand(1, 1), "short")]);
+        assert_eq!(started(&mut queue, Instant::now()), ["short", "first"]);
+        queue.leave(1);
+        assert_eq!(started(&mut queue, Instant::now()), ["second", "medium"]);
     }
 
     #[test]
-    fn a_dear_query_is_passed_by_cheaper_ones_only_for_a_while() {
-        let (mut queue, now) = (Queue::new(100), Instant::now());
-        queue.join(LARGE, 2 * SECOND, now, "dear");
-        let early = queue.join(LARGE, SECOND, now + SECOND, "cheap and early");
-        queue.join(LARGE, SECOND, now + 10 * SECOND, "cheap and late");
-        assert_eq!(started(&mut queue), ["cheap and early"]);
-        queue.leave(early);
-        assert_eq!(started(&mut queue), ["dear"]);
+    fn a_medium_query_does_not_wait_for_heavy_ones() {
+        let mut queue = queue_of(&[(demand(1, 60_000), "heavy"); 10]);
+        queue.join(demand(1, 50), "medium");
+        assert_eq!(started(&mut queue, Instant::now()), [&["heavy"; RUNNING_IN_A_CLASS][..], &["medium"]].concat());
+    }
+
+    #[test]
+    fn nor_for_long_for_heavy_ones_that_were_taken_for_medium() {
+        let (mut queue, now) = (queue_of(&[(demand(1, 50), "endless"); RUNNING_IN_A_CLASS]), Instant::now());
+        queue.join(demand(1, 50), "medium");
+        assert!(!started(&mut queue, now).contains(&"medium"));
+        assert_eq!(started(&mut queue, now + Duration::from_secs(10)), ["medium"]);
+    }
+
+    #[test]
+    fn stalled_loads_leave_room_for_queries() {
+        let mut queue = queue_of(&[(Demand { is_load: true, ..demand(15, 1000) }, "load"); 10]);
+        queue.join(demand(30, 1000), "query");
+        assert_eq!(started(&mut queue, Instant::now()), ["load", "load", "query"]);
     }
 }

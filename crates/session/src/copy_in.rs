@@ -11,7 +11,7 @@ use crate::dispatch::{Delivery, Dispatch, Finished};
 pub trait CopySource: Send {
     /// Tells the client to start sending.
     fn begin(&mut self, options: &CopyOptions, columns: usize) -> impl Future<Output = Result<()>> + Send;
-    /// `None` only when the client says that it is done. A client that vanishes is an error.
+    /// At most [`copy::PIECE_BYTES`]. `None` only when the client says that it is done. A client that vanishes is an error.
     fn next(&mut self) -> impl Future<Output = Result<Option<Bytes>>> + Send;
 }
 
@@ -22,9 +22,15 @@ pub(crate) async fn load(
     client: &mut impl CopySource,
 ) -> Result<Finished> {
     client.begin(options, columns).await?;
-    let (mut splitter, mut unread) = (copy::Splitter::new(options), Bytes::new());
+    let mut splitter = copy::Splitter::new(options);
     // The load is admitted only once it has data, so a client that dawdles before its first piece holds nothing.
-    let mut piece = next_piece(client, &mut unread, &mut splitter).await?;
+    let mut first = None;
+    while first.is_none() {
+        match client.next().await? {
+            Some(bytes) => first = splitter.push(&bytes)?,
+            None => break,
+        }
+    }
     let (pieces, receiver) = mpsc::channel(4);
     // Closing the channel tells the plan that the data is complete, so it must outlive any error here.
     let mut pieces = Some(pieces);
@@ -35,30 +41,15 @@ pub(crate) async fn load(
                 let _ = pieces.send(Ok(piece)).await;
             }
         };
-        while piece.is_some() {
-            send(piece).await;
-            piece = next_piece(client, &mut unread, &mut splitter).await?;
+        if first.is_some() {
+            send(first).await;
+            while let Some(bytes) = client.next().await? {
+                send(splitter.push(&bytes)?).await;
+            }
         }
         send(splitter.finish()?).await;
         pieces = None;
         Ok(())
     };
     Ok(tokio::try_join!(dispatch.run(&Delivery::Keep, Some(receiver)), feed)?.0)
-}
-
-/// `None` once the client is done. A large message is fed in by parts, or a segment would get it as one piece.
-async fn next_piece(
-    client: &mut impl CopySource,
-    unread: &mut Bytes,
-    splitter: &mut copy::Splitter,
-) -> Result<Option<Batch>> {
-    loop {
-        if unread.is_empty() {
-            let Some(message) = client.next().await? else { return Ok(None) };
-            *unread = message;
-        }
-        if let Some(piece) = splitter.push(&unread.split_to(unread.len().min(copy::PIECE_BYTES)))? {
-            return Ok(Some(piece));
-        }
-    }
 }

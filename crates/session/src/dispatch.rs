@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::Warehouse;
-use crate::admission::Ticket;
+use crate::admission::{Demand, Ticket};
 use crate::rows::{Fields, Outlet, Rows, Spool, deliver};
 use crate::transaction::View;
 
@@ -120,12 +120,13 @@ impl Dispatch {
         planner::plan(self.query.clone(), &environment)
     }
 
-    async fn admit(&self, planned: &Planned, segments: usize) -> Result<Option<Ticket>> {
+    async fn admit(&self, planned: &Planned, segments: usize, is_load: bool) -> Result<Option<Ticket>> {
         if segments == 0 {
             return Ok(None);
         }
         let work = Duration::from_nanos((planned.plan.cost / segments as f64) as u64);
-        self.warehouse.admission.admit(executor::memory_need(&planned.plan, &self.tuning), work).await.map(Some)
+        let memory = executor::memory_need(&planned.plan, &self.tuning);
+        self.warehouse.admission.admit(Demand { memory, work, is_load }).await.map(Some)
     }
 
     async fn attempt(
@@ -139,7 +140,7 @@ impl Dispatch {
         let find_routes = || try_join_all(segments.iter().map(|&segment| view.leader.route(segment)));
         // A query waits out a failover before it queues, so as not to keep the others from the segments that are up.
         find_routes().await?;
-        let _ticket = self.admit(&planned, segments.len()).await?;
+        let _ticket = self.admit(&planned, segments.len(), client_data.is_some()).await?;
         let routes = find_routes().await?;
 
         let addresses =
