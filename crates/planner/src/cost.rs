@@ -26,7 +26,7 @@ const CACHE_BYTES: f64 = 256e3;
 const ENTRY_BYTES: f64 = 12.0;
 /// Memory that one query holds is memory that makes another spill or wait; the more so, the more it holds.
 const HOLD_PER_BYTE: f64 = 0.3;
-const CROWDING_BYTES: f64 = 8e6;
+const CROWDING_BYTES: f64 = 5e6;
 const SPILL_PER_BYTE: f64 = 1.5;
 const MOTION_START: f64 = 200e3;
 const STREAM_START: f64 = 15e3;

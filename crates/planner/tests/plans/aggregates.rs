@@ -133,5 +133,15 @@ fn grouping_sets_are_computed_from_the_finest() {
 #[test]
 fn a_costly_key_is_computed_for_each_value_of_its_column_and_not_for_each_row() {
     let sql = "SELECT substring(booked_date::text, 1, 7), count(*) FROM shipment GROUP BY 1";
-    insta::assert_snapshot!(freight().explain(sql), @"");
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Aggregate
+      Group Key: substring(shipment.booked_date::text, 1, 7)
+      ->  Gather Motion 8:1  (stage 1 on all segments)
+            ->  Partial Aggregate
+                  Group Key: substring(shipment.booked_date::text, 1, 7)
+                  ->  Project
+                        ->  Partial Aggregate
+                              Group Key: shipment.booked_date
+                              ->  Scan on shipment
+    ");
 }
