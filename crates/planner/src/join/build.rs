@@ -150,6 +150,7 @@ fn moved(
     Ok(match placement.moves[side] {
         Move::Stay => path,
         Move::Gather => planner.gather(path, placement.sites, width),
+        Move::Deal => planner.deal(path, width),
         Move::Broadcast => planner.broadcast(path, width),
         Move::Redistribute => {
             let hot = match placement.hot.and_then(|hot| Some((hot, operands(hot).next()?))) {

@@ -89,16 +89,17 @@ pub struct Rules {
     pub options: Options,
     /// The rows to delete from a replicated table are being found, which each segment must do by itself.
     stays_replicated: bool,
+    /// Whether rows may be moved even though the join could run where they are.
+    may_move: bool,
 }
 
 impl Rules {
     pub fn new(planner: &Planner, graph: &Graph) -> Self {
-        let mut options = planner.environment.options;
-        options.force_motions &= !planner.is_in_recursion();
+        let may_move = planner.cluster.worker != Sites::Coordinator && !planner.is_in_recursion();
         let mut paths = graph.relations.iter().flat_map(|relation| &relation.paths);
         let stays_replicated =
             paths.any(|path| path.locus.sites == Sites::Replicated && !path.resident_row_ids.is_empty());
-        Self { cluster: planner.cluster, options, stays_replicated }
+        Self { cluster: planner.cluster, options: planner.environment.options, stays_replicated, may_move }
     }
 
     /// Replaces the contents of `found`, and always finds at least one.
@@ -109,10 +110,14 @@ impl Rules {
             let moves = sites.map(|sites| if sites.has_copies() { Move::Stay } else { Move::Broadcast });
             return found.push(Placement::new(moves, Sites::Replicated));
         }
-        let has_segments = self.cluster.worker != Sites::Coordinator;
-        let is_forced = self.options.force_motions && has_segments && !split.keys().is_empty();
+        let is_forced = self.options.force_motions && self.may_move && !split.keys().is_empty();
         if !is_forced && let Some(sites) = in_place(split, inputs) {
-            return found.push(Placement::new([Move::Stay; 2], sites));
+            found.push(Placement::new([Move::Stay; 2], sites));
+            // Small inputs can have a large result, which one site should not have to make alone.
+            if self.may_move && sites.has_copies() && may_be_copied(split.kind, RIGHT) {
+                found.push(Placement::new([Move::Deal, Move::Stay], Sites::Spread));
+            }
+            return;
         }
         if !split.keys().is_empty() {
             self.redistributions(split, inputs, is_forced, found);
@@ -235,6 +240,7 @@ impl Rules {
         match placement.moves[side] {
             Move::Stay => self.cluster.share(from),
             Move::Gather | Move::Broadcast => 1.0,
+            Move::Deal => even,
             Move::Redistribute => {
                 let operands = |side: usize| placement.keys.iter().map(move |key| split.keys()[*key].operands[side]);
                 let extra: f64 = match placement.hot {

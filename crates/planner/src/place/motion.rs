@@ -19,6 +19,7 @@ pub enum Move {
     Gather,
     Broadcast,
     Redistribute,
+    Deal,
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +52,7 @@ impl Cluster {
             Move::Gather => cost::motion(sent, rows, if from == Sites::Spread { self.segments } else { 1.0 }),
             // A batch is encoded once, and sent many times.
             Move::Broadcast => cost::motion(sent, rows, 2.0 * self.segments) + cost::copy(sent) * self.segments,
+            Move::Deal => cost::motion(sent, rows.times(received), 2.0 * self.segments),
             Move::Redistribute => cost::scatter(sent) + cost::motion(sent, rows.times(received), 2.0 * self.segments),
         }
     }
@@ -83,7 +85,7 @@ impl Planner<'_> {
     }
 
     pub fn deal(&self, path: Path, width: f64) -> Path {
-        self.motion(path, Routing::Deal, Move::Redistribute, Sites::Spread.into(), width)
+        self.motion(path, Routing::Deal, Move::Deal, Sites::Spread.into(), width)
     }
 
     pub fn send_to_named_segment(&self, path: Path, segment_id: Column, width: f64) -> Path {

@@ -138,3 +138,25 @@ fn a_delete_that_could_differ_between_copies_is_refused() {
     let error = freight().plan("DELETE FROM region WHERE random() < 0.5").err().unwrap();
     assert_eq!(error.state, SqlState::FEATURE_NOT_SUPPORTED);
 }
+
+#[test]
+fn a_large_product_of_small_series_is_made_by_all_segments() {
+    let sql = "INSERT INTO note SELECT a * b, 'note' FROM generate_series(1, 9000) a, generate_series(1, 9000) b";
+    insta::assert_snapshot!(freight().explain(sql), @"
+    Aggregate
+      ->  Gather Motion 8:1  (stage 1 on all segments)
+            ->  Partial Aggregate
+                  ->  Insert on note
+                        ->  Project
+                              ->  Project
+                                    ->  Nested Loop Join
+                                          ->  Series
+                                                Range: 1, 9000, 1
+                                                ->  Values (1 row)
+                                          ->  Redistribute Motion 1:8  (stage 2 on the coordinator)
+                                                Hash Key: none, dealt evenly
+                                                ->  Series
+                                                      Range: 1, 9000, 1
+                                                      ->  Values (1 row)
+    ");
+}
