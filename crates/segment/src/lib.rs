@@ -1,8 +1,8 @@
 //! The server that holds one copy of a segment.
 //!
 //! It is the same program whether the copy is a primary, a mirror or neither, and it changes role without restarting.
-//! The decisions are [`protocol::Replica`]'s and the data is a [`storage::Store`]; this crate gives them sockets, clocks
-//! and tasks.
+//! The decisions are [`protocol::Replica`]'s and the data is a [`storage::Store`]; this crate gives them sockets,
+//! clocks and tasks.
 //!
 //! | Module | Does |
 //! |---|---|

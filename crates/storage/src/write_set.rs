@@ -91,7 +91,7 @@ pub struct WriteSet {
 }
 
 impl WriteSet {
-    /// It travels as one message and is held whole, more than once. The limit is a few hundred million scattered deletes.
+    /// It travels as one message and is held whole. The limit is a few hundred million scattered deletes.
     pub(crate) fn check_size(&self) -> Result<()> {
         if postcard::experimental::serialized_size(self).is_ok_and(|bytes| bytes <= LARGEST_WRITE_SET_BYTES) {
             return Ok(());
