@@ -30,11 +30,12 @@ NUMERIC, FLOAT8 = 1700, 701
 
 # These do not order their rows fully, so the other columns are added to their ORDER BY, for every system.
 WITH_TIES = {"tpch": [], "tpcds": []}
-# PostgreSQL takes these CTEs to hold one row, and would loop over them for hours.
-WITHOUT_NESTED_LOOPS = {"tpch": [], "tpcds": [4, 11, 74]}
+# PostgreSQL underestimates the CTEs of these, and would loop over them for minutes or hours.
+WITHOUT_NESTED_LOOPS = {"tpch": [], "tpcds": [4, 11, 14, 64, 74, 95]}
 INDEXES = {
     "tpch": ["lineitem (l_partkey, l_suppkey)", "lineitem (l_orderkey)", "orders (o_custkey)", "partsupp (ps_partkey)"],
-    "tpcds": ["item (i_category) INCLUDE (i_current_price)", "item (i_manufact)", "catalog_sales (cs_item_sk)", "web_sales (ws_item_sk)", "date_dim (d_date_sk)"],
+    "tpcds": ["item (i_category) INCLUDE (i_current_price)", "item (i_manufact)", "date_dim (d_date_sk)", "catalog_sales (cs_item_sk)",
+              "web_sales (ws_item_sk)", "catalog_sales (cs_ship_customer_sk)", "web_sales (ws_bill_customer_sk)", "store_sales (ss_customer_sk)"],
 }
 
 

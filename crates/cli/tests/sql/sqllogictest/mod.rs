@@ -13,14 +13,14 @@ use testbed::{Cluster, Postgres, Reply, Wire, difference};
 
 use crate::LEDGERLINE;
 
-const FILES_AT_ONCE: usize = 8;
+const FILES_AT_ONCE: usize = 32;
 const EXAMPLES_FROM_A_FILE: usize = 3;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_sample_of_the_corpus_gives_no_wrong_answer() {
     let mut files = corpus::file_names();
-    // Files in one folder come from one generator. The folders of large tables are mostly INSERTs.
-    files.retain(|name| !name.contains("/1000"));
+    // Files in one folder come from one generator. Those with large tables are mostly INSERTs.
+    files.retain(|name| !name.contains("/1000") && !name.contains("delete/100"));
     files.dedup_by(|a, b| {
         a.matches('/').count() > 2 && a.rsplit_once('/').map(|it| it.0) == b.rsplit_once('/').map(|it| it.0)
     });
@@ -28,7 +28,7 @@ async fn a_sample_of_the_corpus_gives_no_wrong_answer() {
 }
 
 /// `FILES=text` picks those with that in their name.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "five million queries: scripts/test --release --test sql whole_corpus -- --ignored --nocapture"]
 async fn the_whole_corpus_gives_no_wrong_answer() {
     let wanted = std::env::var("FILES").unwrap_or_default();
@@ -101,7 +101,9 @@ async fn run_file(name: String, schema: String, ports: [u16; 2], one_query_in: u
                 let (mut expected, mut got) = ask_both(&query.sql).await;
                 let outcome = judge(&query, &mut expected, &mut got);
                 tally.add(outcome, 1);
-                if matches!(outcome, Outcome::Refused | Outcome::Wrong) && tally.of(outcome) <= EXAMPLES_FROM_A_FILE {
+                if !matches!(outcome, Outcome::Passed | Outcome::RefusedByBoth)
+                    && tally.of(outcome) <= EXAMPLES_FROM_A_FILE
+                {
                     let difference = difference(&query.sql, &expected, &got).unwrap_or_default();
                     println!("{name}: {outcome:?}: {}\n{difference}", query.sql);
                 }
