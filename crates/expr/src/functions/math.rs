@@ -29,6 +29,7 @@ pub const FUNCTIONS: &[Overload] = &[
     function("log log10", &[Float8], Float8, |r| ok(positive(r)?.log10())),
     function("^ power pow", &[Float8, Float8], Float8, power),
     function("sqrt", &[Numeric], Numeric, |r| ok(transcendental::sqrt(r.numeric(0))?)),
+    function("stddev_of_variance", &[Numeric], Numeric, |r| ok(transcendental::deviation(r.numeric(0))?)),
     function("exp", &[Numeric], Numeric, |r| ok(transcendental::exp(r.numeric(0))?)),
     function("ln", &[Numeric], Numeric, |r| ok(transcendental::ln(r.numeric(0))?)),
     function("log log10", &[Numeric], Numeric, |r| ok(transcendental::log(from_int(10), r.numeric(0))?)),

@@ -92,10 +92,18 @@ fn ln_weight(value: Numeric) -> i32 {
 }
 
 pub fn sqrt(value: Numeric) -> Result<Numeric> {
+    root(value, scale_for(leading_group(value).0 * 2 + 1, &[value]))
+}
+
+/// A standard deviation has just as many places as its variance.
+pub fn deviation(variance: Numeric) -> Result<Numeric> {
+    root(variance, variance.scale.into())
+}
+
+fn root(value: Numeric, wanted: i32) -> Result<Numeric> {
     if value.mantissa < 0 {
         return fail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number");
     }
-    let wanted = scale_for(leading_group(value).0 * 2 + 1, &[value]);
     let places = wanted as u32 + 1;
     let root = (BigInt::from(value.mantissa) * ten_to(2 * places - u32::from(value.scale))).sqrt();
     rounded(&root, places, wanted)

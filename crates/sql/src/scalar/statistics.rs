@@ -94,8 +94,16 @@ impl Request<'_, '_> {
         let value = self.centred(value, is_exact)?;
         let (count, lost_freedom) = (self.count(vec![value.clone()]), i64::from(!name.ends_with("_pop")));
         let divisor = apply("*", &as_decimal(count.clone())?, &apply("-", &count, &Expr::bigint(lost_freedom))?)?;
-        let variance = apply("/", &self.co_moment(&count, &value, &value)?, &divisor)?;
-        let result = if name.starts_with("stddev") { expr::call("sqrt", vec![variance])? } else { variance };
+        let moment = self.co_moment(&count, &value, &value)?;
+        let mut result = apply("/", &moment, &divisor)?;
+        if name.starts_with("stddev") {
+            result = expr::call(if is_exact { "stddev_of_variance" } else { "sqrt" }, vec![result])?;
+        }
+        if is_exact {
+            // No spread at all is 0, without a quotient's places.
+            let zero = expr::coerce(Expr::bigint(0), result.ty(), Coercion::Implicit)?;
+            result = Expr::Case { branches: vec![(exceeds(&moment, 0)?, result)], otherwise: Box::new(zero) };
+        }
         Ok(only_if(exceeds(&count, lost_freedom)?, result))
     }
 

@@ -57,3 +57,7 @@ SELECT g, c, count(DISTINCT i), percentile_disc(0.5) WITHIN GROUP (ORDER BY d) F
 SELECT id FROM t ORDER BY x DESC NULLS LAST, f NULLS FIRST, span DESC, n, w DESC, id LIMIT 100 OFFSET 15000;
 SELECT id FROM t ORDER BY yes, s DESC, r, id LIMIT 10;
 SELECT DISTINCT ON (g) g, id FROM t ORDER BY g, d DESC, id;
+
+-- A deviation has its variance's places, which decide the digits of what is computed from it (TPC-DS 39).
+SELECT stddev_samp(x)::text, (stddev_samp(x) / avg(x))::text, var_pop(x)::text FROM (VALUES (1::bigint), (700), (22), (576)) v (x);
+SELECT stddev_samp(x)::text, stddev_pop(x)::text, variance(x)::text FROM (VALUES (1.50), (1.50)) v (x);
