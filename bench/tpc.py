@@ -11,6 +11,7 @@ import json
 import math
 import os
 import re
+import select
 import shutil
 import subprocess
 import sys
@@ -88,6 +89,9 @@ class Suite:
             with target.cursor().copy(f"COPY {table} FROM STDIN WITH (FORMAT csv)") as copy:
                 while block := rows.read(1 << 20):
                     copy.write(block)
+                    # Otherwise libpq queues all that the server has not yet read, and keeps moving it.
+                    while target.pgconn.flush():
+                        select.select([], [target], [])
             exported.result()
 
     def postgres_answers(self):

@@ -13,7 +13,9 @@ use testbed::{Cluster, Postgres, Reply, Wire, difference};
 
 use crate::LEDGERLINE;
 
-const FILES_AT_ONCE: usize = 32;
+/// For the whole corpus.
+const CLUSTERS: usize = 4;
+const FILES_AT_ONCE: usize = 12;
 const EXAMPLES_FROM_A_FILE: usize = 3;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -24,7 +26,7 @@ async fn a_sample_of_the_corpus_gives_no_wrong_answer() {
     files.dedup_by(|a, b| {
         a.matches('/').count() > 2 && a.rsplit_once('/').map(|it| it.0) == b.rsplit_once('/').map(|it| it.0)
     });
-    run(files, 10).await;
+    run(files, 10).await.assert_is_good();
 }
 
 /// `FILES=text` picks those with that in their name.
@@ -32,7 +34,9 @@ async fn a_sample_of_the_corpus_gives_no_wrong_answer() {
 #[ignore = "five million queries: scripts/test --release --test sql whole_corpus -- --ignored --nocapture"]
 async fn the_whole_corpus_gives_no_wrong_answer() {
     let wanted = std::env::var("FILES").unwrap_or_default();
-    run(corpus::file_names().into_iter().filter(|name| name.contains(&wanted)).collect(), 1).await;
+    let files: Vec<_> = corpus::file_names().into_iter().filter(|name| name.contains(&wanted)).collect();
+    let share = |first| run(files.iter().skip(first).step_by(CLUSTERS).cloned().collect(), 1);
+    Tally::sum(futures::future::join_all((0..CLUSTERS).map(share)).await).assert_is_good();
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,26 +60,33 @@ impl Tally {
         *self.0.entry(outcome).or_default() += count;
     }
 
+    fn sum(tallies: Vec<Tally>) -> Tally {
+        let mut total = Tally::default();
+        tallies.into_iter().flat_map(|tally| tally.0).for_each(|(outcome, count)| total.add(outcome, count));
+        total
+    }
+
+    fn assert_is_good(&self) {
+        println!("in all: {:?}", self.0);
+        let answered = self.of(Outcome::Passed) + self.of(Outcome::DiffersFromSqliteAsPostgresDoes);
+        assert_eq!(self.of(Outcome::Wrong), 0, "some answers are wrong");
+        assert!(self.of(Outcome::Refused) * 19 < answered, "under 95% of what PostgreSQL answers is answered");
+    }
+
     fn of(&self, outcome: Outcome) -> usize {
         self.0.get(&outcome).copied().unwrap_or(0)
     }
 }
 
-async fn run(files: Vec<String>, one_query_in: usize) {
+async fn run(files: Vec<String>, one_query_in: usize) -> Tally {
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
     let (before, ports) = (cluster.status().await, [cluster.port(), postgres.port()]);
     let start = |(number, name)| tokio::spawn(run_file(name, format!("file_{number}"), ports, one_query_in));
-    let mut tallies = futures::stream::iter(files.into_iter().enumerate()).map(start).buffer_unordered(FILES_AT_ONCE);
-    let mut total = Tally::default();
-    while let Some(tally) = tallies.next().await {
-        tally.unwrap().0.into_iter().for_each(|(outcome, count)| total.add(outcome, count));
-    }
-    println!("in all: {:?}", total.0);
-    let answered = total.of(Outcome::Passed) + total.of(Outcome::DiffersFromSqliteAsPostgresDoes);
-    assert_eq!(total.of(Outcome::Wrong), 0, "some answers are wrong");
-    assert!(total.of(Outcome::Refused) * 19 < answered, "under 95% of what PostgreSQL answers is answered");
+    let tallies = futures::stream::iter(files.into_iter().enumerate()).map(start).buffer_unordered(FILES_AT_ONCE);
+    let total = Tally::sum(tallies.map(Result::unwrap).collect().await);
     cluster.assert_nothing_panicked();
     before.assert_within_memory_caps();
+    total
 }
 
 async fn run_file(name: String, schema: String, ports: [u16; 2], one_query_in: usize) -> Tally {
