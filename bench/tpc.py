@@ -89,7 +89,7 @@ class Suite:
             with target.cursor().copy(f"COPY {table} FROM STDIN WITH (FORMAT csv)") as copy:
                 while block := rows.read(1 << 20):
                     copy.write(block)
-                    # Otherwise libpq queues all that the server has not yet read, and keeps moving it.
+                    # Otherwise libpq queues all that the server has not yet read.
                     while target.pgconn.flush():
                         select.select([], [target], [])
             exported.result()
