@@ -32,7 +32,7 @@ SELECT id, (k, v) < (2, 3), (k, v) >= (1, 2.25), ROW(k, v) IS NULL, (k, v) IS NO
 SELECT id, k > 1 IS TRUE, k > 1 IS NOT FALSE, k > 1 IS UNKNOWN, s SIMILAR TO '(x|y)', s ILIKE 'X', s LIKE 'x' ESCAPE '#', s LIKE ANY (ARRAY['x', 'z']), s NOT LIKE ALL (ARRAY['x', 'z']) FROM a;
 SELECT INTERVAL '1-2' YEAR TO MONTH, INTERVAL '3' MONTH, INTERVAL '1 2:03:04' DAY TO MINUTE, INTERVAL '1.5' DAY, INTERVAL '2:03' MINUTE TO SECOND, INTERVAL '1 2' DAY TO HOUR, '2020-01-01 00:00:00.7'::timestamp(0), timestamp with time zone '2020-01-01 00:00+02', char 'abc', 'abc'::char, int4 '3', numeric(4,1) '1.25';
 SELECT (DATE '2020-01-01', DATE '2020-02-01') OVERLAPS (DATE '2020-02-01', INTERVAL '1 day'), (DATE '2020-01-01', DATE '2020-02-01') OVERLAPS (DATE '2020-01-05', NULL::date);
-SELECT substring('abcdef' FROM 2 FOR 3), substring('abcdef' FOR 2), substr('abc', 2), position('c' IN 'abc'), overlay('abc' PLACING 'X' FROM 2), trim(LEADING 'a' FROM 'aab'), ceil(1.5), floor(1.5), extract(dow FROM DATE '2020-01-01'), extract('year' FROM DATE '2020-01-01'), left('abc', 1), date('2020-01-01'), E'a\tb', $$it's$$;
+SELECT substring('abcdef' FROM 2 FOR 3), substring('abcdef' FOR 2), substr('abc', 2), position('c' IN 'abc'), overlay('abc' PLACING 'X' FROM 2), trim(LEADING 'a' FROM 'aab'), ceil(1.5), floor(1.5), extract(dow FROM DATE '2020-01-01'), extract('year' FROM DATE '2020-01-01'), left('abc', 1), date('2020-01-01'), E'a\tb', $$'quoted'$$;
 SELECT 'one'
 'two';
 SELECT count(*) FROM (SELECT CASE floor(random() * 2)::int WHEN 0 THEN 0 WHEN 1 THEN 1 END AS c FROM generate_series(1, 200)) t WHERE c IS NULL;
