@@ -86,7 +86,10 @@ impl Statistics {
             let route = view.leader.route(segment).await.ok()?;
             let describe =
                 segment::Describe { storage: table.storage, stamp: view.stamp(segment, &route, view.next_statement()) };
-            self.network.call(&route.address, &describe).await.ok()
+            tokio::select! {
+                sketch = self.network.call(&route.address, &describe) => sketch.ok(),
+                () = view.leader.route_lost(segment, &route) => None,
+            }
         };
         let sketches = futures::stream::iter(segments).map(ask).buffer_unordered(CONCURRENT_CALLS);
         let mut sketches = std::pin::pin!(sketches.take_until(tokio::time::sleep(PATIENCE)));

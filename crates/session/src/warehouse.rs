@@ -24,7 +24,7 @@ const MAX_SESSIONS: usize = 2000;
 /// The coordinator only merges, so it needs few workers.
 const MAX_WORKER_THREADS: usize = 4;
 /// Longer than an election takes.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
+const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
 
 pub struct Warehouse {
     coordinator: Arc<Coordinator>,

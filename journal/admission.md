@@ -1,0 +1,65 @@
+# Admission: who may start, and who waits for whom
+
+## The problem
+
+Forty clients share 164 MiB of lendable memory on each segment. Something must keep the sum of the running queries'
+*minimums* within that, or one of them fails. That part was never in doubt. The open question was how many long
+queries to run at once beyond it. Fewer means more memory each and less spilling; more means busier processors.
+
+All figures are the close at 100 million rows with 40 clients and the writer, on an otherwise idle machine of 32
+AMD EPYC threads. Each is **one run** of 1,000 queries, timed without checking answers. The same setting gave
+154,800 and 174,700 in two runs, so differences under 10% mean nothing. DuckDB did 101,400 there, with a short p95
+of 0.33 s and a p99 of 10.5 s.
+
+## First design: admit by estimated memory (`f58a84e`, the `baseline` tag)
+
+Each long query claimed the memory that it was estimated to want, up to 40% of the pool, and started when the claims
+fitted in 75% of it. Its place in the queue was its arrival plus four times its estimated work.
+
+| Largest claim | Threads a segment | Queries/hour | Idle | Medium p50 | p99 | Writer p95 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 40% | 4 | 84,700 | 49% | 3.9 s | 8.3 s | 6.9 s |
+| 25% | 4 | 117,100 | 30% | 2.7 s | 5.9 s | 3.5 s |
+| 18% | 4 | 129,300 | 24% | 2.3 s | 5.9 s | 2.9 s |
+| 12% | 4 | 132,100 | 20% | 2.2 s | 6.2 s | 3.4 s |
+| 18% | 6 | 133,100 | 19% | 2.3 s | 5.8 s | 3.5 s |
+| 18% | 8 | 138,700 | 19% | 2.1 s | 5.5 s | 3.3 s |
+| 12% | 8 | 152,900 | 14% | 1.9 s | 5.5 s | 2.6 s |
+| 18%, and 16 times the work | 8 | 150,000 | 17% | 0.5 s | 9.5 s | 1.4 s |
+
+**The wrong guess** was that spilling is dear, and worth leaving processors idle to avoid. From a claim of 40% to one
+of 12%, the processor time of a run went from 686 s to 692 s. A spill here is a narrowed copy into the page cache. So
+the estimate of wanted memory bought nothing, and cost half of the machine. On a disk that is really read, that may
+change; it has not been measured.
+
+Three more things showed:
+
+- **One segment is always behind**, because it has the largest shipper's window partition. With four threads it could
+  not use the cores that its neighbours left idle. Segments now get twice their share of threads.
+- **The writer waited as long as a medium query.** Its 5,000-line COPY has no size until it has ended, was costed as a
+  large one, and queued.
+- **One queue mixes sizes.** Weighting work more only moved the wait about, and, by reasoning, six queries of an hour
+  each would have shut out everything but the short lane for that hour.
+
+## Second design: a few of each size (`a9d081f`)
+
+Long queries fall into classes by estimated work, each eight times the last, and four of each class run at once. Order
+within a class is arrival. A query that runs far past its estimate moves up and frees its place. Loads have a lane of
+their own, limited by memory alone, so stalled ones cannot take the queries' places.
+
+| Running in a class | Queries/hour | Idle | Short p95 | Medium p50 | p99 | Writer p95 | Worst segment |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 155,200 | 19% | 0.04 s | 0.57 s | 7.6 s | 0.22 s | 190 MiB |
+| 4 | 154,800 and 174,700 | 14% | 0.05 s | 0.55 s | 7.8 s | 0.26 s | 204 MiB |
+| 6 | 164,600 | 10% | 0.05 s | 0.59 s | 7.0 s | 0.28 s | 225 MiB |
+| 8 | 154,400, and one query failed | 10% | 0.06 s | 0.53 s | 8.2 s | 0.30 s | 234 MiB |
+
+Throughput is level, so four was chosen for the slack that it leaves under the cap. The failure at eight is followed up
+in [memory.md](memory.md). **The price** is in the heavy queries: with a fixed number of clients someone has to wait,
+and the p99 went from 5.5 s to about 7.5 s while the median medium query went from 1.9 s to 0.55 s.
+
+## Tried, and within the noise
+
+Motion buffers of 512 KiB (148,900) and 2 MiB (163,000) in place of 1 MiB; at most four, or at least two, workers for a
+pipeline (159,700; 154,800); and for jemalloc four arenas, a larger thread cache, huge pages and looser extent reuse
+(154,400 to 165,300). None was kept.
