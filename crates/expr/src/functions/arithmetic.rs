@@ -154,7 +154,7 @@ fn multiply(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 
 fn divide(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     by_width!(call, T => match *values::<T>(&args[1]) {
-        [divisor] if divisor > 1 => {
+        [divisor] if args[1].scalar && divisor > 1 => {
             let reciprocal = Reciprocal::of(divisor);
             map(&args[0], |a: T| (reciprocal.divide(a) as T, false))
         }
@@ -164,7 +164,7 @@ fn divide(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 
 fn remainder(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     by_width!(call, T => match *values::<T>(&args[1]) {
-        [divisor] if divisor > 1 => {
+        [divisor] if args[1].scalar && divisor > 1 => {
             let reciprocal = Reciprocal::of(divisor);
             map(&args[0], |a: T| (a - reciprocal.divide(a) as T * divisor, false))
         }

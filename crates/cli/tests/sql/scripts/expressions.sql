@@ -745,3 +745,7 @@ SELECT 'aa' ~ '(a)\1';
 SELECT regexp_match('a', 'a');
 -- expect: 53200
 SELECT repeat('x', 1000000000);
+
+-- A batch of one row is not a constant: it may be NULL, over any value (sqllogictest's random/expr/slt_good_82).
+SELECT 96 * x / (48 + nullif(x, 1)), 96 * x % (48 + nullif(x, 1)) FROM generate_series(1::bigint, 1) x;
+SELECT round(x * 1.25, 1 + nullif(x, 1)), trunc(x * 1.25, 1 + nullif(x, 1)) FROM generate_series(1, 1) x;
