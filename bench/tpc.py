@@ -29,8 +29,6 @@ import servers
 GENERATORS = ["duckdb==1.5.5", "duckdb-extension-tpch==1.5.5", "duckdb-extension-tpcds==1.5.5"]
 NUMERIC, FLOAT8 = 1700, 701
 
-# These do not order their rows fully, so the other columns are added to their ORDER BY, for every system.
-WITH_TIES = {"tpch": [], "tpcds": []}
 # PostgreSQL underestimates the CTEs of these, and would loop over them for minutes or hours.
 WITHOUT_NESTED_LOOPS = {"tpch": [], "tpcds": [4, 11, 14, 64, 74, 95]}
 INDEXES = {
@@ -50,9 +48,6 @@ class Suite:
         self.db = duckdb.connect(self.folder / "tables.duckdb", read_only=True)
         self.db.execute("SET enable_progress_bar = false; SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
         self.queries = {int(number): sql for number, sql in json.loads((self.folder / "queries.json").read_text()).items()}
-        for number in WITH_TIES[name]:
-            columns = range(1, len(self.db.sql(self.queries[number]).columns) + 1)
-            self.queries[number] = re.sub(r"(\s*LIMIT \d+)?\s*;\s*$", "".join(f", {n}" for n in columns) + r"\1;", self.queries[number])
 
     def generate(self, scale):
         shutil.rmtree(self.folder, ignore_errors=True)
@@ -167,7 +162,8 @@ def run(suite, dsn, answers, args):
         sql = suite.queries[number]
         theirs, rows = fastest(args.repeats, lambda: suite.db.execute(sql).fetchall())
         try:
-            with psycopg.connect(dsn, autocommit=True, options=f"-c statement_timeout={args.timeout}s") as connection:
+            with psycopg.connect(dsn, autocommit=True) as connection:
+                connection.execute(f"SET statement_timeout = '{args.timeout}s'")
                 ours, got = fastest(args.repeats, lambda: ask(connection, sql))
                 plan = connection.execute(f"EXPLAIN ANALYZE {sql}").fetchall() if args.explain else []
         except psycopg.Error as error:
