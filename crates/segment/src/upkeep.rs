@@ -22,7 +22,7 @@ const BYTES_PER_SECOND: f64 = (100 << 20) as f64;
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 const SAMPLE_BYTES: u64 = 1 << 30;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 const RETRY_MANIFEST_AFTER: Duration = Duration::from_millis(100);
 const MOST_UNTIDY_REPORTED: usize = 16;
 
@@ -69,12 +69,8 @@ async fn backfill(server: &Server) -> Infallible {
     let mut changes = server.replica.subscribe();
     loop {
         let _ = changes.changed().await;
-        if !changes.borrow().needs_manifest(server.store.applied()) && !fetch_all(server, Condition::Missing).await {
-            // A copy that is not a member follows no commits, so its manifest may name files that are gone everywhere.
-            let is_member = changes.borrow().is_member();
-            if !is_member {
-                adopt_a_manifest(server).await;
-            }
+        if !changes.borrow().needs_manifest(server.store.applied()) {
+            fetch_all(server, Condition::Missing).await;
         }
     }
 }
@@ -104,6 +100,10 @@ async fn fetch_all(server: &Server, condition: Condition) -> bool {
     }
     if fetched > 0 {
         tracing::info!("fetched {fetched} of {} files that were {condition:?}", wanted.len());
+    }
+    // A copy that is not a member follows no commits, so its manifest may name files that are gone everywhere.
+    if fetched < wanted.len() && !server.replica.borrow().is_member() {
+        adopt_a_manifest(server).await;
     }
     fetched == wanted.len()
 }

@@ -136,6 +136,23 @@ async fn a_tail_and_an_old_copy_make_a_whole_one() {
 }
 
 #[tokio::test]
+async fn a_returning_copy_does_not_wait_for_ever_to_repair_a_file_that_has_since_been_removed() {
+    let (cluster, session) = loaded_cluster(4).await;
+    let old = copy(&cluster.status().await, 0, Role::Mirror);
+    old.alone().pause();
+    session.run(LOAD).await;
+    // One old file is beyond repair, and the new ones can be fetched.
+    let name = data_files(&old)[0].file_name().unwrap().to_owned();
+    cluster.status().await.copies_of(0).0.iter().for_each(|copy| scribble_on(&copy.dir.join("files").join(&name)));
+    old.alone().kill();
+    let has_fetched = |(log, text): &(String, String)| log.starts_with(&old.host) && text.contains("that were Missing");
+    eventually("the old mirror has the new files", async || cluster.logs().iter().any(has_fetched).then_some(())).await;
+
+    session.run("DELETE FROM t").await;
+    cluster.await_status("it is the mirror again", |status| status.healthy && status.copies_of(0).0.len() == 2).await;
+}
+
+#[tokio::test]
 async fn rolled_back_deleted_truncated_and_dropped_rows_give_their_disk_back() {
     let (cluster, session) = loaded_cluster(3).await;
     for removal in ["DELETE FROM t", "TRUNCATE t", "DROP TABLE t"] {
