@@ -1,0 +1,55 @@
+"""Records what real clients send to a cluster and get back, and holds that record against the promises.
+
+    python bench/promises record --dsn "$DSN" --seconds 300 record.jsonl     # meanwhile, break things
+    python bench/promises check record.jsonl [--faults faults.jsonl]
+
+It knows nothing of the cluster but its DSN, and causes no faults. `check.py` describes the list of faults, which adds
+the promises that depend on what was hit. SIGTERM ends a recording early, and properly.
+"""
+
+import argparse
+import json
+import signal
+import sys
+import threading
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+
+from promises.check import judge
+from promises.clients import Recording
+
+
+def record(args):
+    enough = threading.Event()
+    for number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(number, lambda *_: enough.set())
+    with Recording(args.dsn, args.record, args.seed):
+        print("recording", flush=True)
+        enough.wait(args.seconds)
+    return 0
+
+
+def check(args):
+    def lines(path):
+        return [json.loads(line) for line in Path(path).read_text().splitlines()]
+
+    verdict = judge(lines(args.record), args.faults and lines(args.faults))
+    print(verdict.report())
+    return 1 if verdict.breaches else 0
+
+
+parser = argparse.ArgumentParser(prog="promises", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+commands = parser.add_subparsers(required=True)
+recording = commands.add_parser("record", help="replaces the tables audit_*, and works on them")
+recording.add_argument("--dsn", required=True)
+recording.add_argument("--seconds", type=float, default=60)
+recording.add_argument("--seed", type=int, default=1)
+recording.add_argument("record")
+recording.set_defaults(run=record)
+checking = commands.add_parser("check", help="exits with 1 if a promise was broken")
+checking.add_argument("record")
+checking.add_argument("--faults")
+checking.set_defaults(run=check)
+arguments = parser.parse_args()
+sys.exit(arguments.run(arguments))

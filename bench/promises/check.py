@@ -1,0 +1,235 @@
+"""Holds a record against the promises. It assumes nothing about how they are kept.
+
+A read names the transactions that it saw. That set is a snapshot if it has everything that was known to be committed
+when the read began, nothing whose COMMIT was sent after it ended, no commit without those that preceded it, and if the
+sets of all reads form one chain. A set of transactions is a number here, with one bit for each.
+
+A list of faults is optional. Each is a line of JSON, with Unix times by the recorder's clock:
+
+    {"what": "kill h3", "at": 1.0, "until": 9.0, "spares_readers": true, "drops": ["10.0.0.2:5432"], "limit": 10}
+
+`until` is when it was undone. `spares_readers` says that it is a single failure and not on the leader's host, so that no
+reader may see an error, except those connected to a coordinator in `drops`. `limit` is the longest that reads or writes
+may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone.
+"""
+
+import bisect
+import itertools
+import re
+from collections import Counter, defaultdict
+
+from . import books
+
+ROLLED_BACK = {"40001", "57P03", "53100"}
+# None is a lost connection.
+ALLOWED = ROLLED_BACK | {"08007", "57P01", None}
+PROMISED_RECOVERY = 60
+# How long after a fault was undone it may still explain an error, unless it says when the cluster was `healthy` again.
+AFTERMATH = 15
+WHOLE_JOURNAL_ENTRY = [books.JOURNAL_LINES, books.JOURNAL_LINES * (books.JOURNAL_LINES + 1) // 2]
+
+
+class Verdict:
+    def __init__(self):
+        self.breaches, self.tally, self.outages = defaultdict(list), Counter(), []
+
+    def breach(self, promise, line, detail):
+        self.breaches[promise].append(f"{line.get('client') or line['what']} at {line.get('began') or line['at']:.3f}: {detail}")
+
+    def report(self):
+        lines = [f"{count:8} {what}" for what, count in sorted(self.tally.items())]
+        lines += [f"reads stopped {reads:5.1f} s, writes {writes:5.1f} s: {fault['what']}" for fault, reads, writes in self.outages]
+        for promise, details in self.breaches.items():
+            lines += [f"BROKEN {len(details)} times: {promise}", *(f"    {detail[:400]}" for detail in details[:5])]
+        return "\n".join([*lines, f"{len(self.breaches)} promises broken"])
+
+
+class Timeline:
+    """A set that only grows, from pairs of a moment and what was added then."""
+
+    def __init__(self, additions):
+        additions = sorted(additions)
+        self.moments = [moment for moment, _ in additions]
+        self.sets = list(itertools.accumulate((added for _, added in additions), int.__or__, initial=0))
+
+    def before(self, moment):
+        return self.sets[bisect.bisect_left(self.moments, moment)]
+
+
+class Writes:
+    """Every transaction that was tried, in the order in which their COMMITs were sent."""
+
+    def __init__(self, record):
+        lines = (line for line in record if line["op"] == "write")
+        self.lines = sorted(lines, key=lambda line: line.get("commit_sent", line["ended"]))
+        self.bit = {(line["writer"], line["serial"]): 1 << index for index, line in enumerate(self.lines)}
+        # For each writer, its transactions up to each serial, and their effects.
+        self.up_to, self.effect_up_to = defaultdict(lambda: [0]), defaultdict(lambda: [Counter()])
+        for line in sorted(self.lines, key=lambda line: line["serial"]):
+            writer, effects = line["writer"], self.effect_up_to[line["writer"]][-1].copy()
+            for table, (count, total) in line["effects"].items():
+                effects.update({(f"{table} {writer}", 0): count, (f"{table} {writer}", 1): total})
+            self.up_to[writer].append(self.up_to[writer][-1] | self.bit_of(line))
+            self.effect_up_to[writer].append(effects)
+
+    def bit_of(self, line):
+        return self.bit[line["writer"], line["serial"]]
+
+    def where(self, condition):
+        return sum(self.bit_of(line) for line in self.lines if condition(line))
+
+    def last_of(self, bits):
+        return self.lines[bits.bit_length() - 1]
+
+    def name(self, bits):
+        line = self.last_of(bits)
+        return f"{bits.bit_count()} transactions, such as {line['kind']} {line['writer']}.{line['serial']}"
+
+
+def code_of(line):
+    return line.get("error", {}).get("code")
+
+
+def is_acknowledged(write):
+    return write.get("tag") == "COMMIT"
+
+
+def is_rolled_back(write):
+    return "commit_sent" not in write or write.get("tag") == "ROLLBACK" or code_of(write) in ROLLED_BACK
+
+
+def transactions_seen(read, writes, verdict):
+    """Also checks that the read's figures are those of exactly these transactions."""
+    seen, expected, found = 0, Counter(), Counter()
+    for table, figures in books.OPENING_TOTALS.items():
+        expected.update({(table, 0): figures[0], (table, 1): figures[1]})
+    for table, writer, count, total, first, last in read["rows"]:
+        if table != "journal":
+            found.update({(f"{table} {writer}", 0): count, (f"{table} {writer}", 1): total})
+        elif not 0 < first <= last < len(writes.up_to[writer]):
+            verdict.breach("nothing is seen that was not written", read, f"transactions {writer}.{first} to {last}")
+        else:
+            if [count, total] != WHOLE_JOURNAL_ENTRY:
+                verdict.breach("a transaction is seen whole or not at all", read, f"{writer}.{first} has {count} journal lines")
+            seen |= writes.up_to[writer][last] ^ writes.up_to[writer][first - 1]
+            expected.update(writes.effect_up_to[writer][last])
+            expected.subtract(writes.effect_up_to[writer][first - 1])
+    if wrong := {key: (found[key], expected[key]) for key in found.keys() | expected.keys() if found[key] != expected[key]}:
+        verdict.breach("a transaction is seen whole or not at all", read, f"(found, expected) {wrong}")
+    if sorted(read.get("again", read["rows"])) != sorted(read["rows"]):
+        verdict.breach("REPEATABLE READ keeps one snapshot", read, "the second read differs")
+    return seen
+
+
+def check_snapshots(record, writes, verdict):
+    reads = [(line, transactions_seen(line, writes, verdict)) for line in record if "rows" in line]
+    glances = [line for line in record if line["op"] == "glance" and "serial" in line]
+    acknowledged = Timeline((line["ended"], writes.bit_of(line)) for line in writes.lines if is_acknowledged(line))
+    sent = Timeline((line["commit_sent"], writes.bit_of(line)) for line in writes.lines if "commit_sent" in line)
+    sightings = [(read["ended"], seen) for read, seen in reads]
+    sightings += [(line["ended"], writes.bit.get((books.DEFINER, line["serial"]), 0)) for line in glances]
+    shown, rolled_back = Timeline(sightings), writes.where(is_rolled_back)
+
+    def check(read, seen, among=-1):
+        if missing := acknowledged.before(read["began"]) & among & ~seen:
+            verdict.breach("an acknowledged commit is in every later read", read, f"lacks {writes.name(missing)}")
+        elif missing := shown.before(read["began"]) & among & ~seen:
+            verdict.breach("what one read has seen is in every later read", read, f"lacks {writes.name(missing)}")
+
+    for read, seen in reads:
+        check(read, seen)
+        if ghosts := seen & rolled_back:
+            verdict.breach("what was rolled back is never seen", read, writes.name(ghosts))
+        elif early := seen & ~sent.before(read["ended"]):
+            verdict.breach("nothing is seen before its COMMIT", read, writes.name(early))
+        elif seen and (skipped := acknowledged.before(writes.last_of(seen)["commit_sent"]) & ~seen):
+            verdict.breach("commits are seen in their order", read, f"skips {writes.name(skipped)}")
+    for (_, smaller), (read, larger) in itertools.pairwise(sorted(reads, key=lambda pair: pair[1].bit_count())):
+        if smaller & ~larger:
+            verdict.breach("commits are seen in their order", read, f"a smaller snapshot has {writes.name(smaller & ~larger)}")
+    definer = writes.up_to[books.DEFINER]
+    for glance in glances:
+        latest = writes.bit.get((books.DEFINER, glance["serial"]), 0)
+        if glance["serial"] and not latest & sent.before(glance["ended"]) & ~rolled_back:
+            verdict.breach("what was rolled back is never seen", glance, f"the view of transaction {glance['serial']}")
+        else:
+            check(glance, definer[glance["serial"]], among=definer[-1])
+    return next((seen for read, seen in reads if read.get("last")), None)
+
+
+def check_outcomes(record, writes, committed, verdict):
+    by_xid = {}
+    for write in writes.lines:
+        if any(expected != reported for expected, reported in write["counts"]):
+            verdict.breach("a command's tag counts its rows", write, f"(expected, reported) {write['counts']}")
+        if "xid" in write and by_xid.setdefault(write["xid"], write) is not write:
+            verdict.breach("pg_xact_status tells the outcome", write, f"the id {write['xid']} was given twice")
+        if not is_acknowledged(write) and not is_rolled_back(write):
+            verdict.tally[f"unknown outcomes that had {'committed' if committed & writes.bit_of(write) else 'not committed'}"] += 1
+    for line in record:
+        for xid, status in line.get("statuses", {}).items():
+            write = by_xid[xid]
+            truth = "committed" if committed & writes.bit_of(write) else "aborted"
+            may_be_open = not is_acknowledged(write) and line["client"] != "last reader"
+            if status != truth and not (status == "in progress" and may_be_open):
+                verdict.breach("pg_xact_status tells the outcome", line, f"{xid} is {truth}, not {status}")
+
+
+def check_streams(record, verdict):
+    whole = [books.SOURCE_ROWS, books.SOURCE_ROWS, books.SOURCE_ROWS * (books.SOURCE_ROWS + 1) // 2]
+    for line in record:
+        if line["op"] == "stream" and "error" not in line and [line["received"], line["distinct"], line["total"]] != whole:
+            verdict.breach("a result is never short or doubled", line, f"{line['received']} rows, {line['distinct']} distinct")
+
+
+def check_errors(record, faults, verdict):
+    def explains(fault, line):
+        overlaps = fault["at"] <= line["ended"] and line["idle_since"] <= fault.get("healthy", fault["until"] + AFTERMATH)
+        was_cut_short = line.get("received") and code_of(line) == "40001"
+        return overlaps and (not fault.get("spares_readers") or line["via"] in fault.get("drops", []) or was_cut_short)
+
+    for line in record:
+        if "error" not in line:
+            continue
+        code, message = code_of(line), line["error"]["message"]
+        if code not in ALLOWED or code == "08007" and "commit_sent" not in line:
+            verdict.breach("errors have the contract's SQLSTATEs", line, f"{code} {message}")
+        if code == "57P03" and not re.search(r"segments? \d+|coordinator", message):
+            verdict.breach("57P03 names what is unavailable", line, message)
+        is_reader = line["op"] in ("read", "glance", "stream") and not (line["probe"] and "gave_up" in line)
+        if faults is not None and is_reader and not any(explains(fault, line) for fault in faults):
+            verdict.breach("readers and idle sessions notice nothing unless their coordinator is hit", line, f"{code} {message}")
+
+
+def check_outages(record, faults, verdict):
+    """An outage is a time in which no client at all finished a read, or a commit, of every segment."""
+    start, end = min(line["began"] for line in record), max(line["began"] for line in record if line["client"] != "last reader")
+    reads = [line["ended"] for line in record if "rows" in line and "error" not in line]
+    commits = [line["ended"] for line in record if is_acknowledged(line)]
+    gaps = [list(itertools.pairwise(sorted([start, end, *(at for at in moments if at < end)]))) for moments in (reads, commits)]
+    faults = sorted(faults or [{"what": "the whole record", "at": start, "until": end}], key=lambda fault: fault["at"])
+    for fault, next_at in zip(faults, [*(fault["at"] for fault in faults[1:]), end]):
+        limit = fault.get("limit", PROMISED_RECOVERY)
+        since, limit = (fault["until"], PROMISED_RECOVERY) if limit is None else (fault["at"], limit)
+        longest = [max([0, *(min(to, next_at) - max(last, since) for last, to in each)]) for each in gaps]
+        verdict.outages.append((fault, *longest))
+        if max(longest) > limit:
+            verdict.breach("service resumes in time", fault, f"it stopped for {max(longest):.1f} s, against {limit}")
+
+
+def judge(record, faults=None):
+    verdict, writes = Verdict(), Writes(record)
+    for line in record:
+        outcome = "abandoned" if "gave_up" in line else code_of(line) or "disconnected" if "error" in line else "ok"
+        verdict.tally[f"{line['op']} {outcome}"] += 1
+        if line["op"] == "crash":
+            verdict.breach("the clients understand what they get", line, line["why"])
+    committed = check_snapshots(record, writes, verdict)
+    if committed is None:
+        verdict.breach("service resumes in time", record[-1], "the last read never succeeded")
+    else:
+        check_outcomes(record, writes, committed, verdict)
+    check_streams(record, verdict)
+    check_errors(record, faults, verdict)
+    check_outages(record, faults, verdict)
+    return verdict

@@ -1,0 +1,260 @@
+"""The clients. They judge nothing: each operation becomes one line of JSON, with when it began and ended and what came back.
+
+All times are from one clock in one process, so "before" in the record is really before.
+"""
+
+import itertools
+import json
+import os
+import queue
+import socket
+import threading
+import time
+from collections import Counter
+from contextlib import contextmanager, suppress
+from random import Random
+
+import psycopg
+from psycopg.conninfo import conninfo_to_dict
+
+from . import books
+
+UNIX_TIME_AT_ZERO = time.time() - time.monotonic()
+# A client of a machine that has hung hears nothing, and has to give up by itself.
+PATIENCE = 40
+# Those that time an outage give up sooner, and connect afresh for each statement.
+PROBE_PATIENCE = 3
+LAST_READ_PATIENCE = 120
+
+
+def now():
+    return UNIX_TIME_AT_ZERO + time.monotonic()
+
+
+class Client:
+    """One session at a time, with the first of its coordinators that answers."""
+
+    def __init__(self, recording, name, addresses, is_probe=False):
+        self.recording, self.name, self.addresses, self.is_probe = recording, name, list(addresses), is_probe
+        self.random = Random(f"{recording.seed} {name}")
+        self.connection, self.last_used = None, None
+
+    def connect(self):
+        host, port = self.addresses[0]
+        try:
+            options = self.recording.options | {"host": host, "port": port, "connect_timeout": 2}
+            self.connection = psycopg.connect(**options, autocommit=True, prepare_threshold=None)
+        except psycopg.Error:
+            self.try_another_coordinator()
+            time.sleep(0.1)
+        self.last_used = now()
+        return self.connection is not None
+
+    def try_another_coordinator(self):
+        self.addresses.append(self.addresses.pop(0))
+
+    def disconnect(self):
+        self.connection.close()
+        self.connection = None
+
+    @contextmanager
+    def operation(self, op, **known):
+        """Yields the line, for the caller to add what it gets. An error ends the operation, and is written down."""
+        via = ":".join(self.addresses[0])
+        line = {"op": op, "client": self.name, "via": via, "probe": self.is_probe, "idle_since": self.last_used, **known}
+        wire = socket.socket(fileno=os.dup(self.connection.fileno()))
+
+        def give_up():
+            line["gave_up"] = True
+            with suppress(OSError):
+                wire.shutdown(socket.SHUT_RDWR)
+
+        alarm = threading.Timer(PROBE_PATIENCE if self.is_probe else PATIENCE, give_up)
+        alarm.start()
+        self.recording.in_flight[self.name] = line
+        line["began"] = now()
+        try:
+            yield line
+        except psycopg.Error as error:
+            line["error"] = {"code": error.sqlstate, "message": str(error)}
+        line["ended"] = self.last_used = now()
+        del self.recording.in_flight[self.name]
+        if "error" in line and not self.connection.closed:
+            with suppress(psycopg.Error):
+                self.connection.rollback()
+        alarm.cancel()
+        wire.close()
+        if self.connection.closed or self.is_probe or "gave_up" in line:
+            self.disconnect()
+        if "gave_up" in line:
+            self.try_another_coordinator()
+        self.recording.write(line)
+
+    def turns(self, longest_rest):
+        """Counts from 1 until the recording ends, connected at each turn."""
+        serials = itertools.count(1)
+        while not self.recording.ending.wait(self.random.uniform(0, longest_rest) if self.connection or self.is_probe else 0):
+            if self.connection or self.connect():
+                yield next(serials)
+
+    def send(self, statement, line):
+        with self.connection.cursor() as cursor:
+            if statement.data is None:
+                cursor.execute(statement.sql)
+            else:
+                with cursor.copy(statement.sql) as copy:
+                    copy.write(statement.data)
+            if statement.rows is not None:
+                line["counts"].append([statement.rows, cursor.rowcount])
+
+    def rows(self, sql):
+        return self.connection.execute(sql).fetchall()
+
+    def keep_books(self, writer):
+        keeper = books.Bookkeeper(writer, self.random)
+        for serial in self.turns(0.5):
+            kind, statements, effects = keeper.draw(serial, self.recording.next_wish())
+            with self.operation("write", writer=writer, serial=serial, kind=kind, effects=effects, counts=[]) as line:
+                self.connection.execute(self.random.choice(["BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"]))
+                line["xid"] = str(self.rows("SELECT pg_current_xact_id()")[0][0])
+                for statement in statements:
+                    line["at"] = statement.sql[:25]
+                    self.send(statement, line)
+                line["at"] = "ROLLBACK" if self.random.random() < 0.05 else "COMMIT"
+                if line["at"] == "COMMIT":
+                    line["commit_sent"] = now()
+                line["tag"] = self.connection.execute(line["at"]).statusmessage
+            is_committed = line.get("tag") == "COMMIT"
+            if "xid" in line and (not is_committed or self.random.random() < 0.1):
+                status = self.ask_outcome(line["xid"])
+                is_committed |= "commit_sent" in line and status == "committed"
+            if is_committed:
+                keeper.committed(kind, serial, effects)
+
+    def ask_outcome(self, xid):
+        self.recording.asked_about.append(xid)
+        while not self.recording.ending.is_set():
+            if self.connection or self.connect():
+                if (status := self.ask_once([xid]).get(xid, "in progress")) != "in progress":
+                    return status
+                time.sleep(0.1)
+
+    def ask_once(self, xids):
+        with self.operation("status", statuses={}) as line:
+            for xid in xids:
+                line["statuses"][xid] = self.rows(f"SELECT pg_xact_status('{xid}')")[0][0]
+        return line["statuses"]
+
+    def append(self, writer):
+        """Without BEGIN there is no id to ask about, so only reads can tell what became of these."""
+        for serial in self.turns(0.3):
+            with self.operation("write", writer=writer, serial=serial, kind="autocommit", effects={}, counts=[]) as line:
+                line["commit_sent"] = now()
+                self.send(books.journal_entry(writer, serial, by_copy=serial % 2), line)
+                line["tag"] = "COMMIT"
+
+    def everything(self):
+        return [[table, *map(int, figures)] for table, *figures in self.rows(books.EVERYTHING)]
+
+    def read(self, longest_rest):
+        for _ in self.turns(longest_rest):
+            with self.operation("read") as line:
+                line["rows"] = self.everything()
+
+    def read_twice(self):
+        for _ in self.turns(1):
+            with self.operation("read") as line:
+                self.connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+                line["rows"] = self.everything()
+                time.sleep(self.random.uniform(0, 3))
+                line["again"] = self.everything()
+                self.connection.execute("COMMIT")
+
+    def glance(self, longest_rest):
+        for _ in self.turns(longest_rest):
+            with self.operation("glance") as line:
+                line["serial"] = self.rows(books.LATEST)[0][0]
+
+    def stream(self):
+        for _ in self.turns(3):
+            numbers = Counter()
+            with self.operation("stream", received=0) as line:
+                for number, _memo in self.connection.cursor().stream(books.STREAM, size=2000):
+                    numbers[number] += 1
+                    line["received"] += 1
+                line["distinct"], line["total"] = len(numbers), sum(numbers)
+
+    def finish(self):
+        deadline = now() + LAST_READ_PATIENCE
+        while now() < deadline:
+            if self.connection or self.connect():
+                with self.operation("read", last=True) as line:
+                    line["rows"] = self.everything()
+                if "rows" in line and self.connection:
+                    self.ask_once(self.recording.asked_about[-1000:])
+                    return
+                time.sleep(0.5)
+
+
+class Recording:
+    """Runs the clients for the length of a `with` block, and then reads everything once more."""
+
+    def __init__(self, dsn, path, seed):
+        self.dsn, self.path, self.seed, self.options = dsn, path, seed, conninfo_to_dict(dsn)
+        hosts, ports = self.options["host"].split(","), self.options.get("port", "5432").split(",")
+        self.addresses = list(zip(hosts, itertools.cycle(ports)))
+        self.lines, self.in_flight, self.asked_about = [], {}, []
+        self.wishes = queue.SimpleQueue()  # kinds of transaction that somebody would like to see next
+        self.ending, self.lock, self.threads = threading.Event(), threading.Lock(), []
+
+    def write(self, line):
+        with self.lock:
+            self.lines.append(line)
+            print(json.dumps(line), file=self.file, flush=True)
+
+    def next_wish(self):
+        with suppress(queue.Empty):
+            return self.wishes.get_nowait()
+
+    def start(self, name, addresses, work, *arguments, is_probe=False):
+        client = Client(self, name, addresses, is_probe)
+
+        def run():
+            try:
+                work(client, *arguments)
+            except Exception as error:
+                self.write({"op": "crash", "client": name, "began": now(), "ended": now(), "why": repr(error)})
+                raise
+            if client.connection:
+                client.disconnect()
+
+        self.threads.append(threading.Thread(target=run, daemon=True))
+        self.threads[-1].start()
+
+    def __enter__(self):
+        with psycopg.connect(self.dsn, autocommit=True) as connection:
+            connection.execute(books.SCHEMA)
+        self.file = open(self.path, "w")
+        orders = itertools.cycle(self.addresses[first:] + self.addresses[:first] for first in range(len(self.addresses)))
+        for writer in books.BOOKKEEPERS:
+            self.start(f"bookkeeper {writer}", next(orders), Client.keep_books, writer)
+        self.start("appender", next(orders), Client.append, len(books.BOOKKEEPERS))
+        self.start("write probe", next(orders), Client.append, len(books.BOOKKEEPERS) + 1, is_probe=True)
+        self.start("read probe", next(orders), Client.read, 0.6, is_probe=True)
+        self.start("repeater", next(orders), Client.read_twice)
+        self.start("streamer", next(orders), Client.stream)
+        # These never leave their coordinator, so they are there when it is deposed. The idle ones may ask while it sleeps.
+        for number, address in enumerate(self.addresses):
+            self.start(f"reader {number}", [address], Client.read, 2)
+            self.start(f"watcher {number}", [address], Client.glance, 0.4)
+            for idler in range(3):
+                self.start(f"idler {number}.{idler}", [address], Client.glance, 15)
+        return self
+
+    def __exit__(self, *_):
+        self.ending.set()
+        for thread in self.threads:
+            thread.join()
+        self.start("last reader", self.addresses, Client.finish)
+        self.threads[-1].join()
+        self.file.close()
