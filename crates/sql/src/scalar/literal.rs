@@ -57,7 +57,11 @@ impl Binder<'_> {
             return self.relation_id(name);
         }
         let target = type_name::resolve(data_type)?;
-        let cast = expr::coerce(input, target.ty, Coercion::Explicit)?;
+        let cast = match (input.ty(), target.ty) {
+            // Padding is not stored, so only the type's length can keep it.
+            (Type::Char(_), Type::Char(None)) => input,
+            _ => expr::coerce(input, target.ty, Coercion::Explicit)?,
+        };
         self.note_declared(&cast);
         match target.second_digits {
             None => Ok(cast),

@@ -749,3 +749,4 @@ SELECT repeat('x', 1000000000);
 -- A batch of one row is not a constant: it may be NULL, over any value (sqllogictest's random/expr/slt_good_82).
 SELECT 96 * x / (48 + nullif(x, 1)), 96 * x % (48 + nullif(x, 1)) FROM generate_series(1::bigint, 1) x;
 SELECT round(x * 1.25, 1 + nullif(x, 1)), trunc(x * 1.25, 1 + nullif(x, 1)) FROM generate_series(1, 1) x;
+SELECT code::bpchar, octet_length(code::bpchar), coalesce(code, code::bpchar) FROM (SELECT x::char(4) FROM generate_series(1, 2) x) t (code);
