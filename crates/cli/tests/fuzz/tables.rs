@@ -1,0 +1,119 @@
+//! The tables of a round: empty, tiny, middling and large; uniform, skewed, sorted and full of NULLs.
+//!
+//! Rows are computed by SQL from their number, so the few statements that make a table can be pasted into psql.
+
+use crate::dice::Dice;
+use crate::kind::Kind;
+
+/// Anything that has a value for each row: a column, a grouping key, an aggregate.
+#[derive(Clone)]
+pub struct Column {
+    pub sql: String,
+    pub kind: Kind,
+    /// About what share of the rows have the commonest value, which bounds the size of a join.
+    pub commonest: f64,
+}
+
+impl Column {
+    pub fn computed(sql: String, kind: Kind) -> Column {
+        Column { sql, kind, commonest: 1.0 }
+    }
+
+    pub fn is_named(&self) -> bool {
+        self.sql.starts_with(char::is_alphabetic) && self.sql.chars().all(|c| c.is_alphanumeric() || c == '.')
+    }
+}
+
+/// A table, a query or a FROM clause.
+#[derive(Clone)]
+pub struct Relation {
+    pub sql: String,
+    pub columns: Vec<Column>,
+    /// A generous estimate, which keeps statements within what PostgreSQL answers quickly.
+    pub rows: f64,
+}
+
+pub struct Table {
+    /// Its first column is `id`, an integer that is unique until something is written.
+    pub relation: Relation,
+    pub types: Vec<&'static str>,
+    pub distribution: String,
+    /// CREATE TABLE, without the distribution.
+    pub definition: String,
+    /// Several inserts, for several files, and perhaps a delete.
+    pub filling: Vec<String>,
+}
+
+pub fn tables(dice: &Dice) -> Vec<Table> {
+    let mut sizes = vec![0, 1 + dice.below(3), 5 + dice.below(6), 10 + dice.below(15), 20 + dice.below(30)];
+    sizes.extend([60 + dice.below(60), 200 + dice.below(400), 3000 + dice.below(6000), 20_000 + dice.below(50_000)]);
+    sizes.extend(dice.maybe(25, || 140_000 + dice.below(60_000)));
+    // A shrunken statement reads the first table.
+    sizes.swap(0, 2);
+    sizes.iter().enumerate().map(|(number, &rows)| table(dice, format!("t{number}"), rows)).collect()
+}
+
+fn table(dice: &Dice, name: String, rows: usize) -> Table {
+    let mut columns = vec![Column { sql: "id".to_owned(), kind: Kind::Integer, commonest: 1.0 / rows.max(1) as f64 }];
+    let (mut types, mut values) = (vec![dice.pick(&["int", "bigint"])], vec!["n".to_owned()]);
+    let mut declarations = vec![format!("id {}{}", types[0], dice.pick(&["", " NOT NULL"]))];
+    let mut numbers = vec!["n".to_owned()];
+    let others = (0..4).map(|_| dice.pick(&Kind::ALL));
+    for (kind, name) in [Kind::Integer, Kind::Integer, Kind::Text].into_iter().chain(others).zip('a'..) {
+        let (ty, (number, commonest)) = (dice.pick(kind.types()), number(dice, rows));
+        let null_percent = dice.pick(&[0, 0, 0, 5, 20, 20, 60, 90, 100]);
+        numbers.push(format!("CASE WHEN {} >= {null_percent} THEN {number} END AS {name}", scattered(dice, 100)));
+        values.push(match ty {
+            "smallint" => format!("{name} % 9000"),
+            "bigint" if dice.chance(30) => format!("CASE WHEN {name} % 5 = 4 THEN {name} * 4294967296 ELSE {name} END"),
+            "float8" if dice.chance(30) => format!("CASE {name} WHEN 2 THEN 'NaN' ELSE {name} * 0.5::float8 END"),
+            _ => kind.of_number(&name.to_string()),
+        });
+        declarations
+            .push(format!("{name} {ty}{}", if null_percent == 0 && dice.chance(60) { " NOT NULL" } else { "" }));
+        let commonest = if kind == Kind::Bool { 1.0 } else { commonest.max(0.1 * f64::from(kind == Kind::Text)) };
+        columns.push(Column { sql: name.to_string(), kind, commonest });
+        types.push(ty);
+    }
+    let (values, numbers, files) = (values.join(", "), numbers.join(", "), 1 + dice.below(4));
+    let insert = |file: usize| {
+        let series = format!("generate_series({}, {}) n", rows * file / files + 1, rows * (file + 1) / files);
+        format!("INSERT INTO {name} SELECT {values} FROM (SELECT {numbers} FROM {series}) numbers")
+    };
+    let mut filling: Vec<_> = (0..files).map(insert).collect();
+    filling.extend(dice.maybe(50, || format!("DELETE FROM {name} WHERE id % 13 = 6 OR id BETWEEN 900 AND 1400")));
+    let key = || dice.pick(&columns).sql;
+    let distribution = match dice.below(10) {
+        0..3 => "BY (id)".to_owned(),
+        3 => "BY (a)".to_owned(),
+        4..6 => format!("BY ({})", key()),
+        6 => format!("BY (a, {})", dice.pick(&["id", "b", "c", "d"])),
+        7 => "RANDOMLY".to_owned(),
+        _ => "REPLICATED".to_owned(),
+    };
+    // A column that the files do not hold.
+    if dice.chance(25) {
+        let kind = dice.pick(&[Kind::Integer, Kind::Text, Kind::Money]);
+        columns.push(Column::computed("h".to_owned(), kind));
+        types.push(kind.types()[0]);
+        filling.push(format!("ALTER TABLE {name} ADD h {} DEFAULT {}", kind.types()[0], kind.literal(dice)));
+    }
+    let definition = format!("CREATE TABLE {name} ({})", declarations.join(", "));
+    Table { relation: Relation { sql: name, columns, rows: rows as f64 }, types, distribution, definition, filling }
+}
+
+/// An expression of the row's number `n`, and the share of its commonest value.
+fn number(dice: &Dice, rows: usize) -> (String, f64) {
+    let distinct = dice.pick(&[2, 5, 12, 12, 2 + rows / 20, 2 + rows / 2, 2 + rows]);
+    let (uniform, share) = (scattered(dice, distinct), 1.0 / distinct as f64);
+    match dice.below(6) {
+        0 => (format!("n / {}", 1 + rows / distinct), share),
+        1 => (format!("CASE WHEN {} < 6 THEN 1 ELSE {uniform} END", scattered(dice, 10)), 0.6),
+        2 => (format!("{uniform} - 2"), share),
+        _ => (uniform, share),
+    }
+}
+
+fn scattered(dice: &Dice, bound: usize) -> String {
+    format!("(n::bigint * (n + {}) * {} % 1000003 % {bound})::int", dice.below(1000), 1000 + dice.below(900_000))
+}
