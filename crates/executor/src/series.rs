@@ -161,7 +161,7 @@ impl Generator {
             Layout::I64 => Arc::new(Int64Array::from_iter_values(values.map(|value| value as i64))),
             Layout::I128 => Arc::new(Decimal128Array::from_iter_values(values)),
             _ => {
-                let numerics = values.zip(pending.scales).map(|(mantissa, scale)| Numeric { mantissa, scale }.pack());
+                let numerics = values.zip(pending.scales).map(|(mantissa, scale)| Numeric::new(mantissa, scale).pack());
                 Arc::new(Decimal256Array::from_iter_values(numerics))
             }
         };

@@ -48,6 +48,13 @@ pub struct SortKey {
     pub nulls_first: bool,
 }
 
+impl SortKey {
+    #[must_use]
+    pub fn unpadded(self) -> Self {
+        Self { expr: crate::unpadded(self.expr), ..self }
+    }
+}
+
 impl Aggregate {
     pub fn new(function: AggregateFunction, args: Vec<Expr>, ty: Type) -> Self {
         Self { function, args, distinct: false, filter: None, order_by: Vec::new(), ty }

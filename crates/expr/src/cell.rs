@@ -70,7 +70,7 @@ impl<'a> Cell<'a> {
     pub fn of(value: &'a Value, ty: Type) -> Self {
         match (value, ty) {
             (Value::Null, _) => Cell::Null,
-            (&Value::Int(mantissa), Type::Decimal { scale, .. }) => Cell::Numeric(Numeric { mantissa, scale }),
+            (&Value::Int(mantissa), Type::Decimal { scale, .. }) => Cell::Numeric(Numeric::new(mantissa, scale)),
             (&Value::Int(value), _) => Cell::Int(value as i64),
             (&Value::Bool(value), _) => value.into(),
             (&Value::Float(value), _) => value.into(),
@@ -196,8 +196,8 @@ impl View {
     pub fn numeric(&self, row: usize) -> Numeric {
         let scale = if let Type::Decimal { scale, .. } = self.ty { scale } else { 0 };
         match &self.source {
-            Source::I64(values) => Numeric { mantissa: values[row & self.row_mask].into(), scale },
-            Source::I128(values) => Numeric { mantissa: values[row & self.row_mask], scale },
+            Source::I64(values) => Numeric::new(values[row & self.row_mask].into(), scale),
+            Source::I128(values) => Numeric::new(values[row & self.row_mask], scale),
             Source::Numeric(values) => Numeric::unpack(values[row & self.row_mask]),
             _ => numeric::from_int(self.int(row)),
         }

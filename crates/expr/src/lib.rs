@@ -39,10 +39,12 @@ pub use aggregate::{Aggregate, AggregateFunction, SortKey};
 pub use context::Context;
 pub use eval::{Evaluator, evaluate_constant};
 pub use functions::has_function;
+pub use numeric::fit as fit_numeric;
 pub use simplify::simplify;
 pub use spelling::{Format, ValueReader, ValueWriter};
 pub use time::zone::check_time_zone;
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use typing::{
     Coercion, call, coerce, common_type, compare, fixed_scale, in_list, is_lossless_cast, number_literal, unify,
+    unpadded,
 };

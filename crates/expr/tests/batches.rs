@@ -36,9 +36,7 @@ fn random_value(random: &mut StdRng, ty: Type, is_tame: bool) -> Value {
         Type::Int4 => Value::Int(integer(i32::MAX.into())),
         Type::Int8 => Value::Int(integer(i64::MAX.into())),
         Type::Decimal { precision, .. } => Value::Int(integer(10_i128.pow(precision.into()) - 1)),
-        Type::Numeric => {
-            Value::Numeric(Numeric { mantissa: integer(1 << 100), scale: integer(20).unsigned_abs() as u8 })
-        }
+        Type::Numeric => Value::Numeric(Numeric::new(integer(1 << 100), integer(20).unsigned_abs() as u8)),
         Type::Float4 | Type::Float8 => match integer(1 << 20) {
             19 => Value::Float(f64::NAN),
             20 => Value::Float(f64::INFINITY),

@@ -238,7 +238,7 @@ mod tests {
             Layout::Bool => Value::Bool(bits % 2 == 0),
             Layout::I16 | Layout::I32 | Layout::I64 | Layout::I128 => Value::Int(bits),
             Layout::F32 | Layout::F64 => Value::Float(bits as f64),
-            Layout::Numeric => Value::Numeric(model::Numeric { mantissa: bits, scale: 3 }),
+            Layout::Numeric => Value::Numeric(model::Numeric::new(bits, 3)),
             Layout::Interval => Value::Interval(model::Interval { months: 1, days: bits as i32, micros: bits as i64 }),
             Layout::Text => Value::Text(format!("é{bits}")),
             Layout::Bytes => Value::Bytes(bits.to_le_bytes().to_vec()),

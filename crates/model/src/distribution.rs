@@ -63,7 +63,7 @@ fn jump<const LANES: usize>(mut hashes: [u64; LANES], segments: u16) -> [u16; LA
 
 fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
     let scale = if let Type::Decimal { scale, .. } = ty { scale } else { 0 };
-    let number = |mantissa: i128, seed| hash_number(Numeric { mantissa, scale }, seed);
+    let number = |mantissa: i128, seed| hash_number(Numeric::new(mantissa, scale), seed);
     let float = |value: f64, seed| xxh3_64_with_seed(&value.to_le_bytes(), seed);
     match ty.layout() {
         Layout::Bool => mix(array.as_boolean(), hashes, |v, seed| number(v.into(), seed)),
@@ -95,7 +95,7 @@ fn mix<A: arrow::array::ArrayAccessor>(array: A, hashes: &mut [u64], hash: impl 
 
 #[inline(always)]
 fn hash_number(number: Numeric, seed: u64) -> u64 {
-    let Numeric { mantissa, scale } = number.trimmed();
+    let Numeric { mantissa, scale, .. } = number.trimmed();
     match i64::try_from(mantissa) {
         Ok(whole) if scale == 0 => xxh3_64_with_seed(&whole.to_le_bytes(), seed),
         _ => {
@@ -120,7 +120,7 @@ mod tests {
         assert_eq!(hash(Value::Int(-42), Type::Int8), expected);
         assert_eq!(hash(Value::Int(-4200), Type::Decimal { precision: 9, scale: 2 }), expected);
         assert_eq!(hash(Value::Int(-42000), Type::Decimal { precision: 30, scale: 3 }), expected);
-        assert_eq!(hash(Value::Numeric(Numeric { mantissa: -420, scale: 1 }), Type::Numeric), expected);
+        assert_eq!(hash(Value::Numeric(Numeric::new(-420, 1)), Type::Numeric), expected);
         assert_ne!(hash(Value::Int(-42), Type::Decimal { precision: 9, scale: 2 }), expected);
     }
 

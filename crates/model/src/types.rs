@@ -28,7 +28,8 @@ pub enum Type {
     Numeric,
     Text,
     Varchar(Option<u32>),
-    /// Held without its trailing blanks, which come back on output.
+    /// With a length, it is held without its trailing blanks, which come back on output. Without one it holds them,
+    /// so its bits do not compare as its values do, and the binder compares, groups and sorts it as `text`.
     Char(Option<u32>),
     /// Days since 1970-01-01.
     Date,

@@ -15,16 +15,39 @@ use crate::Layout;
 pub struct Numeric {
     pub mantissa: i128,
     pub scale: u8,
+    /// Whether a quotient, root or the like went into it. Only such a value is ever rounded to fit 38 digits.
+    pub is_approximate: bool,
 }
 
 impl Numeric {
+    const APPROXIMATE_BIT: u32 = 6;
+
+    pub const fn new(mantissa: i128, scale: u8) -> Self {
+        Self { mantissa, scale, is_approximate: false }
+    }
+
+    #[must_use]
+    pub const fn approximate(self) -> Self {
+        Self { is_approximate: true, ..self }
+    }
+
+    /// All but the mantissa.
+    pub fn header(self) -> u8 {
+        self.scale | u8::from(self.is_approximate) << Self::APPROXIMATE_BIT
+    }
+
+    pub fn with_header(mantissa: i128, header: u8) -> Self {
+        let bit = 1 << Self::APPROXIMATE_BIT;
+        Self { mantissa, scale: header & !bit, is_approximate: header & bit != 0 }
+    }
+
     pub fn pack(self) -> i256 {
-        i256::from_parts(self.mantissa as u128, i128::from(self.scale))
+        i256::from_parts(self.mantissa as u128, self.header().into())
     }
 
     pub fn unpack(bits: i256) -> Self {
         let (low, high) = bits.to_parts();
-        Self { mantissa: low as i128, scale: high as u8 }
+        Self::with_header(low as i128, high as u8)
     }
 
     /// The value at a scale of 38, which orders and equates as SQL does.

@@ -39,7 +39,7 @@ pub fn uncast(expr: &Expr) -> &Expr {
         (from, to) if from.is_integer() => to.is_exact_number(),
         (Type::Decimal { scale: from, .. }, Type::Decimal { scale: to, .. }) => from <= to,
         (Type::Decimal { .. }, Type::Numeric) => true,
-        (Type::Text | Type::Varchar(_) | Type::Char(_), Type::Text | Type::Varchar(None)) => true,
+        (Type::Text | Type::Varchar(_) | Type::Char(Some(_)), Type::Text | Type::Varchar(None)) => true,
         _ => false,
     };
     if preserves { uncast(input) } else { expr }

@@ -63,7 +63,7 @@ pub fn value_for(ty: Type, number: i64) -> Value {
         Layout::I128 => Value::Int(wide),
         Layout::F32 => Value::Float((float as f32).into()),
         Layout::F64 => Value::Float(float),
-        Layout::Numeric => Value::Numeric(Numeric { mantissa: wide, scale: number.rem_euclid(3) as u8 }),
+        Layout::Numeric => Value::Numeric(Numeric::new(wide, number.rem_euclid(3) as u8)),
         Layout::Interval => {
             Value::Interval(Interval { months: (number % 3) as i32, days: number as i32, micros: number })
         }

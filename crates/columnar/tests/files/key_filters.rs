@@ -77,7 +77,7 @@ fn sparse_keys_from_many_sites_let_few_strangers_through() {
 
 #[test]
 fn values_that_are_equal_but_spelled_differently_pass() {
-    let numeric = |mantissa, scale| Value::Numeric(Numeric { mantissa, scale });
+    let numeric = |mantissa, scale| Value::Numeric(Numeric::new(mantissa, scale));
     let pairs =
         [(Layout::F64, Value::Float(0.0), Value::Float(-0.0)), (Layout::Numeric, numeric(15, 1), numeric(1500, 3))];
     for (layout, key, value) in pairs {

@@ -174,7 +174,7 @@ fn rewriting_keeps_the_live_rows_in_order() {
 fn zones_decide_nothing_between_values_that_share_an_order_key() {
     let triples = [
         (Type::Text, ["long prefix a", "long prefix b", "long prefix c"].map(|text| Value::Text(text.into()))),
-        (Type::Numeric, [11, 12, 13].map(|mantissa| Value::Numeric(model::Numeric { mantissa, scale: 1 }))),
+        (Type::Numeric, [11, 12, 13].map(|mantissa| Value::Numeric(model::Numeric::new(mantissa, 1)))),
         (Type::Decimal { precision: 38, scale: 0 }, [0, 1, 2].map(|above| Value::Int(i128::from(i64::MAX) + above))),
     ];
     for (ty, values) in triples {

@@ -94,7 +94,7 @@ impl Signature {
                 }
             };
         }
-        let numeric = |sign: i128| Numeric { mantissa: sign * (10i128.pow(38) - 1), scale: 0 }.pack();
+        let numeric = |sign: i128| Numeric::new(sign * (10i128.pow(38) - 1), 0).pack();
         Ok(match (function, argument) {
             (Count, _) => user.build(Counter),
             (Sum, Some(Layout::I16)) => user.build(IntegerSum::<Int16Type>::into(result)),

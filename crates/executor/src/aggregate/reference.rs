@@ -81,7 +81,7 @@ fn add(a: Value, b: Value) -> Value {
         (Value::Numeric(a), Value::Numeric(b)) => {
             let scale = a.scale.max(b.scale);
             let scaled = |term: Numeric| term.mantissa * 10i128.pow((scale - term.scale).into());
-            Value::Numeric(Numeric { mantissa: scaled(a) + scaled(b), scale })
+            Value::Numeric(Numeric::new(scaled(a) + scaled(b), scale))
         }
         (Value::Interval(a), Value::Interval(b)) => Value::Interval(Interval {
             months: a.months + b.months,

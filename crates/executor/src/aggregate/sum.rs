@@ -105,35 +105,20 @@ impl Fold for DecimalSum {
     }
 }
 
-/// The sum has the greatest scale of its terms, or as much of it as 38 digits leave room for.
+/// The sum has the greatest scale of its terms. If that makes it too long, it is treated as any other sum would be.
 pub struct NumericSum;
 
-impl NumericSum {
-    /// Terms are added in 256 bits: quotients with 16 to 38 places would soon overflow 128.
-    fn add_scaled(state: &mut (i256, u8), mantissa: i256, scale: u8) {
-        let widen = |mantissa: i256, by: u8| mantissa.checked_mul(i256::from_i128(10i128.pow(by.into())));
-        let sum = match scale.cmp(&state.1) {
-            _ if state.0 == i256::MIN || mantissa == i256::MIN => None,
-            std::cmp::Ordering::Equal => state.0.checked_add(mantissa),
-            std::cmp::Ordering::Less => widen(mantissa, state.1 - scale).and_then(|term| term.checked_add(state.0)),
-            std::cmp::Ordering::Greater => widen(state.0, scale - state.1).and_then(|sum| sum.checked_add(mantissa)),
-        };
-        *state = (sum.unwrap_or(i256::MIN), state.1.max(scale));
-    }
-
-    fn narrow((sum, scale): (i256, u8)) -> Result<i256> {
-        let without = |places: u8| {
-            let unit = i256::from_i128(10i128.pow(places.into()));
-            let rounded = if places == 0 { sum } else { sum.checked_add((unit >> 1u8) * sum.signum())? / unit };
-            let mantissa = rounded.to_i128().filter(|mantissa| mantissa.unsigned_abs() < TOO_LARGE)?;
-            Some(Numeric { mantissa, scale: scale - places }.pack())
-        };
-        (0..=scale).find_map(without).ok_or_else(|| out_of_range("numeric field overflow"))
-    }
+/// Terms are added in 256 bits: quotients with 16 to 38 places would soon overflow 128.
+#[derive(Clone, Copy, Default)]
+pub struct WideNumeric {
+    /// `i256::MIN` once it has overflowed.
+    mantissa: i256,
+    scale: u8,
+    is_approximate: bool,
 }
 
 impl Fold for NumericSum {
-    type State = (i256, u8);
+    type State = WideNumeric;
     type Values = ScalarBuffer<i256>;
 
     fn values(&self, array: Option<&ArrayRef>) -> Self::Values {
@@ -141,20 +126,32 @@ impl Fold for NumericSum {
     }
 
     fn empty(&self) -> Self::State {
-        (i256::ZERO, 0)
+        WideNumeric::default()
     }
 
     fn add(&self, state: &mut Self::State, values: &Self::Values, row: usize) {
-        let Numeric { mantissa, scale } = Numeric::unpack(values[row]);
-        Self::add_scaled(state, i256::from_i128(mantissa), scale);
+        let Numeric { mantissa, scale, is_approximate } = Numeric::unpack(values[row]);
+        self.merge(state, &WideNumeric { mantissa: i256::from_i128(mantissa), scale, is_approximate });
     }
 
+    #[inline]
     fn merge(&self, state: &mut Self::State, later: &Self::State) {
-        Self::add_scaled(state, later.0, later.1);
+        let scale = state.scale.max(later.scale);
+        let aligned = |term: &WideNumeric| match scale - term.scale {
+            _ if term.mantissa == i256::MIN => None,
+            0 => Some(term.mantissa),
+            places => term.mantissa.checked_mul(i256::from_i128(10i128.pow(places.into()))),
+        };
+        let mantissa = aligned(state).zip(aligned(later)).and_then(|(a, b)| a.checked_add(b)).unwrap_or(i256::MIN);
+        *state = WideNumeric { mantissa, scale, is_approximate: state.is_approximate || later.is_approximate };
     }
 
     fn finish(&self, states: Vec<Self::State>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
-        let sums = states.into_iter().map(Self::narrow).collect::<Result<Vec<_>>>()?;
+        let narrow = |WideNumeric { mantissa, scale, is_approximate }| match mantissa == i256::MIN {
+            true => Err(out_of_range("value overflows numeric format")),
+            false => expr::fit_numeric(mantissa, scale.into(), is_approximate).map(Numeric::pack),
+        };
+        let sums = states.into_iter().map(narrow).collect::<Result<Vec<_>>>()?;
         Ok(Arc::new(Decimal256Array::new(sums.into(), nulls)))
     }
 }

@@ -123,7 +123,7 @@ fn a_partial_aggregation_stops_trying_on_unique_keys_and_resumes_when_they_repea
 
 #[test]
 fn a_key_is_output_as_its_own_group_spelled_it() {
-    let one = |mantissa, scale| Value::Numeric(Numeric { mantissa, scale });
+    let one = |mantissa, scale| Value::Numeric(Numeric::new(mantissa, scale));
     let rows = [vec![Value::Int(1), one(10, 1)], vec![Value::Int(2), one(100, 2)]];
     let sample = Sample::of_rows(&[Type::Int4, Type::Numeric], rows.clone());
     assert_eq!(aggregated(&sample, 2, &[], &setup(0, 1)).unwrap(), rows);
@@ -137,7 +137,7 @@ fn sums_that_overflow_fail_and_never_wrap() {
         (Type::Int8, Type::Int8, Value::Int(i64::MAX.into())),
         (decimal, decimal, Value::Int(largest)),
         (decimal, decimal, Value::Int(largest / 3)),
-        (Type::Numeric, Type::Numeric, Value::Numeric(Numeric { mantissa: largest, scale: 0 })),
+        (Type::Numeric, Type::Numeric, Value::Numeric(Numeric::new(largest, 0))),
         (Type::Float8, Type::Float8, Value::Float(f64::MAX)),
     ];
     for (argument, result, value) in cases {

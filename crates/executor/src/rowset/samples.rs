@@ -130,7 +130,7 @@ fn value(ty: Type, number: i64, is_spread: bool, random: &mut StdRng) -> Value {
         }),
         Layout::Numeric => {
             let zeros = random.random_range(0..3);
-            Value::Numeric(Numeric { mantissa: i128::from(spread) * 10i128.pow(zeros), scale: 1 + zeros as u8 })
+            Value::Numeric(Numeric::new(i128::from(spread) * 10i128.pow(zeros), 1 + zeros as u8))
         }
         Layout::Interval => {
             let days = random.random_range(0..3);

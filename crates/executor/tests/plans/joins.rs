@@ -30,7 +30,7 @@ const KEY_KINDS: [KeyKind; 10] = [
     (Type::Bool, |n| Value::Bool(n % 2 == 0)),
     (Type::Text, |n| Value::Text(if n == 0 { String::new() } else { format!("key {n}") })),
     (Type::Float8, |n| Value::Float([0.0, -0.0, f64::NAN].get(n as usize).copied().unwrap_or(n as f64))),
-    (Type::Numeric, |n| Value::Numeric(Numeric { mantissa: n / 2 * [1, 10][n as usize % 2], scale: n as u8 % 2 })),
+    (Type::Numeric, |n| Value::Numeric(Numeric::new(n / 2 * [1, 10][n as usize % 2], n as u8 % 2))),
     (Type::Decimal { precision: 30, scale: 2 }, |n| int(n << 70)),
 ];
 

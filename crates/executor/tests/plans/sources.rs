@@ -34,7 +34,7 @@ async fn series_of_months_and_of_numerics_step_as_postgresql_does() {
     // January 31st, February 28th and March 28th of 1970.
     assert_eq!(cluster.rows(series(time(30), time(100), month, false), ROOMY).await, [30, 58, 86].map(|d| [day(d)]));
 
-    let numeric = |mantissa, scale| Value::Numeric(Numeric { mantissa, scale });
+    let numeric = |mantissa, scale| Value::Numeric(Numeric::new(mantissa, scale));
     let [start, stop, step] = [(1, 0), (2499, 3), (5, 1)].map(|(m, s)| Expr::Literal(numeric(m, s), Type::Numeric));
     let expected = [[numeric(1, 0)], [numeric(15, 1)], [numeric(20, 1)]];
     assert_eq!(cluster.rows(series(start, stop, step, false), ROOMY).await, expected);

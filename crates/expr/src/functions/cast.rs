@@ -13,7 +13,7 @@ use crate::eval::vector::map;
 use crate::is_lossless_cast;
 use crate::numeric::digits::{self, EXACT_FLOAT_INTEGER, EXACT_FLOAT_SCALE};
 use crate::numeric::{self, Rounding, divide_rounding, pow10, product};
-use crate::spelling::{fit_text, text};
+use crate::spelling::{fit_text, text, without_padding};
 use crate::time::{self, DAY};
 
 pub const EXPLICIT: Overload =
@@ -37,6 +37,13 @@ pub fn keeps_bits(from: Type, to: Type) -> bool {
 /// Rounding to the target's scale and checking its range are left to whatever stores the result.
 pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock: &Clock) -> Result<Cell<'a>> {
     use Type::*;
+    let value = match (value, from, to) {
+        (Cell::Text(text), Char(None), Text | Varchar(_)) => Cell::Text(without_padding(text)),
+        (Cell::Text(text), Char(Some(_)), Char(None) | Bytea) => {
+            Cell::Text(text::to_string(&Cell::Text(text), from, &clock.zone).into())
+        }
+        (value, ..) => value,
+    };
     match (value, to) {
         (Cell::Null, _) => Ok(Cell::Null),
         (value, Unknown | Text | Varchar(_) | Char(_)) => {
@@ -154,8 +161,8 @@ pub fn convert_exact(arg: &Datum, from: Type, to: Type) -> Option<ArrayRef> {
     let units = Datum::rows(resize(arg, if is_wide { Layout::I128 } else { Layout::I64 })?);
     let Some(new_scale) = fixed_scale_of(to) else {
         return match is_wide {
-            true => map(&units, |mantissa| (Numeric { mantissa, scale }.pack(), false)),
-            false => map(&units, |units: i64| (Numeric { mantissa: units.into(), scale }.pack(), false)),
+            true => map(&units, |mantissa| (Numeric::new(mantissa, scale).pack(), false)),
+            false => map(&units, |units: i64| (Numeric::new(units.into(), scale).pack(), false)),
         };
     };
     let limit = if let Type::Decimal { precision, .. } = to { pow10(precision) } else { i64::MAX.into() };

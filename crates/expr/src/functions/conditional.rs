@@ -11,6 +11,7 @@ use crate::eval::Datum;
 use crate::eval::call::{Call, Row};
 use crate::eval::comparison::compare;
 use crate::eval::merge::merge;
+use crate::spelling::without_padding;
 use crate::{CompareOp, Expr};
 
 pub const FUNCTIONS: &[Overload] = &[
@@ -37,7 +38,13 @@ fn null_count(r: Row) -> usize {
 }
 
 fn order(r: Row, a: usize, b: usize) -> Result<Option<Ordering>> {
-    Ok(r.cell(a).into_value(r.ty(a))?.compare(&r.cell(b).into_value(r.ty(b))?))
+    let value = |position| match r.cell(position) {
+        Cell::Text(text) if r.ty(position) == Type::Char(None) => {
+            Cell::Text(without_padding(text)).into_value(Type::Text)
+        }
+        cell => cell.into_value(r.ty(position)),
+    };
+    Ok(value(a)?.compare(&value(b)?))
 }
 
 /// NULLs are passed over.
@@ -51,12 +58,13 @@ fn extreme(r: Row, better: Ordering) -> Result<Cell> {
     Ok(r.cell(best))
 }
 
-fn row_count(args: &[Datum]) -> usize {
-    args.iter().map(|arg| arg.array.len()).max().unwrap_or(1)
+/// Nothing if the arguments hold padding, which the kernels would compare too.
+fn row_count(call: &Call, args: &[Datum]) -> Option<usize> {
+    args.iter().map(|arg| arg.array.len()).max().filter(|_| call.ty != Type::Char(None))
 }
 
 fn extremes(call: &Call, args: &[Datum], better: CompareOp) -> Option<ArrayRef> {
-    let rows = row_count(args);
+    let rows = row_count(call, args)?;
     let best = args[1..].iter().try_fold(args[0].clone(), |best, next| {
         let replaced = &compare(better, next, &best).rows_that_are(true, rows) | &!&best.valid_rows(rows);
         merge(vec![(best, !&replaced), (next.clone(), replaced)], call.ty).ok()
@@ -64,8 +72,8 @@ fn extremes(call: &Call, args: &[Datum], better: CompareOp) -> Option<ArrayRef> 
     best?.into_array(rows).ok()
 }
 
-fn null_if(_: &Call, args: &[Datum]) -> Option<ArrayRef> {
-    let rows = row_count(args);
+fn null_if(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let rows = row_count(call, args)?;
     let equal = compare(CompareOp::Eq, &args[0], &args[1]).rows_that_are(true, rows);
     arrow::compute::nullif(&args[0].clone().into_array(rows).ok()?, &BooleanArray::new(equal, None)).ok()
 }

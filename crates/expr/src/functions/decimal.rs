@@ -25,7 +25,9 @@ pub const FUNCTIONS: &[Overload] = &[
     function("-", &[Numeric, Numeric], Numeric, |r| ok(numeric::subtract(r.numeric(0), r.numeric(1))?))
         .refined(sum_type)
         .kernel(|call, args| add(call, args, -1)),
-    function("*", &[Numeric, Numeric], Numeric, multiply_row).refined(product_type).kernel(multiply),
+    function("*", &[Numeric, Numeric], Numeric, |r| ok(numeric::multiply(r.numeric(0), r.numeric(1))?))
+        .refined(product_type)
+        .kernel(multiply),
     function("/", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(r.numeric(0), r.numeric(1))?)),
     function("% mod", &[Numeric, Numeric], Numeric, |r| ok(numeric::remainder(r.numeric(0), r.numeric(1))?))
         .refined(|args| digits(&args[0]).zip(digits(&args[1])).and_then(|(a, b)| decimal(a.0.min(b.0), a.1.max(b.1)))),
@@ -52,6 +54,8 @@ pub const FUNCTIONS: &[Overload] = &[
     function("ceil ceiling", &[Numeric], Numeric, |r| rounded(r, Rounding::Up)).refined(rounded_type),
     function("scale", &[Numeric], Int4, |r| ok(i32::from(r.numeric(0).scale))),
     function("min_scale", &[Numeric], Int4, |r| ok(i32::from(r.numeric(0).trimmed().scale))),
+    // For the terms of a variance, which ends in a quotient anyway.
+    function("(approximate)", &[Numeric], Numeric, |r| ok(r.numeric(0).approximate())).infallible(),
     function("trim_scale", &[Numeric], Numeric, |r| ok(r.numeric(0).trimmed())),
 ];
 
@@ -99,12 +103,6 @@ fn rounded(r: Row, rounding: Rounding) -> Result<Cell> {
 fn round_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let is_cast = call.ty != Numeric && args.get(1).is_none_or(|places| values::<i32>(places)[0] >= 0);
     is_cast.then(|| cast::convert_exact(&args[0], call.argument_types[0], call.ty))?
-}
-
-fn multiply_row(r: Row) -> Result<Cell> {
-    let may_be_quotient = r.ty(0) == Numeric || r.ty(1) == Numeric;
-    let multiply = if may_be_quotient { numeric::multiply } else { numeric::multiply_exactly };
-    ok(multiply(r.numeric(0), r.numeric(1))?)
 }
 
 fn converted(call: &Call, args: &[Datum], position: usize, to: Type) -> Option<Datum> {

@@ -70,7 +70,7 @@ fn field_type(args: &[Expr]) -> Option<Type> {
 }
 
 fn micros_as(micros: impl Into<i128>, scale: u8) -> model::Numeric {
-    model::Numeric { mantissa: micros.into(), scale }
+    model::Numeric::new(micros.into(), scale)
 }
 
 #[inline(always)]
@@ -153,6 +153,9 @@ fn field(r: Row, date_as_timestamp: bool) -> Result<Cell> {
         Interval => interval_field(unit, r.interval(1)),
         Time => time_field(unit, r.int(1)),
         ty if !if ty == Date { is_finite_date(r.int(1)) } else { is_finite(r.int(1)) } => {
+            if ty == Date && !date_as_timestamp && date_field(unit, 0).is_none() {
+                return unsupported(r);
+            }
             let grows = unit.months() >= Some(12) || matches!(unit, Unit::IsoYear | Unit::Julian | Unit::Epoch);
             return ok(grows.then(|| f64::INFINITY.copysign(r.int(1) as f64)));
         }

@@ -26,8 +26,8 @@ pub const FUNCTIONS: &[Overload] = &[
         let zone = moment.offset.map_or_else(|| r.zone().clone(), Zone::Fixed);
         ok(zone.to_instant(timestamp_at(moment.days, moment.time)?)?)
     }),
-    function("to_char", &[Int4, Text], Text, |r| ok(picture(r)?.write_exact(r.numeric(0))?)),
-    function("to_char", &[Int8, Text], Text, |r| ok(picture(r)?.write_exact(r.numeric(0))?)),
+    function("to_char", &[Int4, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int4)?)),
+    function("to_char", &[Int8, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int8)?)),
     function("to_char", &[Numeric, Text], Text, |r| ok(picture(r)?.write_exact(r.numeric(0))?)),
     function("to_char", &[Float4, Text], Text, |r| ok(picture(r)?.write_float(r.float(0), 6)?)),
     function("to_char", &[Float8, Text], Text, |r| ok(picture(r)?.write_float(r.float(0), 15)?)),

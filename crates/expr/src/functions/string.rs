@@ -29,6 +29,13 @@ pub const FUNCTIONS: &[Overload] = &[
     .sees_nulls(),
     function("length char_length character_length", &[Text], Int4, |r| ok(r.text(0).chars().count())).infallible(),
     function("octet_length", &[Text], Int4, |r| ok(subject(r).len())).infallible(),
+    // No text has a NUL, and it sorts first. So `min` and `max` can carry padding along without being swayed by it.
+    function("(hide_padding)", &[super::ANY], Text, |r| {
+        let unpadded = r.text(0).trim_end_matches(' ');
+        ok(unpadded.to_owned() + &"\0".repeat(r.text(0).len() - unpadded.len()))
+    })
+    .infallible(),
+    function("(show_padding)", &[Text], model::Type::Char(None), |r| ok(r.text(0).replace('\0', " "))).infallible(),
     function("bit_length", &[Text], Int4, |r| ok(r.text(0).len() * 8)),
     function("lower", &[Text], Text, |r| ok(r.text(0).to_ascii_lowercase())).infallible(),
     function("upper", &[Text], Text, |r| ok(r.text(0).to_ascii_uppercase())).infallible(),

@@ -44,7 +44,7 @@ fn awkward(random: &mut StdRng, ty: Type) -> Value {
         Type::Numeric | Type::Decimal { .. } => {
             let nines = 10_i128.pow(among(0, 38) as u32) - 1;
             let (mantissa, scale) = (nines * i128::from(among(-1, 1)), among(0, 38) as u8);
-            if ty == Type::Numeric { Value::Numeric(Numeric { mantissa, scale }) } else { Value::Int(mantissa) }
+            if ty == Type::Numeric { Value::Numeric(Numeric::new(mantissa, scale)) } else { Value::Int(mantissa) }
         }
         Type::Float4 => Value::Float((*[0.0, -1.5, f32::MAX, f32::NAN].choose(random).unwrap()).into()),
         Type::Float8 => {

@@ -40,7 +40,7 @@ pub fn parse(text: &str, max_scale: Option<u8>) -> Result<Numeric> {
     let zeros = (-scale).clamp(0, MAX_DIGITS.into()) as u32;
     let magnitude =
         mantissa.saturating_add(carry).checked_mul(pow10(zeros)).filter(|&m| fits(m)).ok_or_else(overflow)?;
-    Ok(Numeric { mantissa: if trimmed.starts_with('-') { -magnitude } else { magnitude }, scale: scale.max(0) as u8 })
+    Ok(Numeric::new(if trimmed.starts_with('-') { -magnitude } else { magnitude }, scale.max(0) as u8))
 }
 
 pub fn write(value: Numeric, out: &mut Vec<u8>) {

@@ -2,8 +2,8 @@
 //!
 //! Each operation first tries 128 bits and goes to 256 only if those overflow.
 //!
-//! Invariant: a result is exact, or is an error, or is correctly rounded and keeps at least 16 places. The last can
-//! happen to a sum or product only if its inputs had more than 16 places between them, as quotients do.
+//! Invariant: a sum or product is exact or is an error, unless a quotient went into it. Then it may be rounded, but
+//! keeps at least 16 places. Each value says which it is, in [`Numeric::is_approximate`].
 
 pub(crate) mod digits;
 pub(crate) mod transcendental;
@@ -51,7 +51,7 @@ pub(crate) fn division_by_zero() -> SqlError {
 
 #[inline]
 pub fn from_int(value: i64) -> Numeric {
-    Numeric { mantissa: value.into(), scale: 0 }
+    Numeric::new(value.into(), 0)
 }
 
 /// Zero has none.
@@ -91,8 +91,12 @@ fn wide_divide_rounding(dividend: i256, divisor: i256) -> i256 {
     if dividend.is_negative() != divisor.is_negative() { -magnitude } else { magnitude }
 }
 
-/// Brings an exact result within 38 digits by giving up places: zeros, or any beyond the first `keep`.
-fn fit(mantissa: i256, scale: u32, keep: u32) -> Result<Numeric> {
+/// Brings a result within 38 digits by giving up places: zeros, or if it is approximate, any beyond the 16th.
+pub fn fit(mantissa: i256, scale: u32, is_approximate: bool) -> Result<Numeric> {
+    if let Some(mantissa) = mantissa.to_i128().filter(|&narrow| fits(narrow) && scale <= MAX_DIGITS) {
+        return Ok(Numeric { mantissa, scale: scale as u8, is_approximate });
+    }
+    let keep = if is_approximate { QUOTIENT_DIGITS as u32 } else { u32::MAX };
     for dropped in scale.saturating_sub(MAX_DIGITS)..=scale {
         let unit = wide_pow10(dropped).ok_or_else(overflow)?;
         let rounded = wide_divide_rounding(mantissa, unit);
@@ -100,7 +104,7 @@ fn fit(mantissa: i256, scale: u32, keep: u32) -> Result<Numeric> {
             if scale - dropped < keep && rounded * unit != mantissa {
                 break;
             }
-            return Ok(Numeric { mantissa: narrow, scale: (scale - dropped) as u8 });
+            return Ok(Numeric { mantissa: narrow, scale: (scale - dropped) as u8, is_approximate });
         }
     }
     Err(overflow())
@@ -134,8 +138,9 @@ pub fn negate(value: Numeric) -> Numeric {
 
 #[inline]
 pub fn add(a: Numeric, b: Numeric) -> Result<Numeric> {
+    let is_approximate = a.is_approximate || b.is_approximate;
     match align(a, b).and_then(|(a, b)| a.checked_add(b)) {
-        Some(mantissa) if fits(mantissa) => Ok(Numeric { mantissa, scale: a.scale.max(b.scale) }),
+        Some(mantissa) if fits(mantissa) => Ok(Numeric { mantissa, scale: a.scale.max(b.scale), is_approximate }),
         _ => wide_add(a, b),
     }
 }
@@ -143,7 +148,7 @@ pub fn add(a: Numeric, b: Numeric) -> Result<Numeric> {
 #[cold]
 fn wide_add(a: Numeric, b: Numeric) -> Result<Numeric> {
     let (left, right) = wide_align(a, b);
-    fit(left + right, a.scale.max(b.scale).into(), QUOTIENT_DIGITS as u32)
+    fit(left + right, a.scale.max(b.scale).into(), a.is_approximate || b.is_approximate)
 }
 
 pub fn subtract(a: Numeric, b: Numeric) -> Result<Numeric> {
@@ -151,19 +156,10 @@ pub fn subtract(a: Numeric, b: Numeric) -> Result<Numeric> {
 }
 
 pub fn multiply(a: Numeric, b: Numeric) -> Result<Numeric> {
-    multiply_keeping(a, b, QUOTIENT_DIGITS as u32)
-}
-
-/// For factors that are known not to be quotients.
-pub(crate) fn multiply_exactly(a: Numeric, b: Numeric) -> Result<Numeric> {
-    multiply_keeping(a, b, u32::MAX)
-}
-
-fn multiply_keeping(a: Numeric, b: Numeric, places: u32) -> Result<Numeric> {
-    let scale = a.scale + b.scale;
+    let (scale, is_approximate) = (a.scale + b.scale, a.is_approximate || b.is_approximate);
     match product(a.mantissa, b.mantissa) {
-        Some(mantissa) if scale <= Type::MAX_PRECISION => Ok(Numeric { mantissa, scale }),
-        _ => fit(i256::from_i128(a.mantissa) * i256::from_i128(b.mantissa), scale.into(), places),
+        Some(mantissa) if scale <= Type::MAX_PRECISION => Ok(Numeric { mantissa, scale, is_approximate }),
+        _ => fit(i256::from_i128(a.mantissa) * i256::from_i128(b.mantissa), scale.into(), is_approximate),
     }
 }
 
@@ -187,7 +183,7 @@ pub fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
     let wanted = (QUOTIENT_DIGITS - weight * 4).clamp(a.scale.max(b.scale).into(), MAX_DIGITS as i32) as u8;
     let shift = wanted - a.scale + b.scale;
     if let Some(dividend) = POWERS_OF_TEN.get(usize::from(shift)).and_then(|&unit| product(a.mantissa, unit)) {
-        return Ok(Numeric { mantissa: divide_rounding(dividend, b.mantissa), scale: wanted });
+        return Ok(Numeric::new(divide_rounding(dividend, b.mantissa), wanted).approximate());
     }
     // A quotient that is too long for 38 digits has far more than the 16 that are promised.
     (0..=wanted).rev().find_map(|scale| wide_divide(a, b, scale)).ok_or_else(overflow)
@@ -198,22 +194,22 @@ fn wide_divide(a: Numeric, b: Numeric, scale: u8) -> Option<Numeric> {
     let dividend = i256::from_i128(a.mantissa).checked_mul(wide_pow10(shift.max(0) as u32)?)?;
     let divisor = i256::from_i128(b.mantissa).checked_mul(wide_pow10((-shift).max(0) as u32)?)?;
     let mantissa = wide_divide_rounding(dividend, divisor).to_i128()?;
-    fits(mantissa).then_some(Numeric { mantissa, scale })
+    fits(mantissa).then_some(Numeric::new(mantissa, scale).approximate())
 }
 
 /// The quotient without its fraction.
 pub(crate) fn divide_truncating(a: Numeric, b: Numeric) -> Result<Numeric> {
     let (a, b) = wide_align(a, b);
-    fit(a.checked_div(b).ok_or_else(division_by_zero)?, 0, 0)
+    fit(a.checked_div(b).ok_or_else(division_by_zero)?, 0, false)
 }
 
 pub(crate) fn remainder(a: Numeric, b: Numeric) -> Result<Numeric> {
-    let scale = a.scale.max(b.scale);
+    let (scale, is_approximate) = (a.scale.max(b.scale), a.is_approximate || b.is_approximate);
     if let Some((a, b)) = align(a, b) {
-        return Ok(Numeric { mantissa: a.checked_rem(b).ok_or_else(division_by_zero)?, scale });
+        return Ok(Numeric { mantissa: a.checked_rem(b).ok_or_else(division_by_zero)?, scale, is_approximate });
     }
     let (a, b) = wide_align(a, b);
-    fit(a.checked_rem(b).ok_or_else(division_by_zero)?, scale.into(), u32::MAX)
+    fit(a.checked_rem(b).ok_or_else(division_by_zero)?, scale.into(), is_approximate)
 }
 
 #[derive(Clone, Copy)]
@@ -231,12 +227,12 @@ pub(crate) fn round(value: Numeric, places: i64, rounding: Rounding) -> Result<N
     let dropped = i64::from(value.scale) - places;
     if dropped <= 0 {
         return match product(value.mantissa, pow10(-dropped as u32)) {
-            Some(mantissa) => Ok(Numeric { mantissa, scale }),
+            Some(mantissa) => Ok(Numeric::new(mantissa, scale)),
             // Only zeros would have been added.
             None => Ok(value),
         };
     }
-    let Some(&unit) = POWERS_OF_TEN.get(dropped as usize) else { return Ok(Numeric { mantissa: 0, scale }) };
+    let Some(&unit) = POWERS_OF_TEN.get(dropped as usize) else { return Ok(Numeric::new(0, scale)) };
     let kept = match rounding {
         Rounding::Nearest => divide_rounding(value.mantissa, unit),
         Rounding::TowardsZero => value.mantissa / unit,
@@ -244,7 +240,7 @@ pub(crate) fn round(value: Numeric, places: i64, rounding: Rounding) -> Result<N
         Rounding::Up => -(-value.mantissa).div_euclid(unit),
     };
     let mantissa = product(kept, pow10((-places).max(0) as u32)).ok_or_else(overflow)?;
-    Ok(Numeric { mantissa, scale })
+    Ok(Numeric::new(mantissa, scale))
 }
 
 /// How a `Decimal` of this precision and scale holds the value, once rounded.

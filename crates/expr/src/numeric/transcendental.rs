@@ -29,7 +29,7 @@ fn rounded(value: &BigInt, places: u32, wanted: i32) -> Result<Numeric> {
         let unit = ten_to(places - scale);
         let magnitude = i128::try_from((BigInt::from(value.magnitude().clone()) + &unit / 2) / unit).ok()?;
         let mantissa = if value.sign() == Sign::Minus { -magnitude } else { magnitude };
-        fits(mantissa).then_some(Numeric { mantissa, scale: scale as u8 })
+        fits(mantissa).then_some(Numeric::new(mantissa, scale as u8).approximate())
     };
     (0..=wanted.clamp(0, MAX_DIGITS as i32) as u32).rev().find_map(at_scale).ok_or_else(overflow)
 }

@@ -114,12 +114,21 @@ pub(crate) fn fit_text(text: Cow<str>, ty: Type, explicit: bool) -> Result<Cow<s
         }
         kept = &kept[..end];
     }
-    let length = if let Type::Char(_) = ty { kept.trim_end_matches(' ').len() } else { kept.len() };
-    Ok(match text {
+    let length = if let Type::Char(Some(_)) = ty { kept.trim_end_matches(' ').len() } else { kept.len() };
+    Ok(prefix(text, length))
+}
+
+pub(crate) fn without_padding(text: Cow<str>) -> Cow<str> {
+    let length = text.trim_end_matches(' ').len();
+    prefix(text, length)
+}
+
+fn prefix(text: Cow<str>, length: usize) -> Cow<str> {
+    match text {
         Cow::Borrowed(text) => Cow::Borrowed(&text[..length]),
         Cow::Owned(mut text) => {
             text.truncate(length);
             Cow::Owned(text)
         }
-    })
+    }
 }

@@ -1,8 +1,10 @@
 //! Pictures such as `FM9,999.00`, and writing and reading numbers by them.
 
-use model::{Numeric, Result, SqlError};
+use model::{Numeric, Result, SqlError, Type};
 
 use super::{check_length, ordinal_suffix, roman, take_keyword, take_literal};
+use crate::cell::{Cell, out_of_range};
+use crate::numeric::transcendental::power;
 use crate::numeric::{self, MAX_DIGITS, Rounding, digits, pow10};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -99,9 +101,20 @@ impl Picture {
             let figures = rounded.mantissa.unsigned_abs().to_string();
             return Ok(self.scientific(value.mantissa < 0, &figures, exponent(rounded)));
         }
-        let shifted = numeric::multiply(value, Numeric { mantissa: pow10(self.shift), scale: 0 })?;
+        let shifted = numeric::multiply(value, Numeric::new(pow10(self.shift), 0))?;
         let rounded = numeric::round(shifted, self.places as i64, Rounding::Nearest)?;
+        if self.marks.iter().any(|mark| matches!(mark, Mark::Roman { .. })) && i32::try_from(rounded.mantissa).is_err()
+        {
+            return Err(out_of_range(Type::Int4));
+        }
         Ok(self.lay_out(&digits::to_string(rounded), self.places))
+    }
+
+    /// PostgreSQL shifts an integer's digits in its own type.
+    pub fn write_integer(&self, value: i64, ty: Type) -> Result<String> {
+        let shifted = i128::from(value).checked_mul(pow10(self.shift)).and_then(|shifted| i64::try_from(shifted).ok());
+        Cell::Int(shifted.ok_or_else(|| out_of_range(ty))?).into_value(ty)?;
+        self.write_exact(numeric::from_int(value))
     }
 
     /// Digits beyond those that the float is good for are left out.
@@ -116,7 +129,12 @@ impl Picture {
         }
         let value = (value * 10_f64.powi(self.shift as i32)).clamp(f64::MIN, f64::MAX);
         let places = self.places.min(significant.saturating_sub(format!("{:.0}", value.abs()).len()));
-        Ok(self.lay_out(&format!("{value:.places$}"), places))
+        let text = self.lay_out(&format!("{value:.places$}"), places);
+        // PostgreSQL's text ends, by accident, at the first place that it left out.
+        if places < self.places && text.contains('#') && self.marks.last().is_some_and(|mark| !mark.is_digit()) {
+            return Err(SqlError::unsupported("to_char of a float that overflows such a picture"));
+        }
+        Ok(text)
     }
 
     fn scientific(&self, is_negative: bool, figures: &str, exponent: i64) -> String {
@@ -242,6 +260,9 @@ impl Picture {
             (self.whole_digits + usize::from(value.scale)).min(MAX_DIGITS as usize) as u8,
             value.scale,
         )?;
-        numeric::multiply(value, Numeric { mantissa: 1, scale: self.shift as u8 })
+        if self.shift == 0 {
+            return Ok(value);
+        }
+        numeric::multiply(value, power(numeric::from_int(10), numeric::from_int(-i64::from(self.shift)))?)
     }
 }

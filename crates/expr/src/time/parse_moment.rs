@@ -177,6 +177,7 @@ impl<'a> Fields<'a> {
             return Ok(word.len());
         }
         match word {
+            "t" if self.wants_time && self.has_date() => return Err(Flaw::Syntax),
             "t" | "at" | "on" | "ad" => {}
             "am" | "pm" => set(&mut self.is_afternoon, word == "pm")?,
             "bc" => self.is_before_christ = true,

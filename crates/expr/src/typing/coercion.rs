@@ -62,8 +62,8 @@ pub fn is_lossless_cast(from: Type, to: Type) -> bool {
         (_, Type::Decimal { .. }) => digits(from).zip(digits(to)).is_some_and(|(a, b)| a.0 <= b.0 && a.1 <= b.1),
         (_, Type::Numeric) => from.is_exact_number(),
         (Type::Int2 | Type::Int4 | Type::Float4, Type::Float8) => true,
+        (Type::Char(None), _) => false,
         (_, Type::Text | Type::Varchar(None)) => from.layout() == Layout::Text,
-        (Type::Char(_), Type::Char(None)) => true,
         (Type::Varchar(Some(a)) | Type::Char(Some(a)), Type::Varchar(Some(b))) => a <= b,
         _ => false,
     }
@@ -100,6 +100,14 @@ pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
         _ => expr,
     };
     Ok(if input.ty() == to { input } else { Expr::Cast { input: Box::new(input), to, explicit } })
+}
+
+/// What to compare, group or sort by in place of a value: itself, unless it holds blanks that must not count.
+pub fn unpadded(expr: Expr) -> Expr {
+    if expr.ty() != Type::Char(None) {
+        return expr;
+    }
+    coerce(expr, Type::Text, Coercion::Implicit).expect("any string converts to text")
 }
 
 fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {

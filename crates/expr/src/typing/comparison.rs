@@ -5,7 +5,7 @@
 
 use model::{Result, Type, Value};
 
-use super::coercion::{Category, classify, meet, unconstrained};
+use super::coercion::{Category, classify, meet, unconstrained, unpadded};
 use super::overload::no_such_operator;
 use super::scale::{self, covering};
 use super::{Coercion, coerce, is_lossless_cast};
@@ -63,9 +63,10 @@ pub(super) fn alike(op: CompareOp, operands: Vec<Expr>) -> Result<Vec<Expr>> {
     };
     let operands = operands.into_iter().map(settle).collect::<Result<Vec<_>>>()?;
     let ty = shared_type(&operands)?;
-    let convert = |operand: Expr| match classify(ty).0 == Category::String && is_lossless_cast(operand.ty(), ty) {
-        true => Ok(operand),
-        false => coerce(operand, ty, Coercion::Implicit),
+    let convert = |operand: Expr| match operand.ty() {
+        Type::Char(Some(_)) => Ok(operand),
+        from if classify(ty).0 == Category::String && is_lossless_cast(from, ty) => Ok(unpadded(operand)),
+        _ => coerce(operand, ty, Coercion::Implicit).map(unpadded),
     };
     operands.into_iter().map(convert).collect()
 }

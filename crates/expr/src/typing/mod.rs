@@ -8,7 +8,7 @@ mod comparison;
 mod overload;
 mod scale;
 
-pub use coercion::{Coercion, coerce, common_type, is_lossless_cast, unify};
+pub use coercion::{Coercion, coerce, common_type, is_lossless_cast, unify, unpadded};
 pub(crate) use comparison::bare_operand;
 pub use comparison::{compare, in_list};
 pub use overload::call;

@@ -3,9 +3,12 @@
 use model::{Layout, Result, SqlError, SqlState, Type};
 
 use super::coercion::{Category, classify, required};
-use super::{Coercion, coerce, comparison, fixed_scale, scale, unify};
+use super::{Coercion, coerce, comparison, fixed_scale, scale, unify, unpadded};
 use crate::functions::{ANY, Overload, family, is_known_but_absent, overloads};
 use crate::{CompareOp, Expr};
+
+/// The functions for which the blanks that pad their first argument count.
+const SEE_PADDING: [&str; 10] = ["~~", "like", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "octet_length"];
 
 /// Picks an overload and coerces the arguments to it. Operators go by their symbols (`+`, `||`, `~~`, `~*`), unary
 /// with one argument. SQL's special syntax goes by PostgreSQL's function names (`extract`, `substring`, `btrim`,
@@ -20,8 +23,11 @@ pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
         _ => args,
     };
     let overload = choose(name, &args.iter().map(Expr::ty).collect::<Vec<_>>())?;
-    let mut args: Vec<Expr> =
-        (0..).zip(args).map(|(i, arg)| pass(arg, overload.parameter(i))).collect::<Result<_>>()?;
+    let pass = |(position, arg)| match overload.parameter(position) {
+        Type::Text if position > 0 || !SEE_PADDING.contains(&name) => pass(unpadded(arg), Type::Text),
+        parameter => pass(arg, parameter),
+    };
+    let mut args: Vec<Expr> = (0..).zip(args).map(pass).collect::<Result<_>>()?;
     if matches!(name, "+" | "-") && args.len() == 2 {
         let others = [args[1].ty(), args[0].ty()];
         args = args.into_iter().zip(others).map(|(term, other)| scale::beside(term, other)).collect();
@@ -36,14 +42,20 @@ fn is_text_with_other(text: Type, other: Type) -> bool {
 /// The arguments are compared in one type, but the result keeps the scale or width of the first.
 fn null_if(args: Vec<Expr>) -> Result<Expr> {
     let (first, second) = (args[0].ty(), args[1].ty());
-    // Comparing may hide the scales of a `Numeric`, which the result must still show.
-    let args = if first == Type::Numeric { unify("NULLIF", args)? } else { comparison::alike(CompareOp::Eq, args)? };
+    // Comparing may hide scales or padding, which the result must still show.
+    let args = match (first, second) {
+        (Type::Numeric, _) => unify("NULLIF", args)?,
+        (Type::Char(None), Type::Char(_) | Type::Varchar(_) | Type::Unknown)
+        | (Type::Varchar(_) | Type::Unknown, Type::Char(_)) => {
+            args.into_iter().map(|arg| coerce(arg, Type::Char(None), Coercion::Implicit)).collect::<Result<_>>()?
+        }
+        _ => comparison::alike(CompareOp::Eq, args)?,
+    };
     let shared = args[0].ty();
     let ty = match first {
         Type::Float4 | Type::Date | Type::Timestamp => first,
         _ if first.is_integer() && (second.is_integer() || second == Type::Unknown) => first,
         _ if shared.is_exact_number() => scale::covering([first]).unwrap_or(shared),
-        Type::Varchar(_) if matches!(second, Type::Char(_)) => Type::Char(None),
         _ if matches!(shared, Type::Varchar(_)) || second == Type::Text => Type::Text,
         _ => shared,
     };

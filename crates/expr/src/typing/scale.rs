@@ -28,7 +28,7 @@ pub fn number_literal(text: &str) -> Result<Expr> {
     }
 }
 
-fn decimal_literal(Numeric { mantissa, scale }: Numeric) -> Expr {
+fn decimal_literal(Numeric { mantissa, scale, .. }: Numeric) -> Expr {
     let precision = (digit_count(mantissa) as u8).max(scale).max(1);
     Expr::Literal(Value::Int(mantissa), Type::Decimal { precision, scale })
 }
@@ -70,7 +70,7 @@ impl Fixed {
         let constant = |expr: Expr| Some(Fixed { least_scale: digits(expr.ty())?.1, expr });
         match expr {
             _ if expr.ty() != Type::Numeric => constant(as_decimal(expr.clone())),
-            Expr::Literal(Value::Numeric(value), _) => constant(decimal_literal(*value)),
+            Expr::Literal(Value::Numeric(value), _) if !value.is_approximate => constant(decimal_literal(*value)),
             Expr::Cast { input, .. } if input.ty().is_exact_number() => Fixed::of(input),
             Expr::Coalesce(args) => Fixed::of_choice(args.iter(), Expr::Coalesce),
             Expr::Case { branches, otherwise } => {
@@ -116,7 +116,7 @@ impl Fixed {
 /// Turns an integer into the narrowest `Decimal` that is sure to hold it, and leaves anything else alone.
 pub(super) fn as_decimal(expr: Expr) -> Expr {
     match expr {
-        Expr::Literal(Value::Int(mantissa), ty) if ty.is_integer() => decimal_literal(Numeric { mantissa, scale: 0 }),
+        Expr::Literal(Value::Int(mantissa), ty) if ty.is_integer() => decimal_literal(Numeric::new(mantissa, 0)),
         _ => match covering([expr.ty()]).filter(|_| expr.ty().is_integer()) {
             Some(to) => Expr::Cast { input: Box::new(expr), to, explicit: false },
             None => expr,

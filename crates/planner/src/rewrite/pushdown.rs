@@ -109,7 +109,7 @@ impl Pushdown<'_> {
         if let Some((position, kind, constants)) = as_existence_test(&kind, &right, &condition, &predicates) {
             predicates.remove(position);
             let join = self.join(kind, [left, right], Expr::all(condition), false, Vec::new());
-            return self.sink(join.extend(constants), predicates);
+            return self.sink(without_empty_inputs(join.extend(constants)), predicates);
         }
         let mut fresh = if settled { Vec::new() } else { std::mem::take(&mut condition) };
         if kind == JoinKind::Inner {

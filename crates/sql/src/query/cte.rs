@@ -5,7 +5,7 @@
 
 use expr::Column;
 use itertools::Itertools;
-use model::{Result, SqlError, SqlState};
+use model::{Result, SqlError, SqlState, Type};
 use plan::logical::{CteId, JoinKind, Logical};
 use sqlparser::ast;
 
@@ -118,7 +118,10 @@ impl Binder<'_> {
     fn working_fields(&mut self, seed: &Rows, alias: &ast::TableAlias) -> Result<Vec<Field>> {
         let mut fields = Vec::new();
         for (name, output) in &seed.outputs {
-            let ty = unconstrained(crate::scalar::resolve_unknown(output.clone())?.ty());
+            let ty = match crate::scalar::resolve_unknown(output.clone())?.ty() {
+                padded @ Type::Char(_) => padded,
+                other => unconstrained(other),
+            };
             fields.push(self.field(name.clone(), ty));
         }
         rename_fields(&mut fields, alias, "WITH query")?;
@@ -139,7 +142,8 @@ impl Binder<'_> {
         }
         for (((_, output), field), number) in step.outputs.iter().zip(&fields).zip(1..) {
             let (ty, overall) = (field.column.ty, expr::common_type("UNION", &[field.column.ty, output.ty()])?);
-            if unconstrained(overall) != ty {
+            refuse(distinct && ty == Type::Char(None), "a recursive UNION of character values of several lengths")?;
+            if overall != ty && unconstrained(overall) != ty {
                 let message = format!(
                     "recursive query \"{name}\" column {number} has type {ty} in non-recursive term but type {overall} overall"
                 );

@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use expr::{Aggregate, Coercion, Column, ColumnId, CompareOp, Expr};
+use expr::{Aggregate, AggregateFunction, Coercion, Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::Window;
@@ -14,7 +14,7 @@ use sqlparser::ast;
 
 use super::ordering::Targets;
 use crate::binder::Binder;
-use crate::scalar::{Deferred, over_whole_partition, plain_call, resolve_unknown, row_fields, unnested};
+use crate::scalar::{Deferred, is_null, over_whole_partition, plain_call, resolve_unknown, row_fields, unnested};
 use crate::scope::{Clause, unqualified_fields};
 use crate::syntax::{GROUPING_SETS, Marker};
 
@@ -146,7 +146,7 @@ impl Binder<'_> {
         plan: Logical,
         GroupBy { keys, sets }: GroupBy,
         pivots: Vec<(Column, Aggregate)>,
-        aggregates: Vec<(Column, Aggregate)>,
+        mut aggregates: Vec<(Column, Aggregate)>,
         groupings: Vec<(Column, Vec<Expr>)>,
     ) -> Result<(Logical, Grouped)> {
         let arguments = pivots.iter().chain(&aggregates).flat_map(|(_, aggregate)| aggregate.exprs());
@@ -160,7 +160,9 @@ impl Binder<'_> {
                 column
             })
         };
-        let inputs: Vec<_> = keys.iter().map(&mut as_column).collect();
+        let inputs: Vec<_> = keys.iter().map(|key| as_column(&expr::unpadded(key.clone()))).collect();
+        let padded = |key: &Expr| (key.ty() == Type::Char(None)).then(|| self.any_value(key.clone(), &mut aggregates));
+        let padded: Vec<_> = keys.iter().map(padded).collect();
         let mut plan = plan.extend(computed);
         if !pivots.is_empty() {
             let shared = (0..keys.len()).filter(|key| sets.iter().all(|set| set.contains(key)));
@@ -188,7 +190,14 @@ impl Binder<'_> {
         for (column, args) in groupings {
             replacements.push((column.into(), grouping_function(&args, &keys, &sets, set_number)?));
         }
-        replacements.extend(keys.iter().cloned().zip(outputs.iter().copied().map(Expr::Column)));
+        for ((key, &output), padded) in keys.iter().zip(&outputs).zip(padded) {
+            // A grouping set that leaves the key out shows NULL.
+            let shown = padded.map_or(output.into(), |padded| Expr::Case {
+                branches: vec![(is_null(output.into()), Expr::null(padded.ty))],
+                otherwise: Box::new(padded.into()),
+            });
+            replacements.push((key.clone(), shown));
+        }
         for (key, output) in keys.iter().zip(outputs) {
             for form in other_forms(key) {
                 let value = expr::coerce(output.into(), form.ty(), Coercion::Explicit)?;
@@ -196,6 +205,33 @@ impl Binder<'_> {
             }
         }
         Ok((plan, Grouped { replacements, lost }))
+    }
+
+    /// Groups by all of `columns`. One that holds padding is grouped without it, and replaced by a member of its group.
+    pub(super) fn distinct_rows<'c>(
+        &mut self,
+        plan: Logical,
+        columns: impl IntoIterator<Item = &'c mut Column>,
+        mut aggregates: Vec<(Column, Aggregate)>,
+    ) -> Logical {
+        let (mut keys, mut computed) = (Vec::new(), Vec::new());
+        for column in columns {
+            if column.ty == Type::Char(None) {
+                let key = self.columns.add("unpadded", Type::Text);
+                computed.push((key, expr::unpadded((*column).into())));
+                keys.push(key);
+                *column = self.any_value((*column).into(), &mut aggregates);
+            } else {
+                keys.push(*column);
+            }
+        }
+        plan.extend(computed).aggregate(keys, aggregates)
+    }
+
+    fn any_value(&mut self, value: Expr, aggregates: &mut Vec<(Column, Aggregate)>) -> Column {
+        let column = self.columns.add(value.to_sql(&|id| self.columns.name(id).to_owned()), value.ty());
+        aggregates.push((column, Aggregate::new(AggregateFunction::AnyValue, vec![value], column.ty)));
+        column
     }
 
     pub(super) fn rewrite_over_groups<'e>(

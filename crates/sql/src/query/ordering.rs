@@ -230,21 +230,23 @@ impl Binder<'_> {
         let computed = typed
             .iter()
             .map(|target| (name(*target), expr::fixed_scale(std::mem::replace(&mut exprs[*target], Expr::TRUE))));
-        let (mut plan, columns) = self.project(plan, computed)?;
+        let (mut plan, mut columns) = self.project(plan, computed)?;
+        if let Distinct::Rows = distinct {
+            plan = self.distinct_rows(plan, &mut columns, Vec::new());
+        }
         typed.into_iter().zip(&columns).for_each(|(target, column)| exprs[target] = Expr::Column(*column));
 
         let sort_key = |key: &TargetKey| SortKey {
-            expr: exprs[key.target].clone(),
+            expr: expr::unpadded(exprs[key.target].clone()),
             descending: key.descending,
             nulls_first: key.nulls_first,
         };
         let keys: Vec<_> = order_by.iter().map(sort_key).collect();
         match distinct {
-            Distinct::No => {}
-            Distinct::Rows => plan = plan.aggregate(columns, Vec::new()),
+            Distinct::No | Distinct::Rows => {}
             Distinct::On(on) => {
                 let within = order_by.iter().filter(|key| !on.contains(&key.target)).map(sort_key).collect();
-                let partition_by = on.iter().map(|target| exprs[*target].clone()).collect();
+                let partition_by = on.iter().map(|target| expr::unpadded(exprs[*target].clone())).collect();
                 let (numbered, place) = self.number_rows(plan, WindowFunction::RowNumber, partition_by, within);
                 plan = numbered.filter(expr::compare(CompareOp::LtEq, place, Expr::bigint(1))?);
             }

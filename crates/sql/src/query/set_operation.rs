@@ -54,11 +54,14 @@ impl Binder<'_> {
         if arms.len() == 1 {
             return Ok(arms.remove(0));
         }
-        let (plan, fields) = self.concatenate(arms, "UNION")?;
+        let (mut plan, mut fields) = self.concatenate(arms, "UNION")?;
         if distinct && fields.is_empty() {
             return Ok(Rows::new(Logical::Limit { input: Box::new(plan), offset: 0, limit: Some(1) }, fields));
         }
-        Ok(Rows::new(if distinct { plan.aggregate(columns_of(&fields), Vec::new()) } else { plan }, fields))
+        if distinct {
+            plan = self.distinct_rows(plan, fields.iter_mut().map(|field| &mut field.column), Vec::new());
+        }
+        Ok(Rows::new(plan, fields))
     }
 
     fn concatenate(&mut self, mut arms: Vec<Rows>, operation: &str) -> Result<(Logical, Vec<Field>)> {
@@ -91,7 +94,8 @@ impl Binder<'_> {
 
         let (in_both, in_left) = (self.columns.add("rows", Type::Int8), self.columns.add("left_rows", Type::Int8));
         let count_left = Aggregate::new(AggregateFunction::Count, vec![side.into()], Type::Int8);
-        let plan = plan.aggregate(columns_of(&fields), vec![(in_both, Aggregate::count_rows()), (in_left, count_left)]);
+        let counts = vec![(in_both, Aggregate::count_rows()), (in_left, count_left)];
+        let plan = self.distinct_rows(plan, fields.iter_mut().map(|field| &mut field.column), counts);
         let (in_right, in_left) = (expr::call("-", vec![in_both.into(), in_left.into()])?, Expr::Column(in_left));
         let copies = match operator {
             SetOperator::Intersect => expr::call("least", vec![in_left, in_right])?,

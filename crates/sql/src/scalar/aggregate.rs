@@ -103,7 +103,7 @@ impl Request<'_, '_> {
         let is_summable = |ty: Type| ty.is_exact_number() || matches!(ty, Type::Float4 | Type::Float8 | Type::Interval);
         let (function, arg) = match (name, args.as_slice()) {
             ("count", []) => return Ok(self.count(Vec::new())),
-            ("count", [arg]) => return Ok(self.count(vec![resolve_unknown(arg.clone())?])),
+            ("count", [arg]) => return Ok(self.count(vec![expr::unpadded(resolve_unknown(arg.clone())?)])),
             ("sum" | "avg", [arg]) if arg.ty() == Type::Unknown => {
                 return Err(SqlError::new(
                     SqlState::AMBIGUOUS_FUNCTION,
@@ -114,6 +114,7 @@ impl Request<'_, '_> {
             ("avg", [arg]) if is_summable(arg.ty()) => return self.average(arg.clone()),
             ("string_agg", [text, delimiter]) => {
                 let args = vec![to(text, Type::Text)?, to(delimiter, Type::Text)?];
+                let order_by = order_by.into_iter().map(SortKey::unpadded).collect();
                 return Ok(self.add(StringAgg, args, order_by, Type::Text));
             }
             ("min" | "max", [arg]) if !matches!(arg.ty(), Type::Bool | Type::Uuid | Type::Bytea) => {
@@ -138,8 +139,10 @@ impl Request<'_, '_> {
         };
         // Repeats change none of these.
         self.distinct = false;
-        let ty = arg.ty();
-        Ok(self.add(function, vec![arg], Vec::new(), ty))
+        ignoring_padding(arg, |arg| {
+            let ty = arg.ty();
+            self.add(function, vec![arg], Vec::new(), ty)
+        })
     }
 
     fn average(&mut self, value: Expr) -> Result<Expr> {
@@ -168,8 +171,20 @@ impl Request<'_, '_> {
             key.expr = to(key.expr, Type::Float8)?;
         }
         args = args.into_iter().map(|fraction| to(fraction, Type::Float8)).collect::<Result<_>>()?;
-        let ty = key.expr.ty();
-        Ok(self.add(function, args, vec![key], ty))
+        let is_padded = key.expr.ty() == Type::Char(None);
+        refuse(is_padded && function == AggregateFunction::Mode, "mode of character values of several lengths")?;
+        ignoring_padding(key.expr.clone(), |expr| {
+            let ty = expr.ty();
+            self.add(function, args, vec![SortKey { expr, ..key }], ty)
+        })
+    }
+}
+
+/// For an aggregate that chooses one of its values by their order.
+fn ignoring_padding(value: Expr, choose: impl FnOnce(Expr) -> Expr) -> Result<Expr> {
+    match value.ty() {
+        Type::Char(None) => expr::call("(show_padding)", vec![choose(expr::call("(hide_padding)", vec![value])?)]),
+        _ => Ok(choose(value)),
     }
 }
 

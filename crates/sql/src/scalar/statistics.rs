@@ -27,9 +27,6 @@ pub(super) const OF_TWO: [&str; 12] = [
     "regr_syy",
 ];
 
-/// Squares of values with more places than this would leave too few of numeric's 38 digits for their sum.
-const MAX_PLACES: &str = "10";
-
 /// An integer as a decimal just wide enough, so that its products and quotients are numeric.
 pub(super) fn as_decimal(value: Expr) -> Result<Expr> {
     let precision = match value.ty() {
@@ -86,9 +83,7 @@ impl Request<'_, '_> {
         let mut value = self.binder.evaluated_once(value);
         self.binder.copy_of(&value)?;
         if value.ty() == Type::Numeric {
-            let places =
-                apply("least", &expr::call("scale", vec![value.clone()])?, &expr::number_literal(MAX_PLACES)?)?;
-            value = apply("round", &value, &places)?;
+            value = expr::call("(approximate)", vec![value])?;
         }
         let is_exact = value.ty().is_exact_number();
         let value = self.centred(value, is_exact)?;
