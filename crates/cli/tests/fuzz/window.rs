@@ -90,7 +90,10 @@ impl Scope<'_> {
         let start = if is_small || unit == "ROWS" { dice.below(4) } else { 0 };
         let last_end = if is_small || start == 0 { 4 } else { 3 };
         let end = dice.pick(&(start.max(1)..=last_end).collect::<Vec<_>>());
-        let exclusion = || format!("EXCLUDE {}", dice.pick(&["CURRENT ROW", "GROUP", "TIES"]));
+        // With EXCLUDE TIES, PostgreSQL's `first_value` and its like assume that the frame holds the current row.
+        let exclusions =
+            &["CURRENT ROW", "GROUP", "TIES"][..if unit == "ROWS" && (start > 2 || end < 2) { 2 } else { 3 }];
+        let exclusion = || format!("EXCLUDE {}", dice.pick(exclusions));
         let exclusion = dice.clause(if is_small || start > 0 { 25 } else { 0 }, exclusion);
         format!("{unit} BETWEEN {} AND {}{exclusion}", bound(start), bound(end))
     }

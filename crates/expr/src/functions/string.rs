@@ -30,7 +30,7 @@ pub const FUNCTIONS: &[Overload] = &[
     function("length char_length character_length", &[Text], Int4, |r| ok(r.text(0).chars().count())).infallible(),
     function("octet_length", &[Text], Int4, |r| ok(subject(r).len())).infallible(),
     // No text has a NUL, and it sorts first. So `min` and `max` can carry padding along without being swayed by it.
-    function("(hide_padding)", &[super::ANY], Text, |r| {
+    function("(hide_padding)", &[Text], Text, |r| {
         let unpadded = r.text(0).trim_end_matches(' ');
         ok(unpadded.to_owned() + &"\0".repeat(r.text(0).len() - unpadded.len()))
     })

@@ -8,7 +8,8 @@ use crate::functions::{ANY, Overload, family, is_known_but_absent, overloads};
 use crate::{CompareOp, Expr};
 
 /// The functions for which the blanks that pad their first argument count.
-const SEE_PADDING: [&str; 10] = ["~~", "like", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "octet_length"];
+const SEE_PADDING: [&str; 11] =
+    ["~~", "like", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "octet_length", "(hide_padding)"];
 
 /// Picks an overload and coerces the arguments to it. Operators go by their symbols (`+`, `||`, `~~`, `~*`), unary
 /// with one argument. SQL's special syntax goes by PostgreSQL's function names (`extract`, `substring`, `btrim`,

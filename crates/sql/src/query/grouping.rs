@@ -3,7 +3,7 @@
 //! Invariant: above the grouping, no expression uses a column of FROM. Each part of an expression that equals a key
 //! is replaced by the key's column, and any column of FROM that is left is an error.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use expr::{Aggregate, AggregateFunction, Coercion, Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
@@ -263,11 +263,14 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// A subquery may use only keys that are plain columns.
+    /// PostgreSQL lets a subquery use only keys that are plain columns. But the guard of a CASE brings in any.
     fn rewrite_deferred(&mut self, grouped: &Grouped, deferred: &mut Deferred) -> Result<()> {
         if let Deferred::Subquery { plan, .. } = deferred {
-            let columns = grouped.replacements.iter().filter_map(|(key, new)| Some((key.as_column()?.id, new.clone())));
-            plan.replace_columns(&columns.collect::<HashMap<_, _>>());
+            let mut replacement = |part: &Expr| {
+                let found = grouped.replacements.iter().find(|(key, _)| key == part && !key.columns().is_empty());
+                found.map(|(_, new)| new.clone())
+            };
+            plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut replacement)));
             if let Some(column) = plan.free_columns().into_iter().find(|column| grouped.lost.contains(&column.id)) {
                 let name = self.columns.name(column.id);
                 return Err(grouping_error(format!("subquery uses ungrouped column \"{name}\" from outer query")));
