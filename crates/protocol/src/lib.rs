@@ -26,4 +26,4 @@ pub use outcomes::TxnStatus;
 pub use placement::Layout;
 pub use replica::{Ledger, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, Rejection};
-pub use watch::{HEARTBEAT, Watch};
+pub use watch::{HEARTBEAT, PROBE_SILENCE, Watch};

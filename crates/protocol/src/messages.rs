@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use model::call::{Call, Lane};
-use model::{CommitNumber, Epoch, SegmentId, StorageId, Term, TxnId};
+use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +86,8 @@ pub struct Report {
     pub disk_stall: Duration,
     /// How long commits have been waiting for a mirror that makes no progress.
     pub mirror_stall: Duration,
+    /// The hosts that it probes, and that have not answered for [`PROBE_SILENCE`](crate::PROBE_SILENCE).
+    pub unreachable: Vec<HostId>,
     /// The age of the oldest transaction that would be lost with this primary.
     pub oldest_work: Option<Duration>,
     /// Some of the tables that compaction would improve.

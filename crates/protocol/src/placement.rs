@@ -44,6 +44,16 @@ impl Layout {
             Place { host: HostId(mirror_host), slot: Slot(self.segments_per_host + index) },
         ]
     }
+
+    /// The copies that the one at `place` probes, and that probe it. Each pair of hosts falls to one slot of a home, so
+    /// the work is shared and its processes are always meant to be running.
+    pub fn probed_by(&self, place: Place) -> impl Iterator<Item = Place> + use<> {
+        let homes = 2 * u32::from(self.segments_per_host);
+        let is_mine = move |other: &u16| {
+            *other != place.host.0 && (u32::from(*other) + u32::from(place.host.0)) % homes == u32::from(place.slot.0)
+        };
+        (0..self.hosts).filter(is_mine).map(move |other| Place { host: HostId(other), ..place })
+    }
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@
 //! | `compaction` | rewrites small and hollow files |
 //! | `mirroring` | prepares a transaction on both members |
 //! | `peers`, `fetch` | moves files between copies |
+//! | `probes` | checks that this host can reach the others |
 //! | `upkeep` | catches up, repairs, scrubs and removes garbage |
 
 mod calls;
@@ -18,6 +19,7 @@ mod compaction;
 mod fetch;
 mod mirroring;
 mod peers;
+mod probes;
 mod server;
 mod statements;
 mod upkeep;
@@ -38,6 +40,7 @@ pub use calls::{Compact, Describe};
 
 use crate::mirroring::{Mirror, Offer};
 use crate::peers::{ReadFile, ReadLog};
+use crate::probes::Probe;
 use crate::server::Server;
 
 pub struct Settings {
@@ -65,6 +68,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
     answer(&network, &server, |server, call: ReadLog| peers::read_log(server.store.clone(), call));
     answer(&network, &server, |server, call: Describe| statements::describe(server, call));
+    network.handle(|Probe| std::future::ready(Ok(())));
     let lender = broker.clone();
     answer(&network, &server, move |server, call: RunJob| {
         statements::run_job(server, executor.clone(), lender.clone(), call)
@@ -75,7 +79,10 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     let listening = network.listen(&address).await;
     listening.map_err(|error| SqlError::from(error).context(format!("listening on {address}")))?;
     tracing::info!(%segment, %address, applied = %server.store.applied(), "started");
-    upkeep::run(&server).await
+    tokio::select! {
+        failure = upkeep::run(&server) => failure,
+        never = server.probes.run(&server.peers) => Ok(never),
+    }
 }
 
 fn answer<C: Call, F>(network: &Network, server: &Arc<Server>, f: impl Fn(Arc<Server>, C) -> F + Send + Sync + 'static)

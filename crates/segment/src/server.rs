@@ -10,13 +10,14 @@ use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{Result, SegmentId, SqlError, StorageId};
 use parking_lot::Mutex;
-use protocol::{Directive, Incarnation, Member, Place, Readiness, Replica, Report};
+use protocol::{Directive, Incarnation, Layout, Member, Place, Readiness, Replica, Report};
 use storage::{Condition, Identity, Recovered, Store};
 use tokio::sync::watch;
 
 use crate::fetch::Fetcher;
 use crate::mirroring::Stalls;
 use crate::peers::Peers;
+use crate::probes::Probes;
 
 pub struct Server {
     pub segment: SegmentId,
@@ -25,6 +26,7 @@ pub struct Server {
     pub replica: watch::Sender<Replica>,
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
+    pub probes: Probes,
     pub stalls: Stalls,
     /// Whether so many files have been verified, without a fault, that the rest need not be waited for.
     pub sample_is_sound: AtomicBool,
@@ -44,8 +46,9 @@ impl Server {
         let peers = Arc::new(Peers::new(config.clone(), segment, network.clone(), replica.subscribe()));
         let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
         let fetcher = Fetcher::new(store.clone(), peers.clone());
+        let probes = Probes::of(Layout::from(&**config).probed_by(place));
         let (stalls, sample_is_sound, untidy) = Default::default();
-        Ok(Arc::new(Server { segment, store, replica, peers, fetcher, stalls, sample_is_sound, untidy }))
+        Ok(Arc::new(Server { segment, store, replica, peers, fetcher, probes, stalls, sample_is_sound, untidy }))
     }
 
     pub fn follow(&self, directive: &Directive) -> Result<Report> {
@@ -78,6 +81,7 @@ impl Server {
                 .stalls
                 .longest(epoch)
                 .saturating_sub(self.store.files().disk().slowest_flush_lately() * 2),
+            unreachable: self.probes.unreachable(),
             oldest_work: self.store.oldest_work(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
         })

@@ -85,6 +85,28 @@ async fn hosts_started_one_by_one_from_one_file_form_a_cluster() {
 }
 
 #[tokio::test]
+async fn of_two_hosts_that_cannot_reach_each_other_one_gives_up_its_primaries() {
+    let cluster = Cluster::reserve(LEDGERLINE, 5, 1).await;
+    let start = |(name, hidden): (&str, Option<usize>)| {
+        let mut config = cluster.config().clone();
+        // Nothing listens there.
+        hidden.into_iter().for_each(|host| config.hosts[host].address = "127.0.0.2".to_owned());
+        let file = cluster.scratch(&format!("{name}.toml"));
+        fs::write(&file, config.to_toml().unwrap()).unwrap();
+        cluster.command(&cluster.scratch(name), &["host", "--name", name]).arg("--config").arg(file).spawn().unwrap()
+    };
+    let _hosts = [("h0", None), ("h1", None), ("h2", None), ("h3", Some(4)), ("h4", Some(3))].map(start);
+    let is_settled = async || {
+        let json = cluster.ledgerline_in(&cluster.scratch("h0"), &["status", "--json"]).await.ok()?;
+        let status = serde_json::from_str::<Status>(&json).ok().filter(|status| status.takes_writes)?;
+        let has_primary = |host| status.on_host(host).0.iter().any(|process| process.role == Role::Primary);
+        (has_primary("h3") != has_primary("h4")).then_some(())
+    };
+    eventually("only one of the two has primaries", is_settled).await;
+    cluster.connect().await.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n DISTRIBUTED BY (n)").await;
+}
+
+#[tokio::test]
 async fn forty_eight_hosts_commit_across_all_their_segments() {
     let cluster = Cluster::start(LEDGERLINE, 48, 4).await;
     let (status, session) = (cluster.status().await, cluster.connect().await);

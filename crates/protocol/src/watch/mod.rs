@@ -7,6 +7,7 @@
 //! every [`HEARTBEAT`] and as soon as the segment's membership or last commit changes. It gives the answers to
 //! [`Watch::heard`], and several times a second proposes what [`Watch::decide`] returns and waits for the result.
 
+mod cuts;
 mod roles;
 mod sightings;
 mod spares;
@@ -17,12 +18,16 @@ use std::time::Duration;
 use model::{CommitNumber, Epoch, SegmentId, StorageId};
 use roaring::RoaringBitmap;
 
+use self::cuts::Cuts;
 use self::roles::{Roles, Trouble};
 use self::sightings::Sightings;
 use self::spares::Spares;
 use crate::{ClusterState, Command, Member, Place, Report};
 
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
+/// With a heartbeat to report it, this is less than a mirror may stall. So a cut is known as such before the mirror
+/// beyond it is given up, which may be the only copy that can take over.
+pub const PROBE_SILENCE: Duration = Duration::from_millis(2250);
 /// A longer gap between decisions means that the leader itself was held up, and the silence was its own.
 const LONGEST_ATTENTIVE_GAP: Duration = Duration::from_millis(1500);
 const TIDY_EVERY: Duration = Duration::from_secs(2);
@@ -30,6 +35,7 @@ const TIDY_EVERY: Duration = Duration::from_secs(2);
 #[derive(Debug, Default)]
 pub struct Watch {
     sightings: Sightings,
+    cuts: Cuts,
     troubles: BTreeMap<SegmentId, Trouble>,
     last_decision: Duration,
     last_tidy: (Duration, CommitNumber),
@@ -59,16 +65,18 @@ impl Watch {
         if self.copies_known_at.replace(state.epoch()) != Some(state.epoch()) {
             self.sightings.expect_exactly(now, state.copies());
         }
+        self.cuts.review(now, state, &self.sightings);
 
         let mut commands = Vec::new();
         let mut spares = None;
         for segment in state.layout().segment_ids() {
             let trouble = self.troubles.entry(segment).or_default();
-            let mut roles = Roles { now, state, segment, sightings: &mut self.sightings, trouble };
+            let mut roles = Roles { now, state, segment, sightings: &mut self.sightings, cuts: &self.cuts, trouble };
             commands.extend(roles.next_step());
             if roles.wants_another_copy() {
                 let spares = spares.get_or_insert_with(|| Spares::survey(now, state, &self.sightings));
-                commands.extend(spares.take_for(state, segment).map(|host| Command::AddCopy { segment, host }));
+                let host = spares.take_for(state, segment, &self.cuts);
+                commands.extend(host.map(|host| Command::AddCopy { segment, host }));
             }
         }
         commands.extend(self.tidy(now, state, oldest_snapshot));

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use model::{CommitNumber, SegmentId};
 
+use super::cuts::Cuts;
 use super::sightings::{Sightings, has_working_disk, is_caught_up};
 use crate::{ClusterState, Command, Member, Membership, Place, Report};
 
@@ -40,6 +41,7 @@ pub(super) struct Roles<'a> {
     pub state: &'a ClusterState,
     pub segment: SegmentId,
     pub sightings: &'a mut Sightings,
+    pub cuts: &'a Cuts,
     pub trouble: &'a mut Trouble,
 }
 
@@ -51,6 +53,12 @@ impl<'a> Roles<'a> {
         };
         // Until the primary is either heard or given up on, there is nothing to build on.
         let report = self.answer_of(primary)?.clone();
+        if self.is_benched(primary)
+            && let Some(successor) = self.successor(|other| !self.is_benched(other))
+        {
+            // It does not stay on as the mirror yet, or statements that wait across the cut would be left to finish.
+            return Some(self.reconfigure(Some(successor), None));
+        }
         let mirror_is_stalled = report.epoch == self.membership().epoch && report.mirror_stall > MIRROR_STALL;
         let mirrors = mirror.and_then(|mirror| self.answer_of(mirror));
         let mirror_has_bad_disk = mirrors.is_some_and(|mirrors| has_worse_disk(mirrors, &report));
@@ -62,7 +70,9 @@ impl<'a> Roles<'a> {
             return Some(self.reconfigure(Some(successor), None));
         }
         match mirror {
-            Some(mirror) if self.is_gone(mirror, MIRROR_SILENCE) => self.replace_mirror(primary),
+            Some(mirror) if self.is_gone(mirror, MIRROR_SILENCE) || !self.can_pair(primary, mirror) => {
+                self.replace_mirror(primary)
+            }
             Some(mirror) if mirror_is_stalled => {
                 self.sightings.distrust(self.now, self.segment, mirror.place);
                 self.trouble.stalled_mirror = Some((mirror.place, self.state.last_commit(self.segment)));
@@ -121,6 +131,7 @@ impl<'a> Roles<'a> {
                 && membership.rank(other.place) < membership.rank(mirror.place)
                 && is_caught_up(report, membership)
                 && self.is_reliable(*other)
+                && self.can_pair(primary, *other)
         });
         if let Some((returning, _)) = returning {
             return Some(self.reconfigure(Some(primary), Some(returning)));
@@ -129,7 +140,10 @@ impl<'a> Roles<'a> {
             self.trouble.handover_due_since = None;
             return None;
         }
-        if membership.rank(mirror.place) < membership.rank(primary.place) && self.is_reliable(mirror) {
+        if membership.rank(mirror.place) < membership.rank(primary.place)
+            && self.is_reliable(mirror)
+            && !self.is_benched(mirror)
+        {
             let waited = self.now - *self.trouble.handover_due_since.get_or_insert(self.now);
             let is_harmless = report.oldest_work.is_none_or(|age| waited > HANDOVER_PATIENCE && age < YOUNG_WORK);
             if is_harmless && self.silence(primary.place) <= JUST_NOW {
@@ -156,12 +170,12 @@ impl<'a> Roles<'a> {
             report.missing_files == 0 && self.state.holds_every_commit(self.segment, process, report.applied)
         };
         let whole = self.answers().filter(|(process, report)| is_allowed(*process) && is_whole(*process, report));
-        whole.map(|(process, _)| process).min_by_key(|process| !self.is_trusted(*process))
+        whole.map(|(process, _)| process).min_by_key(|process| (self.is_benched(*process), !self.is_trusted(*process)))
     }
 
     /// The copy that has least to fetch.
     fn mirror_candidate(&self, primary: Member, is_allowed: impl Fn(Member) -> bool) -> Option<Member> {
-        let others = self.answers().filter(|(other, _)| other.place != primary.place && is_allowed(*other));
+        let others = self.answers().filter(|(other, _)| self.can_pair(primary, *other) && is_allowed(*other));
         others.min_by_key(|(_, report)| (report.missing_files, Reverse(report.applied))).map(|(other, _)| other)
     }
 
@@ -178,6 +192,14 @@ impl<'a> Roles<'a> {
 
     fn is_starting(&self, place: Place) -> bool {
         self.sightings.last_report(self.segment, place).is_none() && self.silence(place) < MIRROR_SILENCE
+    }
+
+    fn can_pair(&self, primary: Member, mirror: Member) -> bool {
+        primary.place != mirror.place && !self.cuts.separate(primary.place.host, mirror.place.host)
+    }
+
+    fn is_benched(&self, process: Member) -> bool {
+        self.cuts.is_benched(process.place.host)
     }
 
     fn is_trusted(&self, process: Member) -> bool {

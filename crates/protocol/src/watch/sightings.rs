@@ -105,6 +105,13 @@ impl Sightings {
         answering.map(|(_, place)| place.host).collect()
     }
 
+    /// Which host cannot reach which, on the word of copies that the leader has been hearing without a break.
+    pub fn complaints(&self, now: Duration) -> impl Iterator<Item = (HostId, HostId)> {
+        let steady = self.0.keys().filter(move |(segment, place)| self.steady_for(now, *segment, *place) >= FRESH);
+        let answers = steady.filter_map(move |(segment, place)| self.answer_at(now, *segment, *place));
+        answers.flat_map(|(copy, report)| report.unreachable.iter().map(move |other| (copy.place.host, *other)))
+    }
+
     /// For each host, how long all of its copies have been silent.
     pub fn silence_by_host(&self, now: Duration) -> BTreeMap<HostId, Duration> {
         let mut hosts = BTreeMap::new();

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use model::{HostId, SegmentId};
 
+use super::cuts::Cuts;
 use super::sightings::{FRESH, Sightings};
-use crate::ClusterState;
+use crate::{ClusterState, Membership};
 
 /// How long to wait for hosts that vanished together. While over a third of all hosts are gone, the wait has no end.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -32,11 +33,15 @@ impl Spares {
         Spares(loads)
     }
 
-    /// The least loaded host that has room and no copy of this segment. A dead host's copies thus go to many.
-    pub fn take_for(&mut self, state: &ClusterState, segment: SegmentId) -> Option<HostId> {
-        let copies = &state.membership(segment).copies;
+    /// The least loaded host that has room, no copy of this segment, and a way to its primary.
+    /// A dead host's copies thus go to many.
+    pub fn take_for(&mut self, state: &ClusterState, segment: SegmentId, cuts: &Cuts) -> Option<HostId> {
+        let Membership { primary, copies, .. } = state.membership(segment);
+        let primary = primary.as_ref()?.place.host;
         let has_room = |host: HostId, load: u16| {
-            load < state.layout().slots_per_host && copies.iter().all(|place| place.host != host)
+            load < state.layout().slots_per_host
+                && copies.iter().all(|place| place.host != host)
+                && !cuts.separate(primary, host)
         };
         let candidates = self.0.iter_mut().filter(|(host, load)| has_room(**host, **load));
         let (host, load) = candidates.min_by_key(|(_, load)| **load)?;

@@ -1,12 +1,12 @@
 //! A copy of a segment: the real [`Replica`], driven as the segment server drives it, over a model of its store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Directive, Ledger, Member, OpenTransactions, Preparation, Prepare, Readiness, Replica, Report, Vote,
+    Directive, Ledger, Member, OpenTransactions, PROBE_SILENCE, Preparation, Prepare, Readiness, Replica, Report, Vote,
 };
-use model::{CommitNumber, SegmentId, SegmentStamp, TxnId};
+use model::{CommitNumber, HostId, SegmentId, SegmentStamp, TxnId};
 use rand::Rng;
 
 use crate::network::{Envelope, Message, Node};
@@ -84,10 +84,12 @@ pub struct Process {
     urgent: BTreeSet<TxnId>,
     has_gaps: bool,
     stuck_since: Option<Duration>,
+    /// When each of the hosts that it probes was last within reach.
+    probed: BTreeMap<HostId, Duration>,
 }
 
 impl Process {
-    pub fn start(segment: SegmentId, me: Member, disk: &Disk) -> Process {
+    pub fn start(segment: SegmentId, me: Member, disk: &Disk, probed: BTreeMap<HostId, Duration>) -> Process {
         let store = Store { image: disk.log.clone(), ..Store::default() };
         let (waiting, preparing, urgent) = Default::default();
         Process {
@@ -99,6 +101,7 @@ impl Process {
             urgent,
             has_gaps: true,
             stuck_since: None,
+            probed,
         }
     }
 
@@ -129,6 +132,8 @@ impl Process {
 
     pub fn tick(&mut self, context: &mut Context, disk: &mut Disk, disk_is_stuck: bool) {
         self.stuck_since = self.stuck_since.or(Some(context.now)).filter(|_| disk_is_stuck);
+        let here = self.replica.me().place.host;
+        self.probed.iter_mut().filter(|(host, _)| context.links(here, **host)).for_each(|(_, at)| *at = context.now);
         if !disk_is_stuck && context.random.random_bool(0.4) {
             disk.log.clone_from(&self.store.image);
             disk.log.prepared.iter().for_each(|txn| context.checker.flushed(self.segment, *txn, self.replica.me()));
@@ -183,6 +188,7 @@ impl Process {
             self.preparing.iter().filter(|preparing| preparing.call.epoch == epoch && self.stuck_since.is_none());
         let missing_files = self.missing(disk).count() as u64;
         self.has_gaps = missing_files > 0;
+        let out_of_reach = self.probed.iter().filter(|(_, at)| context.now > **at + PROBE_SILENCE);
         Report {
             incarnation: self.replica.me().incarnation,
             epoch,
@@ -193,6 +199,7 @@ impl Process {
             sweep: 0,
             disk_stall: self.stuck_since.map_or(Duration::ZERO, |since| context.now - since),
             mirror_stall: waits.map(|preparing| context.now - preparing.began).max().unwrap_or_default(),
+            unreachable: out_of_reach.map(|(host, _)| *host).collect(),
             oldest_work: (!self.store.work.is_empty()).then_some(Duration::ZERO),
             untidy: Vec::new(),
         }

@@ -101,6 +101,34 @@ fn a_primary_whose_disk_is_stuck_is_replaced_and_stays_out_until_it_works() {
 }
 
 #[test]
+fn a_cut_between_two_hosts_takes_the_primaries_off_one_until_it_heals() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 4 + seed as u16 % 3, 2);
+        // The first leader is on host 0, and still hears both.
+        let (a, b) = (HostId(1 + seed as u16 % 3), HostId(1 + (seed as u16 + 1) % 3));
+        world.network.cuts.insert((a, b));
+        let avoids_the_cut = |world: &World| {
+            let hosts_of = |segment| {
+                let membership = world.state.membership(segment);
+                Some([membership.primary?.place.host, membership.mirror?.place.host])
+            };
+            let pairs: Option<Vec<_>> = world.state.layout().segment_ids().map(hosts_of).collect();
+            pairs.is_some_and(|pairs| {
+                let has_primary = |host| pairs.iter().any(|pair| pair[0] == host);
+                !(has_primary(a) && has_primary(b) || pairs.contains(&[a, b]) || pairs.contains(&[b, a]))
+            })
+        };
+        within(&mut world, 5, avoids_the_cut);
+        commits_again(&mut world, 5);
+        let epoch = world.state.epoch();
+        wait(&mut world, 60);
+        assert_eq!(world.state.epoch(), epoch, "roles stay put while the cut lasts");
+        world.network.cuts.clear();
+        within(&mut world, 60, World::is_balanced);
+    }
+}
+
+#[test]
 fn a_dead_hosts_copies_are_rebuilt_on_many_hosts() {
     let (mut world, _) = busy_cluster(0, 12, 4);
     world.cut_power(HostId(5));

@@ -36,6 +36,11 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
+    /// Whether a call and its reply would get through.
+    pub fn links(&self, a: HostId, b: HostId) -> bool {
+        !self.network.cuts.contains(&(a, b)) && !self.network.cuts.contains(&(b, a))
+    }
+
     pub fn send(&mut self, from: Node, to: Node, message: Message) {
         self.network.send(self.now, self.random, Envelope { from, to, message });
     }
@@ -199,7 +204,8 @@ impl World {
             let folder = self.folders.entry((segment, place)).or_default();
             if folder.process.is_none() && self.random.random_bool(0.2) {
                 let me = Member { place, incarnation: Incarnation(self.random.random()) };
-                folder.process = Some(Process::start(segment, me, &folder.disk));
+                let probed = self.state.layout().probed_by(place).map(|other| (other.host, self.now)).collect();
+                folder.process = Some(Process::start(segment, me, &folder.disk, probed));
             }
         }
     }

@@ -1,0 +1,62 @@
+//! Finds the pairs of hosts that cannot reach each other, although the leader hears both.
+//!
+//! Every primary exchanges rows with every other, so one of the two hosts has to do without primaries: it is
+//! *benched*. A mirror talks only to its own primary, so most of a benched host's copies stay where they are.
+//!
+//! Invariant: a cut is believed only while both ends report it, and neither has been silent to the leader. So a process
+//! that is dead, paused or starved is never taken for one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use model::HostId;
+
+use super::sightings::Sightings;
+use crate::ClusterState;
+
+/// A cut is remembered this long after its last report, so that a link that comes and goes does not move roles each time.
+const REMEMBERED: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub(super) struct Cuts {
+    /// The lower host comes first.
+    last_reported: BTreeMap<[HostId; 2], Duration>,
+    benched: BTreeSet<HostId>,
+}
+
+impl Cuts {
+    pub fn review(&mut self, now: Duration, state: &ClusterState, sightings: &Sightings) {
+        let complaints: BTreeSet<_> = sightings.complaints(now).collect();
+        let mutual = complaints.iter().filter(|(from, to)| from < to && complaints.contains(&(*to, *from)));
+        self.last_reported.extend(mutual.map(|(from, to)| ([*from, *to], now)));
+        self.last_reported.retain(|_, reported| now < *reported + REMEMBERED);
+        self.benched = self.one_end_of_each(state);
+    }
+
+    pub fn separate(&self, a: HostId, b: HostId) -> bool {
+        self.last_reported.contains_key(&[a.min(b), a.max(b)])
+    }
+
+    pub fn is_benched(&self, host: HostId) -> bool {
+        self.benched.contains(&host)
+    }
+
+    /// The host with most cuts goes first. Among equals it is the one with fewest primaries, so a choice stays made.
+    fn one_end_of_each(&self, state: &ClusterState) -> BTreeSet<HostId> {
+        let mut cuts: Vec<_> = self.last_reported.keys().collect();
+        let mut primaries = BTreeMap::<HostId, i32>::new();
+        if !cuts.is_empty() {
+            let appointed = state.layout().segment_ids().filter_map(|segment| state.membership(segment).primary);
+            appointed.for_each(|primary| *primaries.entry(primary.place.host).or_default() += 1);
+        }
+        let mut benched = BTreeSet::new();
+        loop {
+            let mut ends = BTreeMap::<HostId, usize>::new();
+            cuts.iter().copied().flatten().for_each(|host| *ends.entry(*host).or_default() += 1);
+            let worst = ends.into_iter().max_by_key(|(host, ends)| (*ends, -primaries.get(host).unwrap_or(&0)));
+            let Some((host, _)) = worst else { return benched };
+            cuts.retain(|cut| !cut.contains(&host));
+            benched.insert(host);
+        }
+    }
+}
