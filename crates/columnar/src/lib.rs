@@ -28,6 +28,6 @@ mod zone;
 
 pub use file::{FileBytes, FileSummary, VisibleFile};
 pub use key_filter::{KeyFilter, KeyFilterBuilder};
-pub use scan::{Scan, ScanCursor, ScanRequest, live_rows, live_rows_as_written};
+pub use scan::{KeyRanges, Scan, ScanCursor, ScanRequest, live_rows, live_rows_as_written};
 pub use sketch::Sketch;
 pub use writer::FileWriter;

@@ -10,6 +10,7 @@
 //! The other modules are the operators.
 
 pub mod aggregate;
+mod clustered;
 mod coalesce;
 mod job;
 mod join;

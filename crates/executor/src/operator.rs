@@ -1,4 +1,4 @@
-//! The two shapes that an operator can have.
+//! The shapes that an operator can have.
 //!
 //! Operators are synchronous and never wait: the pipeline around them owns tasks, motions and cancellation.
 //! Each call does a bounded amount of work, a few milliseconds where it can, so short queries get their turn.
@@ -53,4 +53,12 @@ pub trait Writer: Send {
 pub trait Reader: Send {
     /// An empty batch means "still working; call again".
     fn next(&mut self) -> Result<Option<Batch>>;
+}
+
+/// A [`Breaker`]'s work on input that comes in parts, each of whole groups or partitions. Each worker has its own.
+pub trait InParts: Reader {
+    fn push(&mut self, batch: Batch) -> Result<()>;
+
+    /// The part's results can now be read. They must be, to their end, before the next part is pushed.
+    fn end_part(&mut self) -> Result<()>;
 }

@@ -74,8 +74,10 @@ impl Run {
                 workers.into_iter().map(partial).collect()
             }
             Operator::Aggregate { .. } | Operator::Sort { .. } | Operator::Window(_) => {
-                let Prepared::Breaker { breaker, workers } = self.take_prepared(node)? else {
-                    unreachable!("a breaker is filled")
+                let (breaker, workers) = match self.take_prepared(node)? {
+                    Prepared::Breaker { breaker, workers } => (breaker, workers),
+                    Prepared::Ranges(ranges) => return self.open_by_ranges(node, &ranges, width),
+                    _ => unreachable!("a breaker is filled"),
                 };
                 let read = |_| breaker.clone().reader().map(|mut reader| stream::pull(move || reader.next()));
                 (0..workers.min(width)).map(read).collect()
@@ -129,13 +131,13 @@ impl Run {
         Ok(write::Target { tables: self.segment()?.1, storage: table.storage, wrote: self.wrote.clone() })
     }
 
-    fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
+    pub fn scan(&self, node: &Node, plan: &Scan) -> Result<Arc<columnar::Scan>> {
         let (segment, tables) = self.segment()?;
         let key_filters = {
             let ready = self.filters.lock();
             plan.runtime_filters.iter().filter_map(|(id, column)| Some((*column, ready.get(id)?.filter()))).collect()
         };
-        let scan = columnar::Scan::new(ScanRequest {
+        columnar::Scan::new(ScanRequest {
             files: tables.files(plan.table.storage)?,
             plan,
             output: &node.column_ids(),
@@ -143,7 +145,11 @@ impl Run {
             context: &self.context,
             key_filters,
             memory: &self.meter(node).memory,
-        })?;
+        })
+    }
+
+    fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
+        let scan = self.scan(node, plan)?;
         let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));
         Ok((0..workers).map(|_| scan.cursor()).map(|mut cursor| stream::pull(move || cursor.next())).collect())
     }

@@ -82,7 +82,12 @@ impl Executor {
 #[derive(Clone)]
 pub enum Prepared {
     Join(Arc<join::Built>),
-    Breaker { breaker: Arc<dyn Breaker>, workers: usize },
+    Breaker {
+        breaker: Arc<dyn Breaker>,
+        workers: usize,
+    },
+    /// In place of a breaker that was not filled: see [`crate::clustered`].
+    Ranges(Arc<columnar::KeyRanges>),
     Spool(Arc<Spool>),
 }
 
@@ -137,6 +142,10 @@ impl Run {
     pub fn run_phases<'a>(self: &'a Arc<Self>, phases: Vec<Phase<'a>>) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             for phase in phases {
+                if let (Sink::Breaker(node), Some(ranges)) = (phase.sink, self.key_ranges(&phase)?) {
+                    self.prepared.lock().insert(node.id, Prepared::Ranges(Arc::new(ranges)));
+                    continue;
+                }
                 // Workers would interleave distant morsels, and scans skip rows only if they are stored in order.
                 let width = if phases::writes(phase.input) { 1 } else { self.tasks.width() };
                 let feeders = self.feed(phase.input, phase.gang, width);

@@ -13,6 +13,7 @@ use model::{Batch, Layout, Result, Value};
 
 use super::filter::FilterState;
 use super::output::Output;
+use super::ranges::KeyRange;
 use super::reader::{Ahead, BlockReader};
 use super::selection::Selection;
 use super::{Morsel, Origin, Scan};
@@ -26,6 +27,8 @@ const STEPS_PER_CALL: usize = 32;
 
 pub struct ScanCursor {
     scan: Arc<Scan>,
+    /// If it has one, it reads that, and takes no morsels from the scan.
+    range: Option<KeyRange>,
     morsel: Option<Morsel>,
     /// How many of the morsel's blocks are done.
     done: usize,
@@ -54,8 +57,9 @@ struct Place<'a> {
 }
 
 impl ScanCursor {
-    pub(super) fn new(scan: Arc<Scan>) -> Self {
+    pub(super) fn new(scan: Arc<Scan>, range: Option<KeyRange>) -> Self {
         Self {
+            range,
             morsel: None,
             done: 0,
             columns: scan.columns.iter().map(|_| ColumnState::default()).collect(),
@@ -91,7 +95,11 @@ impl ScanCursor {
     }
 
     fn begin_morsel(&mut self) -> Result<bool> {
-        (self.morsel, self.done) = (self.scan.take_morsel()?, 0);
+        self.done = 0;
+        self.morsel = match &mut self.range {
+            Some(range) => range.take_morsel(&self.scan)?,
+            None => self.scan.take_morsel()?,
+        };
         let Some(morsel) = &self.morsel else {
             self.columns.clear();
             self.reservation.require(0)?;
@@ -136,6 +144,9 @@ impl ScanCursor {
 
         let mut selection =
             Selection::live(place.first_row(), place.rows(), scan.files[morsel.file].deleted.as_deref());
+        if let Some(range) = self.range.as_ref().filter(|range| !range.has_all_of(place.zone(range.column))) {
+            selection.keep(range.select(place.decode(&mut self.columns, &[range.column], &selection)?.column(0)));
+        }
         for state in &mut self.filters {
             let filter = &scan.filters[state.filter];
             if selection.count() == 0 {

@@ -2,12 +2,13 @@
 //!
 //! Zones rule out whole files and then blocks ([`prune`]). The blocks that are left are handed to the workers'
 //! cursors a few at a time, in stored order. For each, a [`cursor`] decodes the columns that its [`filter`]s need, and
-//! the other columns only at the rows that pass.
+//! the other columns only at the rows that pass. Or else each cursor reads one of the [`ranges`] of a column.
 
 mod cursor;
 mod filter;
 mod output;
 mod prune;
+mod ranges;
 mod reader;
 mod selection;
 
@@ -23,6 +24,7 @@ use plan::logical::ScanColumn;
 
 pub use cursor::ScanCursor;
 use filter::Filter;
+pub use ranges::KeyRanges;
 pub(crate) use reader::BlockReader;
 
 use crate::footer::Footer;
@@ -150,7 +152,7 @@ impl Scan {
 
     /// One for each worker. It holds no buffers until its first `next`.
     pub fn cursor(self: &Arc<Self>) -> ScanCursor {
-        ScanCursor::new(self.clone())
+        ScanCursor::new(self.clone(), None)
     }
 
     /// Reads at most one footer. The morsel is empty if zones ruled out all of that file.
@@ -175,14 +177,18 @@ impl Scan {
 
     fn choose_blocks(&self, queued: &mut QueuedFile, footer: &Footer, stored: &[Option<usize>]) {
         if queued.blocks.is_none() {
-            let possible = |&block: &usize| {
-                let zone = |column: usize| footer.columns[column].blocks[block].zone;
-                self.judge(stored, footer.block_rows(block), zone) != Verdict::NoRow
-            };
-            let blocks: Vec<u32> = (0..footer.blocks()).filter(possible).map(|block| block as u32).collect();
+            let blocks = self.possible_blocks(footer, stored);
             queued.rows = rows_of(footer, &blocks);
             queued.blocks = Some(blocks.into());
         }
+    }
+
+    fn possible_blocks(&self, footer: &Footer, stored: &[Option<usize>]) -> Vec<u32> {
+        let possible = |&block: &usize| {
+            let zone = |column: usize| footer.columns[column].blocks[block].zone;
+            self.judge(stored, footer.block_rows(block), zone) != Verdict::NoRow
+        };
+        (0..footer.blocks()).filter(possible).map(|block| block as u32).collect()
     }
 
     fn stored_positions(&self, file: &VisibleFile) -> Result<Vec<Option<usize>>> {

@@ -3,6 +3,8 @@
 //! Each writer aggregates [partially](Partial), and scatters what comes out into [`Buckets`]. Each reader then
 //! combines one bucket at a time in a table. A bucket with too many groups is scattered in its turn.
 //! A large group is no trouble, since it is one row by then.
+//!
+//! Input that comes [in parts](HashedParts) needs no first step, for each part is as good as a bucket.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,12 +14,15 @@ use model::{Batch, Result};
 use super::Aggregation;
 use super::partial::Partial;
 use super::table::Table;
-use crate::operator::{Breaker, Reader, Setup, Transform, Writer};
+use crate::operator::{Breaker, InParts, Reader, Setup, Transform, Writer};
 use crate::rowset::block::no_rows;
 use crate::rowset::buckets::{BucketRows, Buckets, Dealer};
 
 /// Groups that are still together after this many divisions have the same hash, and will never be parted.
 const DEEPEST_LEVEL: u32 = 8;
+
+/// What a part's table may hold even if it is lent nothing. Each part that overflowed would make a file for each bucket.
+const LEAST_PART_BYTES: usize = 2 << 20;
 
 pub struct Hashed {
     aggregation: Arc<Aggregation>,
@@ -50,8 +55,7 @@ impl Breaker for Hashed {
     }
 
     fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>> {
-        let levels = vec![self.buckets.clone()];
-        Ok(Box::new(HashedReader { hashed: self, levels, combining: None, output: VecDeque::new(), drained: None }))
+        Ok(Box::new(HashedReader::new(vec![self.buckets.clone()], self)))
     }
 }
 
@@ -87,15 +91,14 @@ struct HashedReader {
     hashed: Arc<Hashed>,
     /// The buckets that all readers share, and above them those that this reader has made of one, and so on.
     levels: Vec<Arc<Buckets>>,
-    combining: Option<Combining>,
+    combining: Option<(BucketRows, Combining)>,
     output: VecDeque<Batch>,
     /// The table that `output` came from. Its reservation pays for that, and its sizes will suit the next bucket.
     drained: Option<Table>,
 }
 
-/// A bucket that is being read.
+/// The groups of a bucket that is being read.
 struct Combining {
-    rows: BucketRows,
     level: u32,
     table: Table,
     /// Where groups go once they have outgrown the table.
@@ -119,31 +122,34 @@ impl Combining {
         }
         Ok(())
     }
+
+    /// Empties the table. Returns the finished groups, or none if they overflowed: then there is one more level.
+    fn conclude(&mut self, levels: &mut Vec<Arc<Buckets>>) -> Result<VecDeque<Batch>> {
+        let groups = self.table.drain()?;
+        let Some((buckets, mut dealer)) = self.overflow.take() else { return Ok(groups) };
+        groups.into_iter().try_for_each(|groups| dealer.push(&groups))?;
+        levels.push(buckets);
+        dealer.finish()?;
+        self.table.must_keep().map(|()| VecDeque::new())
+    }
 }
 
 impl HashedReader {
-    fn claim(&mut self) -> Result<Option<Combining>> {
+    fn new(levels: Vec<Arc<Buckets>>, hashed: Arc<Hashed>) -> Self {
+        Self { hashed, levels, combining: None, output: VecDeque::new(), drained: None }
+    }
+
+    fn claim(&mut self) -> Result<Option<(BucketRows, Combining)>> {
         while let Some(buckets) = self.levels.last() {
             if let Some(rows) = buckets.claim()? {
                 let new = || Table::new(&self.hashed.aggregation.shape.combining(), &self.hashed.setup.memory);
                 let table = self.drained.take().map_or_else(new, Ok)?;
-                return Ok(Some(Combining { rows, level: buckets.level(), table, overflow: None }));
+                return Ok(Some((rows, Combining { level: buckets.level(), table, overflow: None })));
             }
             self.levels.pop();
         }
         self.drained = None;
         Ok(None)
-    }
-
-    fn conclude(&mut self, Combining { mut table, overflow, .. }: Combining) -> Result<()> {
-        let groups = table.drain()?;
-        let Some((buckets, mut dealer)) = overflow else {
-            (self.output, self.drained) = (groups, Some(table));
-            return Ok(());
-        };
-        groups.iter().try_for_each(|groups| dealer.push(groups))?;
-        self.levels.push(buckets);
-        dealer.finish()
     }
 }
 
@@ -153,16 +159,52 @@ impl Reader for HashedReader {
             return Ok(Some(groups.project(&self.hashed.aggregation.outputs)));
         }
 
-        let Some(mut combining) = self.combining.take().map_or_else(|| self.claim(), |taken| Ok(Some(taken)))? else {
+        let Some((mut rows, mut combining)) =
+            self.combining.take().map_or_else(|| self.claim(), |taken| Ok(Some(taken)))?
+        else {
             return Ok(None);
         };
-        match combining.rows.next().transpose()? {
+        match rows.next().transpose()? {
             Some(batch) => {
                 combining.add(&batch, &self.hashed)?;
-                self.combining = Some(combining);
+                self.combining = Some((rows, combining));
             }
-            None => self.conclude(combining)?,
+            None => {
+                self.output = combining.conclude(&mut self.levels)?;
+                self.drained = Some(combining.table);
+            }
         }
         Ok(Some(no_rows()))
+    }
+}
+
+pub struct HashedParts {
+    part: Combining,
+    reader: HashedReader,
+}
+
+impl HashedParts {
+    pub fn new(hashed: Hashed) -> Result<Self> {
+        let table = Table::new(&hashed.aggregation.shape, &hashed.setup.memory)?.sure_of(LEAST_PART_BYTES);
+        let part = Combining { level: 0, table, overflow: None };
+        Ok(Self { part, reader: HashedReader::new(Vec::new(), Arc::new(hashed)) })
+    }
+}
+
+impl InParts for HashedParts {
+    fn push(&mut self, batch: Batch) -> Result<()> {
+        let hashed = &*self.reader.hashed;
+        hashed.aggregation.projection.apply_in_pieces(batch, |rows| self.part.add(&rows, hashed))
+    }
+
+    fn end_part(&mut self) -> Result<()> {
+        self.reader.output = self.part.conclude(&mut self.reader.levels)?;
+        Ok(())
+    }
+}
+
+impl Reader for HashedParts {
+    fn next(&mut self) -> Result<Option<Batch>> {
+        self.reader.next()
     }
 }

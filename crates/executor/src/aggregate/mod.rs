@@ -30,13 +30,13 @@ use plan::physical::{Node, Operator};
 
 pub(crate) use self::accumulator::counted_rows;
 use self::fold::Signature;
-use self::hashed::Hashed;
+use self::hashed::{Hashed, HashedParts};
 pub(crate) use self::holistic::Concatenation;
 use self::partial::Partial;
 use self::sorted::SortedAggregation;
 pub(crate) use self::table::true_rows;
 use self::table::{Call, LEAST_TABLE_BYTES, Shape};
-use crate::operator::{Breaker, Setup, Transform};
+use crate::operator::{Breaker, InParts, Setup, Transform};
 use crate::rowset::buckets::LEAST_GATHERED;
 use crate::rowset::projection::Projection;
 
@@ -48,11 +48,20 @@ pub fn partial(node: &Node, setup: &Setup) -> Result<Box<dyn Transform>> {
 
 pub fn complete(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
     let (_, aggregates) = parts(node)?;
-    if aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable()) {
+    if are_folds(aggregates) {
         Ok(Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?))
     } else {
         Ok(Arc::new(SortedAggregation::new(node, setup)?))
     }
+}
+
+/// One worker's complete aggregation. It must have keys, and aggregates that [are folds](are_folds).
+pub fn in_parts(node: &Node, setup: &Setup) -> Result<Box<dyn InParts>> {
+    Ok(Box::new(HashedParts::new(Hashed::new(Aggregation::new(node, setup)?, setup)?)?))
+}
+
+pub fn are_folds(aggregates: &Aggregates) -> bool {
+    aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable())
 }
 
 /// What it needs in order to finish by spilling.

@@ -59,6 +59,8 @@ pub struct Table {
     ids: Vec<u32>,
     memory: Account,
     reservation: Reservation,
+    /// What it may hold even if it is lent nothing.
+    floor: usize,
     is_short_of_memory: bool,
 }
 
@@ -75,8 +77,13 @@ impl Table {
             ids: Vec::new(),
             memory: memory.clone(),
             reservation: memory.reservation(),
+            floor: LEAST_TABLE_BYTES,
             is_short_of_memory: false,
         })
+    }
+
+    pub fn sure_of(self, floor: usize) -> Self {
+        Self { floor, ..self }
     }
 
     pub fn groups(&self) -> usize {
@@ -118,7 +125,7 @@ impl Table {
     pub fn may_keep(&mut self, sharers: usize) -> Result<bool> {
         let bytes = self.held_bytes();
         // Draining a single group frees nothing for long.
-        let floor = if self.groups() <= 1 { bytes } else { LEAST_TABLE_BYTES };
+        let floor = if self.groups() <= 1 { bytes } else { self.floor };
         let fits = bytes <= floor || bytes <= MOST_TABLE_BYTES.min(self.memory.share() / sharers);
         self.is_short_of_memory = !(fits && may_hold(&mut self.reservation, bytes, floor)?);
         Ok(!self.is_short_of_memory)

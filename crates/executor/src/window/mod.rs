@@ -21,7 +21,7 @@ use plan::physical::{Node, Operator};
 
 use self::frame::{PeerTracker, Stretch};
 use self::function::{Call, Evaluation};
-use crate::operator::{Breaker, Reader, Setup, Writer};
+use crate::operator::{Breaker, InParts, Reader, Setup, Writer};
 use crate::rowset::block::no_rows;
 use crate::rowset::buckets::{BucketRows, Buckets, Dealer};
 use crate::rowset::key::Order;
@@ -30,6 +30,16 @@ use crate::rowset::tape::{LEAST_TAPE_BYTES, Partitioning, Splitter, Tape};
 use crate::sort::external::{LEAST_MERGE_BYTES, Sorted, Sorter};
 
 pub fn window(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
+    Ok(prepare(node, setup)?)
+}
+
+/// One worker's window. Each part is sorted as a bucket is.
+pub fn in_parts(node: &Node, setup: &Setup) -> Result<Box<dyn InParts>> {
+    let window = prepare(node, setup)?;
+    Ok(Box::new(WindowParts { sorter: window.sorter(), reader: WindowReader { window, bucket: None, pass: None } }))
+}
+
+fn prepare(node: &Node, setup: &Setup) -> Result<Arc<Window>> {
     let Operator::Window(spec) = &node.operator else { return Err(SqlError::internal("not a window")) };
     let carried = carried_columns(node, spec);
     let mut to_sort = Projection::of_columns(&carried, node.inputs[0].column_ids(), &setup.context)?;
@@ -91,6 +101,18 @@ enum Output {
     Call(usize),
 }
 
+impl Window {
+    fn sorter(&self) -> Sorter {
+        Sorter::new(self.partitioning.order(), None, &self.setup.memory, self.setup.workers.max(2))
+    }
+
+    fn split(&self, sorter: Sorter) -> Result<Bucket> {
+        let cursors = self.calls.iter().map(Call::cursors).sum();
+        let splitter = Splitter::new(self.partitioning.clone(), cursors, &self.setup.memory);
+        Ok(Bucket::Splitting(Box::new(sorter.finish()?), splitter))
+    }
+}
+
 impl Breaker for Window {
     fn writer(self: Arc<Self>) -> Result<Box<dyn Writer>> {
         Ok(Box::new(WindowWriter { dealer: self.buckets.dealer(), window: self }))
@@ -130,15 +152,11 @@ enum Bucket {
 impl WindowReader {
     /// Does a batch's worth of work on a bucket. Returns what is left of it, and perhaps a tape.
     fn advance(&self, bucket: Bucket) -> Result<(Option<Bucket>, Option<Tape>)> {
-        let Window { to_tape, carried, partitioning, calls, setup, .. } = &*self.window;
+        let Window { to_tape, carried, .. } = &*self.window;
         match bucket {
             Bucket::Sorting(mut rows, mut sorter) => match rows.next().transpose()? {
                 Some(batch) => sorter.push(&batch).map(|()| (Some(Bucket::Sorting(rows, sorter)), None)),
-                None => {
-                    let splitter =
-                        Splitter::new(partitioning.clone(), calls.iter().map(Call::cursors).sum(), &setup.memory);
-                    Ok((Some(Bucket::Splitting(Box::new(sorter.finish()?), splitter)), None))
-                }
+                None => Ok((Some(self.window.split(sorter)?), None)),
             },
             Bucket::Splitting(mut sorted, mut splitter) => {
                 let tape = match sorted.next()? {
@@ -157,9 +175,7 @@ impl Reader for WindowReader {
         let window = &*self.window;
         if self.pass.is_none() {
             let Some(bucket) = self.bucket.take() else {
-                let sorter =
-                    Sorter::new(window.partitioning.order(), None, &window.setup.memory, window.setup.workers.max(2));
-                self.bucket = window.buckets.claim()?.map(|rows| Bucket::Sorting(rows, sorter));
+                self.bucket = window.buckets.claim()?.map(|rows| Bucket::Sorting(rows, window.sorter()));
                 return Ok(self.bucket.is_some().then(no_rows));
             };
             let (bucket, tape) = self.advance(bucket)?;
@@ -169,6 +185,29 @@ impl Reader for WindowReader {
         let rows = pass.next(window)?;
         self.pass.take_if(|pass| pass.position == pass.tape.rows());
         Ok(Some(rows))
+    }
+}
+
+struct WindowParts {
+    sorter: Sorter,
+    reader: WindowReader,
+}
+
+impl InParts for WindowParts {
+    fn push(&mut self, batch: Batch) -> Result<()> {
+        self.reader.window.to_sort.apply_in_pieces(batch, |rows| self.sorter.push(&rows))
+    }
+
+    fn end_part(&mut self) -> Result<()> {
+        let window = &self.reader.window;
+        self.reader.bucket = Some(window.split(std::mem::replace(&mut self.sorter, window.sorter()))?);
+        Ok(())
+    }
+}
+
+impl Reader for WindowParts {
+    fn next(&mut self) -> Result<Option<Batch>> {
+        self.reader.next()
     }
 }
 

@@ -1,0 +1,201 @@
+//! Divides a scan into ranges of a column on which its rows are clustered.
+//!
+//! Tables are mostly stored in about the order of their ids and dates, so each block's zone is a narrow range of
+//! those. All the rows of one range of keys are then in a few blocks, and whoever groups by that column can finish a
+//! range before it reads the next. A block that straddles a cut is read on both sides, for that side's rows.
+//!
+//! Invariant: every row is in exactly one range, which depends only on its key. Zones are true bounds, so how well
+//! the rows are clustered decides only whether ranges are worth having.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef};
+use arrow::buffer::BooleanBuffer;
+use memory::Reservation;
+use model::Result;
+use parking_lot::Mutex;
+
+use super::{MORSEL_BLOCKS, Morsel, Scan, ScanCursor};
+use crate::footer::Footer;
+use crate::zone::{Zone, order_keys};
+
+/// A range has about this many rows, so that they are grouped or sorted in the second cache.
+const RANGE_ROWS: u64 = 24 << 10;
+/// A range is one worker's, who should not need the disk for it.
+const MOST_RANGE_ROWS: u64 = 256 << 10;
+/// Reading a block costs as much as this many rows, however few it has.
+const LEAST_BLOCK_ROWS: u64 = 256;
+/// What a block takes while ranges are cut, and in the ranges that it is in.
+const BYTES_PER_BLOCK: usize = 64;
+/// This much is not worth asking the broker's leave for.
+const FEW_BYTES: usize = 64 << 10;
+
+/// Shared by the workers of a pipeline, who take one range at a time.
+pub struct KeyRanges {
+    scan: Arc<Scan>,
+    ranges: Mutex<VecDeque<KeyRange>>,
+    _reservation: Reservation,
+}
+
+pub(super) struct KeyRange {
+    /// A position among the scan's columns.
+    pub column: usize,
+    /// The order keys of its values, or `None` for the range of the NULLs.
+    keys: Option<RangeInclusive<i64>>,
+    /// In stored order.
+    blocks: VecDeque<BlockAddress>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct BlockAddress {
+    file: u32,
+    block: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Block {
+    address: BlockAddress,
+    rows: u64,
+    zone: Zone,
+}
+
+impl KeyRanges {
+    /// Ranges of the scan's `output`th column, if the rows are clustered on that and are enough for several.
+    /// It reads every file's footer. No cursor may have started.
+    pub fn new(scan: &Arc<Scan>, output: usize) -> Result<Option<KeyRanges>> {
+        let mut reservation = scan.memory.reservation();
+        let bytes = BYTES_PER_BLOCK * MORSEL_BLOCKS * scan.morsels_left();
+        if scan.rows_left() <= RANGE_ROWS || bytes > FEW_BYTES && !reservation.try_resize(bytes) {
+            return Ok(None);
+        }
+        let column = scan.output[output];
+        let ranges = cut(column, blocks(scan, column)?).filter(|ranges| ranges.len() > 1);
+        Ok(ranges.map(|ranges| KeyRanges { scan: scan.clone(), ranges: Mutex::new(ranges), _reservation: reservation }))
+    }
+
+    pub fn ranges_left(&self) -> usize {
+        self.ranges.lock().len()
+    }
+
+    /// A cursor over the rows of a range that nobody has taken.
+    pub fn claim(&self) -> Option<ScanCursor> {
+        let range = self.ranges.lock().pop_front()?;
+        Some(ScanCursor::new(self.scan.clone(), Some(range)))
+    }
+}
+
+/// The blocks that the scan's filters do not rule out, with their zones in one column.
+fn blocks(scan: &Scan, column: usize) -> Result<Vec<Block>> {
+    let mut blocks = Vec::new();
+    for queued in &scan.queue.lock().files {
+        let file = &scan.files[queued.position];
+        let (footer, stored) = (Footer::load(file)?, scan.stored_positions(file)?);
+        blocks.extend(scan.possible_blocks(&footer, &stored).into_iter().map(|block| {
+            let rows = footer.block_rows(block as usize);
+            let zone = |position: usize| footer.columns[position].blocks[block as usize].zone;
+            Block {
+                address: BlockAddress { file: queued.position as u32, block },
+                rows: u64::from(rows).max(LEAST_BLOCK_ROWS),
+                zone: scan.zone(&stored, column, rows, zone),
+            }
+        }));
+    }
+    Ok(blocks)
+}
+
+/// Goes through the blocks by their least keys. A range ends before a block once its own rows outnumber, by
+/// [`RANGE_ROWS`], those that the next would have to read again. So the values are read less than twice in all.
+fn cut(column: usize, mut blocks: Vec<Block>) -> Option<VecDeque<KeyRange>> {
+    let mut ranges = VecDeque::new();
+    let mut add = |keys, blocks: &[&Block]| {
+        let mut addresses: Vec<_> = blocks.iter().map(|block| block.address).collect();
+        addresses.sort_unstable();
+        ranges.extend((!blocks.is_empty()).then(|| KeyRange { column, keys, blocks: addresses.into() }));
+        (blocks.iter().map(|block| block.rows).sum::<u64>() <= MOST_RANGE_ROWS).then_some(())
+    };
+    add(None, &blocks.iter().filter(|block| block.zone.nulls > 0).collect::<Vec<_>>())?;
+    blocks.retain(|block| block.zone.has_values());
+    blocks.sort_unstable_by_key(|block| block.zone.min);
+
+    let (mut start, mut members, mut own_rows) = (i64::MIN, Vec::<&Block>::new(), 0);
+    // The blocks so far that reach the current one: each one's greatest key, and its rows.
+    let (mut reaching, mut reaching_rows) = (BinaryHeap::new(), 0);
+    for block in &blocks {
+        let least = block.zone.min;
+        while let Some(&Reverse((greatest, rows))) = reaching.peek()
+            && greatest < least
+        {
+            reaching.pop();
+            reaching_rows -= rows;
+        }
+        if own_rows >= RANGE_ROWS + reaching_rows && least > start {
+            add(Some(start..=least - 1), &members)?;
+            members.retain(|member| member.zone.max >= least);
+            (start, own_rows) = (least, 0);
+        }
+        members.push(block);
+        reaching.push(Reverse((block.zone.max, block.rows)));
+        (own_rows, reaching_rows) = (own_rows + block.rows, reaching_rows + block.rows);
+    }
+    add(Some(start..=i64::MAX), &members)?;
+    Some(ranges)
+}
+
+impl KeyRange {
+    pub fn take_morsel(&mut self, scan: &Scan) -> Result<Option<Morsel>> {
+        let Some(&BlockAddress { file, .. }) = self.blocks.front() else { return Ok(None) };
+        let count = self.blocks.iter().take(MORSEL_BLOCKS).take_while(|address| address.file == file).count();
+        let blocks = self.blocks.drain(..count).map(|address| address.block).collect();
+        let visible = &scan.files[file as usize];
+        let (footer, stored) = (Footer::load(visible)?, scan.stored_positions(visible)?);
+        Ok(Some(Morsel { file: file as usize, footer, stored, blocks }))
+    }
+
+    pub fn has_all_of(&self, zone: Zone) -> bool {
+        match &self.keys {
+            Some(keys) => zone.nulls == 0 && keys.contains(&zone.min) && keys.contains(&zone.max),
+            None => !zone.has_values(),
+        }
+    }
+
+    /// Which of these values are in the range.
+    pub fn select(&self, values: &ArrayRef) -> BooleanBuffer {
+        let valid = values.nulls().map_or_else(|| BooleanBuffer::new_set(values.len()), |nulls| nulls.inner().clone());
+        let Some(range) = &self.keys else { return !&valid };
+        let (keys, least, span) = (order_keys(values), *range.start(), range.end().abs_diff(*range.start()));
+        &valid & &BooleanBuffer::collect_bool(keys.len(), |row| keys[row].wrapping_sub(least) as u64 <= span)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn cut_blocks(zone: impl Fn(i64) -> (i64, i64)) -> Option<Vec<usize>> {
+        let block = |block: u32| {
+            let (min, max) = zone(block.into());
+            Block { address: BlockAddress { file: 0, block }, rows: 4096, zone: Zone { min, max, nulls: 0 } }
+        };
+        Some(cut(0, (0..120).map(block).collect())?.iter().map(|range| range.blocks.len()).collect())
+    }
+
+    #[test]
+    fn blocks_that_share_their_keys_stay_together() {
+        assert_eq!(cut_blocks(|block| (block / 10 * 100 + block % 10, block / 10 * 100 + 99)), Some(vec![10; 12]));
+    }
+
+    #[test]
+    fn overlapping_blocks_are_read_less_than_twice() {
+        let ranges = cut_blocks(|block| (block, block + 12)).unwrap();
+        assert!(ranges.len() > 4 && (121..240).contains(&ranges.iter().sum::<usize>()), "{ranges:?}");
+    }
+
+    #[test]
+    fn rows_that_are_not_clustered_or_have_one_common_key_get_no_ranges() {
+        assert_eq!(cut_blocks(|block| (block, 1000 - block)), None);
+        assert_eq!(cut_blocks(|block| (block.min(30), block.min(30))), None);
+    }
+}
