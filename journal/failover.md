@@ -67,8 +67,18 @@ its first run, which says little by itself. The planted bugs say more:
 | take "no record yet" for an abort | 10 |
 
 `LEDGERLINE_FAULTS=200 cargo test --release -p ledgerline --test cluster random` kills, pauses, empties, rolls back and damages
-real processes and folders under checking clients. With `LEDGERLINE_SEED=2` it saw 6,075 commits and 348 rollbacks, a longest
-gap between commits of 9.8 s, and no broken promise.
+real processes and folders under checking clients. Faults overlap, so the gaps below are not those of one failure.
+
+| `LEDGERLINE_SEED` | Result |
+|---|---|
+| 2 | 6,075 commits, 348 rollbacks, longest gap between commits 9.8 s, no broken promise |
+| 3 | **failed** after 97 faults: no wrong answer, but the cluster never became healthy again |
+| 3, after the fix | 5,291 commits, 370 rollbacks, longest gap 11.0 s, no broken promise |
+
+The failure was a returning copy with a damaged file that the members had compacted away in the second before its repair.
+It follows no commits, so it never learned that the file was gone, and stayed suspect. It now takes a newer manifest after
+any fetch that fails. A seed fixes the faults but not their timing, so the third row alone would prove little; the case has a
+test of its own, which fails without the fix. The simulation could not have found it, since its files are never compacted.
 
 ## Not measured
 
