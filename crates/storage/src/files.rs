@@ -16,7 +16,7 @@ use columnar::FileBytes;
 use model::{Result, SqlError};
 use parking_lot::Mutex;
 
-use crate::{Disk, FileId, FileRecord};
+use crate::{Disk, FileId, FileRecord, disk};
 
 const MOST_OPEN_FILES: usize = 256;
 /// A long file is flushed as it grows, so that no one flush takes long or holds up the log's.
@@ -205,6 +205,7 @@ pub struct Draft {
 
 impl Draft {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        disk::check_room(&self.files.incoming, bytes.len() as u64)?;
         self.files.disk.observe(self.file.write_all(bytes))?;
         self.hasher.update(bytes);
         self.length += bytes.len() as u64;
