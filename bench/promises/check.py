@@ -10,7 +10,8 @@ A list of faults is optional. Each is a line of JSON, with Unix times by the rec
 
 `until` is when it was undone. `spares_readers` says that it is a single failure and not on the leader's host, so that no
 reader may see an error, except those connected to a coordinator in `drops`. `limit` is the longest that reads or writes
-may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone.
+may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. With
+`"refuses": {"segment": 3, "from": 2.0, "to": 8.0}`, both copies of that segment were down for that time.
 """
 
 import bisect
@@ -24,6 +25,7 @@ ROLLED_BACK = {"40001", "57P03", "53100"}
 # None is a lost connection.
 ALLOWED = ROLLED_BACK | {"08007", "57P01", None}
 PROMISED_RECOVERY = 60
+PROMPTLY = 15
 # How long after a fault was undone it may still explain an error, unless it says when the cluster was `healthy` again.
 AFTERMATH = 15
 WHOLE_JOURNAL_ENTRY = [books.JOURNAL_LINES, books.JOURNAL_LINES * (books.JOURNAL_LINES + 1) // 2]
@@ -201,6 +203,20 @@ def check_errors(record, faults, verdict):
             verdict.breach("readers and idle sessions notice nothing unless their coordinator is hit", line, f"{code} {message}")
 
 
+def check_refusals(record, faults, verdict):
+    for fault in (fault for fault in faults or [] if "refuses" in fault):
+        down = fault["refuses"]
+        during = [line for line in record if down["from"] < line["began"] and line["ended"] < down["to"]]
+        for line in during:
+            if "rows" in line or line["op"] == "stream" and "error" not in line:
+                verdict.breach("a segment without a whole copy answers nothing", line, "a read succeeded")
+            if line["op"] == "glance" and "error" in line and line["idle_since"] > fault["at"]:
+                verdict.breach("work that does not touch a lost segment goes on", line, line["error"]["message"])
+        refusals = [line for line in during if code_of(line) == "57P03" and f"segment {down['segment']}" in line["error"]["message"]]
+        if not any(line["ended"] - line["began"] < PROMPTLY for line in refusals):
+            verdict.breach("57P03 names what is unavailable", fault, "no statement was promptly refused by name")
+
+
 def check_outages(record, faults, verdict):
     """An outage is a time in which no client at all finished a read, or a commit, of every segment."""
     start, end = min(line["began"] for line in record), max(line["began"] for line in record if line["client"] != "last reader")
@@ -231,5 +247,6 @@ def judge(record, faults=None):
         check_outcomes(record, writes, committed, verdict)
     check_streams(record, verdict)
     check_errors(record, faults, verdict)
+    check_refusals(record, faults, verdict)
     check_outages(record, faults, verdict)
     return verdict

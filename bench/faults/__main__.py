@@ -1,0 +1,84 @@
+"""Breaks real clusters at random while `promises` records their clients, and reports every broken promise.
+
+    python bench/faults --faults 200 --clusters 10 [--seed 1] [--only REGEX] [--keep FOLDER]
+    python bench/faults --close '--rows 100000000 --decks 10'
+
+It needs Linux with user namespaces, `ip`, `tc` and `strace`. Each cluster takes about one core.
+"""
+
+import argparse
+import json
+import re
+import statistics
+import subprocess
+import sys
+import tempfile
+from collections import Counter, defaultdict
+from pathlib import Path
+from random import Random
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+
+from faults import close, repertoire, trial
+from faults.rig import PRIVATE_NAMESPACES
+from servers import RELEASE_BUILD
+
+
+def deal(args):
+    """Goes through the whole deck before repeating any fault."""
+    random, cards = Random(args.seed), []
+    deck = [card for card in repertoire.deck() if re.search(args.only, " ".join(card))]
+    while len(cards) < args.faults:
+        cards += random.sample(deck, len(deck))
+    return [cards[first : args.faults : args.clusters] for first in range(args.clusters)]
+
+
+def report(folders, in_detail):
+    tally, peaks, outages, problems = Counter(), Counter(), defaultdict(list), []
+    for folder in folders:
+        if not (folder / "verdict.json").exists():
+            problems.append(f"{folder.name}: the trial itself failed")
+            continue
+        verdict = json.loads((folder / "verdict.json").read_text())
+        tally.update(verdict["tally"])
+        peaks |= Counter(verdict["peaks"])
+        problems += [f"{folder.name}: {problem}" for problem in verdict["problems"]]
+        for fault, reads, writes in verdict["outages"]:
+            name = "(missed its moment)" if fault.get("missed") else fault["what"]
+            outages[name if in_detail else name.partition(":")[0]].append((reads, writes, fault.get("healthy", fault["until"]) - fault["until"]))
+    print(f"{'median and worst, in seconds':48}{'times':>6}{'no reads':>14}{'no commits':>14}{'to health':>14}")
+    for name, figures in sorted(outages.items()):
+        print(f"{name:48}{len(figures):6}", *(f"{statistics.median(each):7.1f}{max(each):6.1f}" for each in zip(*figures)))
+    print(", ".join(f"{count} {what}" for what, count in sorted(tally.items())))
+    print("peak MiB:", ", ".join(f"{role} {peak >> 20}" for role, peak in peaks.items()))
+    print(*problems, f"{sum(map(len, outages.values()))} faults, {len(problems)} problems", sep="\n")
+    return not problems
+
+
+def run_trials(args):
+    with tempfile.TemporaryDirectory(prefix="ledgerline-") as scratch:
+        folders, trials = [], []
+        for number, plan in enumerate([args.close.split()] if args.close else deal(args)):
+            folders.append(Path(args.keep or scratch, f"cluster-{number}").resolve())
+            folders[-1].mkdir(parents=True)
+            orders = json.dumps([str(Path(args.ledgerline).resolve()), str(folders[-1]), f"{args.seed}.{number}", plan])
+            trials.append(subprocess.Popen([*PRIVATE_NAMESPACES, sys.executable, *sys.argv, "--trial", orders]))
+        for process in trials:
+            process.wait()
+        return report(folders, in_detail=args.close or args.only)
+
+
+parser = argparse.ArgumentParser(prog="faults", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+parser.add_argument("--ledgerline", default=RELEASE_BUILD, help="the program")
+parser.add_argument("--faults", type=int, default=200, help="besides the loss of every primary, with which each cluster ends")
+parser.add_argument("--clusters", type=int, default=10, help="to share them among")
+parser.add_argument("--seed", type=int, default=1)
+parser.add_argument("--only", default="", help="a pattern for the faults to deal, such as 'cut_host leader'")
+parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
+parser.add_argument("--keep", help="a new folder for the records and logs")
+parser.add_argument("--trial", help=argparse.SUPPRESS)
+arguments = parser.parse_args()
+if arguments.trial:
+    (close if arguments.close else trial).run(*json.loads(arguments.trial))
+else:
+    sys.exit(0 if run_trials(arguments) else 1)

@@ -1,0 +1,56 @@
+"""The loss of a host in the middle of the month-end close, held to the times that the design aims for.
+
+Each fault gets a run of `closebench.py` of its own, with the clients of `promises` beside it to time the outage.
+"""
+
+import json
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+from random import Random
+
+from promises.clients import Recording
+
+from .rig import Rig, Stuck
+from .trial import conclude, inflict_all
+
+# Each with the seconds for which reads or commits may stop.
+PLAN = [
+    (["kill_host", "plain", "same"], 10),
+    (["pause_host", "plain"], 10),
+    (["cut_host", "plain", "both ways"], 10),
+    (["pause_process", "mirror"], 5),
+    (["kill_host", "leader", "same"], 10),
+    (["pause_host", "leader"], 10),
+    (["cut_host", "leader", "both ways"], 10),
+]
+WARM_UP = 3
+
+
+def run(program, folder, seed, options):
+    rig, faults, problems = Rig(program, folder, disks_in_memory=False, threads=max(2, os.cpu_count() // 8)), [], []
+    record, answers, random = rig.folder / "close.jsonl", {}, Random(seed)
+    closebench = [sys.executable, Path(__file__).parent.with_name("closebench.py"), "--dsn", rig.dsn, "--record", record, *options]
+    subprocess.run([*closebench, "--via", "sql", "load"], check=True)
+    with Recording(rig.dsn, rig.folder / "record.jsonl", seed) as recording:
+        for card, limit in PLAN:
+            analysts = subprocess.Popen([*closebench, "run"])
+            time.sleep(WARM_UP)
+            try:
+                inflict_all(rig, recording, random, [card], faults, may_be_brief=False)
+            except Stuck as stuck:
+                problems.append(f"after {faults[-1]['what']}: {stuck}")
+                break
+            if analysts.wait():
+                problems.append(f"the close did not finish during {faults[-1]['what']}")
+            lines = [json.loads(line) for line in record.read_text().splitlines()]
+            faults[-1] |= {"limit": limit, "missed": max(line["ended"] for line in lines) < WARM_UP + limit}
+            # Every run asks the same questions, and an answer that was given before need not be checked again.
+            answers |= {json.dumps([line["sql"], line["rows"]] if "rows" in line else line): line for line in lines}
+    record.write_text("".join(json.dumps(line) + "\n" for line in answers.values()))
+    problems += rig.stop()
+    if subprocess.run([*closebench, "check"]).returncode:
+        problems.append("the close had wrong or failed answers")
+    conclude(rig, recording, faults, problems)

@@ -1,0 +1,299 @@
+"""The faults. Each begins on a healthy cluster, says what may be expected of it meanwhile, and undoes itself.
+
+Most last until the clients have service again, so that the outage is the cluster's own time and not the fault's.
+"""
+
+import itertools
+import shutil
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from promises.check import PROMISED_RECOVERY, is_acknowledged
+from promises.clients import now
+
+from .rig import HOSTS, PORT, SEGMENTS, address, kill, paused, traced, wait_for
+
+# Who is held, on entering which system call, on which of its files.
+COMMIT_STEPS = {
+    "a file is published": ("primary", "rename,renameat,renameat2", None),
+    "the primary logs": ("primary", "write", "log"),
+    "the primary flushes": ("primary", "fdatasync", "log"),
+    "the mirror logs": ("mirror", "write", "log"),
+    "the mirror flushes": ("mirror", "fdatasync", "log"),
+    "the leader appends": ("coordinator", "pwrite64", "raft.redb"),
+    "the leader flushes": ("coordinator", "fdatasync", "raft.redb"),
+    "a standby flushes": ("standby", "fdatasync", "raft.redb"),
+}
+ROLES = ["primary", "mirror", "coordinator", "standby"]
+WHOSE = ["leader", "standby", "plain"]
+DISKS = ["same", "empty", "old", "damaged"]
+
+
+def deck():
+    """Every variant of every fault, as a method of `Fault` and its arguments."""
+    variants = {
+        "kill_process": [ROLES],
+        "pause_process": [ROLES],
+        "kill_host": [WHOSE, DISKS],
+        "pause_host": [WHOSE],
+        "cut_host": [WHOSE, ["both ways", "outgoing", "incoming"]],
+        "cut_link": [["leader", "plain"]],
+        "slow_network": [WHOSE],
+        "bad_disk": [WHOSE, ["full", "slow", "failing"]],
+        "damage_files": [["primary", "mirror"]],
+        "crash_in_commit": [COMMIT_STEPS, ROLES[:3]],
+        "half_sent_select": [],
+        "half_sent_insert": [],
+        "lose_disk_after_commit": [WHOSE],
+        "lose_primary_ahead_of_mirror": [],
+        "both_copies_down": [],
+        "only_a_stale_copy_left": [],
+        "second_failure_in_backfill": [["source", "tail", "source's host", "coordinator"]],
+        "kill_everything": [DISKS],
+        "flurry": [],
+    }
+    # One that has no variants is dealt twice.
+    return [[name, *choice] for name, options in variants.items() for choice in (itertools.product(*options) if options else [(), ()])]
+
+
+def scribble_on(path, random):
+    with suppress(OSError), open(path, "r+b") as file:
+        file.seek(random.randrange(max(1, path.stat().st_size - 16)))
+        file.write(random.randbytes(16))
+
+
+class Fault:
+    """`line` is its entry in the list of faults that `promises check` reads."""
+
+    def __init__(self, rig, recording, random, status, may_be_brief=True):
+        self.rig, self.recording, self.random, self.processes = rig, recording, random, status["processes"]
+        self.segment, self.may_be_brief = random.choice(SEGMENTS), may_be_brief
+        self.line = {"at": now(), "on": [], "spares_readers": True, "drops": []}
+
+    def inflict(self, name, *arguments):
+        self.line["what"] = f"{name.replace('_', ' ')}: {', '.join(arguments)}".rstrip(": ")
+        getattr(self, name)(*arguments)
+        self.rig.start(*HOSTS)
+        self.line["until"] = now()
+
+    # Choosing victims, and what follows from the choice.
+
+    def having(self, role, processes=None):
+        fitting = [it for it in processes or self.processes if it["role"] == role and it["segment"] in (None, self.segment)]
+        return self.random.choice(fitting)
+
+    def host(self, whose):
+        return HOSTS[-1] if whose == "plain" else self.having("coordinator" if whose == "leader" else "standby")["host"]
+
+    def hit(self, process):
+        self.line["on"].append(f"{process['host']}/{Path(process['dir']).name}")
+        self.line["spares_readers"] &= process["role"] != "coordinator"
+        if process["role"] == "standby":
+            self.line["drops"].append(f"{address(process['host'])}:{PORT}")
+        return process
+
+    def hit_host(self, host):
+        for process in self.processes:
+            if process["host"] == host and process["role"] in ("coordinator", "standby"):
+                self.hit(process)
+        self.line["on"].append(host)
+        return host
+
+    def is_multiple(self):
+        self.line |= {"spares_readers": False, "limit": None}
+
+    # Waiting for the clients.
+
+    def await_line(self, condition, seconds=PROMISED_RECOVERY + 1, since=None):
+        since = since or now()
+        fits = lambda line: line.get("commit_sent", line["began"]) > since and condition(line)
+        return wait_for(lambda: any(map(fits, self.recording.lines[-200:])), seconds, every=0.01)
+
+    def await_service(self):
+        since = now()
+        if self.await_line(is_acknowledged, since=since):
+            self.await_line(lambda line: "rows" in line, since=since)
+
+    def endure(self):
+        """One in five ends early, perhaps before it has been noticed, or in the middle of the failover."""
+        if self.may_be_brief and self.random.random() < 0.2:
+            time.sleep(self.random.uniform(0, 5))
+        else:
+            self.await_service()
+            time.sleep(self.random.uniform(0, 2))
+
+    def await_refusal(self):
+        since = now()
+        self.await_line(lambda line: line["op"] == "read" and line.get("error", {}).get("code") == "57P03", 30)
+        self.line["refuses"] = {"segment": self.segment, "from": since, "to": now()}
+
+    # Single failures.
+
+    def kill_process(self, role):
+        kill(self.hit(self.having(role))["pid"])
+        self.endure()
+
+    def pause_process(self, role):
+        with paused(self.hit(self.having(role))["pid"]):
+            self.endure()
+
+    def kill_host(self, whose, disk):
+        host = self.hit_host(self.host(whose))
+        self.rig.kill_hosts(host)
+        self.endure()
+        self.change_disk(host, disk)
+
+    def change_disk(self, host, disk):
+        if disk == "empty":
+            self.rig.wipe(host)
+        elif disk == "old":
+            self.rig.restore(host)
+        elif disk == "damaged":
+            for path in [*self.rig.disk(host).glob("segment-*/**/*"), *self.rig.disk(host).glob("coordinator-*/*")]:
+                if path.is_file() and self.random.random() < 0.5:
+                    scribble_on(path, self.random)
+
+    def pause_host(self, whose):
+        with paused(*self.rig.pids(self.hit_host(self.host(whose)))):
+            self.endure()
+
+    def cut_host(self, whose, direction):
+        host = self.hit_host(self.host(whose))
+        outgoing = [(host, other) for other in HOSTS if other != host and direction != "incoming"]
+        incoming = [(other, host) for other in HOSTS if other != host and direction != "outgoing"]
+        with self.rig.cut(outgoing + incoming):
+            self.endure()
+            # A leader that was deposed without knowing it gets time to say something stale.
+            time.sleep(2)
+
+    def slow_network(self, whose):
+        with self.rig.throttled([self.hit_host(self.host(whose))], "2mbit"):
+            time.sleep(6)
+            self.endure()
+
+    def bad_disk(self, whose, trouble):
+        host = self.hit_host(self.host(whose))
+        injection = "error=EIO" if trouble == "failing" else "delay_enter=20s"
+        with self.rig.full_disk(host) if trouble == "full" else traced(self.rig.pids(host), "fdatasync,fsync", injection):
+            time.sleep(2)
+            self.endure()
+
+    def damage_files(self, role):
+        """While it runs, and in files that are being read. Nothing rereads a mirror's files until it starts again."""
+        copy = self.hit(self.having(role))
+        for path in Path(copy["dir"]).glob("files/*"):
+            scribble_on(path, self.random)
+        time.sleep(2)
+        kill(copy["pid"])
+        self.endure()
+
+    def crash_in_commit(self, step, role):
+        held_role, calls, file = COMMIT_STEPS[step]
+        held = self.having(held_role)
+        victim = self.hit(held if role == held_role else self.having(role))
+        self.recording.wishes.put("insert_select")
+        with traced([held["pid"]], calls, "delay_enter=500ms", file and Path(held["dir"], file)) as entered:
+            self.line["missed"] = not entered.wait(10)
+            kill(victim["pid"])
+        self.endure()
+
+    def kill_slow_sender(self, is_half_sent):
+        leaders_host = self.host("leader")
+        victim = self.hit(self.random.choice([it for it in self.processes if it["role"] == "primary" and it["host"] != leaders_host]))
+        with self.rig.throttled([victim["host"]], "4mbit"):
+            since = now()
+            lines = lambda: [line for line in list(self.recording.in_flight.values()) if line.get("began", 0) > since]
+            statement = wait_for(lambda: next(filter(is_half_sent, lines()), None), 20, every=0.005)
+            time.sleep(self.random.uniform(0.05, 0.15))
+            kill(victim["pid"])
+        self.endure()
+        self.line["missed"] = not (statement and wait_for(lambda: "ended" in statement, 30) and "error" in statement)
+
+    def half_sent_select(self):
+        self.kill_slow_sender(lambda line: line.get("received"))
+
+    def half_sent_insert(self):
+        for _ in range(4):
+            self.recording.wishes.put("insert_select")
+        self.kill_slow_sender(lambda line: line.get("kind") == "insert_select" and line.get("at") == "INSERT INTO audit_entries")
+
+    def lose_disk_after_commit(self, whose):
+        host = self.hit_host(self.host(whose))
+        self.await_line(is_acknowledged)
+        self.rig.kill_hosts(host)
+        self.rig.wipe(host)
+        self.endure()
+
+    # Several failures. Nothing may be lost or wrong, and service must return once they are undone.
+
+    def cut_link(self, whose):
+        self.is_multiple()
+        one, other = self.host(whose), self.host("standby")
+        with self.rig.cut([(one, other), (other, one)]):
+            time.sleep(self.random.uniform(3, 9))
+
+    def lose_primary_ahead_of_mirror(self):
+        """A commit that is acknowledged while the mirror sleeps must be on some other second copy."""
+        self.is_multiple()
+        primary, mirror = self.hit(self.having("primary")), self.hit(self.having("mirror"))
+        with paused(mirror["pid"]):
+            self.await_line(lambda line: is_acknowledged(line) and line["kind"] == "autocommit")
+            with self.rig.held_down(primary, mirror):
+                shutil.rmtree(primary["dir"])
+
+    def both_copies_down(self):
+        self.is_multiple()
+        with self.rig.held_down(self.hit(self.having("primary")), self.hit(self.having("mirror"))):
+            self.await_refusal()
+
+    def only_a_stale_copy_left(self):
+        self.is_multiple()
+        stale = self.hit(self.having("mirror"))
+        with paused(stale["pid"]):
+            self.await_service()
+            others = [it for it in self.rig.status()["processes"] if it["segment"] == self.segment and it["pid"] not in (None, stale["pid"])]
+            with self.rig.held_down(*map(self.hit, others)):
+                kill(stale["pid"])
+                time.sleep(5)
+                self.await_refusal()
+
+    def second_failure_in_backfill(self, second):
+        self.is_multiple()
+        first = self.hit_host(self.having("primary")["host"])
+        with self.rig.throttled(HOSTS, "12mbit"):
+            self.rig.kill_hosts(first)
+            self.await_line(is_acknowledged)
+            left = [it for it in self.rig.status()["processes"] if it["pid"]]
+            copies = [it for it in left if it["segment"] == self.segment]
+            self.line["missed"] = len(copies) < 2 or all(copy["state"] != "syncing" for copy in copies)
+            if self.line["missed"]:
+                return
+            victim = self.hit(self.having({"tail": "mirror", "coordinator": "coordinator"}.get(second, "primary"), left))
+            self.rig.kill_hosts(victim["host"]) if second == "source's host" else kill(victim["pid"])
+            time.sleep(self.random.uniform(0, 5))
+
+    def kill_everything(self, disk):
+        self.is_multiple()
+        self.rig.kill_hosts(*HOSTS)
+        self.change_disk(self.hit_host(self.random.choice(HOSTS)), disk)
+
+    def flurry(self):
+        """Each blow lands on the recovery from the last."""
+        self.is_multiple()
+        for _ in range(8):
+            self.rig.start(*HOSTS)
+            time.sleep(self.random.uniform(0.1, 1.5))
+            pids = self.rig.pids(self.random.choice(HOSTS))
+            pids = pids if self.random.random() < 0.3 else self.random.sample(pids, min(1, len(pids)))
+            with paused(*pids):
+                time.sleep(self.random.uniform(0, 4)) if self.random.random() < 0.3 else kill(*pids)
+        time.sleep(0.5)
+
+    def lose_every_primary(self):
+        """From here on, only what the mirrors held is left."""
+        self.is_multiple()
+        self.rig.kill_hosts(*HOSTS)
+        for process in self.processes:
+            if process["role"] == "primary":
+                shutil.rmtree(process["dir"])

@@ -1,0 +1,214 @@
+"""Four machines on one: each host has a network namespace and a disk of its own, and can be hurt in every usual way.
+
+It must run in private network, mount and process namespaces, so it can touch nothing else, and all dies with it.
+A cut is silent, as a failed switch is. Clients can reach every host throughout, a cut-off leader included.
+"""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections import Counter
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+PRIVATE_NAMESPACES = "unshare --map-root-user --net --mount --pid --fork --mount-proc --kill-child".split()
+HOSTS = ["h0", "h1", "h2", "h3"]
+SEGMENTS = range(8)
+PORT = 5432
+DISK_SIZE = "4g"
+HEALTH_PATIENCE = 180
+CAPS = {"coordinator": 1 << 30, "segment": 256 << 20, "host": 256 << 20}
+
+
+class Stuck(Exception):
+    """The cluster did not get where it should have."""
+
+
+def sh(command):
+    subprocess.run(command, shell=True, check=True)
+
+
+def address(host):
+    return f"10.9.0.{HOSTS.index(host) + 1}"
+
+
+def wait_for(condition, seconds, every=0.05):
+    """The condition's first true value, or None."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()) and time.monotonic() < deadline:
+        time.sleep(every)
+    return value or None
+
+
+def send(number, pids):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def thread_states(pid):
+    with suppress(OSError):
+        return {stat.read_text().rpartition(") ")[2][0] for stat in Path(f"/proc/{pid}/task").glob("*/stat")}
+    return {"?"}
+
+
+def kill(*pids):
+    send(signal.SIGKILL, pids)
+    wait_for(lambda: all(thread_states(pid) <= set("ZX") for pid in pids), 5, every=0.005)
+
+
+@contextmanager
+def paused(*pids):
+    send(signal.SIGSTOP, pids)
+    wait_for(lambda: all(thread_states(pid) <= set("TZX") for pid in pids), 5, every=0.005)
+    try:
+        yield
+    finally:
+        send(signal.SIGCONT, pids)
+
+
+@contextmanager
+def traced(pids, calls, injection, path=None):
+    """Tampers with the processes' system calls. Yields an event that is set when one of those calls is entered."""
+    targets = [f"--attach={pid}" for pid in pids] + ([f"--trace-path={path}"] if path else [])
+    command = ["strace", "-f", "-qq", f"--trace={calls}", f"--inject={calls}:{injection}", *targets]
+    tracer, entered = subprocess.Popen(command, stderr=subprocess.PIPE), threading.Event()
+
+    def listen():
+        while output := os.read(tracer.stderr.fileno(), 1 << 16):
+            if any(f"{call}(".encode() in output for call in calls.split(",")):
+                entered.set()
+
+    threading.Thread(target=listen, daemon=True).start()
+    try:
+        yield entered
+    finally:
+        tracer.kill()
+        tracer.wait()
+
+
+class Rig:
+    def __init__(self, program, folder, disks_in_memory=True, threads=2):
+        self.program, self.folder, self.supervisors = program, Path(folder), {}
+        self.peaks, self.panics = Counter(), set()
+        sh("mount -t tmpfs tmpfs /run && ip link set lo up")
+        sh("ip link add name switch type bridge && ip addr add 10.9.0.100/24 dev switch && ip link set switch up")
+        config = f'cluster_id = 1\nsegments_per_host = 2\nthreads_per_segment = {threads}\ncoordinators = ["h0", "h1", "h2"]\n'
+        for host in HOSTS:
+            sh(f"ip netns add {host} && ip link add name port{host} type veth peer name eth0 netns {host}")
+            sh(f"ip link set port{host} master switch up && ip -n {host} addr add {address(host)}/24 dev eth0")
+            sh(f"ip -n {host} link set eth0 up && ip -n {host} link set lo up")
+            self.disk(host).mkdir(parents=True, exist_ok=True)
+            if disks_in_memory:
+                sh(f"mount -t tmpfs -o size={DISK_SIZE} tmpfs {self.disk(host)}")
+            config += f'[[hosts]]\nname = "{host}"\naddress = "{address(host)}"\nport = {PORT}\n'
+        (self.folder / "cluster.toml").write_text(config)
+        threading.Thread(target=self.watch_memory, daemon=True).start()
+        self.start(*HOSTS)
+        self.dsn = self.await_health()["dsn"]
+
+    def disk(self, host):
+        return self.folder / "disks" / host
+
+    def start(self, *hosts):
+        for host in hosts:
+            if host not in self.supervisors or self.supervisors[host].poll() is not None:
+                command = ["ip", "netns", "exec", host, self.program, "host", "--config", self.folder / "cluster.toml"]
+                with open(self.folder / f"{host}.out", "a") as output:
+                    self.supervisors[host] = subprocess.Popen([*command, "--name", host, "--dir", self.disk(host)], stdout=output, stderr=output)
+
+    def pids(self, *hosts):
+        return [int(pid) for host in hosts for pid in subprocess.check_output(["ip", "netns", "pids", host]).split()]
+
+    def kill_hosts(self, *hosts):
+        self.note_peaks()
+        send(signal.SIGKILL, [self.supervisors[host].pid for host in hosts])
+        kill(*self.pids(*hosts))
+        for host in hosts:
+            self.supervisors[host].wait()
+
+    @contextmanager
+    def held_down(self, *processes):
+        """Kills them, and keeps their hosts from starting them again."""
+        with paused(*{self.supervisors[process["host"]].pid for process in processes}):
+            kill(*(process["pid"] for process in processes))
+            yield
+
+    def status(self):
+        for host in reversed(HOSTS):
+            if report := subprocess.run([self.program, "status", "--json", "--dir", self.disk(host)], capture_output=True).stdout:
+                return json.loads(report)
+        return {"healthy": False, "takes_writes": False, "processes": []}
+
+    def await_health(self, patience=HEALTH_PATIENCE):
+        status = wait_for(lambda: (status := self.status())["healthy"] and status, patience, every=0.3)
+        if not status:
+            ailing = [f"{it['role']} {it['segment']} on {it['host']} is {it['state']}" for it in self.status()["processes"] if it["state"] != "up"]
+            raise Stuck(f"not healthy after {patience} s: {', '.join(ailing)}")
+        return status
+
+    @contextmanager
+    def cut(self, pairs):
+        """Packets from the first of each pair to the second go to a hardware address that nobody has."""
+        sh(" && ".join(f"ip -n {one} neigh replace {address(other)} lladdr 02:00:00:00:00:00 dev eth0" for one, other in pairs))
+        yield
+        sh(" && ".join(f"ip -n {one} neigh del {address(other)} dev eth0" for one, other in pairs))
+
+    @contextmanager
+    def throttled(self, hosts, rate):
+        sh(" && ".join(f"tc -n {host} qdisc add dev eth0 root tbf rate {rate} burst 16k latency 50ms" for host in hosts))
+        yield
+        sh(" && ".join(f"tc -n {host} qdisc del dev eth0 root" for host in hosts))
+
+    @contextmanager
+    def full_disk(self, host):
+        disk = self.disk(host)
+        sh(f"mount -o remount,size={shutil.disk_usage(disk).used + (32 << 20)} tmpfs {disk}")
+        subprocess.run(["dd", "if=/dev/zero", f"of={disk}/filler", "bs=64k"], capture_output=True)
+        yield
+        (disk / "filler").unlink()
+        sh(f"mount -o remount,size={DISK_SIZE} tmpfs {disk}")
+
+    def wipe(self, host):
+        self.keep_logs(host)
+        sh(f"find {self.disk(host)} -mindepth 1 -delete")
+
+    def back_up(self, host):
+        with paused(*self.pids(host)):
+            sh(f"rm -rf /run/{host} && cp -a {self.disk(host)} /run/{host} && rm -f /run/{host}/logs/*")
+
+    def restore(self, host):
+        self.wipe(host)
+        sh(f"cp -a /run/{host}/. {self.disk(host)}")
+
+    def keep_logs(self, host):
+        for log in self.disk(host).glob("logs/*"):
+            text = log.read_text(errors="replace")
+            self.panics.update(re.findall(r"panicked at .*\n.*", text))
+            with open(self.folder / f"{host}-{log.name}", "a") as kept:
+                kept.write(text)
+
+    def note_peaks(self):
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError, IndexError):
+                role = (process / "cmdline").read_text().split("\0")[1]
+                if role in CAPS:
+                    self.peaks[role] = max(self.peaks[role], int(re.findall(r"VmHWM:\s*(\d+)", (process / "status").read_text())[0]) << 10)
+
+    def watch_memory(self):
+        while True:
+            self.note_peaks()
+            time.sleep(0.5)
+
+    def stop(self):
+        """Returns what was wrong with the processes themselves."""
+        self.kill_hosts(*HOSTS)
+        for host in HOSTS:
+            self.keep_logs(host)
+        over = [f"a {role} reached {peak >> 20} MiB" for role, peak in self.peaks.items() if peak > CAPS[role]]
+        return over + sorted(self.panics)

@@ -1,0 +1,67 @@
+"""One cluster, its clients, and a series of faults; then the verdict on what the clients saw and the copies hold."""
+
+import json
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+
+import psycopg
+from promises.check import judge
+from promises.clients import Recording, now
+
+from .repertoire import Fault
+from .rig import HOSTS, SEGMENTS, Rig, Stuck, wait_for
+
+# History, so that a backfill takes long enough to be interrupted.
+BALLAST_ROWS = 1_000_000
+BALLAST = f"CREATE TABLE ballast AS SELECT n, md5(n::text) AS hash FROM generate_series(1, {BALLAST_ROWS}) n DISTRIBUTED BY (n)"
+
+
+def copies_are_equal(rig, segment):
+    with suppress(OSError):
+        folders = [Path(it["dir"], "files") for it in rig.status()["processes"] if it["segment"] == segment]
+        contents = [{path.name: path.read_bytes() for path in folder.iterdir()} for folder in folders]
+        return len(contents) == 2 and contents[0] and contents[0] == contents[1]
+
+
+def inflict_all(rig, recording, random, plan, faults, may_be_brief=True):
+    status = rig.await_health()
+    for name, *arguments in plan:
+        fault = Fault(rig, recording, random, status, may_be_brief)
+        faults.append(fault.line)
+        fault.inflict(name, *arguments)
+        rig.await_health()
+        fault.await_service()
+        status = rig.await_health()
+        fault.line["healthy"] = now()
+
+
+def conclude(rig, recording, faults, problems):
+    """Writes the verdict where `__main__` looks for it."""
+    (rig.folder / "faults.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
+    verdict = judge(recording.lines, faults)
+    (rig.folder / "report.txt").write_text(verdict.report() + "\n")
+    problems += [f"{promise} ({len(details)} times): {details[0][:300]}" for promise, details in verdict.breaches.items()]
+    summary = {"problems": problems, "tally": verdict.tally, "outages": verdict.outages, "peaks": rig.peaks}
+    (rig.folder / "verdict.json").write_text(json.dumps(summary))
+
+
+def run(program, folder, seed, plan):
+    rig, faults, problems = Rig(program, folder), [], []
+    with psycopg.connect(rig.dsn, autocommit=True) as connection:
+        connection.execute(BALLAST)
+    with Recording(rig.dsn, rig.folder / "record.jsonl", seed) as recording:
+        Fault(rig, recording, Random(seed), rig.status()).await_service()
+        for host in HOSTS:
+            rig.back_up(host)
+        try:
+            inflict_all(rig, recording, Random(seed), [*plan, ["lose_every_primary"]], faults)
+        except Stuck as stuck:
+            problems.append(f"after {faults[-1]['what']}: {stuck}")
+    if not problems:
+        unequal = [segment for segment in SEGMENTS if not wait_for(lambda: copies_are_equal(rig, segment), 30, every=0.5)]
+        problems += [f"the copies of segment {segment} hold different files" for segment in unequal]
+        with psycopg.connect(rig.dsn) as connection:
+            if connection.execute("SELECT count(DISTINCT n), count(*) FROM ballast WHERE hash = md5(n::text)").fetchone() != (BALLAST_ROWS,) * 2:
+                problems.append("the ballast has changed")
+    conclude(rig, recording, faults, problems + rig.stop())
