@@ -38,8 +38,8 @@ def deck():
         "kill_host": [WHOSE, DISKS],
         "pause_host": [WHOSE],
         "cut_host": [WHOSE, ["both ways", "outgoing", "incoming"]],
-        "cut_link": [["leader", "plain"]],
-        "slow_network": [WHOSE],
+        "cut_link": [["leader-standby", "leader-plain", "standby-plain"], ["both ways", "one way"]],
+        "slow_network": [WHOSE, ["outgoing", "incoming"]],
         "bad_disk": [WHOSE, ["full", "slow", "failing"]],
         "damage_files": [["primary", "mirror"]],
         "crash_in_commit": [COMMIT_STEPS, ROLES[:3]],
@@ -47,6 +47,7 @@ def deck():
         "half_sent_insert": [],
         "lose_disk_after_commit": [WHOSE],
         "lose_primary_ahead_of_mirror": [],
+        "change_roles_on_a_slow_log": [],
         "both_copies_down": [],
         "only_a_stale_copy_left": [],
         "second_failure_in_backfill": [["source", "tail", "source's host", "coordinator"]],
@@ -121,7 +122,8 @@ class Fault:
             time.sleep(self.random.uniform(0, 5))
         else:
             self.await_service()
-            time.sleep(self.random.uniform(0, 2))
+            # A deposed leader gets time to be asked something that it could answer from the past.
+            time.sleep(self.random.uniform(0, 2) + 3 * (not self.line["spares_readers"]))
 
     def await_refusal(self):
         since = now()
@@ -164,11 +166,17 @@ class Fault:
         incoming = [(other, host) for other in HOSTS if other != host and direction != "outgoing"]
         with self.rig.cut(outgoing + incoming):
             self.endure()
-            # A leader that was deposed without knowing it gets time to say something stale.
-            time.sleep(2)
 
-    def slow_network(self, whose):
-        with self.rig.throttled([self.hit_host(self.host(whose))], "2mbit"):
+    def cut_link(self, between, direction):
+        hosts = [self.host(whose) for whose in between.split("-")]
+        if "leader" in between:
+            hosts = [self.hit_host(host) for host in hosts]
+        pairs = self.random.sample([hosts, hosts[::-1]], 2 if direction == "both ways" else 1)
+        with self.rig.cut(pairs):
+            self.endure()
+
+    def slow_network(self, whose, direction):
+        with self.rig.throttled([self.hit_host(self.host(whose))], "2mbit", direction):
             time.sleep(6)
             self.endure()
 
@@ -227,11 +235,14 @@ class Fault:
 
     # Several failures. Nothing may be lost or wrong, and service must return once they are undone.
 
-    def cut_link(self, whose):
+    def change_roles_on_a_slow_log(self):
+        """Commits that prepared under the old members are proposed while the change is being flushed."""
         self.is_multiple()
-        one, other = self.host(whose), self.host("standby")
-        with self.rig.cut([(one, other), (other, one)]):
-            time.sleep(self.random.uniform(3, 9))
+        coordinators = [it["pid"] for it in self.processes if it["role"] in ("coordinator", "standby")]
+        with traced(coordinators, "fdatasync", "delay_enter=100ms"):
+            self.kill_host("plain", "empty")
+            self.rig.start(*HOSTS)
+            self.rig.await_health()
 
     def lose_primary_ahead_of_mirror(self):
         """A commit that is acknowledged while the mirror sleeps must be on some other second copy."""

@@ -119,8 +119,10 @@ class Rig:
         for host in hosts:
             if host not in self.supervisors or self.supervisors[host].poll() is not None:
                 command = ["ip", "netns", "exec", host, self.program, "host", "--config", self.folder / "cluster.toml"]
+                command += ["--name", host, "--dir", self.disk(host)]
+                # In our own session, a paused host would be hung up on when whoever started us exits.
                 with open(self.folder / f"{host}.out", "a") as output:
-                    self.supervisors[host] = subprocess.Popen([*command, "--name", host, "--dir", self.disk(host)], stdout=output, stderr=output)
+                    self.supervisors[host] = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
 
     def pids(self, *hosts):
         return [int(pid) for host in hosts for pid in subprocess.check_output(["ip", "netns", "pids", host]).split()]
@@ -160,10 +162,11 @@ class Rig:
         sh(" && ".join(f"ip -n {one} neigh del {address(other)} dev eth0" for one, other in pairs))
 
     @contextmanager
-    def throttled(self, hosts, rate):
-        sh(" && ".join(f"tc -n {host} qdisc add dev eth0 root tbf rate {rate} burst 16k latency 50ms" for host in hosts))
+    def throttled(self, hosts, rate, direction="outgoing"):
+        ends = [(f"-n {host}", "eth0") if direction == "outgoing" else ("", f"port{host}") for host in hosts]
+        sh(" && ".join(f"tc {side} qdisc add dev {device} root tbf rate {rate} burst 16k latency 50ms" for side, device in ends))
         yield
-        sh(" && ".join(f"tc -n {host} qdisc del dev eth0 root" for host in hosts))
+        sh(" && ".join(f"tc {side} qdisc del dev {device} root" for side, device in ends))
 
     @contextmanager
     def full_disk(self, host):

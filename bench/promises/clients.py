@@ -25,6 +25,8 @@ PATIENCE = 40
 # Those that time an outage give up sooner, and connect afresh for each statement.
 PROBE_PATIENCE = 3
 LAST_READ_PATIENCE = 120
+# Longer than a failover.
+IDLE_SECONDS = 12
 
 
 def now():
@@ -170,10 +172,13 @@ class Client:
                 line["again"] = self.everything()
                 self.connection.execute("COMMIT")
 
-    def glance(self, longest_rest):
-        for _ in self.turns(longest_rest):
+    def glance(self, idles_for=0):
+        self.recording.ending.wait(self.random.uniform(0, idles_for))
+        for _ in self.turns(0.4):
             with self.operation("glance") as line:
                 line["serial"] = self.rows(books.LATEST)[0][0]
+            if self.connection or self.connect():
+                self.recording.ending.wait(idles_for)
 
     def stream(self):
         for _ in self.turns(3):
@@ -237,7 +242,8 @@ class Recording:
         self.file = open(self.path, "w")
         orders = itertools.cycle(self.addresses[first:] + self.addresses[:first] for first in range(len(self.addresses)))
         for writer in books.BOOKKEEPERS:
-            self.start(f"bookkeeper {writer}", next(orders), Client.keep_books, writer)
+            # The definer must find a new leader quickly, to give the old one something to be stale about.
+            self.start(f"bookkeeper {writer}", next(orders), Client.keep_books, writer, is_probe=writer == books.DEFINER)
         self.start("appender", next(orders), Client.append, len(books.BOOKKEEPERS))
         self.start("write probe", next(orders), Client.append, len(books.BOOKKEEPERS) + 1, is_probe=True)
         self.start("read probe", next(orders), Client.read, 0.6, is_probe=True)
@@ -246,9 +252,9 @@ class Recording:
         # These never leave their coordinator, so they are there when it is deposed. The idle ones may ask while it sleeps.
         for number, address in enumerate(self.addresses):
             self.start(f"reader {number}", [address], Client.read, 2)
-            self.start(f"watcher {number}", [address], Client.glance, 0.4)
-            for idler in range(3):
-                self.start(f"idler {number}.{idler}", [address], Client.glance, 15)
+            self.start(f"watcher {number}", [address], Client.glance)
+            for idler in range(IDLE_SECONDS):
+                self.start(f"idler {number}.{idler}", [address], Client.glance, IDLE_SECONDS)
         return self
 
     def __exit__(self, *_):

@@ -29,11 +29,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use executor::{Executor, RunJob};
+use futures::TryFutureExt;
 use interconnect::Network;
 use memory::Broker;
 use model::call::Call;
 use model::config::ClusterConfig;
-use model::{HostId, Result, SegmentId, Slot, SqlError};
+use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
 use protocol::{Directive, Place, Prepare};
 
 pub use calls::{Compact, Describe};
@@ -90,7 +91,16 @@ where
     F: Future<Output = Result<C::Reply>> + Send + 'static,
 {
     let server = server.clone();
-    network.handle(move |call| f(server.clone(), call));
+    let segment = server.segment;
+    network.handle(move |call| f(server.clone(), call).map_err(move |error| as_lost_copy(segment, error)));
+}
+
+/// A failing disk is one more way to lose a copy. The other will take over, so the statement can be run again.
+fn as_lost_copy(segment: SegmentId, error: SqlError) -> SqlError {
+    match error.state {
+        SqlState::IO_ERROR => SqlError::interrupted(format!("a disk of segment {segment} failed: {}", error.message)),
+        _ => error,
+    }
 }
 
 /// Runs something that uses the disk, away from the threads that answer heartbeats.

@@ -86,7 +86,7 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
         ("bool", []) => Type::Bool,
         ("int2", []) => Type::Int2,
         ("int4", []) => Type::Int4,
-        ("int8" | "oid", []) => Type::Int8,
+        ("int8" | "oid" | "xid8", []) => Type::Int8,
         ("float4", []) => Type::Float4,
         ("float8", []) => Type::Float8,
         ("text" | "name", []) => Type::Text,

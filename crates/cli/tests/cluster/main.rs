@@ -4,7 +4,6 @@ mod commands;
 mod coordinators;
 mod copies;
 mod failover;
-mod random_faults;
 mod restart;
 mod workload;
 

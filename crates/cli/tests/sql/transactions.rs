@@ -89,5 +89,6 @@ async fn another_session_can_look_up_what_became_of_a_transaction() {
         assert_eq!(other.value(&status).await, "in progress");
         writer.run(ending).await;
         assert_eq!(other.value(&status).await, outcome);
+        assert_eq!(other.value(&format!("SELECT pg_xact_status('{id}'::xid8)")).await, outcome);
     }
 }
