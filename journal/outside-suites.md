@@ -1,0 +1,49 @@
+# Testing with other people's queries
+
+Our own tests hold the cases that we thought of. These suites were written by people who never saw Ledgerline.
+[compatibility.md](../docs/compatibility.md) has the results; this is how each was made to bite, and what it found.
+All times are from a 32-core machine with a load average near 100, so they are upper bounds.
+
+## sqlsmith
+
+sqlsmith reads tables, operators and functions from `pg_catalog`, so it reads them from a PostgreSQL with the same tables,
+and only prints its queries. Left alone it would mostly call functions that we lack, and test the binder's first error.
+
+- A list of our functions in the script would go stale. Instead the script asks Ledgerline to bind each of PostgreSQL's operators and
+  functions over our types, and puts views of the 670 or so that bind in place of `pg_operator` and `pg_proc`. Nine statements in ten are then answered,
+  and nearly all the rest fail on a value, such as an overflow.
+- Its constants are nearly all NULL, which fold away before any function runs. Four in five are replaced by extreme values.
+
+In its first 30 seconds, 36 of 3,369 statements panicked in the join graph (7053c72). The panic was caught, and cost only the statement.
+
+sqlsmith does not check answers. Once, by hand, 6,834 of its queries that both systems answered were compared too, without their
+LIMITs. Nine differed by a `char(n)`'s padding after a cast to `bpchar` (59e5d91), and one by `pow(NaN, covar_pop(...))` of constants.
+
+## Garbage
+
+Noise stops at the first length or checksum, so most garbage is a proper conversation that is then damaged. On the internal
+ports it knows the cluster's id and makes good checksums. Of 8,324 such connections, all but two were greeted back, and
+over 400 calls decoded and reached a handler. That harmed nothing, but it proves little: a peer is trusted, and a call that is *valid* is obeyed.
+
+What did harm was size. A listener used to greet first, so a stranger could echo the greeting and pass for a peer, who may send
+frames of 65 MiB. Five unfinished frames took a host process, a primary or a mirror to 312-316 MiB, over the cap of 256. Counting frames
+against the broker was not tried, since whoever reads a link must never wait or refuse. Now the dialler speaks first (6ad6986), and the
+same flood leaves them at 15 MiB. The id is not a password: it travels in the clear.
+
+## TPC-H and TPC-DS
+
+The data and texts come from DuckDB's extensions, whose queries order their rows fully at these scales, so answers are compared in order.
+PostgreSQL is the slow side. With nested loops, TPC-DS 14 had not finished after four minutes, and 95 and 64 took 114 and 54 s;
+without, 2, 5 and 1 s. Query 1 rescans a CTE for each row whatever we set, and took 150 s. So its answers are cached outside the
+repository, by query text. Digests in the repository would spare a new machine those minutes, but could not show what differed.
+
+120 of 121 were right at once. TPC-DS 39 divides a deviation by a mean, and differed in the sixteenth digit, because PostgreSQL's
+`stddev` keeps one place fewer than its own `sqrt(variance)` (d822248). The tolerance was not widened.
+
+## sqllogictest
+
+The plan was to ask PostgreSQL only where we differ from SQLite. But it costs a fraction of what our cluster does for a query, and the corpus
+records only rounded values, so every query goes to both, and names, types and text must match. The whole takes 14 minutes on about ten cores.
+
+The first run gave one wrong answer in 5.46 million. Integer division took a divisor of *one row* for a constant, and divided by
+the value that lay beneath its NULL (a82c1d1). A sample of 100,000 queries had not met it, so run the whole after changing a kernel.
