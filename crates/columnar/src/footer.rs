@@ -65,7 +65,7 @@ impl Footer {
         if let Some(footer) = Footer::cached(file) {
             return Ok(footer);
         }
-        let footer = Arc::new(Footer::read(file)?);
+        let footer = Arc::new(memory::on_the_house(|| Footer::read(file))?);
         CACHE.lock().insert(cache_key(file), footer.clone());
         Ok(footer)
     }

@@ -70,6 +70,11 @@ impl Splitter {
         Ok(piece)
     }
 
+    /// The bytes that wait for their row, or their piece, to end.
+    pub fn pending_bytes(&self) -> usize {
+        self.pending.len()
+    }
+
     pub fn finish(mut self) -> Result<Option<Batch>> {
         if self.has_ended { Ok(None) } else { self.cut(true) }
     }

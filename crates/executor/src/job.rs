@@ -15,6 +15,12 @@ use crate::Tables;
 pub struct Job {
     pub query: QueryId,
     pub plan: Arc<Plan>,
+    /// The memory that the plan takes.
+    pub plan_bytes: usize,
+    /// The memory that admission has set aside for it.
+    pub minimum: usize,
+    /// How many workers a pipeline may have. Each holds rows of its own.
+    pub most_workers: usize,
     pub routes: Vec<(Site, Address)>,
     pub context: expr::Context,
     pub tuning: Tuning,

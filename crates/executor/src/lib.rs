@@ -19,6 +19,7 @@ mod meter;
 mod motion;
 mod need;
 pub mod operator;
+mod oversize;
 mod phases;
 mod pipeline;
 mod recursive;

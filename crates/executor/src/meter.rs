@@ -1,7 +1,7 @@
 //! Stands between every two operators: it counts for EXPLAIN ANALYZE, and it is where a worker can be stopped.
 //!
-//! Invariant: no operator sees a batch without rows, and none runs for more than one batch after its thread's slice
-//! has ended or the memory guard has cancelled its query.
+//! Invariant: no operator sees a batch without rows or one that is needlessly [`oversize`], and none runs for more
+//! than one batch after its thread's slice has ended or the memory guard has cancelled its query.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use futures::StreamExt;
 use memory::Account;
 use plan::physical::{NodeId, NodeMetrics};
 
+use crate::oversize;
 use crate::scheduler::slice_is_over;
 use crate::stream::Rows;
 
@@ -48,7 +49,7 @@ impl Meter {
 
     /// Wraps one worker's output of this node. What the node holds is freed as soon as its rows end.
     pub fn watch(self: &Arc<Self>, rows: Rows) -> Rows {
-        let (meter, mut rows) = (self.clone(), Some(rows));
+        let (meter, mut rows, mut pieces) = (self.clone(), Some(rows), Vec::new());
         let next = move |context: &mut std::task::Context<'_>| {
             while let Some(input) = &mut rows {
                 let now = Instant::now();
@@ -57,11 +58,19 @@ impl Meter {
                     return Poll::Pending;
                 }
                 meter.memory.check()?;
+                if let Some(piece) =
+                    oversize::apply_to_next(&mut pieces, |piece| oversize::admit(piece).map(|()| piece.clone()))?
+                {
+                    return Poll::Ready(Some(Ok(piece)));
+                }
                 match ready!(meter.time_from(now, || input.poll_next_unpin(context))?) {
                     Some(batch) if batch.rows() == 0 => {}
                     Some(batch) => {
                         meter.rows.fetch_add(batch.rows() as u64, Relaxed);
-                        return Poll::Ready(Some(Ok(batch)));
+                        if oversize::admit(&batch).is_ok() {
+                            return Poll::Ready(Some(Ok(batch)));
+                        }
+                        pieces.push(batch);
                     }
                     None => rows = None,
                 }

@@ -16,18 +16,24 @@ pub struct MemoryNeed {
     pub wanted: usize,
 }
 
-/// Batches in flight, and the plan itself.
+/// The plan as it arrives, as a tree, and as what its operators compile from it.
+pub const PLAN_COPIES: usize = 4;
+/// Batches in flight.
 const QUERY_BYTES: usize = 256 << 10;
 /// The least that is counted for any operator that holds rows.
 const OPERATOR_BYTES: usize = 32 << 10;
 const SCAN_COLUMN_BYTES: usize = 64 << 10;
 /// A row group's worth of one column.
 const WRITE_COLUMN_BYTES: usize = 512 << 10;
+/// The blocks of a wide table have fewer rows, so beyond some width a column adds only its bookkeeping.
+const WIDEST_SCAN_BYTES: usize = 2 << 20;
+const WIDEST_WRITE_BYTES: usize = 8 << 20;
+const BOOKKEEPING_BYTES: usize = 4 << 10;
 /// A guess at a text value, and at what a hash table adds to a row.
 const TEXT_BYTES: usize = 24;
 const INDEX_BYTES: usize = 16;
 
-pub fn memory_need(plan: &Plan, tuning: &Tuning) -> MemoryNeed {
+pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNeed {
     let sizer = Sizer { segments: plan.segments, motion_bytes: tuning.motion_buffer_bytes };
     let (mut waiting, mut peak) = (MemoryNeed::default(), MemoryNeed::default());
     for phase in phases::of_plan(&plan.root) {
@@ -41,7 +47,11 @@ pub fn memory_need(plan: &Plan, tuning: &Tuning) -> MemoryNeed {
         peak = peak.with(waiting.with(flowing, usize::saturating_add), usize::max);
         waiting = waiting.with(drained, usize::saturating_sub);
     }
-    peak.with(MemoryNeed::exactly(QUERY_BYTES), usize::saturating_add)
+    peak.with(MemoryNeed::exactly(QUERY_BYTES + PLAN_COPIES * plan_bytes), usize::saturating_add)
+}
+
+fn for_columns(columns: usize, each: usize, widest: usize) -> usize {
+    (columns * each).min(widest + columns * BOOKKEEPING_BYTES)
 }
 
 impl MemoryNeed {
@@ -87,11 +97,15 @@ impl Sizer {
         let at_most = |limit: usize| MemoryNeed::exactly(limit.min(self.bytes(node, gang, 0)).max(OPERATOR_BYTES));
         let (mut own, mut below) = (MemoryNeed::default(), gang);
         match &node.operator {
-            Operator::Scan(scan) => own = MemoryNeed::exactly(scan.columns.len() * SCAN_COLUMN_BYTES),
+            Operator::Scan(scan) => {
+                own = MemoryNeed::exactly(for_columns(scan.columns.len(), SCAN_COLUMN_BYTES, WIDEST_SCAN_BYTES))
+            }
             Operator::Motion(motion) => (own, below) = (at_most(2 * self.motion_bytes), motion.senders),
             Operator::Insert { values, .. } => {
                 let rows = self.bytes(&node.inputs[0], gang, 0);
-                own = MemoryNeed::exactly(rows.min(values.len() * WRITE_COLUMN_BYTES).max(OPERATOR_BYTES));
+                own = MemoryNeed::exactly(
+                    rows.min(for_columns(values.len(), WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES)).max(OPERATOR_BYTES),
+                );
             }
             Operator::Aggregate { partial: true, .. } => own = at_most(aggregate::minimum_memory(node)),
             _ => *drained = drained.with(self.held(node, gang), usize::saturating_add),

@@ -8,10 +8,11 @@ use arrow::datatypes::Int64Type;
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
 use futures::TryStreamExt;
 use model::batch::BATCH_ROWS;
-use model::{Batch, Result, SqlError, SqlState, Value};
+use model::{Batch, Result, SqlError, Value};
 use plan::logical::CopyIn;
 use plan::physical::Node;
 
+use crate::oversize::{self, Tally};
 use crate::stream::{self, Rows};
 
 pub fn ids(columns: &[Column]) -> Vec<ColumnId> {
@@ -36,7 +37,6 @@ pub fn select(workers: Vec<Rows>, positions: &[usize]) -> Vec<Rows> {
     workers.into_iter().map(select).collect()
 }
 
-/// An expression refuses to make too much text at once, so a batch for which one does is tried again in halves.
 fn evaluate_all(workers: Vec<Rows>, step: impl Fn(&Batch) -> Result<Batch> + Send + Sync + 'static) -> Vec<Rows> {
     let step = Arc::new(step);
     let worker = |mut rows: Rows| {
@@ -45,14 +45,8 @@ fn evaluate_all(workers: Vec<Rows>, step: impl Fn(&Batch) -> Result<Batch> + Sen
             let mut pending = Vec::new();
             while let Some(batch) = rows.try_next().await? {
                 pending.push(batch);
-                while let Some(batch) = pending.pop() {
-                    match step(&batch) {
-                        Err(error) if error.state == SqlState::OUT_OF_MEMORY && batch.rows() > 1 => {
-                            let half = batch.rows() / 2;
-                            pending.extend([batch.slice(half, batch.rows() - half), batch.slice(0, half)]);
-                        }
-                        result => output.emit(result?).await,
-                    }
+                while let Some(result) = oversize::apply_to_next(&mut pending, &*step)? {
+                    output.emit(result).await;
                 }
             }
             Ok(())
@@ -102,21 +96,29 @@ pub fn filter(node: &Node, predicate: &Expr, context: &Context, input: Vec<Rows>
 /// How a projection makes one of its columns.
 enum Made {
     Passed(usize),
+    /// Passed, but not for the first time, so it makes the rows wider.
+    Repeated(usize),
     Computed(Evaluator),
 }
 
 pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
     let available = node.inputs[0].column_ids();
-    let compile = |column: &Column| match exprs.iter().find(|(defined, _)| defined.id == column.id) {
-        None => position(column.id, &available).map(Made::Passed),
-        Some((_, Expr::Column(source))) => position(source.id, &available).map(Made::Passed),
-        Some((_, expr)) => Evaluator::new(expr, &available, context).map(Made::Computed),
+    let mut is_passed = vec![false; available.len()];
+    let compile = |column: &Column| {
+        let source = match exprs.iter().find(|(defined, _)| defined.id == column.id) {
+            None => position(column.id, &available)?,
+            Some((_, Expr::Column(source))) => position(source.id, &available)?,
+            Some((_, expr)) => return Evaluator::new(expr, &available, context).map(Made::Computed),
+        };
+        Ok(if std::mem::replace(&mut is_passed[source], true) { Made::Repeated(source) } else { Made::Passed(source) })
     };
     let columns = node.columns.iter().map(compile).collect::<Result<Vec<_>>>()?;
     Ok(evaluate_all(input, move |batch| {
+        let mut tally = Tally::default();
         let make = |made: &Made| match made {
             Made::Passed(position) => Ok(batch.column(*position).clone()),
-            Made::Computed(evaluator) => evaluator.evaluate(batch),
+            Made::Repeated(position) => tally.add(batch.column(*position).clone()),
+            Made::Computed(evaluator) => tally.add(evaluator.evaluate(batch)?),
         };
         Ok(Batch::new(columns.iter().map(make).collect::<Result<_>>()?, batch.rows()))
     }))

@@ -19,12 +19,13 @@ use tokio::sync::mpsc;
 
 use crate::coalesce::coalesce;
 use crate::meter::Meter;
+use crate::need::PLAN_COPIES;
 use crate::operator::{Breaker, Setup, Writer};
 use crate::phases::{self, Phase, Sink};
 use crate::scheduler::{Scheduler, Spawner};
 use crate::spool::{Spool, SpoolWriter};
 use crate::stream::Rows;
-use crate::{Job, JobReport, Role, Tables, Tuning, aggregate, join, memory_need, motion, sort, window};
+use crate::{Job, JobReport, Role, Tables, Tuning, aggregate, join, motion, sort, window};
 
 /// One for each process: the worker threads, and the order in which queries get them.
 pub struct Executor {
@@ -40,12 +41,13 @@ impl Executor {
 
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
-        let Job { query, plan, routes, context, tuning } = job;
+        let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning } = job;
         let (here, tables, results, client_data) = match role {
             Role::Segment { id, tables } => (Site::Segment(id), Some(tables), None, None),
             Role::Coordinator { results, client_data } => (Site::Coordinator, None, Some(results), client_data),
         };
-        let memory = self.broker.account(memory_need(&plan, &tuning).minimum, tuning.force_spill);
+        let memory = self.broker.account(minimum, tuning.force_spill);
+        let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
         let run = Arc::new(Run {
             here,
             segments: plan.segments,
@@ -53,8 +55,9 @@ impl Executor {
             tuning,
             loading: phases::loading(&plan.root),
             streams: self.network.streams(query, here, routes, tuning.motion_buffer_bytes, memory.clone()),
+            tasks: self.scheduler.admit(memory.clone()),
             memory,
-            tasks: self.scheduler.admit(),
+            most_workers,
             tables,
             results: results.clone(),
             client_data: Mutex::new(client_data),
@@ -65,13 +68,17 @@ impl Executor {
         });
         let driver = run.clone();
         let work = run.tasks.spawn(async move { driver.run_phases(phases::of_plan(&plan.root)).await });
-        match results {
-            Some(results) => tokio::select! {
-                biased;
-                outcome = work => outcome?,
-                () = results.closed() => return Err(results_closed()),
-            },
-            None => work.await?,
+        let unwanted = async {
+            match results {
+                Some(results) => results.closed().await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome?,
+            () = unwanted => return Err(results_closed()),
+            error = run.memory.cancelled() => return Err(error),
         }
         let metrics = run.meters.lock().iter().map(|(node, meter)| meter.report(*node)).collect();
         Ok(JobReport { metrics, wrote: run.wrote.load(Relaxed) })
@@ -107,6 +114,7 @@ pub struct Run {
     pub filters: Mutex<HashMap<RuntimeFilterId, join::ReadyFilter>>,
     pub wrote: Arc<AtomicBool>,
     memory: Account,
+    most_workers: usize,
     tables: Option<Arc<dyn Tables>>,
     results: Option<mpsc::Sender<Batch>>,
     meters: Mutex<BTreeMap<NodeId, Arc<Meter>>>,
@@ -147,7 +155,7 @@ impl Run {
                     continue;
                 }
                 // Workers would interleave distant morsels, and scans skip rows only if they are stored in order.
-                let width = if phases::writes(phase.input) { 1 } else { self.tasks.width() };
+                let width = if phases::writes(phase.input) { 1 } else { self.tasks.width().min(self.most_workers) };
                 let feeders = self.feed(phase.input, phase.gang, width);
                 if phase.gang.contains(self.here) {
                     let workers = self.open(phase.input, phase.gang, width)?;

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use async_task::{ScheduleInfo, WithInfo};
 use futures::FutureExt;
+use memory::Account;
 use model::{Result, SqlError};
 use parking_lot::{Condvar, Mutex};
 
@@ -77,9 +78,9 @@ impl Scheduler {
     }
 
     /// Must be called on a tokio runtime.
-    pub fn admit(&self) -> Spawner {
+    pub fn admit(&self, memory: Account) -> Spawner {
         let usage = Usage { nanos: AtomicU64::new(0), runtime: tokio::runtime::Handle::current() };
-        Spawner { pool: self.pool.clone(), usage: Arc::new(usage) }
+        Spawner { pool: self.pool.clone(), usage: Arc::new(usage), memory }
     }
 }
 
@@ -137,11 +138,14 @@ impl Pool {
 pub struct Spawner {
     pool: Arc<Pool>,
     usage: Arc<Usage>,
+    memory: Account,
 }
 
 impl Spawner {
     /// A panic in the task becomes its error, so that a bug fails one query rather than the process.
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Task<T> {
+        let (mut work, memory) = (Box::pin(work), self.memory.clone());
+        let work = std::future::poll_fn(move |context| memory.step(|| work.poll_unpin(context)));
         let guarded = AssertUnwindSafe(work).catch_unwind().map(|outcome| {
             outcome.unwrap_or_else(|panic| {
                 let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
@@ -173,15 +177,15 @@ mod tests {
     #[tokio::test]
     async fn a_panic_fails_its_task_and_the_thread_lives_on() {
         let scheduler = Scheduler::new(1);
-        let error = scheduler.admit().spawn::<()>(async { panic!("planted") }).await.unwrap_err();
+        let error = scheduler.admit(Account::standalone(0)).spawn::<()>(async { panic!("planted") }).await.unwrap_err();
         assert_eq!((error.state, error.message.as_str()), (SqlState::INTERNAL_ERROR, "the executor failed: planted"));
-        assert_eq!(scheduler.admit().spawn(async { Ok(7) }).await, Ok(7));
+        assert_eq!(scheduler.admit(Account::standalone(0)).spawn(async { Ok(7) }).await, Ok(7));
     }
 
     #[tokio::test]
     async fn a_new_query_passes_one_that_has_run_for_long() {
         let scheduler = Scheduler::new(1);
-        let (heavy, fresh) = (scheduler.admit(), scheduler.admit());
+        let (heavy, fresh) = (scheduler.admit(Account::standalone(0)), scheduler.admit(Account::standalone(0)));
         heavy.usage.nanos.store(1_000_000_000, Relaxed);
         let order = Arc::new(Mutex::new(Vec::new()));
         let note = |name| {
@@ -194,7 +198,7 @@ mod tests {
         // Spawning from the only thread keeps both in the queue until both are there.
         let (first, second) = (note("heavy"), note("fresh"));
         let both = async move { futures::future::try_join(heavy.spawn(first), fresh.spawn(second)).await };
-        scheduler.admit().spawn(both).await.unwrap();
+        scheduler.admit(Account::standalone(0)).spawn(both).await.unwrap();
         assert_eq!(*order.lock(), ["fresh", "heavy"]);
     }
 }

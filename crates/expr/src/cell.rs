@@ -16,13 +16,13 @@ use crate::eval::vector::array_of;
 use crate::numeric;
 
 /// The most text that an expression may produce for one batch, and the most that it may hold of its own operands.
-/// No broker accounts for these, so they must be small.
 pub const MAX_BATCH_BYTES: usize = 16 << 20;
 
 /// Call before making a value, or a batch of values, of this many bytes.
+#[inline]
 pub fn check_size(bytes: usize) -> Result<()> {
     if bytes <= MAX_BATCH_BYTES {
-        return Ok(());
+        return memory::make_room(bytes);
     }
     Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
         .detail(format!("An expression would produce {bytes} bytes at once; the limit is {MAX_BATCH_BYTES}."))

@@ -27,7 +27,7 @@ pub enum CompareOp {
     NotDistinct,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Expr {
     Column(Column),
     Literal(Value, Type),
@@ -60,6 +60,30 @@ pub enum Expr {
     },
     /// The arguments all have one type. Each is evaluated only for the rows that reach it.
     Coalesce(Vec<Expr>),
+}
+
+/// Copying is how a short statement becomes a huge plan, so this is where one is stopped.
+impl Clone for Expr {
+    fn clone(&self) -> Self {
+        memory::checkpoint();
+        match self {
+            Expr::Column(column) => Expr::Column(*column),
+            Expr::Literal(value, ty) => Expr::Literal(value.clone(), *ty),
+            Expr::Parameter(number, ty) => Expr::Parameter(*number, *ty),
+            Expr::Cast { input, to, explicit } => Expr::Cast { input: input.clone(), to: *to, explicit: *explicit },
+            Expr::Call { name, args, ty } => Expr::Call { name: name.clone(), args: args.clone(), ty: *ty },
+            Expr::Compare(op, left, right) => Expr::Compare(*op, left.clone(), right.clone()),
+            Expr::And(parts) => Expr::And(parts.clone()),
+            Expr::Or(parts) => Expr::Or(parts.clone()),
+            Expr::Not(operand) => Expr::Not(operand.clone()),
+            Expr::IsNull(operand) => Expr::IsNull(operand.clone()),
+            Expr::InList(sought, items) => Expr::InList(sought.clone(), items.clone()),
+            Expr::Case { branches, otherwise } => {
+                Expr::Case { branches: branches.clone(), otherwise: otherwise.clone() }
+            }
+            Expr::Coalesce(args) => Expr::Coalesce(args.clone()),
+        }
+    }
 }
 
 impl From<Column> for Expr {

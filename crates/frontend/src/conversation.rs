@@ -15,7 +15,7 @@ use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{Bind, BindComplete, CloseComplete, ParseComplete, PortalSuspended};
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
-use session::{Fields, Outcome, Prepared, Rows, Session, Status, Tag};
+use session::{ENTRY_BYTES, Fields, Outcome, Prepared, Rows, Session, Status, Tag};
 
 use crate::oids;
 use crate::results::{copy_out, description, formats, send_rows};
@@ -37,6 +37,7 @@ struct Portal {
     progress: Progress,
     /// A portal ends with the transaction in which it was bound.
     transactions_ended: u64,
+    _memory: memory::Reservation,
 }
 
 enum Progress {
@@ -126,7 +127,8 @@ impl Conversation {
     }
 
     async fn simple_query(&mut self, sql: &str) -> Result<()> {
-        let (statements, _memory) = self.session.parse(sql)?;
+        let script = self.session.parse(sql).await?;
+        let statements = &script.statements;
         if statements.is_empty() {
             self.wire.outgoing.send(EmptyQueryResponse::new());
         }
@@ -165,6 +167,11 @@ impl Conversation {
                 "bind message supplies {given} parameters, but prepared statement requires {needed}"
             )));
         }
+        let values = bind
+            .parameters
+            .iter()
+            .map(|bytes| size_of::<(Value, Type)>() + bytes.as_ref().map_or(0, |bytes| bytes.len()));
+        let _memory = self.session.memory().require(ENTRY_BYTES + name.len() + 2 * values.sum::<usize>())?;
         let (mut parameters, context) = (Vec::new(), &self.session.next_context());
         for ((bytes, &ty), format) in
             bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?)
@@ -178,8 +185,10 @@ impl Conversation {
             .as_ref()
             .map_or(Ok(Vec::new()), |fields| formats(&bind.result_column_format_codes, fields.len()))?;
         let transactions_ended = self.session.transactions_ended();
-        self.portals
-            .insert(name, Portal { prepared, parameters, formats, progress: Progress::NotStarted, transactions_ended });
+        self.portals.insert(
+            name,
+            Portal { prepared, parameters, formats, progress: Progress::NotStarted, transactions_ended, _memory },
+        );
         self.wire.outgoing.send(BindComplete::new());
         Ok(())
     }

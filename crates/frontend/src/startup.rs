@@ -32,8 +32,8 @@ pub async fn greet(mut client: TcpStream, warehouse: Result<Arc<Warehouse>>) -> 
     let (reader, writer) = client.into_split();
     let mut outgoing = Outgoing::new(writer);
     match open(code, &packet, &warehouse, &mut outgoing).await {
-        Ok((session, account)) => {
-            let incoming = Incoming::start(reader, session.handle().clone(), account);
+        Ok(session) => {
+            let incoming = Incoming::start(reader, session.handle().clone(), session.memory().clone());
             Conversation::new(session, Wire { incoming, outgoing }).run().await;
         }
         Err(error) => {
@@ -65,7 +65,7 @@ async fn open(
     packet: &[u8],
     warehouse: &Result<Arc<Warehouse>>,
     outgoing: &mut Outgoing,
-) -> Result<(Session, memory::Account)> {
+) -> Result<Session> {
     let (major, minor) = (version >> 16, version & 0xffff);
     if major != 3 {
         return Err(SqlError::unsupported(format_args!("frontend protocol {major}.{minor}")));
@@ -88,10 +88,10 @@ async fn open(
     }
     let user = user.ok_or_else(|| protocol_violation("no PostgreSQL user name specified in startup packet"))?;
     let warehouse = warehouse.clone()?;
-    let session = Session::open(warehouse.clone(), user.clone(), database.unwrap_or(user), &settings).await?;
+    let session = Session::open(warehouse, user.clone(), database.unwrap_or(user), &settings).await?;
     outgoing.send(Authentication::Ok);
     outgoing.send(BackendKeyData::new(session.handle().pid, SecretKey::I32(session.handle().secret)));
-    Ok((session, warehouse.account()))
+    Ok(session)
 }
 
 /// libpq's `options`: `-c name=value` or `--name=value`, separated by spaces that no backslash escapes.

@@ -94,6 +94,11 @@ fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
+/// How long the value is on the wire.
+pub fn encoded_bytes(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(0)
+}
+
 fn decode<T: DeserializeOwned>(bytes: Bytes) -> Result<T> {
     postcard::from_bytes(&bytes).map_err(|error| SqlError::corrupted(format!("cannot decode a call: {error}")))
 }

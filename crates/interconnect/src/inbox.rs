@@ -168,6 +168,11 @@ impl<T> Inbox<T> {
         }
     }
 
+    /// The pool's bytes that are buffered or on their way, which an oversize batch takes past the budget.
+    pub fn granted_bytes(&self) -> usize {
+        self.pool_used
+    }
+
     /// The senders whose end the reader has yet to see.
     pub fn awaited(&self) -> impl Iterator<Item = Site> {
         let is_reading = self.terms.is_some() && !self.hung_up;

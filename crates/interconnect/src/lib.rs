@@ -12,6 +12,6 @@ mod network;
 mod streams;
 mod watchdog;
 
-pub use calls::CallError;
+pub use calls::{CallError, encoded_bytes};
 pub use network::Network;
 pub use streams::{MotionReceiver, MotionSender, Streams};

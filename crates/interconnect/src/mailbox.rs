@@ -7,6 +7,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use memory::Reservation;
 use model::call::Address;
 use model::{Batch, MotionId, QueryId, Result, Site, SqlError};
 use parking_lot::Mutex;
@@ -47,6 +48,8 @@ pub struct Outflow {
 #[derive(Default)]
 pub struct MailboxState {
     pub inboxes: HashMap<MotionId, (Inbox<Contents>, Arc<Notify>)>,
+    /// For each open inbox, the least that it reserves, and the reservation.
+    pub buffers: HashMap<MotionId, (usize, Reservation)>,
     pub outflows: HashMap<(MotionId, Site), Outflow>,
     /// How rows go to each receiver. A query keeps to one connection, so a reconnection cannot reorder its rows.
     pub paths_out: HashMap<Site, Path>,
@@ -74,6 +77,15 @@ impl Mailbox {
         let state = &mut *guard;
         let (inbox, changed) = state.inboxes.entry(motion).or_default();
         let outcome = step(inbox, changed);
+        if let Some((budget, buffer)) = state.buffers.get_mut(&motion)
+            && let Err(error) = buffer.require(inbox.granted_bytes().max(*budget))
+        {
+            // The grant is never sent.
+            inbox.answers.clear();
+            drop(guard);
+            self.fail(error.clone());
+            return Err(error);
+        }
         let outcome = state.failure.clone().map_or(Ok(outcome), Err);
         // A sender that has not been heard from yet is told to hang up when it is.
         let answers = inbox.answers.drain(..);

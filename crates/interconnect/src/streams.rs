@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use memory::{Account, Reservation, packing};
+use memory::{Account, packing};
 use model::call::{Address, Lane};
 use model::{Batch, MotionId, QueryId, Result, Site, SqlError, SqlState};
 use parking_lot::Mutex;
@@ -64,7 +64,7 @@ impl Streams {
     }
 
     pub fn receiver(&self, motion: MotionId, senders: &[Site]) -> MotionReceiver {
-        MotionReceiver { ends: self.0.clone(), motion, senders: senders.to_vec(), buffer: Mutex::new(None) }
+        MotionReceiver { ends: self.0.clone(), motion, senders: senders.to_vec(), is_open: Mutex::new(false) }
     }
 }
 
@@ -210,8 +210,8 @@ pub struct MotionReceiver {
     ends: Arc<Ends>,
     motion: MotionId,
     senders: Vec<Site>,
-    /// Taken at the first read. Until then nothing is granted, so a later stage's motion holds next to nothing.
-    buffer: Mutex<Option<Reservation>>,
+    /// From the first read. Until then nothing is granted, so a later stage's motion holds next to nothing.
+    is_open: Mutex<bool>,
 }
 
 impl MotionReceiver {
@@ -251,12 +251,12 @@ impl MotionReceiver {
 
     fn open(&self) -> Result<()> {
         let Ends { mailbox, budget, allowance, memory, .. } = &*self.ends;
-        let mut buffer = self.buffer.lock();
-        if buffer.is_none() {
-            let mut reservation = memory.reservation();
-            reservation.require(*budget)?;
+        let mut is_open = self.is_open.lock();
+        if !*is_open {
+            let buffer = memory.require(*budget)?;
+            mailbox.state.lock().buffers.insert(self.motion, (*budget, buffer));
             mailbox.with_inbox(self.motion, |inbox, _| inbox.open(&self.senders, *budget, *allowance))?;
-            *buffer = Some(reservation);
+            *is_open = true;
         }
         Ok(())
     }
@@ -264,6 +264,7 @@ impl MotionReceiver {
 
 impl Drop for MotionReceiver {
     fn drop(&mut self) {
+        let _buffer = self.ends.mailbox.state.lock().buffers.remove(&self.motion);
         self.hang_up();
     }
 }

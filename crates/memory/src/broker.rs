@@ -1,9 +1,7 @@
-//! Lends a process's memory to its queries, and asks for it back.
+//! Lends a process's memory to its queries and clients, asks for it back, and cancels the query at fault.
 //!
-//! A query is sure of its minimum. Beyond that it may hold at most [`APPETITE`] times what would then be left
-//! free, which is the "dynamic threshold" by which switches share a packet buffer. One query alone gets three
-//! quarters of the pool and three get 30% each, yet some is always free, so a small join that arrives later
-//! never has to spill because a large one came first.
+//! The rules are the [`crate::ledger`]'s. This module adds the lock, the guard's view of the real size, and handles
+//! that give memory back when they are dropped.
 //!
 //! Invariant: nothing here waits. An operator that is refused spills, so memory cannot be part of a deadlock.
 
@@ -11,16 +9,25 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::task::{Poll, Waker};
 
 use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 
 use crate::guard;
+use crate::ledger::{Holding, Ledger, Purpose};
+use crate::owners::Tab;
 use crate::spill::{SpillArea, SpillWriter};
 
-const APPETITE: usize = 3;
-/// So much more than its minimum, a query may always `require`: estimates of minimums are not exact.
-const BENEFIT_OF_THE_DOUBT: usize = 4 << 20;
+/// The ledger hears of a query's large blocks when they have changed by this much.
+const REPORT_STRIDE: usize = 1 << 20;
+
+const QUERY_HINT: &str = "Make its largest single values smaller: shorter strings, or a string_agg over fewer rows.";
+
+/// Whether a broker refused or cancelled a query, which with a larger minimum it might not have.
+pub fn is_refusal(error: &SqlError) -> bool {
+    error.state == SqlState::OUT_OF_MEMORY && error.hint.as_deref() == Some(QUERY_HINT)
+}
 
 /// What a process with this cap has to lend, once code, stacks, caches and the guard's margin are set aside.
 pub fn lendable_bytes(cap_bytes: usize) -> usize {
@@ -29,31 +36,49 @@ pub fn lendable_bytes(cap_bytes: usize) -> usize {
 
 /// One for each process.
 pub struct Broker {
-    pool: usize,
     /// How far into the guard's margin the process may go before a query is cancelled.
     tolerance: usize,
-    ledger: Mutex<Ledger>,
+    books: Mutex<Books>,
     spill_area: Arc<SpillArea>,
 }
 
-#[derive(Default)]
-struct Ledger {
-    /// The sum of every holding's [`Holding::claim`].
-    claimed: usize,
-    holdings: HashMap<u64, Holding>,
+struct Books {
+    ledger: Ledger,
+    lines: HashMap<u64, Line>,
     next_id: u64,
 }
 
-#[derive(Clone, Copy)]
-struct Holding {
-    minimum: usize,
-    used: usize,
-    cancelled: bool,
+struct Line {
+    holding: Holding,
+    /// Whoever awaits [`Account::cancelled`]. Without one, cancelling would free nothing.
+    canceller: Option<Waker>,
+    is_cancelled: bool,
 }
 
-impl Holding {
-    fn claim(self) -> usize {
-        self.used.max(self.minimum)
+impl Books {
+    fn line(&mut self, id: u64) -> &mut Line {
+        self.lines.get_mut(&id).expect("an account is in the books for as long as it lasts")
+    }
+
+    fn set(&mut self, id: u64, after: Holding) {
+        let before = std::mem::replace(&mut self.line(id).holding, after);
+        self.ledger = self.ledger.with(before, after);
+    }
+
+    /// Cancels queries, those most at fault first, until the cancelled ones hold this much.
+    fn cancel(&mut self, bytes: usize) {
+        let mut lines: Vec<_> = self.lines.values_mut().filter(|line| line.canceller.is_some()).collect();
+        lines.sort_by_key(|line| (!line.is_cancelled, line.holding.innocence()));
+        let mut freed = 0;
+        for line in lines {
+            if freed >= bytes || line.holding.held() <= line.holding.minimum && !line.is_cancelled {
+                return;
+            }
+            freed += line.holding.held();
+            if !std::mem::replace(&mut line.is_cancelled, true) {
+                line.canceller.iter().for_each(Waker::wake_by_ref);
+            }
+        }
     }
 }
 
@@ -71,23 +96,35 @@ impl Broker {
     }
 
     fn with_pool(pool: usize, tolerance: usize, spill_dir: PathBuf) -> Arc<Broker> {
-        Arc::new(Broker { pool, tolerance, ledger: Mutex::default(), spill_area: SpillArea::new(spill_dir) })
+        let books = Mutex::new(Books { ledger: Ledger::new(pool), lines: HashMap::new(), next_id: 0 });
+        Arc::new(Broker { tolerance, books, spill_area: SpillArea::new(spill_dir) })
     }
 
     /// Opens an account for a query or a background job, which is sure of the `minimum` that admission set aside.
     /// With `stingy`, for tests, every [`Reservation::try_resize`] is refused, so that whatever can spill does.
     pub fn account(self: &Arc<Self>, minimum: usize, stingy: bool) -> Account {
-        let mut ledger = self.ledger.lock();
-        let id = ledger.next_id;
-        ledger.next_id += 1;
-        ledger.claimed += minimum;
-        ledger.holdings.insert(id, Holding { minimum, used: 0, cancelled: false });
-        Account { holder: Arc::new(Holder { broker: self.clone(), id, stingy }), meter: Arc::default() }
+        self.open(Holding { minimum, ..Holding::default() }, stingy)
+    }
+
+    /// Opens one for what a client's session holds outside the executor: messages, trees, cursors and results.
+    pub fn client_account(self: &Arc<Self>) -> Account {
+        self.open(Holding { is_client: true, ..Holding::default() }, false)
+    }
+
+    fn open(self: &Arc<Self>, holding: Holding, stingy: bool) -> Account {
+        let mut books = self.books.lock();
+        let id = books.next_id;
+        books.next_id += 1;
+        books.lines.insert(id, Line { holding: Holding::default(), canceller: None, is_cancelled: false });
+        books.set(id, holding);
+        let tab = (!holding.is_client).then(Arc::default);
+        let holder = Holder { broker: self.clone(), id, stingy, tab, reported: AtomicUsize::new(0) };
+        Account { holder: Arc::new(holder), meter: Arc::default() }
     }
 
     /// The bytes that accounts hold or are sure of.
     pub fn claimed_bytes(&self) -> usize {
-        self.ledger.lock().claimed
+        self.books.lock().ledger.claimed
     }
 
     /// The bytes that spill files take on disk.
@@ -96,39 +133,69 @@ impl Broker {
     }
 }
 
-/// An account's line in the ledger, which goes when the last of its clones and reservations does.
+/// An account's line in the books, which goes when the last of its clones and reservations does.
 struct Holder {
     broker: Arc<Broker>,
     id: u64,
     stingy: bool,
+    /// A client has none: it may fall idle, and then nothing would report that its blocks had been freed.
+    tab: Option<Arc<Tab>>,
+    /// What the ledger last heard of the tab.
+    reported: AtomicUsize,
 }
 
 impl Holder {
-    /// This holding, and how much of the pool is free.
-    fn position(&self) -> (Holding, usize) {
-        let ledger = self.broker.ledger.lock();
-        (ledger.holdings[&self.id], self.broker.pool.saturating_sub(ledger.claimed))
+    fn seen(&self) -> usize {
+        self.tab.as_deref().map_or(0, Tab::bytes)
     }
 
-    /// Swaps `old` bytes for `new`, if `allowed` agrees to the holding and the total claim that would result.
-    fn exchange(&self, old: usize, new: usize, allowed: impl FnOnce(Holding, usize) -> bool) -> bool {
-        let mut ledger = self.broker.ledger.lock();
-        let before = ledger.holdings[&self.id];
-        let after = Holding { used: (before.used - old).saturating_add(new), ..before };
-        let claimed = (ledger.claimed - before.claim()).saturating_add(after.claim());
-        let granted = claimed <= ledger.claimed || allowed(after, claimed);
+    fn position(&self) -> (Holding, Ledger) {
+        let mut books = self.broker.books.lock();
+        (books.line(self.id).holding, books.ledger)
+    }
+
+    /// Makes a change, unless it is for some purpose that cannot be afforded. Either way the tab is reported.
+    fn change(&self, purpose: Option<Purpose>, change: impl FnOnce(&mut Holding)) -> bool {
+        let is_pressed = purpose == Some(Purpose::Borrow) && guard::excess() > 0;
+        let mut books = self.broker.books.lock();
+        let before = Holding { seen: self.seen(), ..books.line(self.id).holding };
+        self.reported.store(before.seen, Relaxed);
+        books.set(self.id, before);
+        let mut after = before;
+        change(&mut after);
+        let is_promised = after.borrowed + after.required <= after.minimum && purpose != Some(Purpose::Scratch);
+        let granted = purpose.is_none_or(|purpose| {
+            is_promised || !is_pressed && books.ledger.with(before, after).allows(after, purpose)
+        });
         if granted {
-            ledger.claimed = claimed;
-            ledger.holdings.insert(self.id, after);
+            books.set(self.id, after);
         }
         granted
+    }
+
+    fn refusal(&self, more: usize) -> SqlError {
+        let (holding, _) = self.position();
+        let mebibytes = (holding.held() - holding.borrowed).saturating_add(more).div_ceil(1 << 20);
+        let error = SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory");
+        if holding.is_client {
+            return error
+                .detail(format!("The session needs {mebibytes} MiB on the coordinator, which has less to spare."))
+                .hint("Send bulk data with COPY, join to a table in place of a long list, and close unused cursors and prepared statements.");
+        }
+        error
+            .detail(format!("The query needs {mebibytes} MiB in one process that it cannot spill to disk."))
+            .hint(QUERY_HINT)
     }
 }
 
 impl Drop for Holder {
     fn drop(&mut self) {
-        let mut ledger = self.broker.ledger.lock();
-        ledger.claimed -= ledger.holdings.remove(&self.id).map_or(0, Holding::claim);
+        let mut books = self.broker.books.lock();
+        books.set(self.id, Holding::default());
+        let line = books.lines.remove(&self.id);
+        // A waker may be the last owner of a task, and so of another account.
+        drop(books);
+        drop(line);
     }
 }
 
@@ -139,7 +206,7 @@ pub(crate) struct Meter {
     pub(crate) spilled: AtomicU64,
 }
 
-/// One query's memory in one process.
+/// One query's memory in one process, or one client's.
 #[derive(Clone)]
 pub struct Account {
     holder: Arc<Holder>,
@@ -168,34 +235,70 @@ impl Account {
 
     /// About how much the query could hold now, in all. For sizing partitions and runs; not a promise.
     pub fn share(&self) -> usize {
-        let (holding, free) = self.holder.position();
-        let borrowable = if self.holder.stingy { 0 } else { (holding.claim() + free) / (APPETITE + 1) * APPETITE };
-        borrowable.max(holding.minimum)
+        let (holding, ledger) = self.holder.position();
+        if self.holder.stingy { holding.minimum } else { ledger.share(holding).max(holding.minimum) }
     }
 
-    /// Fails with 53200 once the guard has chosen this query as the one to cancel.
-    ///
-    /// By then every query has been asked to spill, so the one at fault is the one that still holds most.
+    /// Tells the ledger what the query really holds. If the process is near its cap although every query has been
+    /// asked to spill, cancels some, and fails if this is one of them. Cheap enough for every batch.
     pub fn check(&self) -> Result<()> {
-        let Holder { broker, id, .. } = &*self.holder;
-        if guard::excess() <= broker.tolerance {
+        let holder = &*self.holder;
+        if holder.seen().abs_diff(holder.reported.load(Relaxed)) >= REPORT_STRIDE {
+            holder.change(None, |_| ());
+        }
+        let beyond = guard::excess().saturating_sub(holder.broker.tolerance);
+        if beyond == 0 {
             return Ok(());
         }
-        let mut ledger = broker.ledger.lock();
-        // One at a time: what the last victim frees may be enough.
-        if !ledger.holdings.values().any(|holding| holding.cancelled) {
-            let largest = ledger.holdings.values_mut().max_by_key(|holding| holding.used);
-            largest.expect("this account is in the ledger").cancelled = true;
-        }
-        if ledger.holdings[id].cancelled { Err(does_not_fit(ledger.holdings[id].used)) } else { Ok(()) }
+        let mut books = holder.broker.books.lock();
+        books.cancel(beyond);
+        let is_cancelled = books.line(holder.id).is_cancelled;
+        drop(books);
+        if is_cancelled { Err(holder.refusal(0)) } else { Ok(()) }
+    }
+
+    /// Resolves if the query is cancelled, which may be while it waits for rows and so checks nothing.
+    pub async fn cancelled(&self) -> SqlError {
+        std::future::poll_fn(|context| {
+            let mut books = self.holder.broker.books.lock();
+            let line = books.line(self.holder.id);
+            line.canceller = Some(context.waker().clone());
+            if line.is_cancelled { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        self.holder.refusal(0)
     }
 
     pub fn reservation(&self) -> Reservation {
-        Reservation { account: self.clone(), size: 0 }
+        Reservation { account: self.clone(), size: 0, required: 0 }
+    }
+
+    /// A reservation that [`Reservation::require`]s so much.
+    pub fn require(&self, bytes: usize) -> Result<Reservation> {
+        let mut reservation = self.reservation();
+        reservation.require(bytes).map(|()| reservation)
     }
 
     pub fn spill(&self) -> Result<SpillWriter> {
         Ok(SpillWriter::new(self.holder.broker.spill_area.clone(), self.meter.clone()))
+    }
+
+    pub(crate) fn tab(&self) -> Option<&Arc<Tab>> {
+        self.holder.tab.as_ref()
+    }
+
+    pub(crate) fn reserve_scratch(&self, bytes: usize) -> Result<()> {
+        let add = |holding: &mut Holding| {
+            holding.scratch += bytes;
+            holding.most_scratch = holding.most_scratch.max(holding.scratch);
+        };
+        let granted = guard::excess_after(bytes) <= self.holder.broker.tolerance
+            && self.holder.change(Some(Purpose::Scratch), add);
+        if granted { Ok(()) } else { Err(self.holder.refusal(bytes)) }
+    }
+
+    pub(crate) fn release_scratch(&self, bytes: usize) {
+        self.holder.change(None, |holding| holding.scratch -= bytes);
     }
 }
 
@@ -203,9 +306,14 @@ impl Account {
 pub struct Reservation {
     account: Account,
     size: usize,
+    /// How much of that was not borrowed.
+    required: usize,
 }
 
 impl Reservation {
+    /// More than any machine has, and little enough that sums of it do not overflow.
+    const ABSURD_BYTES: usize = usize::MAX >> 16;
+
     pub fn size(&self) -> usize {
         self.size
     }
@@ -213,58 +321,51 @@ impl Reservation {
     /// For memory that could be spilled instead. If the answer is no, nothing changed: spill. Shrinking always works.
     #[must_use]
     pub fn try_resize(&mut self, bytes: usize) -> bool {
-        if bytes > self.size && self.account.holder.stingy {
-            return false;
-        }
-        let pool = self.account.holder.broker.pool;
-        self.resize(bytes, |holding, claimed| {
-            holding.used <= pool.saturating_sub(claimed).saturating_mul(APPETITE) && guard::excess() == 0
-        })
+        (bytes <= self.size || !self.account.holder.stingy) && self.resize(bytes, Purpose::Borrow)
     }
 
     /// Resizes to `bytes`, for the little that an operator needs in order to make progress at all.
     /// Fails with 53200 only if that is far more than the query's minimum, and more than the process has free.
     pub fn require(&mut self, bytes: usize) -> Result<()> {
-        let pool = self.account.holder.broker.pool;
-        let fits =
-            |holding: Holding, claimed| claimed <= pool || holding.used <= holding.minimum + BENEFIT_OF_THE_DOUBT;
-        if self.resize(bytes, fits) { Ok(()) } else { Err(does_not_fit(bytes)) }
+        if self.resize(bytes, Purpose::Require) { Ok(()) } else { Err(self.account.holder.refusal(bytes - self.size)) }
     }
 
     /// Whether the broker wants memory back from this query. Whoever can spill looks at every batch.
     pub fn should_yield(&self) -> bool {
-        let (holding, free) = self.account.holder.position();
-        // Well above the limit on borrowing, or each newcomer would make the largest borrower spill at once.
-        let crowded =
-            holding.used > free.saturating_mul(4 * APPETITE) && holding.used > self.account.holder.broker.pool / 8;
+        let (holding, ledger) = self.account.holder.position();
         // A small reservation of a large borrower would pay for a spill and give back nothing.
-        holding.used > holding.minimum && self.size >= holding.used / 32 && (crowded || guard::excess() > 0)
+        holding.held() > holding.minimum
+            && self.size >= holding.held() / 32
+            && (ledger.is_crowded_by(holding) || guard::excess() > 0)
     }
 
-    fn resize(&mut self, bytes: usize, allowed: impl FnOnce(Holding, usize) -> bool) -> bool {
+    fn resize(&mut self, bytes: usize, purpose: Purpose) -> bool {
         if bytes == self.size {
             return true;
         }
-        if !self.account.holder.exchange(self.size, bytes, allowed) {
+        let grows = bytes > self.size;
+        let required = match purpose {
+            Purpose::Borrow if grows => 0,
+            _ => self.required.saturating_add(bytes).saturating_sub(self.size),
+        };
+        let swap = |holding: &mut Holding| {
+            holding.required = holding.required - self.required + required;
+            holding.borrowed = holding.borrowed - (self.size - self.required) + (bytes - required);
+        };
+        if bytes > Self::ABSURD_BYTES || !self.account.holder.change(grows.then_some(purpose), swap) {
             return false;
         }
         let (meter, change) = (&self.account.meter, bytes.wrapping_sub(self.size));
         meter.peak.fetch_max(meter.used.fetch_add(change, Relaxed).wrapping_add(change), Relaxed);
-        self.size = bytes;
+        (self.size, self.required) = (bytes, required);
         true
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.resize(0, |_, _| true);
+        self.resize(0, Purpose::Require);
     }
-}
-
-fn does_not_fit(bytes: usize) -> SqlError {
-    SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-        .detail(format!("The query needs {} MiB on one segment that it cannot spill to disk.", bytes.div_ceil(1 << 20)))
-        .hint("Make its largest single values smaller: shorter strings, or a string_agg over fewer rows.")
 }
 
 #[cfg(test)]
@@ -308,6 +409,23 @@ mod tests {
         hog.require(152 * MIB).unwrap();
         assert_eq!(hog.require(153 * MIB).unwrap_err().state, SqlState::OUT_OF_MEMORY);
         assert!(neighbour.try_resize(8 * MIB));
+    }
+
+    #[test]
+    fn a_borrower_can_still_get_the_buffer_with_which_to_spill_when_the_pool_is_promised_to_others() {
+        let broker = broker();
+        let borrower = broker.account(MIB, false);
+        let (_table, _newcomer) = (take_all_it_can(&borrower), broker.account(100 * MIB, false));
+        assert!(borrower.require(MIB).is_ok());
+    }
+
+    #[test]
+    fn clients_that_keep_all_they_can_leave_room_for_one_more_and_for_queries() {
+        let broker = broker();
+        let hoard = |client: Account| std::iter::from_fn(move || client.require(1024).ok());
+        let _kept: Vec<_> = (0..5).flat_map(|_| hoard(broker.client_account())).collect();
+        assert!(broker.client_account().require(MIB).is_ok());
+        assert!(broker.account(0, false).require(20 * MIB).is_ok());
     }
 
     #[test]

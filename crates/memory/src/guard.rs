@@ -14,6 +14,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tikv_jemallocator::Jemalloc;
 
+use crate::owners;
+
 const STRIDE: usize = 2 << 20;
 
 /// One arena, so that what one thread frees another can use; no huge pages, which round every block up to 2 MiB.
@@ -76,14 +78,19 @@ pub fn resident_bytes() -> usize {
 
 #[cold]
 fn look(about_to_take: usize) {
-    let Some(watch) = WATCH.get() else { return };
+    EXCESS.store(excess_after(about_to_take), Relaxed);
+}
+
+/// How far into its margin the process would be if it took so much more.
+pub(crate) fn excess_after(about_to_take: usize) -> usize {
+    let Some(watch) = WATCH.get() else { return 0 };
     let over = || (resident_bytes() + about_to_take).saturating_sub(watch.purge_above);
     let mut excess = over();
     if excess > 0 {
         purge();
         excess = over();
     }
-    EXCESS.store(excess, Relaxed);
+    excess
 }
 
 fn purge() {
@@ -103,20 +110,24 @@ fn note(bytes: usize) {
 
 struct Guarded;
 
-// SAFETY: every call is passed to jemalloc unchanged, and `note` neither allocates nor unwinds.
+// SAFETY: every call is passed to jemalloc unchanged, and the counting neither allocates nor unwinds.
 unsafe impl GlobalAlloc for Guarded {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         note(layout.size());
         // SAFETY: the caller's promises are jemalloc's.
-        unsafe { Jemalloc.alloc(layout) }
+        let block = unsafe { Jemalloc.alloc(layout) };
+        owners::taken(block, layout.size());
+        block
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         note(layout.size());
         // SAFETY: as above.
-        unsafe { Jemalloc.alloc_zeroed(layout) }
+        let block = unsafe { Jemalloc.alloc_zeroed(layout) };
+        owners::taken(block, layout.size());
+        block
     }
 
     #[inline]
@@ -124,12 +135,16 @@ unsafe impl GlobalAlloc for Guarded {
         if new_size > layout.size() {
             note(new_size);
         }
+        owners::freeing(pointer, layout.size());
         // SAFETY: as above.
-        unsafe { Jemalloc.realloc(pointer, layout, new_size) }
+        let block = unsafe { Jemalloc.realloc(pointer, layout, new_size) };
+        owners::taken(block, new_size);
+        block
     }
 
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        owners::freeing(pointer, layout.size());
         // SAFETY: as above.
         unsafe { Jemalloc.dealloc(pointer, layout) }
     }

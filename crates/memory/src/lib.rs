@@ -3,12 +3,26 @@
 //! The cap is on peak resident size, and three layers hold it. Admission, on the coordinator, starts a query only
 //! when its minimum fits. The [`Broker`] lends the rest, and an operator that is refused writes a [`SpillFile`].
 //! The guard watches what the process really holds, for whatever the accounts have missed.
+//!
+//! | Memory | Reaches the `ledger` by |
+//! |---|---|
+//! | rows that an operator keeps | a [`Reservation`], made by the operator |
+//! | batches between operators, and operators' mistakes | `owners`: the allocator charges each large block |
+//! | copies of one oversize value | `step`: [`make_room`], before they are made |
+//! | syntax trees and plans | `weighing`: measured as they grow |
 
 mod broker;
 mod guard;
+mod ledger;
+mod owners;
 pub mod packing;
 mod spill;
+mod step;
+mod weighing;
 
-pub use broker::{Account, Broker, Reservation, lendable_bytes};
+pub use broker::{Account, Broker, Reservation, is_refusal, lendable_bytes};
 pub use guard::resident_bytes;
+pub use owners::on_the_house;
 pub use spill::{SpillFile, SpillReader, SpillWriter};
+pub use step::{OVERSIZE_BYTES, make_room};
+pub use weighing::checkpoint;

@@ -11,6 +11,8 @@ use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer, OffsetBuff
 use arrow::datatypes::*;
 use model::{Batch, Layout, Result, SqlError};
 
+use crate::make_room;
+
 /// A layout is written as its position here.
 const LAYOUTS: [Layout; 11] = {
     use Layout::*;
@@ -23,6 +25,7 @@ const MAX_ROWS: usize = 1 << 26;
 
 pub fn pack(batch: &Batch, out: &mut Vec<u8>) -> Result<()> {
     let batch = batch.flatten()?;
+    make_room(batch.flat_bytes())?;
     out.reserve(batch.flat_bytes() / 2 + 64);
     out.extend((batch.rows() as u32).to_le_bytes());
     out.extend((batch.columns().len() as u32).to_le_bytes());
@@ -201,6 +204,7 @@ impl<'a> Input<'a> {
         if bytes / 256 > length {
             return Err(malformed());
         }
+        make_room(bytes)?;
         let mut buffer = MutableBuffer::from_len_zeroed(bytes);
         match lz4_flex::block::decompress_into(compressed, &mut buffer) {
             Ok(written) if written == bytes => Ok(buffer.into()),

@@ -148,6 +148,7 @@ impl SpillReader {
         }
         let word = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
         let (length, start) = (word(0) as usize, self.offset + HEADER_BYTES as u64);
+        crate::make_room(length)?;
         let mut block = vec![0; (length + HEADER_BYTES).min((self.contents.bytes - start) as usize)];
         file.read_exact_at(&mut block, start)?;
         let (body, next) = (block.split_at_checked(length))

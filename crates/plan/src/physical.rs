@@ -247,6 +247,17 @@ impl Gang {
     }
 }
 
+impl Operator {
+    /// The sites that run one of its inputs, given those that run it.
+    pub fn input_gang(&self, position: usize, gang: Gang) -> Gang {
+        match self {
+            Operator::Motion(motion) => motion.senders,
+            Operator::With { sites, .. } if position == 0 => *sites,
+            _ => gang,
+        }
+    }
+}
+
 impl Node {
     /// Visits every node, parents first.
     pub fn visit<'a>(&'a self, visitor: &mut impl FnMut(&'a Node)) {
@@ -260,6 +271,22 @@ impl Node {
 }
 
 impl Plan {
+    /// A copy without the rows of any VALUES that only the coordinator runs.
+    #[must_use]
+    pub fn for_segments(&self) -> Plan {
+        fn copy(node: &Node, gang: Gang) -> Node {
+            let operator = match &node.operator {
+                Operator::Values { columns, .. } if gang == Gang::Coordinator => {
+                    Operator::Values { columns: columns.clone(), rows: Vec::new() }
+                }
+                other => other.clone(),
+            };
+            let inputs = node.inputs.iter().enumerate().map(|(i, input)| copy(input, operator.input_gang(i, gang)));
+            Node { inputs: inputs.collect(), columns: node.columns.clone(), operator, ..*node }
+        }
+        Plan { root: copy(&self.root, Gang::Coordinator), ..*self }
+    }
+
     /// The segments that have something to do. The others never hear of the statement.
     pub fn participants(&self) -> BTreeSet<SegmentId> {
         let mut sites = BTreeSet::new();

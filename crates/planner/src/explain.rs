@@ -12,7 +12,6 @@ use plan::physical::{Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, NodeMe
 use plan::{Window, WindowFunction};
 
 use crate::Planned;
-use crate::finish::input_gang;
 
 /// EXPLAIN's lines; EXPLAIN ANALYZE's if there are `actuals`.
 pub fn explain(planned: &Planned, costs: bool, actuals: Option<&[(Site, Vec<NodeMetrics>)]>) -> Vec<String> {
@@ -59,7 +58,7 @@ impl Writer<'_> {
             self.lines.push(format!("{}{label}: {text}", " ".repeat(arrow.len() + 2)));
         }
         for (position, input) in node.inputs.iter().enumerate() {
-            self.node(input, input_gang(&node.operator, position, gang), depth + 1);
+            self.node(input, node.operator.input_gang(position, gang), depth + 1);
         }
     }
 

@@ -17,15 +17,6 @@ pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> R
     Ok(Plan { root, segments: environment.segments, cost: finisher.cost })
 }
 
-/// The sites that run one of an operator's inputs, given those that run the operator.
-pub fn input_gang(operator: &Operator, position: usize, gang: Gang) -> Gang {
-    match operator {
-        Operator::Motion(motion) => motion.senders,
-        Operator::With { sites, .. } if position == 0 => *sites,
-        _ => gang,
-    }
-}
-
 #[derive(Default)]
 pub struct MotionIds(u16);
 
@@ -60,7 +51,7 @@ impl Finisher {
                 estimated_rows,
             });
         }
-        let busy_sites = sites(gang).max(sites(input_gang(&path.operator, 0, gang)));
+        let busy_sites = sites(gang).max(sites(path.operator.input_gang(0, gang)));
         self.cost += busy_sites * (path.cost - path.inputs.iter().map(|input| input.cost).sum::<f64>());
 
         let mut operator = path.operator.clone();
@@ -90,7 +81,7 @@ impl Finisher {
             let by_name =
                 || input.columns.iter().copied().filter(|column| wanted.contains(&column.id)).unique().collect();
             let columns = path.input_columns.get(position).cloned().unwrap_or_else(by_name);
-            inputs.push(self.node(input, columns, input_gang(&operator, position, gang))?);
+            inputs.push(self.node(input, columns, operator.input_gang(position, gang))?);
         }
         Ok(Node { id, operator, inputs, columns, estimated_rows })
     }

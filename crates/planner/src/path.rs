@@ -32,6 +32,7 @@ pub struct Path {
 
 impl Path {
     pub fn new(operator: Operator, inputs: Vec<Rc<Path>>, locus: Locus, rows: f64, own_cost: f64) -> Self {
+        memory::checkpoint();
         let offered: Vec<&[Column]> = inputs.iter().map(|input| input.columns.as_slice()).collect();
         let columns = dataflow::offered(&operator, &offered);
         let order = match &operator {

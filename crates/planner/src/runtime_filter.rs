@@ -10,7 +10,7 @@ use expr::{Column, ColumnId};
 use model::Result;
 use plan::physical::{Gang, JoinKind, Node, Operator, RuntimeFilterId};
 
-use crate::finish::{MotionIds, input_gang};
+use crate::finish::MotionIds;
 use crate::scalar::widened_column;
 
 pub fn connect(root: &mut Node, motions: &mut MotionIds) -> Result<()> {
@@ -26,7 +26,7 @@ impl Connector<'_> {
     fn connect(&mut self, node: &mut Node, gang: Gang) -> Result<()> {
         // Lower joins go first, so that a scan tries its filters in the order that the search found best.
         for (position, input) in node.inputs.iter_mut().enumerate() {
-            self.connect(input, input_gang(&node.operator, position, gang))?;
+            self.connect(input, node.operator.input_gang(position, gang))?;
         }
         let Operator::Join(join) = &mut node.operator else { return Ok(()) };
         for mut filter in std::mem::take(&mut join.runtime_filters) {

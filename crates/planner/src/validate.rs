@@ -8,7 +8,6 @@ use plan::logical::CteId;
 use plan::physical::{Gang, HotKeys, JoinKind, Motion, Node, Operator, Plan, Routing};
 
 use crate::dataflow;
-use crate::finish::input_gang;
 use crate::scalar::{ColumnSet, ids};
 
 pub fn validate(plan: &Plan) -> Result<()> {
@@ -34,7 +33,7 @@ impl Validator {
         check_columns(node)?;
         self.check_sites(node, gang)?;
         for (position, input) in node.inputs.iter().enumerate() {
-            self.check(input, input_gang(&node.operator, position, gang))?;
+            self.check(input, node.operator.input_gang(position, gang))?;
         }
         Ok(())
     }

@@ -164,6 +164,11 @@ impl Admission {
         Ok(ticket)
     }
 
+    /// The most that a query is promised beyond its estimate: enough for a few of the longest rows.
+    pub(crate) fn generous_minimum(&self) -> usize {
+        self.0.lock().pool / 2
+    }
+
     pub(crate) fn has_waiters(&self) -> bool {
         !self.0.lock().waiting.is_empty()
     }

@@ -1,11 +1,15 @@
 //! COPY FROM STDIN. The coordinator only cuts the client's bytes at the ends of rows; the segments parse them.
 
 use bytes::Bytes;
+use memory::Reservation;
 use model::{Batch, Result};
 use plan::CopyOptions;
 use tokio::sync::mpsc;
 
 use crate::dispatch::{Delivery, Dispatch, Finished};
+
+/// One that is being cut, in a buffer that doubles; one that waits for the channel; and one in it.
+const PIECES_HELD: usize = 4;
 
 /// The client's side of a COPY.
 pub trait CopySource: Send {
@@ -22,16 +26,16 @@ pub(crate) async fn load(
     client: &mut impl CopySource,
 ) -> Result<Finished> {
     client.begin(options, columns).await?;
-    let mut splitter = copy::Splitter::new(options);
+    let (mut splitter, mut memory) = (copy::Splitter::new(options), dispatch.memory.reservation());
     // The load is admitted only once it has data, so a client that dawdles before its first piece holds nothing.
     let mut first = None;
     while first.is_none() {
         match client.next().await? {
-            Some(bytes) => first = splitter.push(&bytes)?,
+            Some(bytes) => first = split(&mut splitter, &bytes, &mut memory)?,
             None => break,
         }
     }
-    let (pieces, receiver) = mpsc::channel(4);
+    let (pieces, receiver) = mpsc::channel(1);
     // Closing the channel tells the plan that the data is complete, so it must outlive any error here.
     let mut pieces = Some(pieces);
     let feed = async {
@@ -44,7 +48,7 @@ pub(crate) async fn load(
         if first.is_some() {
             send(first).await;
             while let Some(bytes) = client.next().await? {
-                send(splitter.push(&bytes)?).await;
+                send(split(&mut splitter, &bytes, &mut memory)?).await;
             }
         }
         send(splitter.finish()?).await;
@@ -52,4 +56,10 @@ pub(crate) async fn load(
         Ok(())
     };
     Ok(tokio::try_join!(dispatch.run(&Delivery::Keep, Some(receiver)), feed)?.0)
+}
+
+fn split(splitter: &mut copy::Splitter, bytes: &[u8], memory: &mut Reservation) -> Result<Option<Batch>> {
+    let needed = (PIECES_HELD * (splitter.pending_bytes() + bytes.len())).next_multiple_of(copy::PIECE_BYTES);
+    memory.require(memory.size().max(needed))?;
+    splitter.push(bytes)
 }

@@ -1,5 +1,8 @@
 //! Takes a bound query through planning and admission to the segments, and again if one is lost on the way.
 //!
+//! A query that is refused memory may only have been unlucky in its neighbours, or in its estimates. It gets a second
+//! chance, with one worker and a generous minimum. Such queries take turns outside admission, so as not to clog it.
+//!
 //! Invariant: an attempt succeeds only if the root of its plan ran to its end, which takes the counted end of every
 //! stream beneath it. Whatever else happens is an error, so a result is never short.
 
@@ -7,13 +10,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use executor::{Job, JobReport, Role, RunJob, Tuning};
+use executor::{Job, JobReport, MemoryNeed, Role, RunJob, Tuning};
 use futures::future::{select_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
+use memory::{Account, Reservation};
 use model::catalog::Table;
 use model::{Batch, Result, SegmentId, Site, SqlError, SqlState, StatementNumber};
 use plan::logical::{Logical, Query};
+use plan::physical::Plan;
 use planner::Planned;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -29,6 +34,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A query that holds more than this on a segment does not keep it for the sake of a slow client.
 const SMALL_HOLDING_BYTES: usize = 16 << 20;
+/// A shorter plan fits in a socket's buffer.
+const LONG_PLAN_BYTES: usize = 256 << 10;
 
 /// A query with all that it needs in order to run, apart from its session.
 pub(crate) struct Dispatch {
@@ -38,6 +45,9 @@ pub(crate) struct Dispatch {
     pub context: expr::Context,
     pub options: planner::Options,
     pub tuning: Tuning,
+    /// The session's.
+    pub memory: Account,
+    pub _query_memory: Option<Reservation>,
 }
 
 pub(crate) enum Delivery<'a> {
@@ -63,8 +73,8 @@ pub(crate) fn fields(query: &Query) -> Fields {
 
 impl Dispatch {
     /// Starts the query in the background.
-    pub(crate) fn stream(self) -> Rows {
-        Rows::running(fields(&self.query), |outlet| async move {
+    pub(crate) fn stream(self) -> Result<Rows> {
+        Rows::running(fields(&self.query), &self.memory.clone(), |outlet| async move {
             let spool = self.run(&Delivery::Stream(&outlet), None).await?.spool;
             // The snapshot is let go before the wait for the client.
             drop(self);
@@ -80,11 +90,12 @@ impl Dispatch {
     ) -> Result<Finished> {
         // A client's data cannot be asked for twice, and a lost primary takes a transaction's earlier writes with it.
         let is_repeatable = client_data.is_none() && self.view.work.statements.is_empty();
-        let (mut give_up_at, mut pause) = (None, FIRST_PAUSE);
+        let (mut give_up_at, mut pause, mut second_chance) = (None, FIRST_PAUSE, None);
         loop {
             let error = tokio::select! {
-                attempt = self.attempt(delivery, client_data.take()) => match attempt {
+                attempt = self.attempt(delivery, client_data.take(), second_chance.is_some()) => match attempt {
                     Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => error,
+                    Err(error) if memory::is_refusal(&error) && second_chance.is_none() => error,
                     outcome => return outcome,
                 },
                 () = self.view.leader.deposed() => return Err(SqlError::interrupted("another coordinator took over")),
@@ -94,12 +105,15 @@ impl Dispatch {
                 return Err(error);
             }
             tracing::info!(%error, "running a statement again");
+            if memory::is_refusal(&error) {
+                second_chance = Some(self.warehouse.second_chance.lock().await);
+            }
             tokio::time::sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
         }
     }
 
-    pub(crate) async fn plan(&self) -> Result<Planned> {
+    pub(crate) async fn plan(&self) -> Result<(Planned, Reservation)> {
         let mut tables = HashMap::new();
         scanned_tables(&self.query.root, &mut tables);
         let describe =
@@ -117,15 +131,20 @@ impl Dispatch {
             context: &self.context,
             options: self.options,
         };
-        planner::plan(self.query.clone(), &environment)
+        self.memory.reservation().weigh(|| planner::plan(self.query.clone(), &environment))
     }
 
-    async fn admit(&self, planned: &Planned, segments: usize, is_load: bool) -> Result<Option<Ticket>> {
+    async fn admit(
+        &self,
+        planned: &Planned,
+        memory: MemoryNeed,
+        segments: usize,
+        is_load: bool,
+    ) -> Result<Option<Ticket>> {
         if segments == 0 {
             return Ok(None);
         }
         let work = Duration::from_nanos((planned.plan.cost / segments as f64) as u64);
-        let memory = executor::memory_need(&planned.plan, &self.tuning);
         self.warehouse.admission.admit(Demand { memory, work, is_load }).await.map(Some)
     }
 
@@ -133,25 +152,40 @@ impl Dispatch {
         &self,
         delivery: &Delivery<'_>,
         client_data: Option<mpsc::Receiver<Result<Batch>>>,
+        is_second_chance: bool,
     ) -> Result<Finished> {
         let Dispatch { warehouse, view, .. } = self;
-        let planned = self.plan().await?;
+        let (planned, _plan_memory) = self.plan().await?;
         let segments: Vec<_> = planned.plan.participants().into_iter().collect();
+        let copy = |make: fn(&Plan) -> Plan| self.memory.reservation().weigh(|| Ok(Arc::new(make(&planned.plan))));
+        let ((own_plan, own_memory), (sent_plan, sent_memory)) = (copy(Plan::clone)?, copy(Plan::for_segments)?);
+        let mut need = executor::memory_need(&sent_plan, sent_memory.size(), &self.tuning);
+        if is_second_chance {
+            need.minimum = need.minimum.max(warehouse.admission.generous_minimum());
+            need.wanted = need.wanted.max(need.minimum);
+        }
         let find_routes = || try_join_all(segments.iter().map(|&segment| view.leader.route(segment)));
         // A query waits out a failover before it queues, so as not to keep the others from the segments that are up.
         find_routes().await?;
-        let _ticket = self.admit(&planned, segments.len(), client_data.is_some()).await?;
+        let _ticket = self.admit(&planned, need, segments.len(), client_data.is_some()).await?;
         let routes = find_routes().await?;
 
         let addresses =
             segments.iter().zip(&routes).map(|(&segment, route)| (Site::Segment(segment), route.address.clone()));
         let job = Job {
             query: warehouse.next_query(view.leader.term()),
-            plan: Arc::new(planned.plan.clone()),
+            plan: sent_plan,
+            plan_bytes: sent_memory.size(),
+            minimum: need.minimum,
+            most_workers: if is_second_chance { 1 } else { usize::MAX },
             routes: addresses.chain([(Site::Coordinator, warehouse.address.clone())]).collect(),
             context: self.context.clone(),
             tuning: self.tuning,
         };
+        // Each segment's message waits here until its socket has taken it.
+        let is_long = job.plan_bytes > LONG_PLAN_BYTES;
+        let _messages =
+            self.memory.require(if is_long { (segments.len() + 1) * interconnect::encoded_bytes(&job) } else { 0 })?;
         let statement = view.next_statement();
         let (mut calls, mut losses) = (FuturesUnordered::new(), vec![std::future::pending().boxed()]);
         for (&segment, route) in segments.iter().zip(&routes) {
@@ -163,8 +197,11 @@ impl Dispatch {
             losses.push(view.leader.route_lost(segment, route).map(move |()| segment).boxed());
         }
 
-        let mut spool = Spool::new(warehouse.account());
-        let mut here = self.run_here(job, delivery, client_data, &mut spool).boxed().fuse();
+        let mut spool = Spool::new(self.memory.clone());
+        let job = Job { plan: own_plan, plan_bytes: own_memory.size(), ..job };
+        // From here on it is on the executor's account.
+        drop(own_memory);
+        let mut here = self.run_here(job, need, delivery, client_data, &mut spool).boxed().fuse();
         let mut lost = select_all(losses);
         let (mut reports, mut is_root_done) = (Vec::new(), false);
         while !is_root_done || !calls.is_empty() && !matches!(delivery, Delivery::Stream(_)) {
@@ -188,11 +225,12 @@ impl Dispatch {
     async fn run_here(
         &self,
         job: Job,
+        need: MemoryNeed,
         delivery: &Delivery<'_>,
         client_data: Option<mpsc::Receiver<Result<Batch>>>,
         spool: &mut Spool,
     ) -> Result<JobReport> {
-        let is_large = executor::memory_need(&job.plan, &self.tuning).wanted > SMALL_HOLDING_BYTES;
+        let is_large = need.wanted > SMALL_HOLDING_BYTES;
         let holds_others_up = || is_large || self.warehouse.admission.has_waiters();
         let (results, mut batches) = mpsc::channel(1);
         let delivered = async {

@@ -8,6 +8,7 @@ mod copy_in;
 mod dispatch;
 mod environment;
 mod interrupt;
+mod parsing;
 mod rows;
 mod session;
 mod settings;
@@ -20,7 +21,8 @@ mod xact_id;
 
 pub use copy_in::CopySource;
 pub use interrupt::Handle;
+pub use parsing::Script;
 pub use rows::{Fields, Rows};
-pub use session::{Prepared, Session, Status};
+pub use session::{ENTRY_BYTES, Prepared, Session, Status};
 pub use statements::{Outcome, Tag};
 pub use warehouse::Warehouse;

@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use memory::{Account, Reservation, SpillFile, SpillReader, SpillWriter};
+use memory::{Account, OVERSIZE_BYTES, Reservation, SpillFile, SpillReader, SpillWriter};
+use model::batch::BATCH_BYTES;
 use model::{Batch, Result, SqlError, Type, Value};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -17,27 +18,31 @@ use tokio_util::task::AbortOnDropHandle;
 const HELD_BACK_BYTES: usize = 1 << 20;
 /// How long a query waits for its client, in all, before it asks whether anyone is waiting for it.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// What any running query takes, however few its rows.
+const RUNNING_BYTES: usize = 64 << 10;
+/// The batches that are on their way out of the executor while a query waits for its client.
+const STALLED_BYTES: usize = 3 * BATCH_BYTES;
 
 /// The names and types of a result's columns.
 pub type Fields = Vec<(String, Type)>;
 
 pub(crate) enum Piece {
-    Memory(Batch),
+    Memory(Batch, Reservation),
     Disk(SpillFile),
 }
 
 /// Rows in order: those in `memory`, then those on `disk`.
 pub(crate) struct Spool {
     account: Account,
-    memory: VecDeque<Batch>,
-    reservation: Reservation,
+    memory: VecDeque<(Batch, Reservation)>,
+    held_bytes: usize,
     disk: Option<SpillWriter>,
     rows_pushed: u64,
 }
 
 impl Spool {
     pub(crate) fn new(account: Account) -> Self {
-        Self { reservation: account.reservation(), account, memory: VecDeque::new(), disk: None, rows_pushed: 0 }
+        Self { account, memory: VecDeque::new(), held_bytes: 0, disk: None, rows_pushed: 0 }
     }
 
     pub(crate) fn rows_pushed(&self) -> u64 {
@@ -46,23 +51,24 @@ impl Spool {
 
     pub(crate) fn push(&mut self, batch: Batch) -> Result<()> {
         self.rows_pushed += batch.rows() as u64;
-        let (batch, held) = (batch.flatten()?, self.reservation.size());
-        if self.disk.is_none() && held < HELD_BACK_BYTES && self.reservation.try_resize(held + batch.held_bytes()) {
-            self.memory.push_back(batch);
+        let (batch, mut held) = (batch.flatten()?, self.account.reservation());
+        if !self.is_full() && batch.flat_bytes() <= OVERSIZE_BYTES && held.try_resize(batch.held_bytes()) {
+            self.held_bytes += held.size();
+            self.memory.push_back((batch, held));
             return Ok(());
         }
-        match &mut self.disk {
+        self.account.step(|| match &mut self.disk {
             Some(disk) => disk.write(&batch),
             none => none.insert(self.account.spill()?).write(&batch),
-        }
+        })
     }
 
     pub(crate) fn pop(&mut self) -> Option<Piece> {
-        let Some(batch) = self.memory.pop_front() else {
+        let Some((batch, held)) = self.memory.pop_front() else {
             return self.disk.take().map(|disk| Piece::Disk(disk.finish()));
         };
-        let _ = self.reservation.try_resize(self.reservation.size() - batch.held_bytes());
-        Some(Piece::Memory(batch))
+        self.held_bytes -= held.size();
+        Some(Piece::Memory(batch, held))
     }
 
     fn is_empty(&self) -> bool {
@@ -70,7 +76,7 @@ impl Spool {
     }
 
     fn is_full(&self) -> bool {
-        self.disk.is_some() || self.reservation.size() >= HELD_BACK_BYTES
+        self.disk.is_some() || self.held_bytes >= HELD_BACK_BYTES
     }
 }
 
@@ -102,6 +108,7 @@ pub(crate) async fn deliver(
     holds_others_up: impl Fn() -> bool,
 ) -> Result<()> {
     let (mut waited, mut runs_ahead) = (Duration::ZERO, outlet.is_none());
+    let mut stalled = spool.account.reservation();
     loop {
         let outlet = outlet.filter(|outlet| !spool.is_empty() && (outlet.is_used() || spool.is_full()));
         let (is_stalled, since) = (spool.is_full() && !runs_ahead, tokio::time::Instant::now());
@@ -119,7 +126,7 @@ pub(crate) async fn deliver(
         }
         if is_stalled {
             waited += since.elapsed();
-            runs_ahead = waited >= PATIENCE && holds_others_up();
+            runs_ahead = waited >= PATIENCE && (holds_others_up() || !stalled.try_resize(STALLED_BYTES));
         }
     }
 }
@@ -131,53 +138,73 @@ pub struct Rows {
     batch: Option<Batch>,
     file: Option<SpillReader>,
     source: Source,
+    /// For `batch`.
+    held: Option<Reservation>,
+    /// The session's, if any rows can come from disk.
+    account: Option<Account>,
 }
 
 enum Source {
     Finished(Spool),
-    Running { pieces: mpsc::Receiver<Piece>, query: AbortOnDropHandle<Result<()>> },
+    Running { pieces: mpsc::Receiver<Piece>, query: AbortOnDropHandle<Result<()>>, _memory: Reservation },
     Ended(Result<()>),
 }
 
 impl Rows {
-    fn new(fields: Fields, source: Source) -> Self {
-        Self { fields, batch: None, file: None, source }
+    fn new(fields: Fields, source: Source, account: Option<Account>) -> Self {
+        Self { fields, batch: None, file: None, source, held: None, account }
     }
 
     pub(crate) fn finished(fields: Fields, spool: Spool) -> Self {
-        Self::new(fields, Source::Finished(spool))
+        let account = spool.account.clone();
+        Self::new(fields, Source::Finished(spool), Some(account))
     }
 
-    pub(crate) fn running<F>(fields: Fields, query: impl FnOnce(Outlet) -> F) -> Self
+    pub(crate) fn running<F>(fields: Fields, account: &Account, query: impl FnOnce(Outlet) -> F) -> Result<Self>
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
+        let _memory = account.require(RUNNING_BYTES)?;
         let (sender, pieces) = mpsc::channel(1);
         let query = tokio::spawn(query(Outlet { pieces: sender, used: AtomicBool::new(false) }));
-        Self::new(fields, Source::Running { pieces, query: AbortOnDropHandle::new(query) })
+        Ok(Self::new(
+            fields,
+            Source::Running { pieces, query: AbortOnDropHandle::new(query), _memory },
+            Some(account.clone()),
+        ))
     }
 
     pub(crate) fn of_text(fields: Fields, rows: Vec<Vec<String>>) -> Self {
         let rows: Vec<Vec<_>> = rows.into_iter().map(|row| row.into_iter().map(Value::Text).collect()).collect();
         let batch = Batch::from_rows(&vec![Type::Text.layout(); fields.len()], &rows);
-        Self { batch: Some(batch), ..Self::new(fields, Source::Ended(Ok(()))) }
+        Self { batch: Some(batch), ..Self::new(fields, Source::Ended(Ok(())), None) }
     }
 
     /// The next rows, at least one and at most `limit`, or `None` at the end.
     pub(crate) async fn next(&mut self, limit: usize) -> Result<Option<Batch>> {
+        self.next_slice(limit, usize::MAX).await
+    }
+
+    /// The same, but about so many bytes of them at most.
+    pub(crate) async fn next_slice(&mut self, limit: usize, bytes: usize) -> Result<Option<Batch>> {
         loop {
             if let Some(batch) = self.batch.take().filter(|batch| batch.rows() > 0) {
-                let rows = batch.rows().min(limit);
+                let rows = (bytes / (batch.flat_bytes() / batch.rows() + 1)).clamp(1, batch.rows()).min(limit);
                 self.batch = Some(batch.slice(rows, batch.rows() - rows));
                 return Ok(Some(batch.slice(0, rows)));
             }
-            if let Some(batch) = self.file.as_mut().and_then(Iterator::next) {
-                self.batch = Some(batch?);
+            self.held = None;
+            if let (Some(file), Some(account)) = (&mut self.file, &self.account)
+                && let Some(batch) = account.step(|| file.next()).transpose()?
+            {
+                // An oversize batch is one row, which is spelt out whole, and `bytea` at twice its length.
+                let copies = if batch.flat_bytes() > OVERSIZE_BYTES { 3 } else { 1 };
+                (self.held, self.batch) = (Some(account.require(copies * batch.held_bytes())?), Some(batch));
                 continue;
             }
             self.file = None;
             match self.next_piece().await? {
-                Some(Piece::Memory(batch)) => self.batch = Some(batch),
+                Some(Piece::Memory(batch, held)) => (self.batch, self.held) = (Some(batch), Some(held)),
                 Some(Piece::Disk(file)) => self.file = Some(file.reader()),
                 None => return Ok(None),
             }
@@ -188,7 +215,7 @@ impl Rows {
         match &mut self.source {
             Source::Finished(spool) => Ok(spool.pop()),
             Source::Ended(outcome) => outcome.clone().map(|()| None),
-            Source::Running { pieces, query } => {
+            Source::Running { pieces, query, .. } => {
                 if let Some(piece) = pieces.recv().await {
                     return Ok(Some(piece));
                 }

@@ -1,10 +1,10 @@
 //! One client's state, and the path from a parsed statement to one that is bound, locked and has its snapshot.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
-use memory::Reservation;
+use memory::{Account, Reservation};
 use model::catalog::{CatalogChange, changed_meanwhile};
 use model::{Batch, LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use sql::{Bound, Isolation, Parameters, Parsed, Statement};
@@ -16,11 +16,20 @@ use crate::settings::Settings;
 use crate::transaction::{Transaction, View};
 use crate::{CopySource, Outcome, Warehouse};
 
-/// What a token costs at its worst, as syntax tree, bound plan and physical plan together.
-const BYTES_PER_TOKEN: usize = 512;
+/// What anything that a session keeps by name takes, however small it is.
+pub const ENTRY_BYTES: usize = 1 << 10;
+
+/// So much of a result is spelt out for the client at a time.
+const SPELLED_BYTES: usize = 64 << 10;
 
 pub struct Session {
     pub(crate) warehouse: Arc<Warehouse>,
+    /// For all that the client makes this process hold, outside the executor.
+    pub(crate) memory: Account,
+    /// For the syntax trees that are being run. A PREPARE among them keeps them.
+    pub(crate) script_memory: Weak<Reservation>,
+    /// For the statement that was just bound, until whatever runs it takes this along.
+    pub(crate) bound_memory: Option<Reservation>,
     pub(crate) user: String,
     pub(crate) database: String,
     pub(crate) temp_schema: String,
@@ -42,6 +51,7 @@ pub(crate) struct Cursor {
     pub rows: Rows,
     /// For one declared WITH HOLD, the transaction that must commit for it to outlive that transaction.
     pub held_since: Option<u64>,
+    pub _memory: Reservation,
 }
 
 pub struct Prepared {
@@ -50,7 +60,7 @@ pub struct Prepared {
     pub parameter_types: Vec<Type>,
     /// `None` if it returns no rows.
     pub fields: Option<Fields>,
-    _memory: Option<Reservation>,
+    _memory: (Option<Arc<Reservation>>, Reservation),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +83,9 @@ impl Session {
         Ok(Session {
             temp_schema: crate::temporary::schema_name(handle.pid),
             guard: handle.arm(None),
+            memory: warehouse.broker.client_account(),
+            script_memory: Weak::new(),
+            bound_memory: None,
             warehouse,
             user,
             database,
@@ -90,6 +103,10 @@ impl Session {
 
     pub fn handle(&self) -> &Arc<Handle> {
         &self.handle
+    }
+
+    pub fn memory(&self) -> &Account {
+        &self.memory
     }
 
     /// The time zone and clock of the statement that is running.
@@ -126,38 +143,21 @@ impl Session {
         self.settings.reported().chain([("session_authorization", self.user.as_str())])
     }
 
-    /// The statements of a query string, and the memory to hold while they are in use.
-    pub fn parse(&self, sql: &str) -> Result<(Vec<Parsed>, Reservation)> {
-        let mut memory = self.warehouse.account().reservation();
-        memory.require(4 * sql.len() + count_tokens(sql) * BYTES_PER_TOKEN).map_err(|_| {
-            SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-                .detail(format!("A statement of {} KiB is too large to parse now.", sql.len() >> 10))
-                .hint("Send bulk data with COPY, and join to a table in place of a very long list.")
-        })?;
-        Ok((sql::parse(sql)?, memory))
-    }
-
     /// The protocol's Parse. The unnamed statement is replaced without complaint.
     pub async fn prepare(&mut self, name: &str, sql: &str, types: &[Type]) -> Result<()> {
         self.prepared.remove("");
-        let (mut statements, memory) = self.parse(sql)?;
-        if statements.len() > 1 {
+        let mut script = self.parse(sql).await?;
+        if script.statements.len() > 1 {
             return Err(SqlError::new(
                 SqlState::SYNTAX_ERROR,
                 "cannot insert multiple commands into a prepared statement",
             ));
         }
         self.arm();
-        self.guard().run(self.prepare_parsed(name, statements.pop(), types, Some(memory))).await
+        self.guard().run(self.prepare_parsed(name, script.statements.pop(), types)).await
     }
 
-    pub(crate) async fn prepare_parsed(
-        &mut self,
-        name: &str,
-        statement: Option<Parsed>,
-        types: &[Type],
-        memory: Option<Reservation>,
-    ) -> Result<()> {
+    pub(crate) async fn prepare_parsed(&mut self, name: &str, statement: Option<Parsed>, types: &[Type]) -> Result<()> {
         if self.prepared.contains_key(name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
@@ -168,12 +168,15 @@ impl Session {
             Some((parsed, None)) => {
                 self.begin_statement(None).await?;
                 let view = self.open_transaction().view().await?;
-                let bound = self.bind(parsed, &view, Parameters::Types(types))?;
+                let (bound, _memory) = self.bind(parsed, &view, Parameters::Types(types))?;
                 (bound.parameter_types, self.fields_of(&bound.statement))
             }
         };
-        self.prepared
-            .insert(name.to_owned(), Arc::new(Prepared { statement, parameter_types, fields, _memory: memory }));
+        let names = fields.iter().flatten().map(|(name, _)| name.len() + size_of::<(String, Type)>());
+        let description =
+            self.memory.require(ENTRY_BYTES + name.len() + size_of_val(&*parameter_types) + names.sum::<usize>())?;
+        let _memory = (self.script_memory.upgrade(), description);
+        self.prepared.insert(name.to_owned(), Arc::new(Prepared { statement, parameter_types, fields, _memory }));
         Ok(())
     }
 
@@ -209,10 +212,12 @@ impl Session {
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         self.arm();
-        match parsed.as_session_statement() {
+        let outcome = match parsed.as_session_statement() {
             Some(Statement::Commit) => self.commit_block().await,
             _ => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
-        }
+        };
+        self.bound_memory = None;
+        outcome
     }
 
     async fn execute_unguarded(
@@ -236,7 +241,7 @@ impl Session {
 
     /// The next rows of a result: at least one and at most `limit`, or `None` at its end.
     pub async fn fetch(&self, rows: &mut Rows, limit: usize) -> Result<Option<Batch>> {
-        self.guard().run(rows.next(limit)).await
+        self.guard().run(rows.next_slice(limit, SPELLED_BYTES)).await
     }
 
     async fn begin_statement(&mut self, statement: Option<&Statement>) -> Result<()> {
@@ -258,9 +263,11 @@ impl Session {
         self.transaction.as_mut().expect("a statement has begun")
     }
 
-    fn bind(&self, parsed: &Parsed, view: &View, parameters: Parameters) -> Result<Bound> {
+    fn bind(&self, parsed: &Parsed, view: &View, parameters: Parameters) -> Result<(Bound, Reservation)> {
         let transaction = self.transaction.as_ref().expect("a statement has begun");
-        sql::bind(parsed, &Environment { session: self, transaction, view }, parameters)
+        self.memory
+            .reservation()
+            .weigh(|| sql::bind(parsed, &Environment { session: self, transaction, view }, parameters))
     }
 
     /// Binds a statement and takes its locks. The snapshot that it runs on is taken once it holds them, so an
@@ -273,7 +280,7 @@ impl Session {
         }
         let mut view = self.open_transaction().view().await?;
         loop {
-            let bound = self.bind(parsed, &view, Parameters::Values(parameters))?;
+            let (bound, memory) = self.bind(parsed, &view, Parameters::Values(parameters))?;
             if self.check_writable(&bound.statement)? || !bound.locks.is_empty() {
                 self.lock(&bound.locks, &view).await?;
                 let bound_in = std::mem::replace(&mut view, self.open_transaction().view().await?).catalog;
@@ -282,6 +289,7 @@ impl Session {
                 }
             }
             self.notices.extend(bound.notices);
+            self.bound_memory = Some(memory);
             return Ok((bound.statement, Some(view)));
         }
     }
@@ -416,12 +424,4 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.warehouse.unregister(self.handle.pid);
     }
-}
-
-/// At least the number of tokens in ordinary SQL, without the cost of making them. A string counts as one.
-fn count_tokens(sql: &str) -> usize {
-    // With any of these about, an apostrophe may not be what it seems, so none is trusted.
-    let quotes_are_plain = !["--", "/*", "$$", "\\'"].iter().any(|mark| sql.contains(mark));
-    let marks = |text: &str| 1 + text.bytes().filter(|byte| !byte.is_ascii_alphanumeric()).count() * 2;
-    if quotes_are_plain { sql.split('\'').step_by(2).map(marks).sum() } else { marks(sql) }
 }

@@ -91,6 +91,8 @@ fn definition(name: &str) -> Option<&'static Definition> {
     DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
 }
 
+const MOST_BYTES: usize = 64 << 10;
+
 /// Three layers, by lower-case name. A transaction keeps a clone, to go back to if it is rolled back.
 #[derive(Clone, Default)]
 pub(crate) struct Settings {
@@ -110,9 +112,19 @@ impl Settings {
     pub(crate) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let default = self.startup.get(name).map(String::as_str).or(definition(name).map(|d| d.default));
         let value = canonical(name, value.or(default).unwrap_or_default())?;
+        if (self.bytes() + value.len()).saturating_sub(self.get(name).map_or(0, str::len)) > MOST_BYTES {
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the session's settings are too long")
+                .hint(format!("Together they may take {} KiB.", MOST_BYTES >> 10)));
+        }
         self.local.remove(name);
         if local { &mut self.local } else { &mut self.session }.insert(name.to_owned(), value);
         Ok(())
+    }
+
+    /// About what a clone takes.
+    pub(crate) fn bytes(&self) -> usize {
+        let entries = self.startup.iter().chain(&self.session).chain(&self.local);
+        entries.map(|(name, value)| 2 * size_of::<(String, String)>() + name.len() + value.len()).sum()
     }
 
     pub(crate) fn reset_all(&mut self) {

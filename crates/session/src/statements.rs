@@ -12,7 +12,7 @@ use crate::rows::{Fields, Rows, Spool};
 use crate::session::Cursor;
 use crate::settings::Settings;
 use crate::transaction::{Savepoint, View};
-use crate::{CopySource, Session, Status};
+use crate::{CopySource, ENTRY_BYTES, Session, Status};
 
 pub enum Outcome {
     /// With its command tag.
@@ -72,9 +72,10 @@ impl Session {
         }
     }
 
-    fn dispatch(&self, query: Query, view: View) -> Dispatch {
+    fn dispatch(&mut self, query: Query, view: View) -> Dispatch {
         let (options, tuning) = (self.settings.planner_options(), self.settings.tuning());
-        Dispatch { warehouse: self.warehouse.clone(), view, query, context: self.context().clone(), options, tuning }
+        let (warehouse, context, memory) = (self.warehouse.clone(), self.context().clone(), self.memory.clone());
+        Dispatch { warehouse, view, query, context, options, tuning, memory, _query_memory: self.bound_memory.take() }
     }
 
     pub(crate) async fn run_on_tables(
@@ -84,8 +85,10 @@ impl Session {
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         match statement {
-            Statement::Query(query) => Ok(Outcome::Rows(self.dispatch(query, view).stream(), Tag::Counted("SELECT"))),
-            Statement::CopyOut { query, options } => Ok(Outcome::CopyOut(self.dispatch(query, view).stream(), options)),
+            Statement::Query(query) => Ok(Outcome::Rows(self.dispatch(query, view).stream()?, Tag::Counted("SELECT"))),
+            Statement::CopyOut { query, options } => {
+                Ok(Outcome::CopyOut(self.dispatch(query, view).stream()?, options))
+            }
             Statement::Write(write) => Ok(self.write(write, view, client).await?.0),
             Statement::Define { tag, changes } => {
                 self.open_transaction().change_catalog(&view, changes)?;
@@ -124,7 +127,7 @@ impl Session {
             }
             _ => dispatch.run(&Delivery::Keep, None).await?,
         };
-        let spool = std::mem::replace(&mut finished.spool, Spool::new(self.warehouse.account()));
+        let spool = std::mem::replace(&mut finished.spool, Spool::new(self.memory.clone()));
         let (tag, returned_rows) = (Tag::Counted(verb_name(&verb)), spool.rows_pushed());
         let mut rows = Rows::finished(fields(&dispatch.query), spool);
         let (outcome, count) = if returning {
@@ -153,7 +156,7 @@ impl Session {
         let started = Instant::now();
         let finished = match statement {
             Statement::Query(query) | Statement::Write(Write { query, .. }) if !analyze => {
-                return Ok(explanation(planner::explain(&self.dispatch(query, view).plan().await?, costs, None)));
+                return Ok(explanation(planner::explain(&self.dispatch(query, view).plan().await?.0, costs, None)));
             }
             Statement::Query(query) => self.dispatch(query, view).run(&Delivery::Discard, None).await?,
             Statement::Write(write) => self.write(write, view, client).await?.1,
@@ -174,9 +177,10 @@ impl Session {
             Rows::finished(fields(&dispatch.query), dispatch.run(&Delivery::Keep, None).await?.spool)
         } else {
             self.require_block("DECLARE CURSOR")?;
-            dispatch.stream()
+            dispatch.stream()?
         };
-        self.cursors.insert(name, Cursor { rows, held_since: hold.then_some(self.transactions_ended()) });
+        let _memory = self.memory.require(ENTRY_BYTES)?;
+        self.cursors.insert(name, Cursor { rows, _memory, held_since: hold.then_some(self.transactions_ended()) });
         done("DECLARE CURSOR")
     }
 
@@ -201,8 +205,9 @@ impl Session {
             }
             Statement::Savepoint(name) => {
                 self.require_block("SAVEPOINT")?;
+                let _memory = self.memory.require(ENTRY_BYTES + self.settings.bytes())?;
                 let (settings, transaction) = (self.settings.clone(), self.open_transaction());
-                transaction.savepoints.push(Savepoint { name, work: transaction.work.clone(), settings });
+                transaction.savepoints.push(Savepoint { name, work: transaction.work.clone(), settings, _memory });
                 done("SAVEPOINT")
             }
             Statement::Release(name) => {
@@ -247,7 +252,7 @@ impl Session {
                 done("CLOSE CURSOR ALL")
             }
             Statement::Prepare { name, statement, parameter_types } => {
-                self.prepare_parsed(&name, Some(statement), &parameter_types, None).await.and(done("PREPARE"))
+                self.prepare_parsed(&name, Some(statement), &parameter_types).await.and(done("PREPARE"))
             }
             Statement::Deallocate(Some(name)) => {
                 self.prepared(&name)?;
@@ -264,7 +269,7 @@ impl Session {
 
     async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
         let source = &mut self.cursors.get_mut(&cursor).ok_or_else(|| no_such_cursor(&cursor))?.rows;
-        let (wanted, mut count, mut spool) = (rows.unwrap_or(u64::MAX), 0, Spool::new(self.warehouse.account()));
+        let (wanted, mut count, mut spool) = (rows.unwrap_or(u64::MAX), 0, Spool::new(self.memory.clone()));
         while count < wanted
             && let Some(batch) = source.next((wanted - count) as usize).await?
         {

@@ -28,6 +28,7 @@ pub(crate) struct Savepoint {
     pub name: String,
     pub work: Arc<Work>,
     pub settings: Settings,
+    pub _memory: memory::Reservation,
 }
 
 pub(crate) struct Transaction {

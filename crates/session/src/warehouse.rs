@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 use crate::admission::Admission;
 use crate::interrupt::Handle;
+use crate::parsing::ParseQueue;
 use crate::statistics::Statistics;
 use crate::temporary;
 
@@ -34,6 +35,9 @@ pub struct Warehouse {
     /// Where segments send this coordinator their rows.
     pub(crate) address: Address,
     pub(crate) admission: Arc<Admission>,
+    /// Held by the one query that is running again after it was refused memory.
+    pub(crate) second_chance: tokio::sync::Mutex<()>,
+    pub(crate) parse_queue: ParseQueue,
     pub(crate) statistics: Statistics,
     sessions: Mutex<HashMap<i32, Arc<Handle>>>,
     sequence: AtomicU64,
@@ -53,6 +57,8 @@ impl Warehouse {
             coordinator,
             executor: Executor::new(threads, broker.clone(), network.clone()),
             admission: Admission::new(memory::lendable_bytes(config.segment_memory.bytes())),
+            second_chance: tokio::sync::Mutex::default(),
+            parse_queue: ParseQueue::new(config.coordinator_memory.bytes()),
             statistics: Statistics::new(network.clone()),
             network,
             broker,
@@ -65,11 +71,6 @@ impl Warehouse {
 
     pub fn coordinator(&self) -> &Coordinator {
         &self.coordinator
-    }
-
-    /// An account for memory that a client makes this process hold outside any query.
-    pub fn account(&self) -> memory::Account {
-        self.broker.account(0, false)
     }
 
     /// Who leads, once any election is over. Never [`Leadership::Unknown`].

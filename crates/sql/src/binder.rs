@@ -259,6 +259,7 @@ impl<'a> Binder<'a> {
         if self.depth >= MAX_DEPTH || self.columns.count() > MAX_COLUMNS {
             return Err(too_complex());
         }
+        memory::checkpoint();
         self.depth += 1;
         let bound = stacker::maybe_grow(RED_ZONE_BYTES, 8 * RED_ZONE_BYTES, || bind(self));
         self.depth -= 1;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
 use arrow::compute::take;
 use memory::Reservation;
-use model::batch::{BATCH_ROWS, TextDictionary};
+use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary};
 use model::{Batch, Layout, Result, Value};
 
 use super::filter::FilterState;
@@ -22,6 +22,8 @@ use crate::zone::Verdict;
 /// What the read buffers of all columns may hold together, unless single blocks are larger.
 const READ_BYTES: usize = 192 << 10;
 const MAX_COLUMN_READ_BYTES: usize = 48 << 10;
+/// Only `string_agg` makes a longer value.
+const LONGEST_TEXT_BYTES: usize = 16 << 20;
 /// How many blocks or footers one call looks at, at most.
 const STEPS_PER_CALL: usize = 32;
 
@@ -128,8 +130,10 @@ impl ScanCursor {
                 || entries.into_iter().flat_map(|all| blocks().map(|block| all[block].extent.length as usize));
             let largest = lengths().max().unwrap_or(0);
             let buffer = lengths().sum::<usize>().min(self.read_bytes()).max(largest);
-            // Compressed text comes to about a third of its size.
-            buffer + ty.layout().width().map_or(4 * rows + 3 * largest, |width| width * rows)
+            // Compressed text comes to about a third of its size. One huge value may well come to the least, an eighth.
+            let text =
+                if largest > BATCH_BYTES { (8 * largest).min(largest + LONGEST_TEXT_BYTES) } else { 3 * largest };
+            buffer + ty.layout().width().map_or(4 * rows + text, |width| width * rows)
         };
         morsel.stored.iter().zip(&self.scan.columns).map(column).sum()
     }

@@ -1,7 +1,9 @@
 //! Gives each expression that an operator needs a position in a batch, so that the rest knows only positions.
 
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
-use model::{Batch, Result, SqlState};
+use model::{Batch, Result};
+
+use crate::oversize::{self, Tally};
 
 /// Computes each distinct expression once.
 pub struct Projection {
@@ -42,20 +44,9 @@ impl Projection {
         Ok(self.outputs.len() - 1)
     }
 
-    /// Applies it to some of the first rows that are `pending`, a stack. A batch whose computed strings would be
-    /// too large together is halved until they are not.
+    /// Applies it to as many of the first rows that are `pending`, a stack, as make a batch.
     pub fn apply_to_next(&self, pending: &mut Vec<Batch>) -> Result<Option<Batch>> {
-        while let Some(batch) = pending.pop() {
-            match (batch.rows() > 0).then(|| self.apply(&batch)) {
-                Some(Err(error)) if error.state == SqlState::OUT_OF_MEMORY && batch.rows() > 1 => {
-                    let half = batch.rows() / 2;
-                    pending.extend([batch.slice(half, batch.rows() - half), batch.slice(0, half)]);
-                }
-                Some(result) => return result.map(Some),
-                None => {}
-            }
-        }
-        Ok(None)
+        oversize::apply_to_next(pending, |batch| self.apply_within(batch, Tally::default()))
     }
 
     pub fn apply_in_pieces(&self, batch: Batch, mut take: impl FnMut(Batch) -> Result<()>) -> Result<()> {
@@ -67,9 +58,17 @@ impl Projection {
     }
 
     pub fn apply(&self, batch: &Batch) -> Result<Batch> {
+        self.apply_within(batch, None)
+    }
+
+    fn apply_within(&self, batch: &Batch, tally: impl Into<Option<Tally>>) -> Result<Batch> {
+        let mut tally = tally.into();
         let columns = self.outputs.iter().map(|(_, source)| match source {
             Source::Input(position) => Ok(batch.column(*position).clone()),
-            Source::Computed(evaluator) => evaluator.evaluate(batch),
+            Source::Computed(evaluator) => match (evaluator.evaluate(batch)?, &mut tally) {
+                (column, Some(tally)) => tally.add(column),
+                (column, None) => Ok(column),
+            },
         });
         Ok(Batch::new(columns.collect::<Result<_>>()?, batch.rows()))
     }

@@ -68,6 +68,7 @@ pub(crate) fn constant_value(expr: &Expr, clock: &Clock) -> Result<Value> {
     if let Expr::Literal(value, _) = expr {
         return Ok(value.clone());
     }
+    memory::checkpoint();
     let node = Compiler { input: &[], clock, per_value: false }.compile(expr)?;
     Ok(Value::from_array(&node.evaluate(&Input::new(&[], 1))?.array, 0))
 }

@@ -127,7 +127,7 @@ impl Planner<'_> {
 
     /// Replaces each part of a step that is the same in every round by a scan of its rows on the recursion's site.
     fn lift_unchanging(&mut self, node: &mut Logical) -> Result<()> {
-        if matches!(node, Logical::Values { .. }) {
+        if matches!(node, Logical::Values { rows, .. } if !super::leaves::are_bulk(rows)) {
             return Ok(());
         }
         if self.changes(node) {

@@ -125,7 +125,11 @@ impl Planner<'_> {
             let unknown = ColumnProfile::unknown(column.ty, origin);
             profile.columns.insert(column.id, ColumnProfile { distinct, domain: distinct, ..unknown });
         }
-        let sites = if rows.iter().flatten().any(Expr::is_volatile) { self.cluster.worker } else { Sites::Anywhere };
+        let sites = match rows.iter().flatten().any(Expr::is_volatile) {
+            _ if are_bulk(&rows) => Sites::Coordinator,
+            true => self.cluster.worker,
+            false => Sites::Anywhere,
+        };
         let cost = cost::evaluate(profile.rows, 20 * columns.len());
         let path = Path::new(Operator::Values { columns, rows }, Vec::new(), sites.into(), profile.rows, cost);
         Choices::only(profile, path)
@@ -170,4 +174,19 @@ fn fixed_value(column: Column, filters: &[Expr]) -> Option<(Value, Type)> {
     filters.iter().filter_map(as_bound).find_map(|(subject, op, value)| {
         (op == CompareOp::Eq && uncast(subject).as_column() == Some(column)).then(|| (value.clone(), subject.ty()))
     })
+}
+
+/// Whether these rows should travel as rows, to the segments that need them, and not in every segment's plan.
+pub(super) fn are_bulk(rows: &[Vec<Expr>]) -> bool {
+    const BULK_BYTES: usize = 512 << 10;
+    let mut bytes = 0;
+    let mut count = |part: &Expr| {
+        bytes += match part {
+            Expr::Literal(model::Value::Text(text), _) => size_of::<Expr>() + text.len(),
+            Expr::Literal(model::Value::Bytes(bytes), _) => size_of::<Expr>() + bytes.len(),
+            _ => size_of::<Expr>(),
+        }
+    };
+    rows.iter().flatten().for_each(|value| value.visit(&mut count));
+    rows.len() > 1 && bytes > BULK_BYTES
 }

@@ -2,10 +2,10 @@
 
 use model::{Result, SqlError, Type};
 use sqlparser::ast;
-use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use super::dialect::Stoppable;
 use super::tokens::{MAX_NESTING, byte_range, is_reserved, is_word};
 use super::{Name, syntax_error, too_complex};
 use crate::type_name;
@@ -22,7 +22,7 @@ pub(super) struct Cursor<'a> {
 
 impl<'a> Cursor<'a> {
     pub fn new(sql: &'a str, tokens: Vec<TokenWithSpan>, depth: usize) -> Self {
-        let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(MAX_NESTING * CALLS_PER_LEVEL);
+        let parser = Parser::new(&Stoppable).with_recursion_limit(MAX_NESTING * CALLS_PER_LEVEL);
         Self { sql, parser: parser.with_tokens_with_locations(tokens), depth }
     }
 
@@ -175,7 +175,7 @@ impl<'a> Cursor<'a> {
     /// An expression that stops before `NOT NULL`.
     pub fn default_expr(&mut self) -> Result<ast::Expr> {
         use sqlparser::dialect::{Dialect, Precedence};
-        self.delegate(|parser| parser.parse_subexpr(PostgreSqlDialect {}.prec_value(Precedence::Is)))
+        self.delegate(|parser| parser.parse_subexpr(Stoppable.prec_value(Precedence::Is)))
     }
 
     /// A query, or an INSERT, UPDATE or DELETE.

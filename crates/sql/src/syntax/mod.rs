@@ -9,6 +9,7 @@
 mod command;
 mod cursor;
 mod definition;
+mod dialect;
 mod respell;
 mod session;
 mod tokens;
@@ -48,8 +49,15 @@ pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
     let mut tokens = tokens::tokenize(sql)?.into_iter();
     let mut statements = Vec::new();
     while tokens.len() > 0 {
-        let statement: Vec<_> = tokens.by_ref().take_while(|token| token.token != Token::SemiColon).collect();
+        let length = tokens.as_slice().iter().take_while(|token| token.token != Token::SemiColon).count();
+        let statement: Vec<_> = tokens.by_ref().take(length).collect();
+        tokens.next();
+        if tokens.len() == 0 {
+            // Frees their vector before the tree is built.
+            tokens = Vec::new().into_iter();
+        }
         if !statement.is_empty() {
+            memory::checkpoint();
             let depth = tokens::depth_bound(&statement)?;
             let stack_bytes = statement.len().min(MAX_PARSER_CALLS) * BYTES_PER_PARSER_CALL + depth * BYTES_PER_DROP;
             let command = with_stack(stack_bytes, || Cursor::new(sql, statement, depth).whole(Cursor::command))?;

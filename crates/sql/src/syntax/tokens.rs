@@ -7,15 +7,15 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use model::{Result, SqlError, SqlState};
-use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
 
+use super::dialect::Stoppable;
 use super::respell::respell;
 use super::{syntax_error, too_complex};
 
-/// A syntax tree takes a few hundred bytes for each piece of punctuation.
-const MAX_PUNCTUATION: usize = 2_000_000;
+/// The tree of a longer statement would fit in no coordinator.
+const MAX_PUNCTUATION: usize = 4_000_000;
 const MAX_DEPTH: usize = 200_000;
 pub(super) const MAX_NESTING: usize = 400;
 const MAX_NAME_BYTES: usize = 63;
@@ -75,7 +75,7 @@ pub(super) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
 /// would; then this stops, and returns where to resume.
 fn scan(sql: &str, start: usize, tokens: &mut Vec<TokenWithSpan>) -> Result<Option<usize>> {
     let mut raw = Vec::new();
-    let outcome = Tokenizer::new(&PostgreSqlDialect {}, &sql[start..]).tokenize_with_location_into_buf(&mut raw);
+    let outcome = Tokenizer::new(&Stoppable, &sql[start..]).tokenize_with_location_into_buf(&mut raw);
     let (mut offset, mut here) = (start, Location::new(1, 1));
     let mut locate = |target: Location| {
         for character in sql[offset..].chars() {
@@ -119,6 +119,7 @@ fn scan(sql: &str, start: usize, tokens: &mut Vec<TokenWithSpan>) -> Result<Opti
             }
             _ => {}
         }
+        memory::checkpoint();
         tokens.push(TokenWithSpan { token, span: Span::new(locate(span.start), locate(span.end)) });
     }
     outcome.map(|()| None).map_err(|error| syntax_error(error.message.to_lowercase()))

@@ -1,0 +1,144 @@
+//! Who holds what, who may have more, and who is at fault. Pure: the [`crate::Broker`] drives it.
+//!
+//! A query is sure of its minimum. Beyond that it may borrow at most [`APPETITE`] times what would then be left
+//! free, which is the "dynamic threshold" by which switches share a packet buffer. One query alone gets three
+//! quarters of the pool and three get 30% each, yet some is always free, so a small join that arrives later
+//! never has to spill because a large one came first. Clients share a part of the pool by the same rule.
+//!
+//! Invariant: a query that needs little more than its minimum is never refused, whatever the others hold.
+
+use std::cmp::Reverse;
+
+const APPETITE: usize = 3;
+/// So much more than its minimum, a query may always require: estimates of minimums are not exact.
+const BENEFIT_OF_THE_DOUBT: usize = 4 << 20;
+/// A client that runs ordinary statements, one at a time, holds no more.
+const MODEST_CLIENT_BYTES: usize = 4 << 20;
+/// Less than this is not worth a file.
+const SMALL_RESULT_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Holding {
+    /// A client's session rather than a query. Nothing admitted it, and it can be neither spilled nor cancelled.
+    pub is_client: bool,
+    pub minimum: usize,
+    /// Reserved, and could be spilled.
+    pub borrowed: usize,
+    /// Reserved, and could not.
+    pub required: usize,
+    /// The large blocks that the allocator has seen it take, reserved or not.
+    pub seen: usize,
+    /// For the copies that its running threads are about to make.
+    pub scratch: usize,
+    /// The most that that has been. Its next oversize row will need as much.
+    pub most_scratch: usize,
+}
+
+impl Holding {
+    fn reserved(self) -> usize {
+        self.borrowed + self.required
+    }
+
+    pub fn held(self) -> usize {
+        self.reserved().max(self.seen) + self.scratch
+    }
+
+    fn claim(self) -> usize {
+        self.held().max(self.minimum)
+    }
+
+    /// What it holds that it can neither spill nor was promised.
+    fn blame(self) -> usize {
+        (self.held() - self.borrowed).saturating_sub(self.minimum + BENEFIT_OF_THE_DOUBT)
+    }
+
+    /// The least is cancelled first. A borrower has done nothing wrong, so it goes only when no culprit is left.
+    pub fn innocence(self) -> impl Ord {
+        Reverse((self.blame(), self.held().saturating_sub(self.minimum)))
+    }
+}
+
+/// What more memory is wanted for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Purpose {
+    Borrow,
+    Require,
+    Scratch,
+}
+
+/// The sums over all holdings.
+#[derive(Clone, Copy)]
+pub(crate) struct Ledger {
+    pool: usize,
+    pub claimed: usize,
+    claimed_by_clients: usize,
+}
+
+impl Ledger {
+    pub fn new(pool: usize) -> Self {
+        Self { pool, claimed: 0, claimed_by_clients: 0 }
+    }
+
+    #[must_use]
+    pub fn with(self, before: Holding, after: Holding) -> Self {
+        let by_client = |holding: Holding| if holding.is_client { holding.claim() } else { 0 };
+        Self {
+            pool: self.pool,
+            claimed: self.claimed - before.claim() + after.claim(),
+            claimed_by_clients: self.claimed_by_clients - by_client(before) + by_client(after),
+        }
+    }
+
+    fn free(self) -> usize {
+        self.pool.saturating_sub(self.claimed)
+    }
+
+    /// Whether a holding may have grown to this. The ledger already includes it.
+    pub fn allows(self, holding: Holding, purpose: Purpose) -> bool {
+        if holding.is_client && !self.has_room_for_client(holding, purpose) {
+            return false;
+        }
+        let fits = self.claimed <= self.pool;
+        match purpose {
+            Purpose::Borrow => {
+                holding.held() <= self.free().saturating_sub(holding.most_scratch).saturating_mul(APPETITE)
+            }
+            Purpose::Require => fits || holding.required <= holding.minimum + BENEFIT_OF_THE_DOUBT,
+            Purpose::Scratch => fits || holding.blame() == 0,
+        }
+    }
+
+    /// Nothing can be taken back from a client, so hoarders that come one by one would leave nothing in the end.
+    /// They are kept from a quarter of the pool, and what could go to disk is kept from three.
+    fn has_room_for_client(self, holding: Holding, purpose: Purpose) -> bool {
+        let part = match purpose {
+            Purpose::Borrow if holding.held() > SMALL_RESULT_BYTES => self.pool / 4,
+            _ if holding.held() <= MODEST_CLIENT_BYTES => self.pool,
+            _ => self.pool / 4 * 3,
+        };
+        holding.held() <= part.saturating_sub(self.claimed_by_clients).saturating_mul(APPETITE)
+    }
+
+    /// About how much a holding could come to.
+    pub fn share(self, holding: Holding) -> usize {
+        (holding.claim() + self.free()) / (APPETITE + 1) * APPETITE
+    }
+
+    /// Well above the limit on borrowing, or each newcomer would make the largest borrower spill at once.
+    pub fn is_crowded_by(self, holding: Holding) -> bool {
+        holding.held() > self.free().saturating_mul(4 * APPETITE) && holding.held() > self.pool / 8
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_query_that_holds_what_it_never_reserved_is_cancelled_before_a_larger_borrower() {
+        let borrower = Holding { borrowed: 100 << 20, seen: 100 << 20, ..Holding::default() };
+        let culprit = Holding { seen: 30 << 20, ..Holding::default() };
+        assert!(culprit.innocence() < borrower.innocence());
+        assert!(borrower.innocence() < Holding::default().innocence());
+    }
+}

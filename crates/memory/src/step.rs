@@ -1,0 +1,86 @@
+//! Lets code that has no account at hand ask before it makes something large.
+//!
+//! An allocation cannot be refused, and by the time that the guard has noticed a 15 MB value, a thread has copied it
+//! three times. So a thread knows whose work it is doing. Whatever is about to make or pass on an oversize value calls
+//! [`make_room`], which reserves for all of those copies, or fails that query alone.
+//!
+//! Invariant: room is held only while the thread is, so there is never more of it than there are threads to use it.
+
+use std::cell::RefCell;
+
+use model::Result;
+use model::batch::BATCH_BYTES;
+
+use crate::{Account, owners};
+
+/// Batches up to this size are paid for out of what a process does not lend.
+pub const OVERSIZE_BYTES: usize = 4 * BATCH_BYTES;
+/// How many copies an operator makes of a row at once: to send one, it is flattened, packed and framed.
+const COPIES: usize = 3;
+
+struct Step {
+    account: Account,
+    scratch: usize,
+}
+
+impl Drop for Step {
+    fn drop(&mut self) {
+        if self.scratch > 0 {
+            self.account.release_scratch(self.scratch);
+        }
+    }
+}
+
+thread_local! {
+    static STEP: RefCell<Option<Step>> = const { RefCell::new(None) };
+}
+
+impl Account {
+    /// Does some of this account's work, without waiting. Its large blocks, and any room that it makes, are charged here.
+    pub fn step<T>(&self, work: impl FnOnce() -> T) -> T {
+        struct Restore(Option<Step>);
+        impl Drop for Restore {
+            fn drop(&mut self) {
+                STEP.replace(self.0.take());
+            }
+        }
+        let _restore = Restore(STEP.replace(Some(Step { account: self.clone(), scratch: 0 })));
+        owners::charging(self.tab(), work)
+    }
+}
+
+/// Call it before making or handling a value or a batch of this many bytes. Outside a step it does nothing.
+#[inline]
+pub fn make_room(bytes: usize) -> Result<()> {
+    if bytes <= OVERSIZE_BYTES { Ok(()) } else { reserve_scratch(bytes) }
+}
+
+#[cold]
+fn reserve_scratch(bytes: usize) -> Result<()> {
+    STEP.with_borrow_mut(|step| {
+        let Some(step) = step else { return Ok(()) };
+        // In whole batches, so that a value that grows byte by byte does not ask each time.
+        let more = (bytes.next_multiple_of(BATCH_BYTES) * COPIES).saturating_sub(step.scratch);
+        if more > 0 {
+            step.account.reserve_scratch(more)?;
+            step.scratch += more;
+        }
+        Ok(())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Broker;
+
+    #[test]
+    fn room_is_refused_to_a_query_that_already_holds_much_and_lasts_only_for_the_step() {
+        let broker = Broker::unguarded(64 << 20, std::env::temp_dir());
+        let account = broker.account(0, false);
+        account.step(|| make_room(16 << 20)).unwrap();
+        assert_eq!(broker.claimed_bytes(), 0);
+        let _unreserved = account.step(|| std::hint::black_box(Vec::<u8>::with_capacity(20 << 20)));
+        assert!(account.step(|| make_room(16 << 20)).is_err());
+    }
+}

@@ -1,0 +1,115 @@
+//! Reserves for a tree by weighing it as it is built.
+//!
+//! A plan is made of many small blocks, by code that copies subtrees freely, and a short statement can make a huge
+//! one. So nobody estimates: jemalloc counts what each thread takes and frees, and at each [`checkpoint`] the
+//! reservation catches up with the difference. If it is refused the work is unwound, much as PostgreSQL jumps out
+//! of `palloc`, which spares `Clone` and every rewrite an error path.
+//!
+//! Invariant: work that is weighed does not wait, and changes nothing that outlives it.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::CStr;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::ptr::null_mut;
+
+use model::{Result, SqlError};
+
+use crate::Reservation;
+
+/// The reservation is kept this far ahead, so that few checkpoints have anything to do.
+const STRIDE: i64 = 1 << 20;
+
+struct Scales {
+    reservation: Reservation,
+    /// What [`net_bytes`] would be if the reservation were for nothing.
+    tare: i64,
+}
+
+thread_local! {
+    static COUNTERS: [*const u64; 2] = [counter(c"thread.allocatedp"), counter(c"thread.deallocatedp")];
+    static SCALES: RefCell<Option<Scales>> = const { RefCell::new(None) };
+    /// The [`net_bytes`] at which to reserve more, while something is being weighed.
+    static NEXT_LOOK: Cell<Option<i64>> = const { Cell::new(None) };
+}
+
+fn counter(name: &CStr) -> *const u64 {
+    let (mut counter, mut length) = (std::ptr::null::<u64>(), size_of::<*const u64>());
+    // SAFETY: the name ends in NUL, and these controls write one pointer.
+    let status =
+        unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), (&raw mut counter).cast(), &mut length, null_mut(), 0) };
+    assert!(status == 0, "jemalloc is built with its statistics");
+    counter
+}
+
+/// All that this thread has taken, less all that it has freed.
+fn net_bytes() -> i64 {
+    // SAFETY: the counters last as long as this thread, and only it writes them.
+    COUNTERS.with(|[taken, freed]| unsafe { taken.read_volatile().wrapping_sub(freed.read_volatile()) as i64 })
+}
+
+impl Reservation {
+    /// Becomes a reservation for the memory that `work` leaves allocated. It keeps its size until then, so
+    /// work without checkpoints can start from an estimate. Calls do not nest.
+    pub fn weigh<T>(self, work: impl FnOnce() -> Result<T>) -> Result<(T, Reservation)> {
+        let tare = net_bytes();
+        NEXT_LOOK.set(Some(tare + STRIDE.max(self.size() as i64)));
+        SCALES.set(Some(Scales { reservation: self, tare }));
+        let outcome = catch_unwind(AssertUnwindSafe(work));
+        NEXT_LOOK.set(None);
+        let mut reservation = SCALES.take().expect("weighing does not nest").reservation;
+        let made = match outcome.map_err(|unwound| unwound.downcast::<SqlError>()) {
+            Ok(made) => made?,
+            Err(Ok(refusal)) => return Err(*refusal),
+            Err(Err(panic)) => resume_unwind(panic),
+        };
+        reservation.require((net_bytes() - tare).max(0) as usize)?;
+        Ok((made, reservation))
+    }
+}
+
+/// Unwinds the work that is being weighed, if there is any and it has outgrown what it may have.
+#[inline]
+pub fn checkpoint() {
+    if NEXT_LOOK.get().is_some_and(|next| net_bytes() > next) {
+        catch_up();
+    }
+}
+
+#[cold]
+fn catch_up() {
+    let reserved = SCALES.with_borrow_mut(|scales| {
+        let Scales { reservation, tare } = scales.as_mut().expect("something is being weighed");
+        let next = net_bytes() + STRIDE;
+        reservation.require((next - *tare) as usize).map(|()| next)
+    });
+    NEXT_LOOK.set(reserved.as_ref().ok().copied());
+    if let Err(refusal) = reserved {
+        resume_unwind(Box::new(refusal));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::SqlState;
+
+    use super::*;
+    use crate::Account;
+
+    fn list(items: usize) -> Result<Vec<Box<[u8; 1024]>>> {
+        Ok((0..items).inspect(|_| checkpoint()).map(|_| Box::new([1; 1024])).collect())
+    }
+
+    #[test]
+    fn what_is_kept_is_reserved_and_what_was_freed_is_not() {
+        let work = || list(5000).map(std::hint::black_box).map(drop).and_then(|()| list(1000));
+        let (_list, reservation) = Account::standalone(64 << 20).reservation().weigh(work).unwrap();
+        assert_eq!(reservation.size() / 100_000, 10);
+    }
+
+    #[test]
+    fn endless_work_is_stopped() {
+        let endless = || (0..).map(|_| list(100)).collect::<Result<Vec<_>>>();
+        let outcome = Account::standalone(8 << 20).reservation().weigh(endless);
+        assert_eq!(outcome.err().map(|error| error.state), Some(SqlState::OUT_OF_MEMORY));
+    }
+}

@@ -1,0 +1,67 @@
+//! Parses a query string within the coordinator's memory.
+//!
+//! A tree takes a hundred times its text, so a few long statements at once could fill the process. They take turns
+//! instead: this is the coordinator's own admission. Ordinary statements never queue.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use memory::Reservation;
+use model::Result;
+use sql::Parsed;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::Session;
+
+/// What the tokenizer may take before its first checkpoint: copies of a string, or a token for each space or mark.
+const TEXT_COPIES: usize = 4;
+const TOKEN_BYTES: usize = 128;
+/// What a typical statement takes for each of those, as tree and plans. This only decides who queues.
+const TREE_BYTES: usize = 512;
+/// A session that holds all it may must still be able to say ROLLBACK, CLOSE or DEALLOCATE.
+const ALWAYS_PARSED_BYTES: usize = 80;
+/// What a permit stands for.
+const UNIT_BYTES: usize = 4 << 20;
+/// Whoever has the turn may be waiting for a lock that this session holds. After this long it tries its luck.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// The statements of a query string, and what they hold while they are in use.
+pub struct Script {
+    pub statements: Vec<Parsed>,
+    _memory: Arc<Reservation>,
+    _turn: Option<OwnedSemaphorePermit>,
+}
+
+pub(crate) struct ParseQueue {
+    permits: Arc<Semaphore>,
+    units: usize,
+}
+
+impl ParseQueue {
+    pub(crate) fn new(cap_bytes: usize) -> Self {
+        let units = cap_bytes / 4 / UNIT_BYTES;
+        Self { permits: Arc::new(Semaphore::new(units)), units }
+    }
+
+    async fn turn(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        let units = Some((bytes / UNIT_BYTES).min(self.units)).filter(|&units| units > 0)?;
+        tokio::time::timeout(PATIENCE, self.permits.clone().acquire_many_owned(units as u32)).await.ok()?.ok()
+    }
+}
+
+impl Session {
+    pub async fn parse(&mut self, sql: &str) -> Result<Script> {
+        let marks = sql.bytes().filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).count();
+        let bytes = |each_mark: usize| TEXT_COPIES * sql.len() + marks * each_mark;
+        self.arm();
+        let turn = self.guard().run(async { Ok(self.warehouse.parse_queue.turn(bytes(TREE_BYTES)).await) }).await?;
+        let weighed = self.memory.require(bytes(TOKEN_BYTES)).and_then(|memory| memory.weigh(|| sql::parse(sql)));
+        let (statements, memory) = match weighed {
+            Err(_) if sql.len() <= ALWAYS_PARSED_BYTES => (sql::parse(sql)?, self.memory.reservation()),
+            weighed => weighed?,
+        };
+        let memory = Arc::new(memory);
+        self.script_memory = Arc::downgrade(&memory);
+        Ok(Script { statements, _memory: memory, _turn: turn })
+    }
+}
