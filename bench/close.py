@@ -9,24 +9,30 @@ import argparse
 import subprocess
 import sys
 import tempfile
+from contextlib import nullcontext
 from pathlib import Path
 
 import servers
+from attacks import hogs
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False)
     servers.add_cluster_options(parser)
     parser.add_argument("--rows", default="100000000")
+    parser.add_argument("--hostile", action="store_true", help="meanwhile, another client keeps sending what cannot fit in memory")
     args, rest = parser.parse_known_args()
 
-    steps = ["run"] if args.dir and Path(args.dir).exists() else ["load", "run"]
+    is_loaded = args.dir and Path(args.dir).exists()
     with tempfile.TemporaryDirectory(prefix="ledgerline-close-") as scratch:
         closebench = [sys.executable, Path(__file__).with_name("closebench.py"), "--rows", args.rows, "--record", f"{scratch}/record.jsonl", *rest]
         with servers.ledgerline(args) as cluster:
-            subprocess.run([*closebench, "--dsn", cluster.dsn, *steps], check=True)
+            if not is_loaded:
+                subprocess.run([*closebench, "--dsn", cluster.dsn, "load"], check=True)
+            with hogs.pestering(cluster.dsn) if args.hostile else nullcontext([]) as bad_endings:
+                subprocess.run([*closebench, "--dsn", cluster.dsn, "run"], check=True)
             caps_held = cluster.check_processes()
-        sys.exit(subprocess.run([*closebench, "check"]).returncode or not caps_held)
+        sys.exit(subprocess.run([*closebench, "check"]).returncode or not caps_held or bool(bad_endings))
 
 
 if __name__ == "__main__":

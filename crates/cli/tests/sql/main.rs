@@ -2,6 +2,7 @@
 
 mod clients;
 mod close;
+mod memory;
 mod outside;
 mod protocol;
 mod scripts;

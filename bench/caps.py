@@ -1,0 +1,98 @@
+#!/usr/bin/env python3
+"""Sets each hog of attacks/hogs.py on a cluster, alone and then many at once, beside a client that asks for little.
+
+It passes if no process died or passed its cap, each hog ended as it may, every query of the neighbour succeeded,
+and no spill file was left open.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+
+import servers
+from attacks import hogs
+
+NEIGHBOUR = """SELECT s.industry, count(DISTINCT p.lane_id) FROM shipment p JOIN shipper s USING (shipper_id)
+    WHERE p.shipment_id < %s GROUP BY 1 ORDER BY 2"""
+
+
+def be_a_neighbour(dsn, over):
+    """Returns its errors, and the longest that it waited."""
+    errors, slowest = [], 0
+    while not over.wait(0.05):
+        started = time.monotonic()
+        try:
+            with psycopg.connect(dsn, autocommit=True) as connection:
+                connection.execute(NEIGHBOUR, [50_000], prepare=True)
+        except psycopg.Error as error:
+            errors.append(f"{error.sqlstate} {error.diag.message_detail or error}")
+        slowest = max(slowest, time.monotonic() - started)
+    return errors, slowest
+
+
+def open_spill_files(processes):
+    count = 0
+    for descriptor in (each for process in processes for each in Path(f"/proc/{process['pid']}/fd").glob("*")):
+        with suppress(OSError):
+            count += "/spill/" in os.readlink(descriptor)
+    return count
+
+
+def trial(cluster, name, clients):
+    processes = [process for process in cluster.status()["processes"] if process["pid"]]
+    for process in processes:
+        # Makes the peak start again from the present size.
+        Path(f"/proc/{process['pid']}/clear_refs").write_text("5")
+    over, started = threading.Event(), time.monotonic()
+    with ThreadPoolExecutor(clients + 1) as pool:
+        neighbour = pool.submit(be_a_neighbour, cluster.dsn, over)
+        try:
+            outcomes = list(pool.map(lambda _: hogs.attempt(cluster.dsn, name), range(clients)))
+        finally:
+            over.set()
+    seconds, (errors, slowest) = time.monotonic() - started, neighbour.result()
+    peaks = [(process, servers.peak_bytes(process["pid"])) for process in processes]
+    faults = [f"the neighbour failed {len(errors)} times: {errors[0]}"] if errors else []
+    faults += ["a hog ended badly"] * (not all(is_allowed for _, is_allowed in outcomes))
+    faults += ["a process died"] * any(peak is None for _, peak in peaks)
+    faults += ["over a cap"] * any((peak or 0) > process["memory_cap_bytes"] for process, peak in peaks)
+    deadline = time.monotonic() + 10
+    while open_spill_files(processes) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    faults += ["spill files were left"] * bool(open_spill_files(processes))
+    primary, coordinator = (max(peak or 0 for p, peak in peaks if p["role"] == role) >> 20 for role in ("primary", "coordinator"))
+    endings = ", ".join(f"{count} {ending}" for ending, count in Counter(ending for ending, _ in outcomes).most_common(3))
+    print(f"{name:18} x{clients:<3} {seconds:5.1f} s  primary {primary:4} MiB  coordinator {coordinator:4} MiB  neighbour {slowest:4.1f} s  {endings}", end="")
+    print("".join(f"  FAULT: {fault}" for fault in faults), flush=True)
+    return not faults
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    servers.add_cluster_options(parser)
+    parser.add_argument("--rows", default="2000000", help="how many events to load")
+    parser.add_argument("--clients", default="1,40", help="how many copies of each hog run at once, in turn")
+    parser.add_argument("hogs", nargs="*", default=[*hogs.SPILLS, *hogs.TOO_LARGE])
+    args = parser.parse_args()
+    is_loaded = args.dir and Path(args.dir).exists()
+    with servers.ledgerline(args) as cluster:
+        if not is_loaded:
+            closebench = Path(__file__).with_name("closebench.py")
+            subprocess.run([sys.executable, closebench, "load", "--dsn", cluster.dsn, "--rows", args.rows, "--via", "sql"], check=True)
+            hogs.set_up(cluster.dsn)
+        passed = [trial(cluster, name, int(clients)) for name in args.hogs for clients in args.clients.split(",")]
+    print(f"{passed.count(False)} of {len(passed)} trials failed")
+    sys.exit(not all(passed))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,145 @@
+//! The third promise: no process passes its cap, and a query that cannot fit fails alone.
+//!
+//! The hogs are those of `bench/attacks/hogs.py`. The script that runs them reads every process's VmHWM, and keeps a
+//! neighbour asking throughout.
+
+use testbed::{Cluster, Reply, Session, Wire, eventually};
+
+use crate::{LEDGERLINE, python};
+
+/// Returns a line for each trial. Few segments, so that each one's share is several times its cap.
+async fn set_hogs_on_a_cluster(options: &str) -> String {
+    let reserved = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    let (port, dir) = (reserved.port(), reserved.dir().display().to_string());
+    let arguments =
+        format!("--ledgerline {LEDGERLINE} --port {port} --dir {dir} --hosts 3 --segments-per-host 1 {options}");
+    let report = python("bench/caps.py", &arguments.split_whitespace().collect::<Vec<_>>()).await;
+    assert!(report.contains("\n0 of "), "{report}");
+    report
+}
+
+#[tokio::test]
+async fn every_operator_finishes_on_more_rows_than_fit() {
+    let hogs = "inner_join full_join anti_join not_in one_key null_key group distincts top_k set_operations shared_cte";
+    set_hogs_on_a_cluster(&format!("--rows 2000000 --clients 1 {hogs} delete_all update_all")).await;
+}
+
+#[tokio::test]
+async fn many_queries_that_spill_finish_together() {
+    set_hogs_on_a_cluster("--rows 200000 --clients 40 left_join group percentiles window many_joins").await;
+}
+
+#[tokio::test]
+async fn wide_tables_and_long_rows_are_answered() {
+    let hogs = "wide_sort wide_insert wide_projection long_projection long_load long_result long_sort long_fan_out";
+    let report =
+        set_hogs_on_a_cluster(&format!("--rows 200000 --clients 1 {hogs} copy_long_rows values in_list")).await;
+    assert!(report.lines().filter(|line| line.contains(" x1 ")).all(|line| line.ends_with("1 answered")), "{report}");
+}
+
+#[tokio::test]
+async fn values_that_cannot_fit_fail_only_their_own_queries() {
+    let hogs = "gigabyte string_agg long_values long_columns repeated_column long_join long_unread doubling";
+    set_hogs_on_a_cluster(&format!("--rows 400000 --clients 8 {hogs} copy_long_rows copy_huge_row")).await;
+}
+
+#[tokio::test]
+async fn statements_and_sessions_that_cannot_fit_harm_no_other() {
+    let hogs = "huge_statement huge_literal repeated_parameter sunk_literal longest_list subqueries stars";
+    set_hogs_on_a_cluster(&format!("--rows 200000 --clients 4 {hogs} prepared cursors savepoints")).await;
+}
+
+#[tokio::test]
+async fn three_hundred_stalled_clients_hold_nobody_up() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let (before, session) = (cluster.status().await, cluster.connect().await);
+    session.run("CREATE TABLE t AS SELECT n, lpad(n::text, 100) AS s FROM generate_series(1, 150000) n").await;
+    let mut stalled = Vec::new();
+    for client in 0..300 {
+        let mut wire = Wire::connect(cluster.port(), "").await;
+        match client % 3 {
+            0 => wire.send('Q', b"SELECT * FROM t\0").await,
+            1 => wire.send('Q', b"BEGIN; DECLARE c CURSOR FOR SELECT * FROM t ORDER BY s; FETCH 1 FROM c\0").await,
+            _ => {
+                wire.query("COPY t FROM STDIN").await;
+                wire.send('d', &b"0\tstalled\n".repeat(40_000)).await;
+            }
+        }
+        stalled.push(wire);
+    }
+    for _ in 0..10 {
+        assert_eq!(session.value("SELECT count(*) FROM t a JOIN t b USING (s)").await, "150000");
+    }
+    let replies = stalled[0].until_ready().await;
+    assert!(replies.contains(&Reply::Complete("SELECT 150000".to_owned())), "{:?}", replies.iter().rev().nth(1));
+    assert!(stalled[298].until_ready().await.contains(&Reply::Complete("FETCH 1".to_owned())));
+    before.assert_within_memory_caps();
+}
+
+#[tokio::test]
+async fn spill_files_are_gone_after_success_error_cancel_and_crash() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let (status, session) = (cluster.status().await, cluster.connect().await);
+    let spill_files = || {
+        let descriptors =
+            status.processes.iter().flat_map(|p| std::fs::read_dir(format!("/proc/{}/fd", p.pid.unwrap())));
+        let open = descriptors.flatten().flatten().flat_map(|descriptor| descriptor.path().read_link());
+        let named = status.processes.iter().flat_map(|process| std::fs::read_dir(process.dir.join("spill"))).flatten();
+        open.filter(|file| file.to_string_lossy().contains("/spill/")).count() + named.count()
+    };
+    let until =
+        async |what, is_any: bool| eventually(what, async || ((spill_files() > 0) == is_any).then_some(())).await;
+    session.run("CREATE TABLE t AS SELECT generate_series(1, 300000) AS n; SET ledgerline.force_spill = on").await;
+
+    session.run("SELECT n FROM t ORDER BY -n OFFSET 300000").await;
+    until("a finished query's files are gone", false).await;
+    session.error("SELECT 1 / (row_number() OVER (ORDER BY n) - 200000) FROM t").await;
+    until("a failed query's files are gone", false).await;
+
+    let endless = "SELECT a.n::bigint * b.n FROM t a, t b ORDER BY 1";
+    let cancel = async {
+        until("the query spills", true).await;
+        session.cancel_token().cancel_query(tokio_postgres::NoTls).await.unwrap();
+    };
+    assert!(tokio::join!(session.error(endless), cancel).0.starts_with("57014"));
+    until("a cancelled query's files are gone", false).await;
+
+    let crash = async {
+        until("the query spills", true).await;
+        status.all().kill();
+    };
+    assert!(tokio::join!(session.try_rows(endless), crash).0.is_err());
+    assert_eq!(spill_files(), 0);
+}
+
+/// For each redistribution and join in the plan, the most rows on one segment as a multiple of the mean.
+async fn worst_imbalance(session: &Session, sql: &str) -> f64 {
+    let plan = session.rows(&format!("EXPLAIN ANALYZE {sql}")).await;
+    let imbalance = |line: &String| {
+        let words: Vec<_> = line.split_once("rows avg ")?.1.split(' ').collect();
+        let (mean, most) = (words[0].parse::<f64>().ok()?, words[2].parse::<f64>().ok()?);
+        (mean > 1000.0).then_some(most / mean)
+    };
+    assert!(plan.iter().any(|line| line.contains("Redistribute Motion 32:32")), "{plan:#?}");
+    plan.iter().filter_map(imbalance).fold(0.0, f64::max)
+}
+
+#[tokio::test]
+async fn a_hot_key_gives_no_segment_of_thirty_two_twice_its_share() {
+    let cluster = Cluster::start(LEDGERLINE, 8, 4).await;
+    let (before, session) = (cluster.status().await, cluster.connect().await);
+    python("bench/closebench.py", &["load", "--dsn", &cluster.dsn(), "--rows", "3000000", "--via", "sql"]).await;
+    session.run("SET ledgerline.broadcast = off; SET ledgerline.early_aggregation = off").await;
+    let on_a_table = "SELECT max(s.name), sum(e.weight_kg) FROM shipment_event e JOIN shipper s USING (shipper_id)";
+    let on_a_join = "SELECT max(s.name), sum(e.weight_kg)
+        FROM shipment_event e JOIN shipment p USING (shipment_id) LEFT JOIN shipper s ON s.shipper_id = p.shipper_id";
+    let on_null =
+        "SELECT max(s.name), count(*) FROM shipment_event e LEFT JOIN shipper s ON s.shipper_id = e.delay_minutes";
+    for sql in [on_a_table, on_a_join, on_null] {
+        let imbalance = worst_imbalance(&session, sql).await;
+        assert!((1.0..=2.0).contains(&imbalance), "{imbalance} for {sql}");
+    }
+    session.run("SET ledgerline.hot_keys = off").await;
+    assert!(worst_imbalance(&session, on_a_table).await > 5.0);
+    before.assert_within_memory_caps();
+}
