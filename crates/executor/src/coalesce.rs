@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::compute::concat;
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::UInt32Type;
 use futures::TryStreamExt;
+use model::batch::concat;
 use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary};
 use model::{Batch, Result};
 
@@ -61,14 +61,7 @@ impl Held {
 
     fn take(&mut self) -> Result<Batch> {
         let Held { batches, rows, .. } = std::mem::take(self);
-        let column = |position: usize| -> Result<ArrayRef> {
-            let parts = batches.iter().map(|batch| batch.column(position));
-            let Some(values) = dictionary(batches[0].column(position)) else {
-                return Ok(concat(&parts.map(AsRef::as_ref).collect::<Vec<_>>())?);
-            };
-            let keys: Vec<&dyn Array> = parts.map(|part| part.as_dictionary::<UInt32Type>().keys() as _).collect();
-            Ok(Arc::new(TextDictionary::try_new(concat(&keys)?.as_primitive().clone(), values.clone())?))
-        };
+        let column = |position| concat(&batches.iter().map(|batch| batch.column(position).clone()).collect::<Vec<_>>());
         Ok(Batch::new((0..batches[0].columns().len()).map(column).collect::<Result<_>>()?, rows))
     }
 }

@@ -14,6 +14,8 @@ pub struct Scatter {
     ways: usize,
     batches: Vec<Sorted>,
     bytes: usize,
+    /// Done to each batch once it is sorted.
+    flatten: fn(&Batch) -> Result<Batch>,
 }
 
 struct Sorted {
@@ -23,9 +25,14 @@ struct Sorted {
 }
 
 impl Scatter {
-    /// Targets are below `ways`.
+    /// Targets are below `ways`. What comes out is flat.
     pub fn new(ways: usize) -> Self {
-        Self { ways, batches: Vec::new(), bytes: 0 }
+        Self { ways, batches: Vec::new(), bytes: 0, flatten: Batch::flatten }
+    }
+
+    /// The same, but text with few values stays a dictionary.
+    pub fn keeping_dictionaries(ways: usize) -> Self {
+        Self { flatten: Batch::flatten_sparse, ..Self::new(ways) }
     }
 
     pub fn push(&mut self, batch: &Batch, targets: &[u16]) -> Result<()> {
@@ -39,7 +46,7 @@ impl Scatter {
             order[*place as usize] = row;
             *place += 1;
         }
-        let batch = batch.take(&UInt32Array::from(order))?.flatten()?;
+        let batch = (self.flatten)(&batch.take(&UInt32Array::from(order))?)?;
         self.bytes += batch.held_bytes() + size_of_val(ends.as_slice());
         self.batches.push(Sorted { batch, ends });
         Ok(())
@@ -52,7 +59,8 @@ impl Scatter {
     /// Empties the buffer. Each target gets its rows in the order in which they came; target `first` gets them first.
     /// Runs are joined into batches of up to `most_rows`, each only when it is asked for.
     pub fn drain(&mut self, first: usize, most_rows: usize) -> impl Iterator<Item = Result<(usize, Batch)>> + use<> {
-        let Scatter { ways, batches, .. } = std::mem::replace(self, Scatter::new(self.ways));
+        let (ways, batches) = (self.ways, std::mem::take(&mut self.batches));
+        self.bytes = 0;
         let mut targets = (first..ways).chain(0..first).peekable();
         let mut next_batch = 0;
         std::iter::from_fn(move || {
@@ -96,8 +104,7 @@ fn join_runs(runs: &[Run<'_>], rows: usize) -> Result<Batch> {
             Layout::I64 if !has_nulls => join_values::<Int64Type>(runs, position, rows),
             _ => {
                 let slice = |(batch, run): &Run<'_>| batch.column(position).slice(run.start, run.len());
-                let slices: Vec<_> = runs.iter().map(slice).collect();
-                arrow::compute::concat(&slices.iter().map(AsRef::as_ref).collect::<Vec<_>>())?
+                model::batch::concat(&runs.iter().map(slice).collect::<Vec<_>>())?
             }
         })
     };

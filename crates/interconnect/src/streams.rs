@@ -1,9 +1,11 @@
 //! What an executor holds of a motion: its sending and its receiving end. The rules are in [`crate::inbox`].
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use memory::packing::Compression;
 use memory::{Account, packing};
 use model::call::{Address, Lane};
 use model::{Batch, MotionId, QueryId, Result, Site, SqlError, SqlState};
@@ -27,6 +29,7 @@ struct Ends {
     mailbox: Arc<Mailbox>,
     budget: usize,
     allowance: usize,
+    compression: Compression,
     memory: Account,
 }
 
@@ -53,8 +56,11 @@ impl Network {
             mailbox
         });
         let allowance = allowance(budget, routes.len().max(1));
+        let machines: HashSet<_> =
+            routes.iter().map(|(_, address)| address.rsplit_once(':').map(|(machine, _)| machine)).collect();
+        let compression = if machines.len() > 1 { Compression::Lz4 } else { Compression::None };
         mailbox.state.lock().routes = routes.into_iter().collect();
-        Streams(Arc::new(Ends { network: self.clone(), mailbox, budget, allowance, memory }))
+        Streams(Arc::new(Ends { network: self.clone(), mailbox, budget, allowance, compression, memory }))
     }
 }
 
@@ -119,9 +125,9 @@ impl MotionSender {
                 SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Make the longest values shorter.")
             );
         }
-        let (batch, mut packed) = (batch.flatten()?, Vec::new());
+        let (batch, mut packed) = (batch.flatten_sparse()?, Vec::new());
         if receivers != [here] {
-            packing::pack(&batch, &mut packed)?;
+            packing::pack(&batch, self.ends.compression, &mut packed)?;
         }
         let (packed, rows) = (Bytes::from(packed), batch.rows() as u64);
         let sends = receivers.iter().map(|&to| match to == here {
@@ -215,7 +221,7 @@ pub struct MotionReceiver {
 }
 
 impl MotionReceiver {
-    /// A flat batch from any sender, or `None` once every sender's count has been met. A lost sender is an error.
+    /// A batch from any sender, or `None` once every sender's count has been met. A lost sender is an error.
     pub async fn next(&self) -> Result<Option<Batch>> {
         self.take(None).await
     }

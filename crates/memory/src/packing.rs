@@ -2,13 +2,15 @@
 //!
 //! These bytes are written once and read once, so the compression must cost less than the copying it saves.
 //! Integers are stored as distances from the batch's least, in the narrowest of 0, 1, 2 or 4 bytes that holds
-//! them all; those loops vectorise. Only text goes through LZ4. The caller adds the checksum.
+//! them all; those loops vectorise. Text with few values stays a dictionary, and other text goes
+//! through LZ4 unless it is only going to the next process. The caller adds the checksum.
 
 use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::*;
+use model::batch::TextDictionary;
 use model::{Batch, Layout, Result, SqlError};
 
 use crate::make_room;
@@ -23,8 +25,19 @@ const VERBATIM: u8 = 0xff;
 /// No batch is longer, so a damaged count cannot ask for the moon.
 const MAX_ROWS: usize = 1 << 26;
 
-pub fn pack(batch: &Batch, out: &mut Vec<u8>) -> Result<()> {
-    let batch = batch.flatten()?;
+/// In place of a layout: keys, and then the strings that they stand for.
+const DICTIONARY: u8 = 0xfe;
+
+/// What is done with bytes that are not integers.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Compression {
+    Lz4,
+    /// Over loopback, copying is several times cheaper.
+    None,
+}
+
+pub fn pack(batch: &Batch, compression: Compression, out: &mut Vec<u8>) -> Result<()> {
+    let batch = batch.flatten_sparse()?;
     make_room(batch.flat_bytes())?;
     out.reserve(batch.flat_bytes() / 2 + 64);
     out.extend((batch.rows() as u32).to_le_bytes());
@@ -32,10 +45,18 @@ pub fn pack(batch: &Batch, out: &mut Vec<u8>) -> Result<()> {
     for column in batch.columns() {
         let layout = Layout::of(column);
         let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
-        out.push(LAYOUTS.iter().position(|&listed| listed == layout).expect("every layout is listed") as u8);
+        let dictionary = column.as_dictionary_opt::<UInt32Type>();
+        let listed = LAYOUTS.iter().position(|&listed| listed == layout).expect("every layout is listed");
+        out.push(if dictionary.is_some() { DICTIONARY } else { listed as u8 });
         out.push(nulls.is_some().into());
         if let Some(nulls) = nulls {
             pack_bits(nulls.inner(), out);
+        }
+        if let Some(dictionary) = dictionary {
+            pack_integers(dictionary.keys().values(), out);
+            out.extend((dictionary.values().len() as u32).to_le_bytes());
+            pack_strings(dictionary.values().as_string::<i32>(), compression, out);
+            continue;
         }
         match layout {
             Layout::Bool => pack_bits(column.as_boolean().values(), out),
@@ -45,10 +66,12 @@ pub fn pack(batch: &Batch, out: &mut Vec<u8>) -> Result<()> {
             Layout::I128 => pack_integers(column.as_primitive::<Decimal128Type>().values(), out),
             Layout::F32 => out.extend_from_slice(column.as_primitive::<Float32Type>().values().inner()),
             Layout::F64 => out.extend_from_slice(column.as_primitive::<Float64Type>().values().inner()),
-            Layout::Numeric => compress(column.as_primitive::<Decimal256Type>().values().inner(), out),
-            Layout::Interval => compress(column.as_primitive::<IntervalMonthDayNanoType>().values().inner(), out),
-            Layout::Text => pack_strings(column.as_string::<i32>(), out),
-            Layout::Bytes => pack_strings(column.as_binary::<i32>(), out),
+            Layout::Numeric => compress(column.as_primitive::<Decimal256Type>().values().inner(), compression, out),
+            Layout::Interval => {
+                compress(column.as_primitive::<IntervalMonthDayNanoType>().values().inner(), compression, out)
+            }
+            Layout::Text => pack_strings(column.as_string::<i32>(), compression, out),
+            Layout::Bytes => pack_strings(column.as_binary::<i32>(), compression, out),
         }
     }
     Ok(())
@@ -87,7 +110,7 @@ macro_rules! integer {
         }
     )*};
 }
-integer!(i16, i32, i64, i128);
+integer!(i16, i32, u32, i64, i128);
 
 fn pack_integers<T: Integer>(values: &[T], out: &mut Vec<u8>) {
     let first = values.first().copied().unwrap_or_default();
@@ -131,17 +154,23 @@ fn pack_bits(bits: &BooleanBuffer, out: &mut Vec<u8>) {
     out.extend_from_slice(&bits.sliced()[..bits.len().div_ceil(8)]);
 }
 
-fn pack_strings<T: ByteArrayType<Offset = i32>>(strings: &GenericByteArray<T>, out: &mut Vec<u8>) {
+fn pack_strings<T: ByteArrayType<Offset = i32>>(
+    strings: &GenericByteArray<T>,
+    compression: Compression,
+    out: &mut Vec<u8>,
+) {
     let offsets = strings.value_offsets();
     let lengths: Vec<i32> = offsets.iter().zip(&offsets[1..]).map(|(start, end)| end - start).collect();
     pack_integers(&lengths, out);
-    compress(&strings.value_data()[offsets[0] as usize..offsets[lengths.len()] as usize], out);
+    compress(&strings.value_data()[offsets[0] as usize..offsets[lengths.len()] as usize], compression, out);
 }
 
-fn compress(bytes: &[u8], out: &mut Vec<u8>) {
-    let compressed = lz4_flex::block::compress(bytes);
-    out.extend((compressed.len() as u32).to_le_bytes());
-    out.extend_from_slice(&compressed);
+fn compress(bytes: &[u8], compression: Compression, out: &mut Vec<u8>) {
+    let compressed = (compression == Compression::Lz4).then(|| lz4_flex::block::compress(bytes));
+    // The reader knows how long the bytes are, and takes that length to mean that they are as they were.
+    let stored = compressed.as_deref().filter(|compressed| compressed.len() < bytes.len()).unwrap_or(bytes);
+    out.extend((stored.len() as u32).to_le_bytes());
+    out.extend_from_slice(stored);
 }
 
 struct Input<'a>(&'a [u8]);
@@ -162,6 +191,11 @@ impl<'a> Input<'a> {
     fn column(&mut self, rows: usize) -> Result<ArrayRef> {
         let [layout, has_nulls] = self.fixed()?;
         let nulls = if has_nulls == 0 { None } else { Some(NullBuffer::new(self.bits(rows)?)) };
+        if layout == DICTIONARY {
+            let (keys, entries) = (UInt32Array::new(self.integers(rows)?, nulls), self.length()?.min(rows));
+            let values = Arc::new(self.strings::<Utf8Type>(entries, None)?);
+            return Ok(Arc::new(TextDictionary::try_new(keys, values).map_err(|_| malformed())?));
+        }
         Ok(match LAYOUTS.get(usize::from(layout)).ok_or_else(malformed)? {
             Layout::Bool => Arc::new(BooleanArray::new(self.bits(rows)?, nulls)),
             Layout::I16 => Arc::new(Int16Array::new(self.integers(rows)?, nulls)),
@@ -205,6 +239,9 @@ impl<'a> Input<'a> {
             return Err(malformed());
         }
         make_room(bytes)?;
+        if length == bytes {
+            return Ok(Buffer::from(compressed).into());
+        }
         let mut buffer = MutableBuffer::from_len_zeroed(bytes);
         match lz4_flex::block::decompress_into(compressed, &mut buffer) {
             Ok(written) if written == bytes => Ok(buffer.into()),
@@ -254,8 +291,18 @@ mod tests {
         let skip = skip.min(rows.len());
         let batch = Batch::from_rows(&LAYOUTS, &rows).slice(skip, rows.len() - skip);
         let mut bytes = Vec::new();
-        pack(&batch, &mut bytes).unwrap();
+        pack(&batch, if skip.is_multiple_of(2) { Compression::Lz4 } else { Compression::None }, &mut bytes).unwrap();
         (batch, bytes)
+    }
+
+    #[test]
+    fn text_with_few_values_travels_as_a_dictionary() {
+        let keys = UInt32Array::from_iter((0..100).map(|row| (row % 7 > 0).then_some(row % 2)));
+        let text = TextDictionary::new(keys, Arc::new(StringArray::from(vec!["even", "odd"])));
+        let (batch, mut bytes) = (Batch::new(vec![Arc::new(text)], 100), Vec::new());
+        pack(&batch, Compression::None, &mut bytes).unwrap();
+        assert_eq!(unpack(&bytes).unwrap().columns(), batch.columns());
+        assert!(bytes.len() < 200);
     }
 
     proptest! {

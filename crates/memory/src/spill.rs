@@ -77,7 +77,7 @@ impl SpillWriter {
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
         let batch = batch.flatten()?;
         let mut block = vec![0; HEADER_BYTES];
-        packing::pack(&batch, &mut block)?;
+        packing::pack(&batch, packing::Compression::Lz4, &mut block)?;
         let (header, body) = block.split_at_mut(HEADER_BYTES);
         header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
         header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());

@@ -97,12 +97,20 @@ impl Batch {
         Ok(Self::new(self.columns.iter().map(flatten).collect::<Result<_>>()?, self.rows))
     }
 
+    /// Flattens all but the dictionaries that are much smaller than their column would be.
+    pub fn flatten_sparse(&self) -> Result<Self> {
+        let is_dense =
+            |text: &TextDictionary| text.values().len() * 4 <= self.rows && flat_bytes(text.values()) <= 16 << 10;
+        let column = |array: &ArrayRef| {
+            if array.as_dictionary_opt().is_some_and(is_dense) { Ok(array.clone()) } else { flatten(array) }
+        };
+        Ok(Self::new(self.columns.iter().map(column).collect::<Result<_>>()?, self.rows))
+    }
+
     /// Joins one or more batches end to end, flat.
     pub fn concat(batches: &[Batch]) -> Result<Self> {
-        let column = |i: usize| {
-            let parts = batches.iter().map(|batch| flatten(&batch.columns[i])).collect::<Result<Vec<_>>>()?;
-            Ok(compute::concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
-        };
+        let column =
+            |i: usize| flatten(&concat(&batches.iter().map(|batch| batch.columns[i].clone()).collect::<Vec<_>>())?);
         let columns = (0..batches[0].columns.len()).map(column).collect::<Result<_>>()?;
         Ok(Self::new(columns, batches.iter().map(Batch::rows).sum()))
     }
@@ -114,6 +122,20 @@ pub fn flatten(array: &ArrayRef) -> Result<ArrayRef> {
         Some(dictionary) => Ok(compute::take(dictionary.values(), dictionary.keys(), None)?),
         None => Ok(array.clone()),
     }
+}
+
+/// Joins one or more arrays end to end. Text stays a dictionary if the parts all share one.
+pub fn concat(parts: &[ArrayRef]) -> Result<ArrayRef> {
+    let dictionaries: Vec<&TextDictionary> = parts.iter().map_while(|part| part.as_dictionary_opt()).collect();
+    let shared = dictionaries.first().map(|first| first.values()).filter(|values| {
+        dictionaries.len() == parts.len() && dictionaries.iter().all(|part| Arc::ptr_eq(part.values(), values))
+    });
+    if let Some(values) = shared {
+        let keys = compute::concat(&dictionaries.iter().map(|part| part.keys() as _).collect::<Vec<_>>())?;
+        return Ok(Arc::new(TextDictionary::try_new(keys.as_primitive().clone(), values.clone())?));
+    }
+    let parts = parts.iter().map(flatten).collect::<Result<Vec<_>>>()?;
+    Ok(compute::concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
 }
 
 pub fn flat_bytes(array: &dyn Array) -> usize {

@@ -5,6 +5,7 @@
 use model::batch::BATCH_ROWS;
 
 use super::keys::{NO_CODE, NONE};
+use crate::rowset::prefetch;
 
 pub enum Index {
     /// The group of every code, and a last entry of [`NONE`] for all the codes beyond.
@@ -186,10 +187,7 @@ fn locate(slots: &[Slot], code: u64) -> usize {
 
 #[inline(always)]
 fn prefetch_slot(slots: &[Slot], codes: &[u64], row: usize) {
-    #[cfg(target_arch = "x86_64")]
     if let Some(&code) = codes.get(row + LOOKAHEAD) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a prefetch reads nothing, and every x86-64 processor has the instruction.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(slots.as_ptr().wrapping_add(home(slots, code)).cast()) };
+        prefetch(slots, home(slots, code));
     }
 }

@@ -14,6 +14,9 @@ use arrow::datatypes::{ArrowNativeType, Int16Type, Int32Type, Int64Type, ToByteS
 use foldhash::quality::FixedState;
 use model::Layout;
 
+use crate::rowset::key::same_bytes;
+use crate::rowset::{CACHED_ROWS, prefetch};
+
 /// Above every real code.
 pub const NO_CODE: u64 = u64::MAX;
 /// No row, or no group.
@@ -36,6 +39,10 @@ macro_rules! with_integers {
 
 pub fn is_integer(layout: Layout) -> bool {
     matches!(layout, Layout::I16 | Layout::I32 | Layout::I64)
+}
+
+pub fn widened(array: &dyn Array) -> Vec<i64> {
+    with_integers!(array, values => values.collect())
 }
 
 /// Visits the values of an integer array that are not NULL.
@@ -154,7 +161,7 @@ impl Digit {
 }
 
 fn null_rows(nulls: Option<&NullBuffer>) -> impl Iterator<Item = usize> {
-    nulls.into_iter().flat_map(|nulls| (0..nulls.len()).filter(|&row| nulls.is_null(row)))
+    nulls.map_or(Vec::new(), |nulls| (!nulls.inner()).set_indices().collect()).into_iter()
 }
 
 /// Hashes with different seeds are independent of each other, and of the hash that picked the segment.
@@ -168,31 +175,24 @@ pub fn hash(keys: &[ArrayRef], seed: u64, rows: usize, hashes: &mut Vec<u64>) {
     hashes.clear();
     hashes.resize(rows, 0);
     for key in keys {
-        let mut mix = |value: &dyn Fn(usize) -> u64| {
-            for (row, hash) in hashes.iter_mut().enumerate() {
-                *hash = state.hash_one((*hash, key.is_valid(row).then(|| value(row))));
+        let mut words: Vec<u64> = if is_integer(Layout::of(key)) {
+            with_integers!(key, values => values.map(|value| value as u64).collect())
+        } else {
+            let values = Bytes::of(key);
+            match values.positions {
+                // A small dictionary is hashed once, not once for each row.
+                Some(positions) if values.len() <= rows / 2 => {
+                    let known: Vec<u64> = (0..values.len()).map(|entry| of_bytes(values.entry(entry))).collect();
+                    positions.iter().map(|&entry| known.get(entry as usize).copied().unwrap_or(0)).collect()
+                }
+                Some(_) => (0..rows).map(|row| if key.is_valid(row) { of_bytes(values.get(row)) } else { 0 }).collect(),
+                None => (0..rows).map(|row| of_bytes(values.entry(row))).collect(),
             }
         };
-        match Layout::of(key) {
-            Layout::I16 | Layout::I32 | Layout::I64 if key.null_count() == 0 => with_integers!(key, values => {
-                hashes.iter_mut().zip(values).for_each(|(hash, v)| *hash = state.hash_one((*hash, Some(v as u64))));
-            }),
-            Layout::I16 | Layout::I32 | Layout::I64 => {
-                let values: Vec<i64> = with_integers!(key, values => values.collect());
-                mix(&|row| values[row] as u64);
-            }
-            _ => {
-                let values = Bytes::of(key);
-                match values.positions {
-                    // A small dictionary is hashed once, not once for each row.
-                    Some(positions) if values.len() <= rows / 2 => {
-                        let known: Vec<u64> = (0..values.len()).map(|entry| of_bytes(values.entry(entry))).collect();
-                        mix(&|row| known[positions[row] as usize]);
-                    }
-                    _ => mix(&|row| of_bytes(values.get(row))),
-                }
-            }
-        }
+        // It depends on the seed, so that a value which collides with NULL does so under one seed only.
+        let null = state.hash_one(0u8);
+        null_rows(key.nulls()).for_each(|row| words[row] = null);
+        hashes.iter_mut().zip(words).for_each(|(hash, word)| *hash = state.hash_one((*hash, word)));
     }
 }
 
@@ -202,12 +202,22 @@ pub fn drop_unequal(probe: &[ArrayRef], build: &[ArrayRef], partners: &mut [u32]
     for (probe, build) in probe.iter().zip(build) {
         let (left, right) = (Bytes::of(probe), Bytes::of(build));
         let (left_nulls, right_nulls) = (probe.nulls(), build.nulls());
-        for (row, partner) in partners.iter_mut().enumerate().filter(|(_, partner)| **partner != NONE) {
-            let other = *partner as usize;
-            let left = left_nulls.is_none_or(|nulls| nulls.is_valid(row)).then(|| left.get(row));
-            let right = right_nulls.is_none_or(|nulls| nulls.is_valid(other)).then(|| right.get(other));
-            if left != right {
-                *partner = NONE;
+        for (first, partners) in (0..).step_by(CACHED_ROWS).zip(partners.chunks_mut(CACHED_ROWS)) {
+            // Fetched in a pass of their own, so that the cache misses overlap.
+            let others: Vec<Option<&[u8]>> = (partners.iter())
+                .map(|&other| other != NONE && right_nulls.is_none_or(|nulls| nulls.is_valid(other as usize)))
+                .zip(partners.iter())
+                .map(|(has_value, &other)| {
+                    has_value.then(|| right.get(other as usize)).inspect(|value| prefetch(value, 0))
+                })
+                .collect();
+            for ((row, partner), other) in
+                (first..).zip(partners).zip(others).filter(|((_, partner), _)| **partner != NONE)
+            {
+                let own = left_nulls.is_none_or(|nulls| nulls.is_valid(row)).then(|| left.get(row));
+                if !own.zip(other).map_or(own.is_none() && other.is_none(), |(own, other)| same_bytes(own, other)) {
+                    *partner = NONE;
+                }
             }
         }
     }
@@ -253,6 +263,7 @@ impl<'a> Bytes<'a> {
         }
     }
 
+    #[inline(always)]
     fn entry(&self, entry: usize) -> &'a [u8] {
         match self.entries {
             Entries::Fixed { data, width } => &data[entry * width..][..width],
@@ -262,6 +273,7 @@ impl<'a> Bytes<'a> {
     }
 
     /// The row must not be NULL.
+    #[inline(always)]
     fn get(&self, row: usize) -> &'a [u8] {
         self.entry(self.positions.map_or(row, |positions| positions[row] as usize))
     }

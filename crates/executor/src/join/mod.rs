@@ -8,6 +8,7 @@
 //! Invariant: a probe row and a build row with equal keys are always in the same partition, so each partition is
 //! a complete join by itself, whatever its kind.
 
+mod band;
 mod build;
 mod columns;
 mod filters;

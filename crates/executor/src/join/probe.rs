@@ -118,6 +118,9 @@ impl<'a> Prober<'a> {
             }
             return Ok(());
         }
+        if let (Some(band), Some(bounds)) = (&self.shape.band, &self.table.bounds) {
+            band.narrow(&Batch::new(self.payload(batch).to_vec(), batch.rows()), bounds, &mut spans);
+        }
         let widest_probe_row = self.payload(batch).iter().map(|column| widest_value(column)).sum();
         let mut candidates = Candidates::default();
         if matches!(self.shape.kind, JoinKind::RightSemi | JoinKind::RightAnti) {

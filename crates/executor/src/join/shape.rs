@@ -6,7 +6,8 @@ use model::batch::comparable;
 use model::{Batch, Layout, Result};
 use plan::physical::{Join, JoinKind, Node};
 
-use crate::rowwise::position;
+use super::band::Band;
+use crate::rowwise::{ids, position};
 
 pub struct Shape {
     pub kind: JoinKind,
@@ -16,6 +17,8 @@ pub struct Shape {
     pub nulls_equal: Vec<bool>,
     /// With the columns that it reads, which are all that is gathered for a pair until it is known to match.
     pub residual: Option<(Evaluator, Vec<Source>)>,
+    /// The part of the residual that can be looked up.
+    pub band: Option<Band>,
     pub outputs: Vec<Source>,
 }
 
@@ -48,13 +51,16 @@ impl Shape {
         let source = |id: ColumnId| match (&join.kind, probe.iter().position(|column| column.id == id)) {
             (JoinKind::Mark(mark), _) if mark.id == id => Ok(Source::Mark),
             (_, Some(position)) => Ok(Source::Probe(position)),
-            _ => position(id, &crate::rowwise::ids(&build)).map(Source::Build),
+            _ => position(id, &ids(&build)).map(Source::Build),
         };
         let compile = |residual: &Expr| -> Result<_> {
             let sources = residual_columns.iter().map(|id| source(*id)).collect::<Result<_>>()?;
             Ok((Evaluator::new(residual, &residual_columns, context)?, sources))
         };
+        // These two keep track of whole groups instead.
+        let banded = join.residual.as_ref().filter(|_| !matches!(join.kind, JoinKind::RightSemi | JoinKind::RightAnti));
         Ok(Self {
+            band: banded.map_or(Ok(None), |residual| Band::of(residual, &ids(&probe), &ids(&build), context))?,
             kind: join.kind.clone(),
             probe: Side::new(&node.inputs[0], &probe, join.keys.iter().map(|key| &key.probe), context)?,
             build: Side::new(&node.inputs[1], &build, join.keys.iter().map(|key| &key.build), context)?,

@@ -9,6 +9,7 @@ use arrow::array::{ArrayRef, new_empty_array};
 use memory::Reservation;
 use model::{Batch, Result};
 
+use super::band::Bounds;
 use super::columns::{deduplicate, widest_value};
 use super::index::Index;
 use super::key_set::KeySet;
@@ -38,6 +39,8 @@ pub struct Table {
     coding: Coding,
     index: Index,
     pub members: Members,
+    /// Present if the join has a band, and there was memory for it.
+    pub bounds: Option<Bounds>,
     /// The build side's payload.
     pub columns: Vec<ArrayRef>,
     /// Kept only to confirm hashed matches.
@@ -137,16 +140,25 @@ impl BuildRows {
 
     pub fn into_table(self, shape: &Shape, mut held: Reservation) -> Result<Table> {
         let rows = self.rows;
-        let Grouped { whole, keys, coding, index, members } = self.group(shape)?;
+        let Grouped { whole, keys, coding, index, mut members } = self.group(shape)?;
         let keys = if matches!(coding, Coding::Hashed { .. }) { keys } else { Vec::new() };
         let payload = whole.into_columns().into_iter().take(shape.build.payload_columns());
         let columns: Vec<ArrayRef> = payload.map(deduplicate).collect();
         let matched: Vec<_> = (0..if shape.tracks_build_rows() { rows } else { 0 }).map(|_| false.into()).collect();
         let unshared_keys = keys.iter().filter(|key| !columns.iter().any(|column| std::sync::Arc::ptr_eq(column, key)));
         let arrays: usize = columns.iter().chain(unshared_keys).map(|array| array.get_buffer_memory_size()).sum();
-        held.require(arrays + index.bytes() + members.bytes() + matched.len())?;
+        let bytes = arrays + index.bytes() + members.bytes() + matched.len();
+        held.require(bytes)?;
+        let bounds = match (&shape.band, &mut members) {
+            // The bounds, and as much again while they are made.
+            (Some(band), Members::Many { starts, rows: members }) if held.try_resize(bytes + 32 * rows) => {
+                band.arrange(&Batch::new(columns.clone(), rows), &starts[..starts.len() - 1], members)
+            }
+            _ => None,
+        };
+        held.require(bytes + bounds.as_deref().map_or(0, size_of_val))?;
         let widest_row = columns.iter().map(|column| widest_value(column)).sum();
-        Ok(Table { coding, index, members, columns, keys, rows, widest_row, matched, _held: held })
+        Ok(Table { coding, index, members, bounds, columns, keys, rows, widest_row, matched, _held: held })
     }
 }
 
@@ -226,7 +238,18 @@ impl Table {
         let rows = usize::from(!set.is_empty());
         let (coding, index) = set.into_index();
         let (columns, keys, matched) = (Vec::new(), Vec::new(), Vec::new());
-        Self { coding, index, members: Members::Identity, columns, keys, rows, widest_row: 0, matched, _held: held }
+        Self {
+            coding,
+            index,
+            members: Members::Identity,
+            bounds: None,
+            columns,
+            keys,
+            rows,
+            widest_row: 0,
+            matched,
+            _held: held,
+        }
     }
 
     pub fn is_empty(&self) -> bool {

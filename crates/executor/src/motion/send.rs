@@ -102,7 +102,8 @@ impl Outlet {
 
     async fn send_by_row(&self, router: &Router, rows: Rows) -> Result<()> {
         let mut rows = coalesce(rows);
-        let (mut buffer, mut held) = (Scatter::new(usize::from(self.receivers) + 1), self.meter.memory.reservation());
+        let (mut buffer, mut held) =
+            (Scatter::keeping_dictionaries(usize::from(self.receivers) + 1), self.meter.memory.reservation());
         while let Some(batch) = self.next(&mut rows).await? {
             self.meter.time(|| buffer.push(&batch.project(&self.sent), &router.targets(&batch, self.receivers)?))?;
             grow(&mut held, buffer.bytes())?;

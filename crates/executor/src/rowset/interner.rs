@@ -7,8 +7,10 @@ use arrow::array::{Array, BinaryArray};
 use arrow::buffer::{Buffer, OffsetBuffer};
 
 use super::key::hash_bytes;
-use super::mix;
+use super::{CACHED_ROWS, mix, prefetch};
 
+/// With no more strings than this, everything is in the cache anyway.
+const CACHED_CODES: usize = 2048;
 const LONG: u128 = 0xff << 120;
 /// For each length, the bits of a tag that hold the string.
 const MASKS: [u128; 16] = {
@@ -25,9 +27,22 @@ fn spread(tag: u128) -> usize {
     mix(tag as u64 ^ mix((tag >> 64) as u64)) as usize
 }
 
+#[inline(always)]
+fn tag_of(strings: &BinaryArray, row: usize) -> u128 {
+    let offsets = strings.value_offsets();
+    let (start, end) = (offsets[row] as usize, offsets[row + 1] as usize);
+    let onward = &strings.value_data()[start..];
+    let value = &onward[..end - start];
+    match (value.len(), onward.first_chunk()) {
+        (16.., _) => u128::from(hash_bytes(value)) | LONG,
+        (length, Some(&word)) => u128::from_le_bytes(word) & MASKS[length] | (length as u128) << 120,
+        (length, None) => value.iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)) | (length as u128) << 120,
+    }
+}
+
 #[derive(Clone)]
 pub struct Interner {
-    /// Open addressing, at most half full; 0 is an empty slot.
+    /// Open addressing, at most a quarter full, since each collision is a cache miss; 0 is an empty slot.
     slots: Vec<u32>,
     tags: Vec<u128>,
     offsets: Vec<i32>,
@@ -61,23 +76,43 @@ impl Interner {
     }
 
     pub fn intern_all(&mut self, strings: &BinaryArray) -> Vec<i64> {
-        let code = |row| if strings.is_null(row) { 0 } else { i64::from(self.intern(strings, row)) };
-        (0..strings.len()).map(code).collect()
+        let (mut codes, mut tags) = (Vec::with_capacity(strings.len()), Vec::with_capacity(CACHED_ROWS));
+        for first in (0..strings.len()).step_by(CACHED_ROWS) {
+            tags.clear();
+            tags.extend((first..strings.len().min(first + CACHED_ROWS)).map(|row| tag_of(strings, row)));
+            if self.codes() > CACHED_CODES {
+                self.warm(&tags);
+            }
+            for (row, &tag) in (first..).zip(&tags) {
+                codes.push(if strings.is_null(row) { 0 } else { self.find(tag, strings.value(row)).into() });
+            }
+        }
+        codes
     }
 
     #[inline(always)]
     pub fn intern(&mut self, strings: &BinaryArray, row: usize) -> u32 {
-        let offsets = strings.value_offsets();
-        let (start, end) = (offsets[row] as usize, offsets[row + 1] as usize);
-        let onward = &strings.value_data()[start..];
-        let value = &onward[..end - start];
-        let tag = match (value.len(), onward.first_chunk()) {
-            (16.., _) => u128::from(hash_bytes(value)) | LONG,
-            (length, Some(&word)) => u128::from_le_bytes(word) & MASKS[length] | (length as u128) << 120,
-            (length, None) => {
-                value.iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)) | (length as u128) << 120
+        self.find(tag_of(strings, row), strings.value(row))
+    }
+
+    /// A look-up is a chain of up to three cache misses. Taking each link for many strings at once overlaps them.
+    fn warm(&self, tags: &[u128]) {
+        let mask = self.slots.len() - 1;
+        let slots: Vec<usize> = tags.iter().map(|&tag| spread(tag) & mask).collect();
+        slots.iter().for_each(|&slot| prefetch(&self.slots, slot));
+        let codes = || slots.iter().map(|&slot| self.slots[slot] as usize);
+        codes().for_each(|code| prefetch(&self.tags, code));
+        if tags.iter().any(|&tag| tag >= LONG) {
+            codes().for_each(|code| prefetch(&self.offsets, code));
+            for start in codes().map(|code| self.offsets[code] as usize) {
+                prefetch(&self.bytes, start);
+                prefetch(&self.bytes, start + 32);
             }
-        };
+        }
+    }
+
+    #[inline(always)]
+    fn find(&mut self, tag: u128, value: &[u8]) -> u32 {
         let mask = self.slots.len() - 1;
         let mut slot = spread(tag) & mask;
         loop {
@@ -96,7 +131,7 @@ impl Interner {
         self.tags.push(tag);
         self.bytes.extend_from_slice(value);
         self.offsets.push(self.bytes.len() as i32);
-        if self.tags.len() * 2 > self.slots.len() {
+        if self.tags.len() * 4 > self.slots.len() {
             self.slots = vec![0; self.slots.len() * 2];
             let mask = self.slots.len() - 1;
             for (code, &tag) in self.tags.iter().enumerate().skip(1) {

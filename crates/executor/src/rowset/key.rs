@@ -140,6 +140,15 @@ pub fn hash_bytes(bytes: &[u8]) -> u64 {
     foldhash::fast::FixedState::default().hash_one(bytes)
 }
 
+/// `a == b`, without a call for the short strings that most keys are.
+#[inline(always)]
+pub fn same_bytes(a: &[u8], b: &[u8]) -> bool {
+    match (a.first_chunk::<8>().zip(a.last_chunk::<8>()), b.first_chunk::<8>().zip(b.last_chunk::<8>())) {
+        (Some(ends), Some(other_ends)) if a.len() <= 16 => (a.len() == b.len()) & (ends == other_ends),
+        _ => a == b,
+    }
+}
+
 /// Whether one or more strings are all the same, as they are within a large partition. It takes one comparison:
 /// of their bytes with the same bytes one string further on.
 pub fn are_all_equal(strings: &BinaryArray) -> bool {

@@ -28,3 +28,19 @@ pub fn mix(value: u64) -> u64 {
     let product = u128::from(value ^ 0x2d35_8dcc_aa6c_78a5) * 0x9e37_79b9_7f4a_7c15;
     (product >> 64) as u64 ^ product as u64
 }
+
+/// So many rows' worth of scattered cache lines can be asked for, and still be in the first cache when they are used.
+pub const CACHED_ROWS: usize = 256;
+
+/// Starts to bring an entry into the cache. The position may be out of bounds.
+#[inline(always)]
+pub fn prefetch<T>(entries: &[T], position: usize) {
+    let entry = entries.as_ptr().wrapping_add(position);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch reads nothing, and every x86-64 processor has the instruction.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(entry.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = entry;
+}
