@@ -46,6 +46,9 @@ pub struct Options {
     /// The first coordinator's SQL port; the cluster's other ports follow it [default: 5432]
     #[arg(long)]
     pub port: Option<u16>,
+    /// The one folder that `COPY ... FROM 'file'` may read [default: none]
+    #[arg(long)]
+    pub load_folder: Option<PathBuf>,
 }
 
 fn parse_size(text: &str) -> Result<ByteSize, String> {
@@ -120,6 +123,7 @@ fn plan_new(dir: &Path, options: &Options) -> Result<ClusterFolder> {
     let (hosts, segments_per_host) = (options.hosts.unwrap_or(4), options.segments_per_host.unwrap_or(2));
     let mut config = ClusterConfig::loopback(id, hosts, segments_per_host, options.port.unwrap_or(5432))?;
     config.segment_memory = options.segment_memory.unwrap_or(config.segment_memory);
+    config.load_folder = options.load_folder.as_deref().map(std::path::absolute).transpose()?;
     config.validate()?;
     if !names_in(dir)?.is_empty() {
         bail!("{} is not empty, and holds no Ledgerline cluster", dir.display());
@@ -140,6 +144,12 @@ fn open_existing(dir: &Path, options: &Options) -> Result<ClusterFolder> {
     agree(dir, "--segments-per-host", options.segments_per_host, config.segments_per_host)?;
     agree(dir, "--segment-memory", options.segment_memory, config.segment_memory)?;
     agree(dir, "--port", options.port, config.hosts[0].port)?;
+    if let Some(folder) = &options.load_folder
+        && config.load_folder != Some(std::path::absolute(folder)?)
+    {
+        let file = dir.join(CONFIG_FILE);
+        bail!("to change a cluster's load folder, stop it and set load_folder at the top of {}", file.display());
+    }
     Ok(cluster)
 }
 

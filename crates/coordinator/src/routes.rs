@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use model::call::Address;
-use model::{Epoch, Result, SegmentId, Site, SqlError};
+use model::{Epoch, HostId, Result, SegmentId, Site, SqlError};
 use protocol::Place;
 use tokio::time::Instant;
 
@@ -20,6 +20,7 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Clone, Debug, PartialEq)]
 pub struct Route {
     pub address: Address,
+    pub host: HostId,
     /// The epoch since which it has been the primary.
     pub epoch: Epoch,
 }
@@ -72,9 +73,11 @@ impl Leader {
         let applied = self.applied();
         let membership = applied.state.membership(segment);
         match membership.primary {
-            Some(primary) if self.heartbeats.is_answering(segment, primary) => {
-                Ok(Some(Route { address: self.address_of(primary.place), epoch: membership.tenure }))
-            }
+            Some(primary) if self.heartbeats.is_answering(segment, primary) => Ok(Some(Route {
+                address: self.address_of(primary.place),
+                host: primary.place.host,
+                epoch: membership.tenure,
+            })),
             None if !self.heartbeats.has_only_just_begun() => Err(no_whole_copy(segment)),
             _ => Ok(None),
         }

@@ -4,9 +4,8 @@ use std::fmt::Write;
 use std::hint::black_box;
 use std::time::Instant;
 
-use arrow::array::AsArray;
 use expr::{Column, ColumnId, Context};
-use ledgerline_copy::{Parser, Splitter};
+use ledgerline_copy::{Parser, Piece, Splitter};
 use model::Type::*;
 use plan::logical::CopyIn;
 use plan::{CopyFormat, CopyOptions};
@@ -52,11 +51,17 @@ fn main() {
     report("split", csv.len(), || drop(black_box(split())));
 
     let columns = (0..).zip(types).map(|(id, ty)| (Column { id: ColumnId(id), ty }, format!("c{id}"))).collect();
-    let copy = CopyIn { table_name: "t".to_owned(), columns, options: options.clone() };
+    let copy = CopyIn {
+        table_name: "t".to_owned(),
+        columns,
+        options: options.clone(),
+        origin: plan::CopyOrigin::Client,
+        rejects: None,
+    };
     let (mut parser, pieces) = (Parser::new(&copy, &Context::default()).unwrap(), split());
     report("parse", csv.len(), || {
         for piece in &pieces {
-            black_box(parser.parse(1, piece.column(1).as_binary::<i32>().value(0)).unwrap());
+            black_box(parser.parse(Piece::unpack(piece, 0)).unwrap());
         }
     });
 }

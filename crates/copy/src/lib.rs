@@ -1,15 +1,26 @@
-//! COPY's text, CSV and binary formats.
+//! COPY's text, CSV, binary and Parquet formats, and the files that it loads.
 //!
 //! One client stream feeds the whole cluster, so the coordinator must do as little as it can for each byte. Its
 //! [`Splitter`] only finds where rows end; the pieces go to the segments, whose [`Parser`]s do the real work.
+//!
+//! Files take the same path, with a segment in the coordinator's place. Each host lists its [`LoadFolder`],
+//! [`share_out`] gives every file its readers, and a [`FileSplitter`] or a [`ParquetReader`] reads it.
 
+mod folder;
 mod marks;
+mod parquet;
 mod parser;
+mod piece;
+mod sharing;
 mod splitter;
 mod writer;
 
+pub use self::parquet::ParquetReader;
+pub use folder::{Listed, LoadFolder, no_load_folder};
 pub use parser::Parser;
-pub use splitter::{PIECE_BYTES, Splitter};
+pub use piece::{Piece, Rejection};
+pub use sharing::{HostFiles, Sharing, share_out};
+pub use splitter::{FileSplitter, PIECE_BYTES, Splitter};
 pub use writer::RowWriter;
 
 use model::{SqlError, SqlState};

@@ -9,9 +9,11 @@ use plan::logical::CopyIn;
 use plan::{CopyFormat, CopyOptions};
 
 use crate::marks::Marks;
+use crate::piece::{Piece, Rejection, place};
+use crate::splitter::row_length;
 use crate::{ABSENT, bad_format, count_of};
 
-/// After an error it holds part of a row, and must not be used again.
+/// After an error in the binary format it holds part of a row, and must not be used again.
 pub struct Parser {
     table: String,
     options: CopyOptions,
@@ -46,12 +48,35 @@ impl Parser {
         Ok(Self { table: copy.table_name.clone(), options: options.clone(), columns, decoded: Vec::new() })
     }
 
-    pub fn parse(&mut self, first_line: i64, piece: &[u8]) -> Result<Batch> {
+    pub fn parse(&mut self, piece: Piece) -> Result<Batch> {
         let rows = match self.options.format {
-            CopyFormat::Binary => self.parse_binary(first_line, piece)?,
-            _ => self.parse_text(piece).map_err(|fault| self.locate(fault, first_line, piece))?,
+            CopyFormat::Binary => self.parse_binary(piece)?,
+            _ => self.parse_text(piece.bytes).map_err(|fault| self.locate(fault, piece))?,
         };
         Ok(Batch::new(self.columns.iter_mut().map(|column| column.reader.finish()).collect(), rows))
+    }
+
+    /// Parses text or CSV, leaving out the rows that cannot be read. Only a piece that has one is tried row by row.
+    pub fn sift(&mut self, piece: Piece, reject: &mut dyn FnMut(Rejection) -> Result<()>) -> Result<Batch> {
+        if let Ok(batch) = self.parse(piece) {
+            return Ok(batch);
+        }
+        let (mut rest, mut line, mut sound) = (piece.bytes, piece.first_line, Vec::new());
+        while !rest.is_empty() {
+            let row;
+            (row, rest) = rest.split_at(row_length(rest, &self.options));
+            match self.parse_text(row) {
+                Ok(_) => sound.extend_from_slice(row),
+                Err(fault) => {
+                    let column = fault.field.as_ref().map(|(column, _)| &*self.columns[*column].name);
+                    let error = self.locate(fault, Piece { first_line: line, bytes: row, ..piece });
+                    let raw = row.strip_suffix(b"\r\n").or(row.strip_suffix(b"\n")).or(Some(row));
+                    reject(Rejection { file: piece.file, line, column, raw, error })?;
+                }
+            }
+            line += count_of(b'\n', row) as i64;
+        }
+        self.parse(Piece { bytes: &sound, ..piece })
     }
 
     fn parse_text(&mut self, piece: &[u8]) -> Result<usize, Fault> {
@@ -117,9 +142,10 @@ impl Parser {
         Ok(rows)
     }
 
-    fn locate(&self, Fault { error, position, field }: Fault, first_line: i64, piece: &[u8]) -> SqlError {
+    fn locate(&self, Fault { error, position, field }: Fault, piece: Piece) -> SqlError {
+        let Piece { file, first_line, bytes: piece } = piece;
         let (before, after) = piece.split_at(position);
-        let place = format!("COPY {}, line {}", self.table, first_line + count_of(b'\n', before) as i64);
+        let place = format!("{}, line {}", place(Some(&self.table), file), first_line + count_of(b'\n', before) as i64);
         error.context(match field {
             Some((column, value)) => format!("{place}, column {}: \"{value}\"", self.columns[column].name),
             None => {
@@ -134,7 +160,7 @@ impl Parser {
         })
     }
 
-    fn parse_binary(&mut self, first_line: i64, mut rest: &[u8]) -> Result<usize> {
+    fn parse_binary(&mut self, Piece { file, first_line, bytes: mut rest }: Piece) -> Result<usize> {
         fn take<'a>(rest: &mut &'a [u8], length: usize) -> Result<&'a [u8]> {
             rest.split_off(..length).ok_or_else(|| bad_format("unexpected EOF in COPY data"))
         }
@@ -144,7 +170,7 @@ impl Parser {
         }
         let (mut rows, expected) = (0, self.columns.len());
         while !rest.is_empty() {
-            let place = || format!("COPY {}, line {}", self.table, first_line + rows as i64);
+            let place = || format!("{}, line {}", place(Some(&self.table), file), first_line + rows as i64);
             let count = integer(&mut rest, 2).map_err(|error| error.context(place()))?;
             if count != expected as i32 {
                 return Err(bad_format(format!("row field count is {count}, expected {expected}")).context(place()));

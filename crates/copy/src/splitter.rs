@@ -1,26 +1,25 @@
-//! Cuts a client's stream into pieces that can be parsed apart from one another.
+//! Cuts a client's stream, or a file, into pieces that can be parsed apart from one another.
 //!
 //! Invariant: a piece is whole rows and nothing else, with no header, trailer or end marker. So each begins outside
 //! any quotes, and a line feed ends a row exactly when an even number of quotes precede it. Counting is far quicker
 //! than walking the rows, which is needed only for an unusual ESCAPE or near something that looks like the end marker.
 
-use std::sync::Arc;
-
-use arrow::array::{BinaryArray, Int64Array};
-use arrow::buffer::OffsetBuffer;
 use memchr::{memchr2, memchr3, memmem, memrchr};
 use model::{Batch, Result, SqlError, SqlState};
-use plan::{CopyFormat, CopyOptions};
+use plan::{CopyFormat, CopyOptions, LoadFile};
 
-use crate::{ABSENT, SIGNATURE, bad_format, count_of};
+use crate::folder::OpenFile;
+use crate::piece::{Piece, place};
+use crate::{ABSENT, LoadFolder, SIGNATURE, bad_format, count_of};
 
 /// A piece is about this large, provided that no more than this is pushed at a time.
 pub const PIECE_BYTES: usize = 256 << 10;
 const MAX_ROW_BYTES: usize = 8 << 20;
 
-/// Its pieces are batches of one row: the number of the first line, and the bytes.
+/// Each batch that it makes holds one [`Piece`].
 pub struct Splitter {
     options: CopyOptions,
+    file: Option<String>,
     /// Starts at the start of a row.
     pending: Vec<u8>,
     /// It doubles while a row does not end, so that a long row is not searched again for every message.
@@ -43,6 +42,7 @@ impl Splitter {
         let awaits_header = options.header || options.format == CopyFormat::Binary;
         Self {
             options: options.clone(),
+            file: None,
             pending: Vec::new(),
             cut_at: PIECE_BYTES,
             line: 1,
@@ -64,7 +64,7 @@ impl Splitter {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "row is too big")
                 .detail(format!("A row of COPY data may take up to {MAX_ROW_BYTES} bytes."))
                 .hint("Look for a quote that is never closed, or split the value over several rows.")
-                .context(format!("COPY, line {}", self.line)));
+                .context(format!("{}, line {}", place(None, self.file.as_deref()), self.line)));
         }
         self.cut_at = (self.pending.len() * 2).clamp(PIECE_BYTES, MAX_ROW_BYTES + 1);
         Ok(piece)
@@ -82,6 +82,11 @@ impl Splitter {
     fn after_end(&self, data: &[u8]) -> Result<()> {
         match self.options.format {
             CopyFormat::Binary if !data.is_empty() => Err(bad_format("received copy data after EOF marker")),
+            // PostgreSQL would ignore the rest of the file.
+            _ if self.file.is_some() && !data.trim_ascii().is_empty() => {
+                Err(bad_format("found more data after the end-of-copy marker")
+                    .hint("Quote the value \\. if it is data."))
+            }
             _ => Ok(()),
         }
     }
@@ -92,7 +97,7 @@ impl Splitter {
         }
         let (extent, lines) = match self.options.format {
             CopyFormat::Binary => binary_rows(&self.pending)?,
-            _ => (self.text_rows()?, 0),
+            _ => (self.text_rows(), 0),
         };
         let end = match extent {
             Extent::Last(end) => {
@@ -113,10 +118,9 @@ impl Splitter {
         rest.extend_from_slice(&self.pending[end..]);
         let mut piece = std::mem::replace(&mut self.pending, rest);
         piece.truncate(end);
-        let first_line = Int64Array::from(vec![self.line]);
+        let first_line = self.line;
         self.line += if self.options.format == CopyFormat::Binary { lines } else { count_of(b'\n', &piece) as i64 };
-        let piece = BinaryArray::new(OffsetBuffer::from_lengths([end]), piece.into(), None);
-        Ok(Some(Batch::new(vec![Arc::new(first_line), Arc::new(piece)], 1)))
+        Ok(Some(Piece::pack(self.file.as_deref(), first_line, piece)))
     }
 
     /// Returns whether all of it had arrived.
@@ -128,7 +132,7 @@ impl Splitter {
                 None => return Ok(false),
             }
         } else {
-            let length = match self.text_row(&self.pending)? {
+            let length = match text_row(&self.pending, &self.options) {
                 Extent::Rows(length) | Extent::Last(length) => length,
                 Extent::Incomplete if is_final => self.pending.len(),
                 Extent::Incomplete => return Ok(false),
@@ -146,7 +150,7 @@ impl Splitter {
         Ok(true)
     }
 
-    fn text_rows(&self) -> Result<Extent> {
+    fn text_rows(&self) -> Extent {
         let (bytes, options) = (&self.pending[..], &self.options);
         let is_csv = options.format == CopyFormat::Csv;
         if memmem::find(bytes, b"\\.").is_none() && (!is_csv || options.escape == options.quote) {
@@ -155,51 +159,94 @@ impl Splitter {
                 let backslashes = || bytes[..line_feed].iter().rev().take_while(|&&byte| byte == b'\\').count();
                 quotes -= if is_csv { count_of(options.quote, &bytes[line_feed..end]) } else { 0 };
                 if (if is_csv { quotes } else { backslashes() }) % 2 == 0 {
-                    return Ok(Extent::Rows(line_feed + 1));
+                    return Extent::Rows(line_feed + 1);
                 }
                 end = line_feed;
             }
-            return Ok(Extent::Incomplete);
+            return Extent::Incomplete;
         }
         let mut end = 0;
         loop {
-            match self.text_row(&bytes[end..])? {
+            match text_row(&bytes[end..], options) {
                 Extent::Rows(length) => end += length,
-                Extent::Last(length) => return Ok(Extent::Last(end + length)),
-                Extent::Incomplete => return Ok(Extent::Rows(end)),
+                Extent::Last(length) => return Extent::Last(end + length),
+                Extent::Incomplete => return Extent::Rows(end),
             }
         }
+    }
+}
+
+/// Cuts one file into pieces.
+pub struct FileSplitter {
+    file: OpenFile,
+    /// None once the file has ended.
+    splitter: Option<Splitter>,
+    buffer: Vec<u8>,
+    position: u64,
+}
+
+impl FileSplitter {
+    pub fn open(folder: &LoadFolder, file: &LoadFile, options: &CopyOptions) -> Result<Self> {
+        let splitter = Splitter { file: Some(file.version.name.clone()), ..Splitter::new(options) };
+        Ok(Self { file: folder.open(file)?, splitter: Some(splitter), buffer: Vec::new(), position: 0 })
     }
 
-    fn text_row(&self, bytes: &[u8]) -> Result<Extent> {
-        let is_end_marker = |bytes: &[u8]| bytes.starts_with(b"\\.\n") || bytes.starts_with(b"\\.\r\n");
-        let mut position = 0;
-        if self.options.format == CopyFormat::Text {
-            while let Some(skipped) = bytes.get(position..).and_then(|rest| memchr2(b'\n', b'\\', rest)) {
-                position += skipped;
-                match bytes[position..] {
-                    [b'\n', ..] => return Ok(Extent::Rows(position + 1)),
-                    _ if is_end_marker(&bytes[position..]) => return Ok(Extent::Last(position)),
-                    _ => position += 2,
-                }
-            }
-            return Ok(Extent::Incomplete);
-        }
-        if is_end_marker(bytes) {
-            return Ok(Extent::Last(0));
-        }
-        let (quote, escape, mut is_quoted) = (self.options.quote, self.options.escape, false);
-        while let Some(skipped) = memchr3(b'\n', quote, escape, &bytes[position..]) {
-            position += skipped + 1;
-            match bytes[position - 1..] {
-                [b'\n', ..] if !is_quoted => return Ok(Extent::Rows(position)),
-                [first, next, ..] if is_quoted && first == escape && (next == quote || next == escape) => position += 1,
-                [first, ..] => is_quoted ^= first == quote,
-                [] => {}
-            }
-        }
-        Ok(Extent::Incomplete)
+    pub fn next_piece(&mut self) -> Result<Option<Batch>> {
+        self.read_piece().map_err(|error| match error.context {
+            Some(_) => error,
+            None => error.context(place(None, Some(&self.file.version.name))),
+        })
     }
+
+    fn read_piece(&mut self) -> Result<Option<Batch>> {
+        while let Some(splitter) = &mut self.splitter
+            && self.position < self.file.version.bytes
+        {
+            self.buffer.resize((self.file.version.bytes - self.position).min(PIECE_BYTES as u64) as usize, 0);
+            self.file.read_at(self.position, &mut self.buffer)?;
+            self.position += self.buffer.len() as u64;
+            if let Some(piece) = splitter.push(&self.buffer)? {
+                return Ok(Some(piece));
+            }
+        }
+        self.file.check_unchanged()?;
+        self.splitter.take().map_or(Ok(None), Splitter::finish)
+    }
+}
+
+/// The length of the first of some whole rows of text or CSV.
+pub(crate) fn row_length(rows: &[u8], options: &CopyOptions) -> usize {
+    if let Extent::Rows(length) = text_row(rows, options) { length } else { rows.len() }
+}
+
+fn text_row(bytes: &[u8], options: &CopyOptions) -> Extent {
+    let is_end_marker = |bytes: &[u8]| bytes.starts_with(b"\\.\n") || bytes.starts_with(b"\\.\r\n");
+    let mut position = 0;
+    if options.format == CopyFormat::Text {
+        while let Some(skipped) = bytes.get(position..).and_then(|rest| memchr2(b'\n', b'\\', rest)) {
+            position += skipped;
+            match bytes[position..] {
+                [b'\n', ..] => return Extent::Rows(position + 1),
+                _ if is_end_marker(&bytes[position..]) => return Extent::Last(position),
+                _ => position += 2,
+            }
+        }
+        return Extent::Incomplete;
+    }
+    if is_end_marker(bytes) {
+        return Extent::Last(0);
+    }
+    let (quote, escape, mut is_quoted) = (options.quote, options.escape, false);
+    while let Some(skipped) = memchr3(b'\n', quote, escape, &bytes[position..]) {
+        position += skipped + 1;
+        match bytes[position - 1..] {
+            [b'\n', ..] if !is_quoted => return Extent::Rows(position),
+            [first, next, ..] if is_quoted && first == escape && (next == quote || next == escape) => position += 1,
+            [first, ..] => is_quoted ^= first == quote,
+            [] => {}
+        }
+    }
+    Extent::Incomplete
 }
 
 /// Its length, if it is all there.

@@ -1,9 +1,7 @@
 //! COPY from the client's bytes to rows, and back.
 
-use arrow::array::AsArray;
-use arrow::datatypes::Int64Type;
 use expr::{Column, ColumnId, Context};
-use ledgerline_copy::{PIECE_BYTES, Parser, RowWriter, Splitter};
+use ledgerline_copy::{PIECE_BYTES, Parser, Piece, RowWriter, Splitter};
 use model::{Batch, Result, SqlState, Type, Value};
 use plan::logical::CopyIn;
 use plan::{CopyFormat, CopyOptions};
@@ -13,15 +11,21 @@ const COLUMNS: [(&str, Type); 2] = [("id", Type::Int4), ("note", Type::Text)];
 
 fn load(options: &CopyOptions, data: &[u8], message_bytes: usize) -> Result<Vec<Vec<Value>>> {
     let columns = (0..).zip(COLUMNS).map(|(id, (name, ty))| (Column { id: ColumnId(id), ty }, name.to_owned()));
-    let copy = CopyIn { table_name: "t".to_owned(), columns: columns.collect(), options: options.clone() };
+    let copy = CopyIn {
+        table_name: "t".to_owned(),
+        columns: columns.collect(),
+        options: options.clone(),
+        origin: plan::CopyOrigin::Client,
+        rejects: None,
+    };
     let mut splitter = Splitter::new(options);
     let mut pieces = data.chunks(message_bytes).map(|message| splitter.push(message)).collect::<Result<Vec<_>>>()?;
     pieces.push(splitter.finish()?);
     let (mut parser, mut rows) = (Parser::new(&copy, &Context::default())?, Vec::new());
     for piece in pieces.iter().flatten() {
-        let bytes = piece.column(1).as_binary::<i32>().value(0);
-        assert!(bytes.len() <= 2 * PIECE_BYTES);
-        let batch = parser.parse(piece.column(0).as_primitive::<Int64Type>().value(0), bytes)?;
+        let piece = Piece::unpack(piece, 0);
+        assert!(piece.bytes.len() <= 2 * PIECE_BYTES);
+        let batch = parser.parse(piece)?;
         rows.extend((0..batch.rows()).map(|row| batch.row(row)));
     }
     Ok(rows)

@@ -46,6 +46,8 @@ pub struct JobReport {
     pub metrics: Vec<NodeMetrics>,
     /// Whether the statement added or deleted any row on this segment.
     pub wrote: bool,
+    /// How many rows of a COPY it could not read, and left out.
+    pub rejected: u64,
 }
 
 impl Call for RunJob {
@@ -60,6 +62,7 @@ pub enum Role {
     Segment {
         id: model::SegmentId,
         tables: Arc<dyn Tables>,
+        load_folder: copy::LoadFolder,
     },
     /// If `results` is closed the query is cancelled. `client_data` feeds [`plan::physical::Operator::ClientData`];
     /// an error from it fails the query, and its closing is the end of the data.

@@ -29,6 +29,9 @@ const WRITE_COLUMN_BYTES: usize = 512 << 10;
 const WIDEST_SCAN_BYTES: usize = 2 << 20;
 const WIDEST_WRITE_BYTES: usize = 8 << 20;
 const BOOKKEEPING_BYTES: usize = 4 << 10;
+/// Most writers of Parquet make pages of a megabyte. Larger ones are taken from the broker's slack.
+const PARQUET_COLUMN_BYTES: usize = 2 << 20;
+const PARQUET_MINIMUM_BYTES: usize = 32 << 20;
 /// A guess at a text value, and at what a hash table adds to a row.
 const TEXT_BYTES: usize = 24;
 const INDEX_BYTES: usize = 16;
@@ -106,6 +109,10 @@ impl Sizer {
                 own = MemoryNeed::exactly(
                     rows.min(for_columns(values.len(), WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES)).max(OPERATOR_BYTES),
                 );
+            }
+            Operator::ReadParquet { copy, .. } => {
+                let pages = copy.columns.len() * PARQUET_COLUMN_BYTES;
+                own = MemoryNeed { minimum: pages.min(PARQUET_MINIMUM_BYTES), wanted: pages };
             }
             Operator::Aggregate { partial: true, .. } => own = at_most(aggregate::minimum_memory(node)),
             _ => *drained = drained.with(self.held(node, gang), usize::saturating_add),

@@ -16,7 +16,7 @@ use crate::coalesce::coalesce;
 use crate::rowwise::{self, positions};
 use crate::run::{Prepared, Run};
 use crate::stream::{self, Rows};
-use crate::{aggregate, join, limit, motion, phases, recursive, series, write};
+use crate::{aggregate, join, limit, load, motion, phases, recursive, series, write};
 
 /// Fewer rows than this are not worth waking a thread for.
 const ROWS_FOR_A_WORKER: f64 = 32_768.0;
@@ -44,7 +44,11 @@ impl Run {
             Operator::Scan(scan) => self.open_scan(node, scan, width),
             Operator::Values { columns, rows } => Ok(vec![rowwise::values(node, columns, rows, context)?]),
             Operator::ClientData => self.open_client_data(),
-            Operator::ParseCopy(copy) => rowwise::parse_copy(node, copy, context, input(0)?),
+            Operator::SplitFiles { files, options } => Ok(vec![load::split_files(self, files, options)?]),
+            Operator::ParseCopy(copy) => {
+                input(0)?.into_iter().map(|pieces| load::parse(self, node, copy, pieces)).collect()
+            }
+            Operator::ReadParquet { files, copy } => Ok(vec![load::read_parquet(self, node, files, copy)?]),
             Operator::Series { series, split } => {
                 let share = match self.here {
                     Site::Segment(segment) if *split => Some((segment, self.segments)),
@@ -114,10 +118,10 @@ impl Run {
                 })
             }
             Operator::Delete { table, row_id } => {
-                write::delete(node, self.write_target(table)?, *row_id, &setup, input(0)?)
+                write::delete(node, self.write_target(table.storage)?, *row_id, &setup, input(0)?)
             }
             Operator::Insert { table, values, checks } => {
-                write::insert(node, self.write_target(table)?, values, checks, &setup, input(0)?)
+                write::insert(node, self.write_target(table.storage)?, values, checks, &setup, input(0)?)
             }
         }
     }
@@ -127,8 +131,8 @@ impl Run {
         self.prepared.lock().remove(&node.id).ok_or_else(missing)
     }
 
-    fn write_target(&self, table: &plan::physical::TableRef) -> Result<write::Target> {
-        Ok(write::Target { tables: self.segment()?.1, storage: table.storage, wrote: self.wrote.clone() })
+    pub fn write_target(&self, storage: model::StorageId) -> Result<write::Target> {
+        Ok(write::Target { tables: self.segment()?.1, storage, wrote: self.wrote.clone() })
     }
 
     pub fn scan(&self, node: &Node, plan: &Scan) -> Result<Arc<columnar::Scan>> {

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray};
+use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::Int64Type;
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
 use futures::TryStreamExt;
 use model::batch::BATCH_ROWS;
 use model::{Batch, Result, SqlError, Value};
-use plan::logical::CopyIn;
 use plan::physical::Node;
 
 use crate::oversize::{self, Tally};
@@ -122,24 +120,4 @@ pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: 
         };
         Ok(Batch::new(columns.iter().map(make).collect::<Result<_>>()?, batch.rows()))
     }))
-}
-
-pub fn parse_copy(node: &Node, copy: &CopyIn, context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
-    let parsed: Vec<_> = copy.columns.iter().map(|(column, _)| column.id).collect();
-    let outputs = positions(&node.columns, &parsed)?;
-    let worker = |mut rows: Rows| {
-        let (mut parser, outputs) = (copy::Parser::new(copy, context)?, outputs.clone());
-        Ok(stream::generate(|output| async move {
-            while let Some(batch) = rows.try_next().await? {
-                let (lines, texts) = (batch.column(0).as_primitive::<Int64Type>(), batch.column(1).as_binary::<i32>());
-                for row in 0..batch.rows() {
-                    for piece in pieces(parser.parse(lines.value(row), texts.value(row))?.project(&outputs)) {
-                        output.emit(piece).await;
-                    }
-                }
-            }
-            Ok(())
-        }))
-    };
-    input.into_iter().map(worker).collect()
 }

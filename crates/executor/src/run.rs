@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, TryStreamExt};
@@ -42,9 +42,11 @@ impl Executor {
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
         let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning } = job;
-        let (here, tables, results, client_data) = match role {
-            Role::Segment { id, tables } => (Site::Segment(id), Some(tables), None, None),
-            Role::Coordinator { results, client_data } => (Site::Coordinator, None, Some(results), client_data),
+        let (here, tables, load_folder, results, client_data) = match role {
+            Role::Segment { id, tables, load_folder } => {
+                (Site::Segment(id), Some(tables), Some(load_folder), None, None)
+            }
+            Role::Coordinator { results, client_data } => (Site::Coordinator, None, None, Some(results), client_data),
         };
         let memory = self.broker.account(minimum, tuning.force_spill);
         let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
@@ -65,6 +67,8 @@ impl Executor {
             filters: Mutex::default(),
             meters: Mutex::default(),
             wrote: Arc::default(),
+            load_folder,
+            rejected: Arc::default(),
         });
         let driver = run.clone();
         let work = run.tasks.spawn(async move { driver.run_phases(phases::of_plan(&plan.root)).await });
@@ -81,7 +85,7 @@ impl Executor {
             error = run.memory.cancelled() => return Err(error),
         }
         let metrics = run.meters.lock().iter().map(|(node, meter)| meter.report(*node)).collect();
-        Ok(JobReport { metrics, wrote: run.wrote.load(Relaxed) })
+        Ok(JobReport { metrics, wrote: run.wrote.load(Relaxed), rejected: run.rejected.load(Relaxed) })
     }
 }
 
@@ -113,6 +117,8 @@ pub struct Run {
     pub prepared: Mutex<HashMap<NodeId, Prepared>>,
     pub filters: Mutex<HashMap<RuntimeFilterId, join::ReadyFilter>>,
     pub wrote: Arc<AtomicBool>,
+    pub load_folder: Option<copy::LoadFolder>,
+    pub rejected: Arc<AtomicU64>,
     memory: Account,
     most_workers: usize,
     tables: Option<Arc<dyn Tables>>,

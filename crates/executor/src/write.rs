@@ -68,24 +68,19 @@ pub fn insert(
     let available = node.inputs[0].column_ids();
     let compile =
         |check: &Check| Ok((Evaluator::new(&check.violated, &available, &setup.context)?, check.error.clone()));
+    let columns = values.iter().map(|(number, column)| (*number, column.ty)).collect();
     let insertion = Insertion {
-        target,
         checks: checks.iter().map(compile).collect::<Result<_>>()?,
-        columns: values.iter().map(|(number, column)| (*number, column.ty)).collect(),
         values: values.iter().map(|(_, column)| position(column.id, &available)).collect::<Result<_>>()?,
-        memory: setup.memory.clone(),
-        file: None,
+        appender: Appender::new(target, columns, &setup.memory),
     };
     run_change(node, insertion, input)
 }
 
 struct Insertion {
-    target: Target,
     checks: Vec<(Evaluator, SqlError)>,
-    columns: Vec<(ColumnNumber, Type)>,
     values: Vec<usize>,
-    memory: Account,
-    file: Option<FileWriter<Box<dyn NewFile>>>,
+    appender: Appender,
 }
 
 impl Change for Insertion {
@@ -95,6 +90,28 @@ impl Change for Insertion {
                 return Err(error.clone());
             }
         }
+        self.appender.write(&batch.project(&self.values)).map(|()| batch)
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        self.appender.finish()
+    }
+}
+
+/// Adds rows to a table, in as many files as they fill.
+pub struct Appender {
+    target: Target,
+    columns: Vec<(ColumnNumber, Type)>,
+    memory: Account,
+    file: Option<FileWriter<Box<dyn NewFile>>>,
+}
+
+impl Appender {
+    pub fn new(target: Target, columns: Vec<(ColumnNumber, Type)>, memory: &Account) -> Self {
+        Self { target, columns, memory: memory.clone(), file: None }
+    }
+
+    pub fn write(&mut self, batch: &Batch) -> Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
             None => {
@@ -102,14 +119,11 @@ impl Change for Insertion {
                 self.file.insert(FileWriter::new(new, &self.columns, &self.memory)?)
             }
         };
-        file.write(&batch.project(&self.values))?;
-        if file.is_full() {
-            self.finish()?;
-        }
-        Ok(batch)
+        file.write(batch)?;
+        if file.is_full() { self.finish() } else { Ok(()) }
     }
 
-    fn finish(&mut self) -> Result<()> {
+    pub fn finish(&mut self) -> Result<()> {
         let Some(writer) = self.file.take() else { return Ok(()) };
         let (file, summary) = writer.finish()?;
         self.target.wrote.store(true, Relaxed);

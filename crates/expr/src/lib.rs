@@ -43,6 +43,7 @@ pub use numeric::fit as fit_numeric;
 pub use simplify::simplify;
 pub use spelling::{Format, ValueReader, ValueWriter};
 pub use time::zone::check_time_zone;
+pub use time::{DATES, TIMESTAMPS};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use typing::{
     Coercion, call, coerce, common_type, compare, fixed_scale, in_list, is_lossless_cast, number_literal, unify,

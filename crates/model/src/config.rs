@@ -26,6 +26,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,9 @@ pub struct ClusterConfig {
     /// See [`ClusterConfig::worker_threads`].
     #[serde(default)]
     pub threads_per_segment: Option<usize>,
+    /// The folder that COPY may read from, if every host sees the same files there.
+    #[serde(default)]
+    pub load_folder: Option<PathBuf>,
     /// The names of the hosts that run them.
     pub coordinators: Vec<String>,
     pub hosts: Vec<HostConfig>,
@@ -69,6 +73,9 @@ pub struct HostConfig {
     pub address: String,
     /// The first of the host's ports.
     pub port: u16,
+    /// The folder that COPY may read from, if it holds files that no other host has.
+    #[serde(default)]
+    pub load_folder: Option<PathBuf>,
 }
 
 /// A digest of the settings that decide where data lies. Addresses, ports and memory may differ between machines and
@@ -85,6 +92,7 @@ impl ClusterConfig {
             segment_memory: ByteSize::default_for_segment(),
             coordinator_memory: ByteSize::default_for_coordinator(),
             threads_per_segment: None,
+            load_folder: None,
             coordinators: (0..COORDINATORS).map(|index| format!("h{}", index % usize::from(hosts.max(1)))).collect(),
             hosts: Vec::new(),
         };
@@ -92,7 +100,12 @@ impl ClusterConfig {
         for index in 0..hosts {
             let first = u32::from(port) + u32::from(index) * u32::from(config.ports_per_host());
             let port = u16::try_from(first).map_err(|_| invalid(format!("{hosts} hosts need ports beyond 65535")))?;
-            config.hosts.push(HostConfig { name: format!("h{index}"), address: "127.0.0.1".to_owned(), port });
+            config.hosts.push(HostConfig {
+                name: format!("h{index}"),
+                address: "127.0.0.1".to_owned(),
+                port,
+                load_folder: None,
+            });
         }
         config.validate()?;
         Ok(config)
@@ -125,6 +138,7 @@ impl ClusterConfig {
             return Err(invalid("threads_per_segment must be at least 1"));
         }
         self.validate_hosts()?;
+        self.validate_load_folders()?;
         self.validate_coordinators()
     }
 
@@ -166,6 +180,16 @@ impl ClusterConfig {
         }
     }
 
+    fn validate_load_folders(&self) -> Result<()> {
+        if self.load_folder.is_some() && self.hosts.iter().any(|host| host.load_folder.is_some()) {
+            return Err(invalid("load_folder may be given for the whole cluster or for single hosts, but not both"));
+        }
+        match self.host_ids().filter_map(|host| self.load_folder_of(host)).find(|folder| !folder.is_absolute()) {
+            Some(folder) => Err(invalid(format!("load_folder \"{}\" must be an absolute path", folder.display()))),
+            None => Ok(()),
+        }
+    }
+
     fn validate_coordinators(&self) -> Result<()> {
         if self.coordinators.len() != COORDINATORS {
             return Err(invalid(format!("coordinators must name exactly {COORDINATORS} hosts")));
@@ -198,6 +222,10 @@ impl ClusterConfig {
     pub fn host_named(&self, name: &str) -> Result<HostId> {
         let found = self.host_ids().find(|host| self.host(*host).name == name);
         found.ok_or_else(|| invalid(format!("there is no host named \"{name}\"")))
+    }
+
+    pub fn load_folder_of(&self, host: HostId) -> Option<&Path> {
+        self.load_folder.as_deref().or(self.host(host).load_folder.as_deref())
     }
 
     /// Half are for a host's own primaries and mirrors, and half are room for tail mirrors.

@@ -1,5 +1,8 @@
-//! COPY's options, with every default filled in.
+//! COPY's options, with every default filled in, and where its rows come from.
 
+use std::time::SystemTime;
+
+use model::{ColumnNumber, HostId, Result, SegmentId, SqlError, SqlState, StorageId, Type};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,4 +41,86 @@ impl CopyOptions {
             force_null: Vec::new(),
         }
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CopyOrigin {
+    Client,
+    /// The files that `pattern` names in the hosts' load folders. They are looked up just before planning.
+    Files {
+        pattern: String,
+        is_parquet: bool,
+        files: Vec<LoadFile>,
+    },
+}
+
+/// A file, as it was when it was listed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileVersion {
+    /// Its path inside the load folder.
+    pub name: String,
+    pub bytes: u64,
+    pub modified: SystemTime,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoadFile {
+    pub version: FileVersion,
+    /// The only host that has it, unless all do.
+    pub host: Option<HostId>,
+    /// They take turns at a Parquet file's row groups. Any other file has one.
+    pub readers: Vec<SegmentId>,
+}
+
+/// What a load does with rows that it cannot read, if not fail at the first.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RejectPolicy {
+    pub limit: RejectLimit,
+    pub log: Option<RejectLog>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RejectLimit {
+    Rows(u64),
+    Percent(u64),
+}
+
+impl RejectLimit {
+    /// `loaded` is known only at the end, and a percentage cannot be judged before then.
+    pub fn check(self, rejected: u64, loaded: Option<u64>) -> Result<()> {
+        let is_reached = match self {
+            RejectLimit::Rows(limit) => rejected >= limit,
+            RejectLimit::Percent(limit) => {
+                rejected > 0 && loaded.is_some_and(|loaded| 100 * rejected >= limit * (rejected + loaded))
+            }
+        };
+        match is_reached {
+            true => {
+                Err(SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, "segment reject limit reached, aborting operation"))
+            }
+            false => Ok(()),
+        }
+    }
+}
+
+/// An ordinary table, distributed randomly, to which each segment adds the rows that it rejects.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RejectLog {
+    pub storage: StorageId,
+    /// The numbers that [`RejectLog::COLUMNS`] have in it.
+    pub columns: Vec<ColumnNumber>,
+}
+
+impl RejectLog {
+    /// Named as in Greenplum's `gp_read_error_log`, where that has them.
+    pub const COLUMNS: [(&str, Type); 8] = [
+        ("cmdtime", Type::TimestampTz),
+        ("relname", Type::Text),
+        ("filename", Type::Text),
+        ("linenum", Type::Int8),
+        ("colname", Type::Text),
+        ("errcode", Type::Text),
+        ("errmsg", Type::Text),
+        ("rawdata", Type::Text),
+    ];
 }

@@ -11,5 +11,5 @@ mod rewrite;
 mod window;
 
 pub use columns::Columns;
-pub use copy::{CopyFormat, CopyOptions};
+pub use copy::{CopyFormat, CopyOptions, CopyOrigin, FileVersion, LoadFile, RejectLimit, RejectLog, RejectPolicy};
 pub use window::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};

@@ -11,7 +11,7 @@ use model::catalog::{Table, TableColumn};
 use model::{SqlError, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::{Columns, CopyOptions, Window};
+use crate::{Columns, CopyOptions, CopyOrigin, RejectPolicy, Window};
 
 /// A plan, and which of its columns the client gets, under which names.
 #[derive(Clone, Debug)]
@@ -31,7 +31,7 @@ pub enum Logical {
         columns: Vec<Column>,
         rows: Vec<Vec<Expr>>,
     },
-    /// The rows that the client sends to a COPY.
+    /// The rows that a COPY loads.
     CopyIn(CopyIn),
     /// Repeats each input row for each value of a series.
     Series {
@@ -151,6 +151,8 @@ pub struct CopyIn {
     /// With their names, for error messages.
     pub columns: Vec<(Column, String)>,
     pub options: CopyOptions,
+    pub origin: CopyOrigin,
+    pub rejects: Option<RejectPolicy>,
 }
 
 /// `generate_series` of integers, decimals or timestamps. `start` and `stop` have the column's type.

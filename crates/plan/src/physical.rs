@@ -10,8 +10,8 @@ use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId};
 use serde::{Deserialize, Serialize};
 
-use crate::Window;
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series};
+use crate::{CopyOptions, LoadFile, Window};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
@@ -46,11 +46,21 @@ pub enum Operator {
         columns: Vec<Column>,
         rows: Vec<Vec<Expr>>,
     },
-    /// On the coordinator: what the client sends to a COPY, cut at the ends of rows. Its two columns are the `Int8`
-    /// number of a piece's first line, and the piece as `Bytea`.
+    /// On the coordinator: what the client sends to a COPY, cut at the ends of rows. Its columns are the `Int8`
+    /// number of a piece's first line, the piece as `Bytea`, and a NULL for the name of its file.
     ClientData,
-    /// Turns the pieces of `ClientData` into rows.
+    /// Each segment cuts the files of which it is the reader into pieces like those of `ClientData`.
+    SplitFiles {
+        files: Vec<LoadFile>,
+        options: CopyOptions,
+    },
+    /// Turns such pieces into rows.
     ParseCopy(CopyIn),
+    /// Each segment decodes its turns at the files' row groups.
+    ReadParquet {
+        files: Vec<LoadFile>,
+        copy: CopyIn,
+    },
     /// With `split`, every segment has the same input and makes only its share of the values, in interleaved blocks.
     Series {
         series: Series,

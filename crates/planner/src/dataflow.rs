@@ -5,7 +5,7 @@ use plan::physical::{JoinKind, Operator, Routing};
 
 use crate::scalar::{ColumnSet, columns_of};
 
-/// `ClientData` is missing here: its two columns are whichever its node lists.
+/// `ClientData` and `SplitFiles` are missing here: their columns are whichever their node lists.
 pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
     fn firsts<T>(pairs: &[(Column, T)]) -> Vec<Column> {
         pairs.iter().map(|(column, _)| *column).collect()
@@ -13,8 +13,8 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
     let extended = |added: Vec<Column>| [inputs[0], &added].concat();
     match operator {
         Operator::Scan(scan) => firsts(&scan.columns),
-        Operator::ClientData => Vec::new(),
-        Operator::ParseCopy(copy) => firsts(&copy.columns),
+        Operator::ClientData | Operator::SplitFiles { .. } => Vec::new(),
+        Operator::ParseCopy(copy) | Operator::ReadParquet { copy, .. } => firsts(&copy.columns),
         Operator::CteScan { columns, .. } => firsts(columns),
         Operator::Values { columns, .. } | Operator::UnionAll { columns } | Operator::Recursive { columns, .. } => {
             columns.clone()
@@ -69,7 +69,9 @@ pub fn read(operator: &Operator) -> ColumnSet {
         Operator::Scan(_)
         | Operator::Values { .. }
         | Operator::ClientData
+        | Operator::SplitFiles { .. }
         | Operator::ParseCopy(_)
+        | Operator::ReadParquet { .. }
         | Operator::Limit { .. }
         | Operator::UnionAll { .. }
         | Operator::With { .. }

@@ -72,7 +72,9 @@ impl Writer<'_> {
                 plain(&format!("Values ({} {})", rows.len(), if rows.len() == 1 { "row" } else { "rows" }))
             }
             Operator::ClientData => plain("Client Data"),
+            Operator::SplitFiles { files, .. } => with("Split Files", "Files", files.len().to_string()),
             Operator::ParseCopy(_) => plain("Parse Copy"),
+            Operator::ReadParquet { files, .. } => with("Read Parquet", "Files", files.len().to_string()),
             Operator::Series { series, split } => {
                 let heading = if *split { "Split Series" } else { "Series" };
                 with(heading, "Range", self.list([&series.start, &series.stop, &series.step]))

@@ -101,7 +101,11 @@ fn check_columns(node: &Node) -> Result<()> {
     require(dataflow::read(&node.operator).is_subset(&ids(&inputs.concat())), node, "what is read is produced")?;
     let offered = dataflow::offered(&node.operator, &inputs);
     let is_offered = node.columns.iter().all(|column| offered.contains(column));
-    require(is_offered || matches!(node.operator, Operator::ClientData), node, "what is output is produced")?;
+    require(
+        is_offered || matches!(node.operator, Operator::ClientData | Operator::SplitFiles { .. }),
+        node,
+        "what is output is produced",
+    )?;
     if let Operator::UnionAll { columns } | Operator::Recursive { columns, .. } = &node.operator {
         let layouts = |columns: &[Column]| columns.iter().map(|column| column.ty.layout()).collect::<Vec<_>>();
         require(inputs.iter().all(|input| layouts(input) == layouts(columns)), node, "inputs match by position")?;

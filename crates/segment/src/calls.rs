@@ -40,3 +40,15 @@ impl Call for Compact {
     const LANE: Lane = Lane::Queries;
     const CANCELLABLE: bool = true;
 }
+
+/// The files that a path or a glob names in the load folder of the primary's host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListFiles {
+    pub pattern: String,
+}
+
+impl Call for ListFiles {
+    type Reply = Vec<copy::Listed>;
+    const NAME: &'static str = "list_files";
+    const LANE: Lane = Lane::Queries;
+}

@@ -37,7 +37,7 @@ use model::config::ClusterConfig;
 use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
 use protocol::{Directive, Place, Prepare};
 
-pub use calls::{Compact, Describe};
+pub use calls::{Compact, Describe, ListFiles};
 
 use crate::mirroring::{Mirror, Offer};
 use crate::peers::{ReadFile, ReadLog};
@@ -70,6 +70,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: ReadLog| peers::read_log(server.store.clone(), call));
     answer(&network, &server, |server, call: Describe| statements::describe(server, call));
     network.handle(|Probe| std::future::ready(Ok(())));
+    answer(&network, &server, |server, call: ListFiles| blocking(move || server.load_folder.list(&call.pattern)));
     let lender = broker.clone();
     answer(&network, &server, move |server, call: RunJob| {
         statements::run_job(server, executor.clone(), lender.clone(), call)

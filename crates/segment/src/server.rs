@@ -28,6 +28,7 @@ pub struct Server {
     pub fetcher: Arc<Fetcher>,
     pub probes: Probes,
     pub stalls: Stalls,
+    pub load_folder: copy::LoadFolder,
     /// Whether so many files have been verified, without a fault, that the rest need not be waited for.
     pub sample_is_sound: AtomicBool,
     /// Kept up to date in the background.
@@ -48,7 +49,20 @@ impl Server {
         let fetcher = Fetcher::new(store.clone(), peers.clone());
         let probes = Probes::of(Layout::from(&**config).probed_by(place));
         let (stalls, sample_is_sound, untidy) = Default::default();
-        Ok(Arc::new(Server { segment, store, replica, peers, fetcher, probes, stalls, sample_is_sound, untidy }))
+        let load_folder =
+            copy::LoadFolder { host: place.host, path: config.load_folder_of(place.host).map(Into::into) };
+        Ok(Arc::new(Server {
+            segment,
+            store,
+            replica,
+            peers,
+            fetcher,
+            probes,
+            stalls,
+            load_folder,
+            sample_is_sound,
+            untidy,
+        }))
     }
 
     pub fn follow(&self, directive: &Directive) -> Result<Report> {

@@ -24,7 +24,8 @@ pub async fn run_job(
     call: RunJob,
 ) -> Result<JobReport> {
     let tables = Arc::new(SegmentTables::at(&server, call.stamp.clone()).await?);
-    let report = executor.run(call.job, Role::Segment { id: server.segment, tables: tables.clone() }).await?;
+    let role = Role::Segment { id: server.segment, tables: tables.clone(), load_folder: server.load_folder.clone() };
+    let report = executor.run(call.job, role).await?;
     let wrote = tables.statement.finish()?;
     if wrote {
         compaction::bundle_if_crowded(&server, broker, call.stamp).await?;

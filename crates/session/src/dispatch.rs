@@ -131,7 +131,8 @@ impl Dispatch {
             context: &self.context,
             options: self.options,
         };
-        self.memory.reservation().weigh(|| planner::plan(self.query.clone(), &environment))
+        let query = crate::copy_files::look_up(&self.query, &self.warehouse, leader).await?;
+        self.memory.reservation().weigh(|| planner::plan(query.into_owned(), &environment))
     }
 
     async fn admit(

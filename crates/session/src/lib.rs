@@ -4,6 +4,7 @@
 //! `dispatch` (plan, admit, send to the segments, run again if one is lost) and `rows` (reply).
 
 mod admission;
+mod copy_files;
 mod copy_in;
 mod dispatch;
 mod environment;

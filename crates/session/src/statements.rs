@@ -2,9 +2,9 @@
 
 use std::time::Instant;
 
-use model::{Result, Site, SqlError, SqlState, Type};
-use plan::CopyOptions;
+use model::{Result, SegmentId, Site, SqlError, SqlState, Type};
 use plan::logical::Query;
+use plan::{CopyOptions, CopyOrigin, RejectPolicy};
 use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 
 use crate::dispatch::{Delivery, Dispatch, Finished, fields};
@@ -46,7 +46,7 @@ pub(crate) fn verb_name(verb: &WriteVerb) -> &'static str {
         WriteVerb::Update => "UPDATE",
         WriteVerb::Delete => "DELETE",
         WriteVerb::CreateTableAs => "SELECT",
-        WriteVerb::CopyIn { .. } => "COPY",
+        WriteVerb::CopyIn(_) => "COPY",
     }
 }
 
@@ -122,8 +122,8 @@ impl Session {
         self.open_transaction().change_catalog(&view, changes)?;
         let dispatch = self.dispatch(query, view);
         let mut finished = match &verb {
-            WriteVerb::CopyIn { options, columns } => {
-                crate::copy_in::load(&dispatch, options, *columns, client).await?
+            WriteVerb::CopyIn(copy) if copy.origin == CopyOrigin::Client => {
+                crate::copy_in::load(&dispatch, &copy.options, copy.columns.len(), client).await?
             }
             _ => dispatch.run(&Delivery::Keep, None).await?,
         };
@@ -141,8 +141,34 @@ impl Session {
             writers.filter_map(|(site, _)| if let Site::Segment(id) = site { Some(*id) } else { None }).collect();
         // The view shares the transaction's work, which would otherwise be copied in order to change it.
         drop(dispatch);
+        if let WriteVerb::CopyIn(copy) = &verb
+            && let Some(policy) = &copy.rejects
+        {
+            self.settle_rejects(policy, &finished, &segments, count)?;
+        }
         self.open_transaction().record_write(finished.statement, &segments, table.storage, count);
         Ok((outcome, finished))
+    }
+
+    /// Only here is it known how many rows all the segments together left out of a load.
+    fn settle_rejects(
+        &mut self,
+        policy: &RejectPolicy,
+        load: &Finished,
+        writers: &[SegmentId],
+        loaded: u64,
+    ) -> Result<()> {
+        let rejected = load.reports.iter().map(|(_, report)| report.rejected).sum();
+        let tally = || format!("Rejected {rejected} of {} rows.", rejected + loaded);
+        policy.limit.check(rejected, Some(loaded)).map_err(|reached| reached.detail(tally()))?;
+        if rejected > 0 {
+            let message = format!("found {rejected} data formatting errors, rejected related input data");
+            self.notices.push(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
+            if let Some(log) = &policy.log {
+                self.open_transaction().record_write(load.statement, writers, log.storage, rejected);
+            }
+        }
+        Ok(())
     }
 
     async fn explain(

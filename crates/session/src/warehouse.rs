@@ -29,6 +29,7 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
 
 pub struct Warehouse {
     coordinator: Arc<Coordinator>,
+    pub(crate) config: Arc<ClusterConfig>,
     pub(crate) network: Arc<Network>,
     pub(crate) broker: Arc<Broker>,
     pub(crate) executor: Arc<Executor>,
@@ -60,6 +61,7 @@ impl Warehouse {
             second_chance: tokio::sync::Mutex::default(),
             parse_queue: ParseQueue::new(config.coordinator_memory.bytes()),
             statistics: Statistics::new(network.clone()),
+            config,
             network,
             broker,
             address,

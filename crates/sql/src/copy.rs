@@ -1,9 +1,9 @@
-//! COPY: in, it is an INSERT of the client's rows; out, it is a query.
+//! COPY: in, it is an INSERT of the rows of a client or of files; out, it is a query.
 
 use itertools::Itertools;
 use model::{LockMode, Result, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical};
-use plan::{CopyFormat, CopyOptions};
+use plan::{CopyFormat, CopyOptions, CopyOrigin, RejectPolicy};
 
 use crate::binder::Binder;
 use crate::query::Rows;
@@ -14,7 +14,7 @@ use crate::{Statement, WriteVerb};
 impl Binder<'_> {
     pub fn copy(&mut self, copy: &Copy) -> Result<Statement> {
         let rows = match &copy.rows {
-            CopyRows::IntoTable(table, columns) => return self.copy_in(table, columns, &copy.options),
+            CopyRows::IntoTable(table, columns) => return self.copy_in(table, columns, copy),
             CopyRows::OutOfQuery(query) => self.query(query)?,
             CopyRows::OutOfTable(name, columns) => {
                 let positions = column_positions(&*self.table(name)?, columns)?;
@@ -26,21 +26,47 @@ impl Binder<'_> {
         Ok(Statement::CopyOut { options: options(&copy.options, &names, false)?, query: self.finish(rows)? })
     }
 
-    fn copy_in(&mut self, name: &[String], names: &[String], given: &[(String, OptionValue)]) -> Result<Statement> {
+    fn copy_in(&mut self, name: &[String], names: &[String], copy: &Copy) -> Result<Statement> {
         let table = self.table(name)?;
         self.lock(table.id, LockMode::Append);
         let positions = column_positions(&table, names)?;
         let stored = positions.iter().map(|position| &table.columns[*position]);
         let columns: Vec<_> =
             stored.map(|column| (self.columns.add(&column.name, column.ty), column.name.clone())).collect();
-        let options = options(given, &columns.iter().map(|(_, name)| name.clone()).collect_vec(), true)?;
+        let origin = origin(copy)?;
+        let options = match origin {
+            CopyOrigin::Files { is_parquet: true, .. } => CopyOptions::new(CopyFormat::Text),
+            _ => options(&copy.options, &columns.iter().map(|(_, name)| name.clone()).collect_vec(), true)?,
+        };
+        let rejects = match &copy.rejects {
+            Some(_) if options.format == CopyFormat::Binary => {
+                return Err(not_available("COPY single row error handling is not available in BINARY mode"));
+            }
+            Some(clause) => {
+                let log = clause.logs.then(|| self.reject_log(&table, clause.into.as_deref())).transpose()?;
+                Some(RejectPolicy { limit: clause.limit, log })
+            }
+            None => None,
+        };
         let values = positions.into_iter().zip(columns.iter().map(|(column, _)| (*column).into())).collect();
-        let verb = WriteVerb::CopyIn { options: options.clone(), columns: columns.len() };
-        let rows = Logical::CopyIn(CopyIn { table_name: table.name.name.clone(), columns, options });
-        let (plan, _) = self.store_with_defaults(rows, &table, values)?;
+        let copy = CopyIn { table_name: table.name.name.clone(), columns, options, origin, rejects };
+        let verb = WriteVerb::CopyIn(Box::new(copy.clone()));
+        let (plan, _) = self.store_with_defaults(Logical::CopyIn(copy), &table, values)?;
         let count = self.count_rows(plan);
         self.finish_write(verb, table, count, false)
     }
+}
+
+fn origin(copy: &Copy) -> Result<CopyOrigin> {
+    let Some(pattern) = copy.path.clone() else { return Ok(CopyOrigin::Client) };
+    let names_parquet = |(name, value): &(String, OptionValue)| {
+        name == "format" && matches!(value, OptionValue::One(format) if format == "parquet")
+    };
+    let is_parquet = copy.options.iter().any(names_parquet);
+    if is_parquet && copy.options.len() > 1 {
+        return Err(syntax_error("cannot specify other options in PARQUET mode"));
+    }
+    Ok(CopyOrigin::Files { pattern, is_parquet, files: Vec::new() })
 }
 
 fn invalid(message: impl Into<String>) -> SqlError {
@@ -60,6 +86,7 @@ fn options(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> 
         None | Some("text") => CopyFormat::Text,
         Some("csv") => CopyFormat::Csv,
         Some("binary") => CopyFormat::Binary,
+        Some("parquet") => return Err(not_available("COPY format \"parquet\" is only available for loading files")),
         Some(other) => return Err(invalid(format!("COPY format \"{other}\" not recognized"))),
     };
     let mut options = CopyOptions::new(format);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use model::catalog::{CatalogChange, Table};
 use model::{Type, Value};
 use plan::CopyOptions;
-use plan::logical::Query;
+use plan::logical::{CopyIn, Query};
 
 use crate::Parsed;
 
@@ -88,7 +88,7 @@ impl Statement {
 pub struct Write {
     pub verb: WriteVerb,
     pub table: Arc<Table>,
-    /// What CREATE TABLE AS changes before it fills `table`.
+    /// The table that CREATE TABLE AS makes, or the one that a COPY makes for its rejected rows.
     pub changes: Vec<CatalogChange>,
     /// Outputs the RETURNING list; without one, a single `Int8` that counts the rows.
     pub query: Query,
@@ -101,7 +101,7 @@ pub enum WriteVerb {
     Update,
     Delete,
     CreateTableAs,
-    CopyIn { options: CopyOptions, columns: usize },
+    CopyIn(Box<CopyIn>),
 }
 
 #[derive(Clone, Copy, Debug, Default)]

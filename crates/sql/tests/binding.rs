@@ -42,7 +42,7 @@ fn statements_after_copy_from_stdin_are_not_taken_for_its_rows() {
 #[test]
 fn old_and_new_copy_options_mean_the_same() {
     let options = |sql| match &bind(sql).unwrap().statement {
-        Statement::Write(write) if let WriteVerb::CopyIn { options, .. } = &write.verb => options.clone(),
+        Statement::Write(write) if let WriteVerb::CopyIn(copy) = &write.verb => copy.options.clone(),
         other => panic!("{other:?}"),
     };
     let old = options("COPY load FROM STDIN WITH DELIMITER AS '|' NULL '' CSV HEADER QUOTE '''' FORCE NOT NULL note");
@@ -108,7 +108,7 @@ fn what_would_be_ignored_is_refused() {
         "SELECT * FROM load TABLESAMPLE system (1)",
         "WITH gone AS (DELETE FROM load RETURNING id) SELECT * FROM gone",
         "BEGIN ISOLATION LEVEL SERIALIZABLE",
-        "COPY load FROM '/etc/passwd'",
+        "COPY load TO '/etc/passwd'",
     ] {
         assert_eq!(refusal(sql), Some(SqlState::FEATURE_NOT_SUPPORTED), "{sql}");
     }

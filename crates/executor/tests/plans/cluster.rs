@@ -76,8 +76,11 @@ impl Cluster {
             tuning,
         };
         let (results, mut received) = tokio::sync::mpsc::channel(2);
-        let segments =
-            (0..).zip(&self.tables).map(|(id, tables)| Role::Segment { id: SegmentId(id), tables: tables.clone() });
+        let segments = (0..).zip(&self.tables).map(|(id, tables)| Role::Segment {
+            id: SegmentId(id),
+            tables: tables.clone(),
+            load_folder: copy::LoadFolder { host: model::HostId(id), path: None },
+        });
         let roles = segments.chain([Role::Coordinator { results, client_data: None }]);
         let sites = self.processes.iter().zip(roles).map(|((executor, _), role)| executor.run(job.clone(), role));
         let collect = async {

@@ -1,4 +1,4 @@
-//! Where rows begin: tables, constants, series and the client's COPY data.
+//! Where rows begin: tables, constants, series and COPY's data.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -8,6 +8,7 @@ use itertools::Itertools;
 use model::catalog::{Distribution, Table};
 use model::distribution::{hash_values, segment_of};
 use model::{ColumnNumber, Result, SegmentId, Type, Value};
+use plan::CopyOrigin;
 use plan::logical::{CopyIn, Logical, Scan, ScanColumn, Series};
 use plan::physical::{self, Operator, TableRef};
 
@@ -22,6 +23,7 @@ use crate::scalar::{as_bound, as_literal, size, uncast, widened_column};
 const UNKNOWN_TABLE_ROWS: f64 = 1000.0;
 const UNKNOWN_SERIES_ROWS: f64 = 100.0;
 const COPY_ROWS: f64 = 1e6;
+const FILE_VALUE_BYTES: f64 = 4.0;
 /// A series with this many values is worth sharing among the segments.
 const SPLIT_SERIES_ROWS: f64 = 10_000.0;
 
@@ -135,14 +137,31 @@ impl Planner<'_> {
         Choices::only(profile, path)
     }
 
-    /// The coordinator only cuts the data into pieces; the segments parse them.
-    pub(super) fn copy_in(&mut self, copy: CopyIn) -> Choices {
-        let profile = Profile::unknown(&copy.columns.iter().map(|(column, _)| *column).collect_vec(), COPY_ROWS);
-        let columns = vec![self.columns.add("first line", Type::Int8), self.columns.add("data", Type::Bytea)];
-        let data = Path::new(Operator::ClientData, Vec::new(), Sites::Coordinator.into(), COPY_ROWS, 0.0);
+    /// Whoever has the data only cuts it into pieces, and all the segments parse them. Parquet comes ready cut.
+    pub(super) fn copy_in(&mut self, mut copy: CopyIn) -> Choices {
+        let outputs = copy.columns.iter().map(|(column, _)| *column).collect_vec();
+        let (source, sites, rows) = match &mut copy.origin {
+            CopyOrigin::Client => (Operator::ClientData, Sites::Coordinator, COPY_ROWS),
+            CopyOrigin::Files { files, is_parquet, .. } => {
+                let files = std::mem::take(files);
+                let bytes: f64 = files.iter().map(|file| file.version.bytes as f64).sum();
+                let rows = (bytes / (outputs.len() as f64 * FILE_VALUE_BYTES)).max(COPY_ROWS);
+                match is_parquet {
+                    true => (Operator::ReadParquet { files, copy: copy.clone() }, Sites::Spread, rows),
+                    false => (Operator::SplitFiles { files, options: copy.options.clone() }, Sites::Spread, rows),
+                }
+            }
+        };
+        let profile = Profile::unknown(&outputs, rows);
+        let cost = cost::write(Flow { rows: rows * self.cluster.share(Sites::Spread), width: profile.width() });
+        if matches!(source, Operator::ReadParquet { .. }) {
+            return Choices::only(profile, Path::new(source, Vec::new(), sites.into(), rows, cost));
+        }
+        let columns = [("first line", Type::Int8), ("data", Type::Bytea), ("file", Type::Text)];
+        let columns = columns.map(|(name, ty)| self.columns.add(name, ty)).to_vec();
+        let data = Path::new(source, Vec::new(), sites.into(), rows, 0.0);
         let pieces = self.deal(Path { columns: columns.clone(), ..data }, profile.width());
-        let cost = cost::write(self.flow(&pieces, profile.width()));
-        let path = Path { input_columns: vec![columns], ..pieces.then(Operator::ParseCopy(copy), COPY_ROWS, cost) };
+        let path = Path { input_columns: vec![columns], ..pieces.then(Operator::ParseCopy(copy), rows, cost) };
         Choices::only(profile, path)
     }
 

@@ -38,7 +38,7 @@ impl Planner<'_> {
                     let keys = keys.ok_or_else(|| SqlError::internal("a distribution key is not among the columns"))?;
                     self.hash_for_insert(path, &keys, width)?
                 }
-                Distribution::Random if path.locus.sites == Sites::Spread => path,
+                Distribution::Random if path.locus.sites == Sites::Spread && !is_lumpy(&path) => path,
                 Distribution::Random => self.deal(path, width),
                 Distribution::Replicated => self.broadcast(path, width),
             };
@@ -95,6 +95,14 @@ impl Planner<'_> {
             return Err(SqlError::unsupported(what).hint("Select the rows' keys into a temporary table first."));
         }
         Ok(Choices::new(profile, candidates))
+    }
+}
+
+/// Whether a few segments may have all the rows, as they do of a Parquet file with few row groups.
+fn is_lumpy(path: &Path) -> bool {
+    match path.operator {
+        Operator::Project(_) => is_lumpy(&path.inputs[0]),
+        _ => matches!(path.operator, Operator::ReadParquet { .. }),
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod alter;
 mod drop;
+mod reject_log;
 mod table;
 mod view;
 

@@ -20,7 +20,7 @@ use crate::{Statement, WriteVerb};
 
 const MAX_COLUMNS: u16 = 1600;
 
-fn plain_column(name: String, ty: Type) -> ColumnDefinition {
+pub(super) fn plain_column(name: String, ty: Type) -> ColumnDefinition {
     ColumnDefinition { name, ty, not_null: false, default: None, checks: Vec::new() }
 }
 
@@ -105,7 +105,7 @@ impl Binder<'_> {
         self.finish_write(WriteVerb::CreateTableAs, table, count, false)
     }
 
-    fn table_from_elements(&mut self, name: QualifiedName, elements: &[TableElement]) -> Result<Table> {
+    pub(super) fn table_from_elements(&mut self, name: QualifiedName, elements: &[TableElement]) -> Result<Table> {
         let mut table = Table {
             id: self.fresh_object(),
             name,
@@ -192,7 +192,12 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn create(&mut self, mut table: Table, given: Option<&DistributedBy>, default: Distribution) -> Result<Arc<Table>> {
+    pub(super) fn create(
+        &mut self,
+        mut table: Table,
+        given: Option<&DistributedBy>,
+        default: Distribution,
+    ) -> Result<Arc<Table>> {
         let number = |name: &String| {
             let column = table.columns.iter().find(|column| column.name == *name);
             let missing = || format!("column \"{name}\" named in 'DISTRIBUTED BY' clause does not exist");

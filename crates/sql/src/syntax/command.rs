@@ -72,7 +72,17 @@ impl ObjectKind {
 
 pub(crate) struct Copy {
     pub rows: CopyRows,
+    /// The file, directory or glob to load. Without one, the rows come from the client or go to it.
+    pub path: Option<String>,
     pub options: Vec<(String, OptionValue)>,
+    pub rejects: Option<RejectClause>,
+}
+
+/// `[LOG ERRORS [INTO table]] SEGMENT REJECT LIMIT n [ROWS | PERCENT]`.
+pub(crate) struct RejectClause {
+    pub logs: bool,
+    pub into: Option<Name>,
+    pub limit: plan::RejectLimit,
 }
 
 pub(crate) enum CopyRows {

@@ -1,9 +1,10 @@
 //! The first word of a statement, and the statements that work on tables without defining them.
 
 use model::{LockMode, Result, SqlError};
+use plan::RejectLimit;
 use sqlparser::tokenizer::Token;
 
-use super::{Command, Copy, CopyRows, Cursor, Name, OptionValue, syntax_error};
+use super::{Command, Copy, CopyRows, Cursor, Name, OptionValue, RejectClause, syntax_error};
 
 /// PostgreSQL's statements that Ledgerline lacks.
 const MISSING: &[&str] = &[
@@ -175,17 +176,38 @@ impl Cursor<'_> {
                 _ => CopyRows::OutOfTable(table, columns),
             }
         };
-        if self.eat_any(&["stdin", "stdout"]).is_none() {
-            self.option_value()?;
-            return Err(SqlError::unsupported("COPY with a file or program").hint("Use psql's \\copy instead."));
-        }
+        let is_in = matches!(rows, CopyRows::IntoTable(..));
+        let path = match self.eat_any(&["stdin", "stdout"]) {
+            Some(_) => None,
+            None if !is_in || self.at("program") => {
+                return Err(
+                    SqlError::unsupported("COPY to a file, or with a program,").hint("Use psql's \\copy instead.")
+                );
+            }
+            None if matches!(self.peek(0), Token::Word(_)) => return Err(self.unexpected()),
+            None => Some(self.option_value()?),
+        };
         self.eat("with");
         options.extend(self.optional_list(Self::option)?);
-        while !self.at_end() {
-            self.refuse("COPY ... ", &["where", "log errors", "segment reject limit"])?;
+        while !self.at_end() && !self.at("log errors") && !self.at("segment") {
+            self.refuse("COPY ... ", &["where"])?;
             options.push(self.old_copy_option()?);
         }
-        Ok(Command::Copy(Copy { rows, options }))
+        let rejects = if is_in && !self.at_end() { Some(self.reject_clause()?) } else { None };
+        Ok(Command::Copy(Copy { rows, path, options, rejects }))
+    }
+
+    fn reject_clause(&mut self) -> Result<RejectClause> {
+        let logs = self.eat("log errors");
+        let into = if logs && self.eat("into") { Some(self.name()?) } else { None };
+        self.expect("segment reject limit")?;
+        let limit = match (self.option_value()?.parse(), self.eat_any(&["rows", "percent"])) {
+            (Ok(percent @ 1..=100), Some("percent")) => RejectLimit::Percent(percent),
+            (_, Some("percent")) => return Err(syntax_error("invalid PERCENT value. Should be (1 - 100)")),
+            (Ok(rows @ 2..), _) => RejectLimit::Rows(rows),
+            _ => return Err(syntax_error("invalid (ROWS) reject limit. Should be 2 or larger")),
+        };
+        Ok(RejectClause { logs, into, limit })
     }
 
     /// An option in the syntax of PostgreSQL 8, under its present name.

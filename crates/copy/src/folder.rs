@@ -1,0 +1,222 @@
+//! The one folder on a host from which COPY may read.
+//!
+//! Invariant: nothing outside it is listed or read, and no error tells whether something outside it exists. A path is
+//! followed one step at a time, and each step must really lie inside. A link could be changed after that check, so
+//! the kernel is asked where an open file is before any of it is read.
+
+use std::collections::HashMap;
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Component, Path, PathBuf};
+
+use model::{HostId, Result, SqlError, SqlState};
+use plan::{FileVersion, LoadFile};
+use serde::{Deserialize, Serialize};
+
+/// The list is part of the plan, which every segment holds.
+pub(crate) const MAX_FILES: usize = 20_000;
+const MAX_DIRECTORIES: usize = 20_000;
+
+#[derive(Clone)]
+pub struct LoadFolder {
+    pub host: HostId,
+    /// As the configuration spells it. None if this host allows no folder.
+    pub path: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listed {
+    pub version: FileVersion,
+    /// It is the same on every host that mounts the file.
+    pub inode: u64,
+}
+
+pub(crate) struct OpenFile {
+    file: File,
+    pub version: FileVersion,
+}
+
+impl LoadFolder {
+    /// The files that a path names or a glob matches, and all those beneath the directories that it does.
+    pub fn list(&self, pattern: &str) -> Result<Vec<Listed>> {
+        let (spelled, root) = self.root()?;
+        let path = Path::new(pattern);
+        let inside = path.strip_prefix(spelled).or(path.strip_prefix(&root)).unwrap_or(path);
+        let steps = inside.components().filter(|step| *step != Component::CurDir).map(|step| match step {
+            Component::Normal(step) => Ok(step.to_string_lossy()),
+            _ => Err(outside(pattern)),
+        });
+        let mut walk = Walk { root, files: Vec::new(), seen: HashMap::new(), directories: 0 };
+        let mut matches = vec![String::new()];
+        for step in steps.collect::<Result<Vec<_>>>()? {
+            matches = walk.step(&matches, &step)?;
+        }
+        while let Some(name) = matches.pop() {
+            matches.extend(walk.take(name)?);
+        }
+        Ok(walk.files)
+    }
+
+    pub(crate) fn open(&self, LoadFile { version, host, .. }: &LoadFile) -> Result<OpenFile> {
+        if host.is_some_and(|host| host != self.host) {
+            return Err(SqlError::interrupted(format!("the reader of \"{}\" moved to another host", version.name)));
+        }
+        let (name, (_, root)) = (&version.name, self.root()?);
+        let path = resolve(&root, name)?.filter(|path| path.is_file()).ok_or_else(|| changed(name))?;
+        let file = File::open(path).map_err(|error| unreadable(name, error))?;
+        if !fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?.starts_with(&root) {
+            return Err(outside(name));
+        }
+        let file = OpenFile { file, version: version.clone() };
+        file.check_unchanged().map(|()| file)
+    }
+
+    /// As it is spelt, and as it really is.
+    fn root(&self) -> Result<(&Path, PathBuf)> {
+        let spelled = self.path.as_deref().ok_or_else(no_load_folder)?;
+        Ok((spelled, spelled.canonicalize().map_err(|error| unreadable(&spelled.to_string_lossy(), error))?))
+    }
+}
+
+impl OpenFile {
+    pub fn read_at(&self, position: u64, buffer: &mut [u8]) -> Result<()> {
+        self.file
+            .read_exact_at(buffer, position)
+            .or_else(|error| self.check_unchanged().and(Err(unreadable(&self.version.name, error))))
+    }
+
+    pub fn check_unchanged(&self) -> Result<()> {
+        let name = &self.version.name;
+        if version_of(name.clone(), &self.file.metadata()?)? == self.version { Ok(()) } else { Err(changed(name)) }
+    }
+}
+
+/// Names are paths inside `root`, with their links not followed.
+struct Walk {
+    root: PathBuf,
+    files: Vec<Listed>,
+    /// The name under which each file and directory was taken, by device and inode.
+    seen: HashMap<(u64, u64), String>,
+    directories: usize,
+}
+
+impl Walk {
+    /// What one step of a pattern matches in any of `parents`.
+    fn step(&mut self, parents: &[String], step: &str) -> Result<Vec<String>> {
+        if step.contains("**") {
+            return Err(SqlError::unsupported("** in a file pattern").hint("Name a directory to load all beneath it."));
+        }
+        let glob = glob::Pattern::new(step).map_err(|error| {
+            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid file pattern: {}", error.msg))
+        })?;
+        let mut matches = Vec::new();
+        for parent in parents {
+            let Some(directory) = resolve(&self.root, parent)?.filter(|path| path.is_dir()) else { continue };
+            if step.contains(['*', '?', '[']) {
+                let wanted = |entry: &str| glob.matches(entry) && (is_hidden(step) || !is_hidden(entry));
+                matches.extend(self.entries(parent, &directory, wanted)?);
+            } else {
+                matches.push(join(parent, step));
+            }
+            if matches.len() > MAX_FILES {
+                return Err(too_many_files());
+            }
+        }
+        Ok(matches)
+    }
+
+    /// Adds a file to the list, or returns what a directory holds.
+    fn take(&mut self, name: String) -> Result<Vec<String>> {
+        let Some(path) = resolve(&self.root, &name)? else { return Ok(Vec::new()) };
+        let metadata = path.metadata().map_err(|error| unreadable(&name, error))?;
+        // This also ends a cycle of links.
+        if let Some(other) = self.seen.insert((metadata.dev(), metadata.ino()), name.clone()) {
+            let message = format!("\"{other}\" and \"{name}\" are the same file, which would be loaded twice");
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
+        }
+        if metadata.is_dir() {
+            return self.entries(&name, &path, |entry| !is_hidden(entry));
+        }
+        if !metadata.is_file() {
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a regular file")));
+        }
+        self.files.push(Listed { version: version_of(name, &metadata)?, inode: metadata.ino() });
+        if self.files.len() > MAX_FILES { Err(too_many_files()) } else { Ok(Vec::new()) }
+    }
+
+    fn entries(&mut self, name: &str, directory: &Path, wanted: impl Fn(&str) -> bool) -> Result<Vec<String>> {
+        self.directories += 1;
+        let mut names = Vec::new();
+        for entry in fs::read_dir(directory).map_err(|error| unreadable(name, error))? {
+            let entry = entry.map_err(|error| unreadable(name, error))?.file_name();
+            if wanted(&entry.to_string_lossy()) {
+                let not_text = || unreadable(name, io::Error::other("it holds a name that is not UTF-8"));
+                names.push(join(name, entry.to_str().ok_or_else(not_text)?));
+            }
+            if names.len() > MAX_FILES || self.directories > MAX_DIRECTORIES {
+                return Err(too_many_files());
+            }
+        }
+        Ok(names)
+    }
+}
+
+/// Where a name really leads, or `None` if there is nothing of that name.
+fn resolve(root: &Path, name: &str) -> Result<Option<PathBuf>> {
+    let path = root.join(name);
+    match path.canonicalize() {
+        Ok(real) if real.starts_with(root) => Ok(Some(real)),
+        Ok(_) => Err(outside(name)),
+        Err(_) if path.is_symlink() => Err(outside(name)),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(unreadable(name, error)),
+    }
+}
+
+fn join(directory: &str, entry: &str) -> String {
+    if directory.is_empty() { entry.to_owned() } else { format!("{directory}/{entry}") }
+}
+
+/// Such as a file that is still being written, or Spark's `_SUCCESS`.
+fn is_hidden(name: &str) -> bool {
+    name.starts_with(['.', '_'])
+}
+
+fn version_of(name: String, metadata: &Metadata) -> Result<FileVersion> {
+    Ok(FileVersion { name, bytes: metadata.len(), modified: metadata.modified()? })
+}
+
+pub fn no_load_folder() -> SqlError {
+    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, "permission denied to COPY from a file")
+        .detail("The cluster's configuration names no load_folder.")
+        .hint("COPY FROM STDIN and psql's \\copy work for anyone.")
+}
+
+fn outside(name: &str) -> SqlError {
+    SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied to COPY from \"{name}\""))
+        .detail("The path must lead to something inside the load folder, and must not use \"..\".")
+}
+
+fn changed(name: &str) -> SqlError {
+    SqlError::new(
+        SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+        format!("file \"{name}\" changed while it was being loaded"),
+    )
+    .hint("Write files under a name that begins with a dot, and rename them when they are complete.")
+}
+
+fn unreadable(name: &str, error: io::Error) -> SqlError {
+    let state = match error.kind() {
+        io::ErrorKind::NotFound => SqlState::UNDEFINED_FILE,
+        io::ErrorKind::PermissionDenied => SqlState::INSUFFICIENT_PRIVILEGE,
+        _ => SqlState::IO_ERROR,
+    };
+    SqlError::new(state, format!("could not read \"{name}\": {error}"))
+}
+
+pub(crate) fn too_many_files() -> SqlError {
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, format!("one COPY can load at most {MAX_FILES} files"))
+        .hint("Load them with several statements in one transaction.")
+}

@@ -1,0 +1,228 @@
+//! Turns a column of a Parquet file into one of a table's types.
+//!
+//! Integers, decimals, dates and times are all whole numbers of some power of ten, so one rule serves them all.
+//!
+//! Invariant: a value arrives exactly or not at all. Nothing is rounded, and no time zone is guessed.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::datatypes::*;
+use expr::{Context, Format, ValueReader};
+use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type};
+
+/// Is told the row of each value that does not fit. That row becomes NULL.
+pub type Fault<'a> = dyn FnMut(usize, SqlError) + 'a;
+
+/// Whether any value of the one type could be a value of the other.
+pub fn check(from: &DataType, to: Type) -> Result<()> {
+    let is_text = matches!(to, Type::Text | Type::Varchar(_) | Type::Char(_));
+    let is_float = matches!(to, Type::Float4 | Type::Float8);
+    let is_possible = match from {
+        DataType::Null => true,
+        DataType::Boolean => to == Type::Bool,
+        DataType::Float32 | DataType::Float64 => to.is_exact_number() || is_float,
+        DataType::Decimal128(..) => to.is_exact_number(),
+        DataType::Date32 => to == Type::Date,
+        DataType::Time32(_) | DataType::Time64(_) => to == Type::Time,
+        DataType::Timestamp(_, zone) => to == if zone.is_some() { Type::TimestampTz } else { Type::Timestamp },
+        DataType::Utf8View => is_text || to == Type::Uuid,
+        DataType::BinaryView | DataType::FixedSizeBinary(_) => is_text || to.layout() == Layout::Bytes,
+        _ => from.is_integer() && (to.is_exact_number() || is_float),
+    };
+    if is_possible {
+        return Ok(());
+    }
+    let from = match from {
+        DataType::Utf8View => "string".to_owned(),
+        DataType::BinaryView => "binary".to_owned(),
+        DataType::Timestamp(_, Some(_)) => Type::TimestampTz.to_string(),
+        DataType::Timestamp(_, None) => Type::Timestamp.to_string(),
+        _ => from.to_string(),
+    };
+    Err(SqlError::new(SqlState::DATATYPE_MISMATCH, format!("column is of type {to} but the file's is of type {from}"))
+        .hint("Load it into a table of the file's types, and cast it with INSERT ... SELECT."))
+}
+
+/// The types have passed [`check`].
+pub fn convert(array: &ArrayRef, to: Type, context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
+    macro_rules! counts {
+        ($type:ty, $scale:expr) => {{
+            let scale = $scale;
+            let number = |value| Ok(Numeric::new(i128::from(value), scale));
+            exact(&mut array.as_primitive::<$type>().iter().map(|value| value.map(number)), to, fault)
+        }};
+    }
+    Ok(match array.data_type() {
+        DataType::Null => new_null_array(&to.layout().data_type(), array.len()),
+        DataType::Boolean => array.clone(),
+        DataType::Int8 => counts!(Int8Type, 0),
+        DataType::Int16 => counts!(Int16Type, 0),
+        DataType::Int32 => counts!(Int32Type, 0),
+        DataType::Int64 => counts!(Int64Type, 0),
+        DataType::UInt8 => counts!(UInt8Type, 0),
+        DataType::UInt16 => counts!(UInt16Type, 0),
+        DataType::UInt32 => counts!(UInt32Type, 0),
+        DataType::UInt64 => counts!(UInt64Type, 0),
+        DataType::Decimal128(_, scale @ 0..=38) => counts!(Decimal128Type, *scale as u8),
+        DataType::Date32 => counts!(Date32Type, 0),
+        DataType::Time32(TimeUnit::Millisecond) => counts!(Time32MillisecondType, 3),
+        DataType::Time64(TimeUnit::Microsecond) => counts!(Time64MicrosecondType, 6),
+        DataType::Time64(TimeUnit::Nanosecond) => counts!(Time64NanosecondType, 9),
+        DataType::Timestamp(TimeUnit::Millisecond, _) => counts!(TimestampMillisecondType, 3),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => counts!(TimestampMicrosecondType, 6),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => counts!(TimestampNanosecondType, 9),
+        DataType::Float32 => floats(array.as_primitive::<Float32Type>().iter(), to, fault),
+        DataType::Float64 => floats(array.as_primitive::<Float64Type>().iter(), to, fault),
+        DataType::Utf8View => {
+            let values = array.as_string_view().iter().map(|value| value.map(str::as_bytes));
+            strings(values, ValueReader::new(to, Format::Text, context)?, fault)?
+        }
+        DataType::BinaryView => {
+            strings(array.as_binary_view().iter(), ValueReader::new(to, Format::Binary, context)?, fault)?
+        }
+        DataType::FixedSizeBinary(_) => {
+            strings(array.as_fixed_size_binary().iter(), ValueReader::new(to, Format::Binary, context)?, fault)?
+        }
+        other => return Err(SqlError::unsupported(format!("Parquet's type {other}"))),
+    })
+}
+
+/// Makes an array of whichever values are not errors.
+fn build<T: ArrowPrimitiveType, V>(
+    values: impl Iterator<Item = Option<V>>,
+    fault: &mut Fault,
+    convert: impl Fn(V) -> Result<T::Native>,
+) -> ArrayRef {
+    let mut builder = PrimitiveBuilder::<T>::with_capacity(values.size_hint().0);
+    for (row, value) in values.enumerate() {
+        builder.append_option(value.and_then(|value| convert(value).map_err(|error| fault(row, error)).ok()));
+    }
+    Arc::new(builder.finish())
+}
+
+/// Not generic, since a copy for each pair of types would be a lot of code for a segment to keep in memory.
+fn exact(values: &mut dyn Iterator<Item = Option<Result<Numeric>>>, to: Type, fault: &mut Fault) -> ArrayRef {
+    let (scale, range) = units_of(to);
+    let units = |value: Result<Numeric>| {
+        let value = value?;
+        let units = rescale(value, scale).ok_or_else(|| inexact(spell(value), to))?;
+        if range.contains(&units) { Ok(units) } else { Err(out_of_range(spell(value), to)) }
+    };
+    match to.layout() {
+        Layout::I16 => build::<Int16Type, _>(values, fault, |value| Ok(units(value)? as i16)),
+        Layout::I32 => build::<Int32Type, _>(values, fault, |value| Ok(units(value)? as i32)),
+        Layout::I64 => build::<Int64Type, _>(values, fault, |value| Ok(units(value)? as i64)),
+        Layout::F32 => build::<Float32Type, _>(values, fault, |value| {
+            units(value).and_then(|whole| {
+                Some(whole as f32).filter(|float| *float as i128 == whole).ok_or_else(|| inexact(whole, to))
+            })
+        }),
+        Layout::F64 => build::<Float64Type, _>(values, fault, |value| {
+            units(value).and_then(|whole| {
+                Some(whole as f64).filter(|float| *float as i128 == whole).ok_or_else(|| inexact(whole, to))
+            })
+        }),
+        Layout::Numeric => build::<Decimal256Type, _>(values, fault, |value| {
+            value.and_then(|value| {
+                if range.contains(&value.mantissa) { Ok(value.pack()) } else { Err(out_of_range(spell(value), to)) }
+            })
+        }),
+        _ => build::<Decimal128Type, _>(values, fault, units),
+    }
+}
+
+/// The power of ten that a type counts in, and how far.
+fn units_of(ty: Type) -> (u8, RangeInclusive<i128>) {
+    const MICROSECONDS: u8 = 6;
+    let digits = |precision: u8| 1 - 10_i128.pow(precision.into())..=10_i128.pow(precision.into()) - 1;
+    let between = |least: i64, most: i64| least.into()..=most.into();
+    match ty {
+        Type::Int2 => (0, between(i16::MIN.into(), i16::MAX.into())),
+        Type::Int4 => (0, between(i32::MIN.into(), i32::MAX.into())),
+        Type::Int8 => (0, between(i64::MIN, i64::MAX)),
+        Type::Decimal { precision, scale } => (scale, digits(precision)),
+        Type::Date => (0, between(expr::DATES.start, expr::DATES.end - 1)),
+        Type::Time => (MICROSECONDS, between(0, Interval::MICROS_PER_DAY)),
+        Type::Timestamp | Type::TimestampTz => {
+            (MICROSECONDS, between(expr::TIMESTAMPS.start, expr::TIMESTAMPS.end - 1))
+        }
+        _ => (0, digits(Type::MAX_PRECISION)),
+    }
+}
+
+/// `None` if digits would be lost. A result too large to hold is too large for any type.
+#[inline]
+fn rescale(Numeric { mantissa, scale: from, .. }: Numeric, to: u8) -> Option<i128> {
+    if from == to {
+        return Some(mantissa);
+    }
+    let factor = 10_i128.pow(from.abs_diff(to).into());
+    if from < to { Some(mantissa.saturating_mul(factor)) } else { (mantissa % factor == 0).then(|| mantissa / factor) }
+}
+
+/// As an exact number, a float is the shortest decimal that names it: 0.1, and not 0.1000000000000000055.
+fn floats<F: Into<f64> + ToString + Copy>(
+    values: impl Iterator<Item = Option<F>>,
+    to: Type,
+    fault: &mut Fault,
+) -> ArrayRef {
+    let narrow = |value: F| {
+        let wide: f64 = value.into();
+        if f64::from(wide as f32) == wide || wide.is_nan() { Ok(wide as f32) } else { Err(inexact(value, to)) }
+    };
+    let decimal = |value: F| {
+        let text = value.to_string();
+        let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
+        let mantissa = format!("{whole}{fraction}").parse().map_err(|_| out_of_range(value, to))?;
+        let scale = u8::try_from(fraction.len()).ok().filter(|&scale| scale <= Type::MAX_PRECISION);
+        Ok(Numeric::new(mantissa, scale.ok_or_else(|| inexact(value, to))?))
+    };
+    match to {
+        Type::Float4 => build::<Float32Type, _>(values, fault, narrow),
+        Type::Float8 => build::<Float64Type, _>(values, fault, |value| Ok(value.into())),
+        _ => exact(&mut values.map(|value| value.map(decimal)), to, fault),
+    }
+}
+
+fn strings<'a>(
+    values: impl Iterator<Item = Option<&'a [u8]>>,
+    mut reader: ValueReader,
+    fault: &mut Fault,
+) -> Result<ArrayRef> {
+    reader.finish_and_reserve(values.size_hint().0);
+    for (row, value) in values.enumerate() {
+        if let Err(error) = reader.push(value) {
+            fault(row, error);
+            reader.push(None)?;
+        }
+    }
+    Ok(reader.finish())
+}
+
+/// Dates and times are shown as days and seconds since 1970, since these are the ones that cannot be spelt.
+fn spell(value: Numeric) -> String {
+    let digits = format!("{:0width$}", value.mantissa.unsigned_abs(), width = usize::from(value.scale) + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - usize::from(value.scale));
+    let (sign, point) = (if value.mantissa < 0 { "-" } else { "" }, if fraction.is_empty() { "" } else { "." });
+    format!("{sign}{whole}{point}{fraction}")
+}
+
+#[cold]
+fn inexact(value: impl ToString, ty: Type) -> SqlError {
+    let message = format!("value {} cannot be stored as type {ty} without rounding", value.to_string());
+    SqlError::new(state_for(ty), message)
+}
+
+#[cold]
+fn out_of_range(value: impl ToString, ty: Type) -> SqlError {
+    SqlError::new(state_for(ty), format!("value {} is out of range for type {ty}", value.to_string()))
+}
+
+fn state_for(ty: Type) -> SqlState {
+    match ty {
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => SqlState::DATETIME_FIELD_OVERFLOW,
+        _ => SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
+    }
+}

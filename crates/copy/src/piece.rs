@@ -1,0 +1,52 @@
+//! A stretch of whole rows on its way to a parser, and a row that could not be read.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, BinaryArray, Int64Array, StringArray};
+use arrow::buffer::OffsetBuffer;
+use arrow::datatypes::Int64Type;
+use model::{Batch, SqlError};
+
+#[derive(Clone, Copy)]
+pub struct Piece<'a> {
+    /// None if it comes from the client.
+    pub file: Option<&'a str>,
+    pub first_line: i64,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Piece<'a> {
+    /// Pieces travel as rows of a batch, so that an ordinary motion can deal them out.
+    pub(crate) fn pack(file: Option<&str>, first_line: i64, bytes: Vec<u8>) -> Batch {
+        let bytes = BinaryArray::new(OffsetBuffer::from_lengths([bytes.len()]), bytes.into(), None);
+        let (line, file) = (Int64Array::from(vec![first_line]), StringArray::from(vec![file]));
+        Batch::new(vec![Arc::new(line), Arc::new(bytes), Arc::new(file)], 1)
+    }
+
+    pub fn unpack(batch: &'a Batch, row: usize) -> Self {
+        let files = batch.column(2).as_string::<i32>();
+        Self {
+            file: files.is_valid(row).then(|| files.value(row)),
+            first_line: batch.column(0).as_primitive::<Int64Type>().value(row),
+            bytes: batch.column(1).as_binary::<i32>().value(row),
+        }
+    }
+}
+
+pub struct Rejection<'a> {
+    pub file: Option<&'a str>,
+    /// In a Parquet file, the row's number.
+    pub line: i64,
+    /// None if the row as a whole is at fault.
+    pub column: Option<&'a str>,
+    /// The row as it was spelt. Parquet has no spelling.
+    pub raw: Option<&'a [u8]>,
+    pub error: SqlError,
+}
+
+/// The start of an error's context: PostgreSQL's, with the file's name if there is one.
+pub(crate) fn place(table: Option<&str>, file: Option<&str>) -> String {
+    let table = table.map(|table| format!(" {table}")).unwrap_or_default();
+    let file = file.map(|file| format!(", file \"{file}\"")).unwrap_or_default();
+    format!("COPY{table}{file}")
+}

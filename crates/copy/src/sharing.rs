@@ -1,0 +1,106 @@
+//! Decides which segments read which files.
+//!
+//! Whether two hosts' files of one name are one file or two cannot be told by looking, least of all while a host is
+//! down. So the configuration says, and the hosts' listings are only checked against it.
+//!
+//! Invariant: each file is in the result exactly once, with readers that can see it. If the listings contradict the
+//! configuration, there is no result.
+
+use std::cmp::Ordering;
+use std::collections::HashMap;
+
+use model::{HostId, Result, SegmentId, SqlError, SqlState};
+use plan::{FileVersion, LoadFile};
+
+use crate::Listed;
+use crate::folder::{MAX_FILES, too_many_files};
+
+/// Cutting text is this many times as quick as parsing and storing it. More readers would only mix more files' rows.
+const SEGMENTS_FED_BY_A_READER: usize = 8;
+/// Each reader of a Parquet file decodes its footer, which is not worth it for less than this.
+const PARQUET_BYTES_FOR_A_READER: u64 = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sharing {
+    /// Any host can read any file, so it is enough to hear from some.
+    OneFolder,
+    /// Every host that has a folder must have been heard from.
+    FolderOnEachHost,
+}
+
+/// What one host found.
+pub struct HostFiles {
+    pub host: HostId,
+    pub name: String,
+    /// At least one.
+    pub primaries: Vec<SegmentId>,
+    pub files: Vec<Listed>,
+}
+
+/// The files are in the order in which to read them.
+pub fn share_out(mut hosts: Vec<HostFiles>, sharing: Sharing, is_parquet: bool) -> Result<Vec<LoadFile>> {
+    for host in &mut hosts {
+        host.files.sort_by(|a, b| natural_order(&a.version.name, &b.version.name));
+    }
+    if sharing == Sharing::OneFolder {
+        check_all_alike(&hosts)?;
+        let segments: Vec<_> = hosts.iter().flat_map(|host| &host.primaries).copied().collect();
+        return Ok(hosts.first().map_or(Vec::new(), |first| assign(&first.files, None, &segments, is_parquet)));
+    }
+    check_all_different(&hosts)?;
+    let assigned = hosts.iter().flat_map(|host| assign(&host.files, Some(host.host), &host.primaries, is_parquet));
+    Some(assigned.collect::<Vec<_>>()).filter(|files| files.len() <= MAX_FILES).ok_or_else(too_many_files)
+}
+
+/// Neighbouring files go to different readers, so that those being read at any moment are near each other in order.
+fn assign(files: &[Listed], host: Option<HostId>, segments: &[SegmentId], is_parquet: bool) -> Vec<LoadFile> {
+    let mut turns = segments.iter().copied().step_by(if is_parquet { 1 } else { SEGMENTS_FED_BY_A_READER }).cycle();
+    let assign = |Listed { version, .. }: &Listed| {
+        let wanted = if is_parquet { version.bytes / PARQUET_BYTES_FOR_A_READER } else { 1 };
+        let readers = turns.clone().take((wanted as usize).clamp(1, segments.len())).collect();
+        // Even a large file may have but one row group, so the next file starts with the very next reader.
+        turns.next();
+        LoadFile { version: version.clone(), host, readers }
+    };
+    files.iter().map(assign).collect()
+}
+
+fn check_all_alike(hosts: &[HostFiles]) -> Result<()> {
+    for pair in hosts.windows(2) {
+        let versions = |position: usize| [0, 1].map(|side| pair[side].files.get(position).map(|file| &file.version));
+        let longest = pair[0].files.len().max(pair[1].files.len());
+        if let Some(differing) = (0..longest).map(versions).find(|[one, other]| one != other) {
+            let names = differing.into_iter().flatten().map(|version| version.name.as_str());
+            let name = names.min_by(|a, b| natural_order(a, b)).unwrap_or_default();
+            let message = format!("hosts {} and {} do not see the same \"{name}\"", pair[0].name, pair[1].name);
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .detail("It is missing on one, or differs in size or time of change.")
+                .hint("Wait until it is complete. If each host has files of its own, set load_folder for each host."));
+        }
+    }
+    Ok(())
+}
+
+fn check_all_different(hosts: &[HostFiles]) -> Result<()> {
+    let mut owners = HashMap::new();
+    for host in hosts {
+        for Listed { version: FileVersion { name, bytes, modified }, inode } in &host.files {
+            if let Some(other) = owners.insert((name, bytes, modified, inode), &host.name) {
+                let message =
+                    format!("hosts {other} and {} see the same \"{name}\", which would be loaded twice", host.name);
+                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                    .hint("If the hosts share a folder, set load_folder once, for the whole cluster."));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Puts `part-2` before `part-10`.
+fn natural_order(a: &str, b: &str) -> Ordering {
+    fn runs(name: &str) -> impl Iterator<Item = (usize, &[u8])> {
+        let runs = name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit());
+        runs.map(|run| (run.len(), run))
+    }
+    runs(a).cmp(runs(b))
+}

@@ -1,0 +1,77 @@
+//! COPY FROM files. The coordinator only asks the hosts what they have, and says who reads what.
+//!
+//! Invariant: it asks afresh for each attempt, so a load that is run again after a failover is shared out among the
+//! primaries as they are then. If a host with files of its own cannot be asked, the load is refused.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use coordinator::Leader;
+use copy::{HostFiles, Sharing};
+use futures::future::try_join_all;
+use model::{HostId, Result, SegmentId, SqlError, SqlState};
+use plan::logical::{CopyIn, Logical, Query};
+use plan::{CopyOrigin, LoadFile};
+use segment::ListFiles;
+
+use crate::Warehouse;
+
+/// The query with its files filled in, if it loads any.
+pub(crate) async fn look_up<'q>(query: &'q Query, warehouse: &Warehouse, leader: &Leader) -> Result<Cow<'q, Query>> {
+    // A load has only one leaf.
+    let leaf = std::iter::successors(Some(&query.root), |plan| plan.inputs().first().copied()).last();
+    let Some(Logical::CopyIn(CopyIn { origin: CopyOrigin::Files { pattern, is_parquet, .. }, .. })) = leaf else {
+        return Ok(Cow::Borrowed(query));
+    };
+    let sharing = if warehouse.config.load_folder.is_some() { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
+    let files = copy::share_out(ask_hosts(pattern, sharing, warehouse, leader).await?, sharing, *is_parquet)?;
+    if files.is_empty() {
+        return Err(SqlError::new(
+            SqlState::UNDEFINED_FILE,
+            format!("no file in the load folder matches \"{pattern}\""),
+        ));
+    }
+    let mut query = query.clone();
+    fill_in(&mut query.root, &files);
+    Ok(Cow::Owned(query))
+}
+
+fn fill_in(plan: &mut Logical, found: &[LoadFile]) {
+    if let Logical::CopyIn(CopyIn { origin: CopyOrigin::Files { files, .. }, .. }) = plan {
+        *files = found.to_vec();
+    }
+    plan.inputs_mut().into_iter().for_each(|input| fill_in(input, found));
+}
+
+async fn ask_hosts(pattern: &str, sharing: Sharing, warehouse: &Warehouse, leader: &Leader) -> Result<Vec<HostFiles>> {
+    let config = &warehouse.config;
+    let with_folder = config.host_ids().filter(|&host| config.load_folder_of(host).is_some());
+    let mut hosts: BTreeMap<HostId, Vec<_>> = with_folder.map(|host| (host, Vec::new())).collect();
+    if hosts.is_empty() {
+        return Err(copy::no_load_folder());
+    }
+    let routes = try_join_all((0..leader.segments()).map(|segment| leader.route(SegmentId(segment)))).await?;
+    for (segment, route) in (0..).map(SegmentId).zip(routes) {
+        hosts.entry(route.host).and_modify(|primaries| primaries.push((segment, route)));
+    }
+    if sharing == Sharing::OneFolder {
+        hosts.retain(|_, primaries| !primaries.is_empty());
+    }
+    let ask = |(host, primaries): (HostId, Vec<(SegmentId, coordinator::Route)>)| async move {
+        let name = config.host(host).name.clone();
+        let (segment, route) = primaries.first().ok_or_else(|| cannot_ask(&name))?;
+        let call = ListFiles { pattern: pattern.to_owned() };
+        let files = tokio::select! {
+            files = warehouse.network.call(&route.address, &call) => files.map_err(|error| SqlError::from(error).context(format!("on host {name}")))?,
+            () = leader.route_lost(*segment, route) => return Err(SqlError::interrupted(format!("segment {segment} lost its primary"))),
+        };
+        Ok(HostFiles { host, name, primaries: primaries.iter().map(|(segment, _)| *segment).collect(), files })
+    };
+    try_join_all(hosts.into_iter().map(ask)).await
+}
+
+fn cannot_ask(host: &str) -> SqlError {
+    SqlError::new(SqlState::CANNOT_CONNECT_NOW, format!("the files of host {host} are unavailable"))
+        .detail("It has a load folder of its own, and no primary runs on it.")
+        .hint("Load when it is back and has taken its primaries back; `ledgerline status` shows when.")
+}

@@ -1,0 +1,38 @@
+//! The table in which `COPY ... LOG ERRORS` records the rows that it rejects.
+//!
+//! It is an ordinary table, so it commits with the load, is mirrored, and can be queried, emptied and dropped. The
+//! segments append to it without a plan, so it must be one that takes any row on any segment.
+
+use model::catalog::{Distribution, Table};
+use model::{LockMode, Result, SqlError, SqlState};
+use plan::RejectLog;
+
+use super::table::plain_column;
+use crate::binder::Binder;
+use crate::syntax::TableElement;
+
+impl Binder<'_> {
+    /// Finds the table, or creates it. Unless it is named, it lies beside `loaded`, with `_errors` after its name.
+    pub fn reject_log(&mut self, loaded: &Table, named: Option<&[String]>) -> Result<RejectLog> {
+        let default = [loaded.name.schema.clone(), format!("{}_errors", loaded.name.name)];
+        let name = named.unwrap_or(&default);
+        let log = if self.find_relation(name)?.is_some() {
+            let log = self.table(name)?;
+            self.lock(log.id, LockMode::Append);
+            log
+        } else {
+            let columns = RejectLog::COLUMNS.map(|(name, ty)| TableElement::Column(plain_column(name.to_owned(), ty)));
+            let name = self.place(name, false)?;
+            let log = self.table_from_elements(name, &columns)?;
+            self.create(log, None, Distribution::Random)?
+        };
+        let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
+        let is_constrained = !log.checks.is_empty() || log.columns.iter().any(|column| column.not_null);
+        if !has_the_columns || is_constrained || log.distribution != Distribution::Random {
+            let message = format!("table \"{}\" is not a log of rejected rows", log.name.name);
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
+                .hint("Name a table that does not exist yet with LOG ERRORS INTO, and COPY will create it."));
+        }
+        Ok(RejectLog { storage: log.storage, columns: log.columns.iter().map(|column| column.number).collect() })
+    }
+}
