@@ -71,7 +71,8 @@ pub fn pack(batch: &Batch, compression: Compression, out: &mut Vec<u8>) -> Resul
                 compress(column.as_primitive::<IntervalMonthDayNanoType>().values().inner(), compression, out)
             }
             Layout::Text => pack_strings(column.as_string::<i32>(), compression, out),
-            Layout::Bytes => pack_strings(column.as_binary::<i32>(), compression, out),
+            // These are mostly the pieces of a COPY, and LZ4 would hold up the one thread that deals them out.
+            Layout::Bytes => pack_strings(column.as_binary::<i32>(), Compression::None, out),
         }
     }
     Ok(())
