@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::TryStreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use interconnect::MotionSender;
 use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
@@ -23,6 +24,8 @@ use crate::stream::Rows;
 
 /// A message costs system calls and wakes threads at both ends, so one of narrow rows holds several batches.
 const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
+/// A large message waits a round trip for credit. A deal does not stop for that, since the next is for someone else.
+const DEALT_AT_ONCE: usize = 4;
 /// How long a gather lets rows collect, so that a client sees a slow query's rows as they are found.
 const GATHER_PATIENCE: Duration = Duration::from_millis(20);
 /// How often a motion that takes long looks whether its receivers have all hung up.
@@ -37,6 +40,8 @@ struct Outlet {
     router: Option<Router>,
     is_gather: bool,
     is_broadcast: bool,
+    /// How many of one worker's whole batches may be on their way.
+    most_under_way: usize,
     /// The positions of the columns that travel.
     sent: Vec<usize>,
     /// One worker's part of the buffer.
@@ -62,6 +67,7 @@ pub async fn send(run: &Run, node: &Node, motion: &Motion, receivers: Gang, work
         router: Router::new(&motion.routing, &available, &run.context, home, receivers)?,
         is_gather: matches!(motion.routing, Routing::Gather { .. }),
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
+        most_under_way: if matches!(motion.routing, Routing::Deal) { DEALT_AT_ONCE.min(sites.len()) } else { 1 },
         sent: if is_merged { (0..available.len()).collect() } else { positions(&node.columns, &available)? },
         buffer_bytes: run.tuning.motion_buffer_bytes / parts,
         may_stop: !phases::writes(node),
@@ -127,27 +133,38 @@ impl Outlet {
         Ok(())
     }
 
-    /// Keeps the order of rows.
+    /// Keeps the order of rows, unless it deals them.
     async fn send_by_batch(&self, mut rows: Rows) -> Result<()> {
         let mut held = self.meter.memory.reservation();
         let (mut buffer, mut buffered_rows, mut buffered_bytes) = (Vec::new(), 0, 0);
         let mut turn = self.home;
         let mut due = self.is_gather.then(Instant::now);
-        while let Some(batch) = self.next(&mut rows).await? {
+        let mut under_way = FuturesUnordered::new();
+        loop {
+            let next = tokio::select! {
+                biased;
+                Some(delivered) = under_way.next() => {
+                    delivered?;
+                    continue;
+                }
+                next = self.next(&mut rows), if under_way.len() < self.most_under_way => next?,
+            };
+            let Some(batch) = next else { break };
             let batch = self.meter.time(|| batch.project(&self.sent).flatten())?;
             buffered_rows += batch.rows();
             buffered_bytes += batch.flat_bytes();
             buffer.push(batch);
-            grow(&mut held, buffered_bytes)?;
+            grow(&mut held, buffered_bytes * (1 + under_way.len()))?;
             let is_full =
                 buffered_rows >= BATCH_ROWS * 3 / 4 || buffered_bytes >= self.buffer_bytes.min(BATCH_BYTES / 4);
             if is_full || due.is_some_and(|due| Instant::now() >= due) {
-                self.deliver(std::mem::take(&mut buffer), turn).await?;
+                under_way.push(self.deliver(std::mem::take(&mut buffer), turn));
                 (buffered_rows, buffered_bytes, turn) = (0, 0, (turn + 1) % self.receivers);
                 due = due.map(|_| Instant::now() + GATHER_PATIENCE);
             }
         }
-        self.deliver(buffer, turn).await
+        under_way.push(self.deliver(buffer, turn));
+        under_way.try_collect().await
     }
 
     async fn deliver(&self, batches: Vec<Batch>, turn: u16) -> Result<()> {
