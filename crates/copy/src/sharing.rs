@@ -104,3 +104,52 @@ fn natural_order(a: &str, b: &str) -> Ordering {
     }
     runs(a).cmp(runs(b))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    fn host(number: u16, files: &[(&str, u64)]) -> HostFiles {
+        let listed = |&(name, bytes): &(&str, u64)| Listed {
+            version: FileVersion { name: name.to_owned(), bytes, modified: SystemTime::UNIX_EPOCH },
+            inode: number.into(),
+        };
+        let primaries = vec![SegmentId(2 * number), SegmentId(2 * number + 1)];
+        HostFiles {
+            host: HostId(number),
+            name: format!("h{number}"),
+            primaries,
+            files: files.iter().map(listed).collect(),
+        }
+    }
+
+    fn readers(files: Vec<LoadFile>) -> Vec<String> {
+        let ids = |file: &LoadFile| file.readers.iter().map(|reader| reader.0).collect::<Vec<_>>();
+        files.iter().map(|file| format!("{} {:?}", file.version.name, ids(file))).collect()
+    }
+
+    #[test]
+    fn large_parquet_files_have_many_readers_and_text_has_one() {
+        let files = [("part-10", 1 << 30), ("part-2", 1), ("part-1", 1)];
+        let share = |is_parquet| share_out(vec![host(0, &files), host(1, &files)], Sharing::OneFolder, is_parquet);
+        assert_eq!(readers(share(true).unwrap()), ["part-1 [0]", "part-2 [1]", "part-10 [2, 3, 0, 1]"]);
+        assert_eq!(readers(share(false).unwrap()), ["part-1 [0]", "part-2 [0]", "part-10 [0]"]);
+    }
+
+    #[test]
+    fn a_folder_that_is_said_to_be_shared_must_look_the_same_everywhere() {
+        for other in [&[("a", 1)][..], &[("a", 1), ("b", 2)], &[("a", 1), ("c", 1)]] {
+            let hosts = vec![host(0, &[("a", 1), ("b", 1)]), host(1, other)];
+            let error = share_out(hosts, Sharing::OneFolder, false).unwrap_err();
+            assert_eq!(error.message, "hosts h0 and h1 do not see the same \"b\"");
+        }
+    }
+
+    #[test]
+    fn a_hosts_own_files_are_read_there_even_if_another_has_the_same_names() {
+        let hosts = vec![host(0, &[("a", 1 << 30)]), host(1, &[("a", 1 << 30)])];
+        assert_eq!(readers(share_out(hosts, Sharing::FolderOnEachHost, true).unwrap()), ["a [0, 1]", "a [2, 3]"]);
+    }
+}

@@ -4,6 +4,7 @@ mod commands;
 mod coordinators;
 mod copies;
 mod failover;
+mod loading;
 mod restart;
 mod workload;
 

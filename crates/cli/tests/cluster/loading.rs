@@ -1,0 +1,303 @@
+//! COPY loads each of the hosts' files exactly once or not at all, and reads nothing outside their folders.
+
+use std::fs;
+use std::ops::Range;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use arrow::array::*;
+use bytes::Bytes;
+use futures::SinkExt;
+use model::config::ClusterConfig;
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
+use testbed::{Cluster, Role, Session, eventually};
+
+use crate::LEDGERLINE;
+
+const CREATE: &str = "CREATE TABLE t (id bigint, note text) DISTRIBUTED BY (id)";
+const TALLY: &str = "SELECT count(*), count(DISTINCT id), min(id), max(id) FROM t";
+
+/// With the table `t`, and a folder that all the hosts see.
+async fn cluster_with_folder(hosts: u16, segments_per_host: u16) -> (Cluster, Session, PathBuf) {
+    let cluster = Cluster::reserve(LEDGERLINE, hosts, segments_per_host).await;
+    let folder = cluster.scratch("incoming");
+    fs::create_dir(&folder).unwrap();
+    cluster.try_up(&[&format!("--load-folder={}", folder.display())]).await.unwrap();
+    cluster.await_health().await;
+    let session = cluster.connect().await;
+    session.run(CREATE).await;
+    (cluster, session, folder)
+}
+
+async fn reconfigure(cluster: &Cluster, change: impl FnOnce(&mut ClusterConfig)) -> Session {
+    cluster.down().await;
+    let file = cluster.dir().join("cluster.toml");
+    let mut config = ClusterConfig::from_toml(&fs::read_to_string(&file).unwrap()).unwrap();
+    change(&mut config);
+    fs::write(file, config.to_toml().unwrap()).unwrap();
+    cluster.up().await;
+    cluster.await_health().await;
+    cluster.connect().await
+}
+
+fn write(folder: &Path, name: &str, contents: impl AsRef<[u8]>) {
+    fs::create_dir_all(folder.join(name).parent().unwrap()).unwrap();
+    fs::write(folder.join(name), contents).unwrap();
+}
+
+/// Each row takes two lines, of which the second looks like a row itself.
+fn csv(ids: Range<u64>) -> String {
+    ids.map(|id| format!("{id},\"{:016x}\n7,\"\"x\"\"\"\n", id.wrapping_mul(0x9e37_79b9_7f4a_7c15))).collect()
+}
+
+fn parquet(columns: Vec<(&str, ArrayRef)>, compression: Compression) -> Vec<u8> {
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let properties = WriterProperties::builder().set_compression(compression).set_max_row_group_row_count(Some(30_000));
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties.build())).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+/// The SQLSTATE, and where the error says that it happened.
+async fn failure(session: &Session, sql: &str) -> String {
+    let error = session.try_rows(sql).await.expect_err(sql);
+    let error = error.as_db_error().expect("an error from the server");
+    format!("{}: {}", error.code().code(), error.where_().unwrap_or_default())
+}
+
+async fn copy_from_client(session: &Session, sql: &str, data: &str) -> Result<u64, tokio_postgres::Error> {
+    let mut sink = Box::pin(session.copy_in(sql).await?);
+    sink.send(Bytes::from(data.to_owned())).await?;
+    sink.as_mut().finish().await
+}
+
+#[tokio::test]
+async fn directories_and_globs_are_loaded_once_in_order_and_in_one_transaction() {
+    let (cluster, session, folder) = cluster_with_folder(3, 2).await;
+    for part in 0..12 {
+        write(
+            &folder,
+            &format!("day/part-{part}.csv"),
+            format!("id,note\n{}", csv(part * 50_000..(part + 1) * 50_000)),
+        );
+    }
+    write(&folder, "day/_SUCCESS", "not,a,row");
+    write(&folder, "day/zero/empty.csv", "");
+    assert_eq!(session.execute("COPY t FROM 'day' (FORMAT csv, HEADER)", &[]).await.unwrap(), 600_000);
+    assert_eq!(session.value(TALLY).await, "600000|600000|0|599999");
+    let first_stored = "SELECT max(id) < 300000 FROM (SELECT id FROM t WHERE gp_segment_id = 1 LIMIT 1000) first";
+    assert_eq!(session.value(first_stored).await, "t");
+
+    session.run("BEGIN; TRUNCATE t").await;
+    session.run(&format!("COPY t FROM '{}/d*/part-1[01].csv' CSV HEADER", folder.display())).await;
+    assert_eq!(session.value(TALLY).await, "100000|100000|500000|599999");
+    session.run("ROLLBACK").await;
+
+    write(&folder, "day/part-12.csv", format!("id,note\n{}twelve,\n", csv(0..40_000)));
+    let bad_row = failure(&session, "COPY t FROM 'day' (FORMAT csv, HEADER)").await;
+    assert_eq!(bad_row, "22P02: COPY t, file \"day/part-12.csv\", line 80002, column id: \"twelve\"");
+    write(&folder, "cut.txt", "1\tone\n\\.\n2\ttwo\n");
+    assert_eq!(failure(&session, "COPY t FROM 'cut.txt'").await, "22P04: COPY, file \"cut.txt\"");
+    assert!(session.error("COPY t FROM 'night/*'").await.starts_with("58P01"));
+    assert_eq!(session.value(TALLY).await, "600000|600000|0|599999");
+
+    write(&folder, "notes.txt", "a\\tb\n\\N\n\\.\n");
+    session.run("CREATE TABLE r (n int DEFAULT 7, note text) DISTRIBUTED REPLICATED").await;
+    session.run("COPY r (note) FROM 'notes.txt'").await;
+    assert_eq!(session.rows("SELECT * FROM r ORDER BY note").await, ["7|a\tb", "7|NULL"]);
+    cluster.status().await.assert_within_memory_caps();
+}
+
+#[tokio::test]
+async fn nothing_outside_the_folder_is_read() {
+    let (cluster, session, folder) = cluster_with_folder(3, 1).await;
+    let secrets = cluster.scratch("incoming-secrets");
+    write(&secrets, "secret", "1\tsecret\n");
+    write(&folder, "plain/file", "1\tplain\n");
+    write(&folder, "mixed/file", "1\tplain\n");
+    symlink(secrets.join("secret"), folder.join("mixed/link")).unwrap();
+    symlink(&secrets, folder.join("door")).unwrap();
+    symlink(secrets.join("nothing"), folder.join("dangling")).unwrap();
+    let (absolute, around) =
+        (format!("{}/secret", secrets.display()), format!("{}/../incoming-secrets", folder.display()));
+    let through_links = ["mixed/link", "mixed", "mixed/*", "door", "door/secret", "door/nothing", "d*/s*", "dangling"];
+    for path in
+        ["/etc/passwd", "/nothing", &absolute, &around, "../incoming-secrets/secret"].iter().chain(&through_links)
+    {
+        let error = session.error(&format!("COPY t FROM '{path}'")).await;
+        assert!(error.starts_with("42501"), "{path}: {error}");
+    }
+    assert!(session.error("COPY t TO 'out'").await.starts_with("0A000"));
+    assert!(session.error("COPY t FROM PROGRAM 'true'").await.starts_with("0A000"));
+
+    symlink("file", folder.join("plain/latest")).unwrap();
+    assert!(session.error("COPY t FROM 'plain'").await.contains("would be loaded twice"));
+    session.run("COPY t FROM 'plain/latest'").await;
+    assert_eq!(session.rows("SELECT * FROM t").await, ["1|plain"]);
+
+    let session = reconfigure(&cluster, |config| config.load_folder = None).await;
+    assert!(session.error(&format!("COPY t FROM '{}/plain/file'", folder.display())).await.starts_with("42501"));
+}
+
+#[tokio::test]
+async fn rejected_rows_are_counted_and_their_record_commits_with_the_load() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    let rows =
+        [b"x,1\n", csv(0..30_000).as_bytes(), b"2\n3,\xff\n", csv(30_000..60_000).as_bytes(), b"4,a,b\r\n"].concat();
+    write(&folder, "rows.csv", rows);
+    let load = |clause: &str| format!("COPY t FROM 'rows.csv' CSV {clause}");
+    assert!(session.error(&load("LOG ERRORS SEGMENT REJECT LIMIT 4")).await.starts_with("22P04: segment reject limit"));
+    session.run(&format!("BEGIN; {}; ROLLBACK", load("LOG ERRORS SEGMENT REJECT LIMIT 5"))).await;
+    assert!(session.error("TABLE t_errors").await.starts_with("42P01"));
+    assert_eq!(session.value("SELECT count(*) FROM t").await, "0");
+
+    assert_eq!(session.execute(&load("LOG ERRORS SEGMENT REJECT LIMIT 5 ROWS"), &[]).await.unwrap(), 60_000);
+    assert_eq!(session.value(TALLY).await, "60000|60000|0|59999");
+    let record = "SELECT filename, linenum, colname, errcode, rawdata FROM t_errors ORDER BY cmdtime, linenum";
+    let expected = [
+        "rows.csv|1|id|22P02|x,1",
+        "rows.csv|60002|NULL|22P04|2",
+        "rows.csv|60003|NULL|22021|3,\u{fffd}",
+        "rows.csv|120004|NULL|22P04|4,a,b",
+    ];
+    assert_eq!(session.rows(record).await, expected);
+
+    let from_client = async |clause: &str| {
+        copy_from_client(&session, &format!("COPY t FROM STDIN (FORMAT csv) {clause}"), "1,a\n2,b\nno,c\n4,d\n").await
+    };
+    assert!(from_client("LOG ERRORS SEGMENT REJECT LIMIT 25 PERCENT").await.is_err());
+    assert!(from_client("LOG ERRORS INTO t SEGMENT REJECT LIMIT 2").await.is_err());
+    assert_eq!(from_client("SEGMENT REJECT LIMIT 2").await.unwrap(), 3);
+    assert_eq!(session.rows(record).await, expected);
+    assert_eq!(from_client("LOG ERRORS SEGMENT REJECT LIMIT 26 PERCENT").await.unwrap(), 3);
+    assert_eq!(session.rows(record).await[4..], ["NULL|3|id|22P02|no,c"]);
+    assert_eq!(session.value("SELECT count(*) FROM t").await, "60006");
+}
+
+#[tokio::test]
+async fn parquet_values_arrive_exactly_or_not_at_all() {
+    let (cluster, session, folder) = cluster_with_folder(3, 2).await;
+    let codecs = [
+        Compression::SNAPPY,
+        Compression::ZSTD(Default::default()),
+        Compression::GZIP(Default::default()),
+        Compression::LZ4_RAW,
+    ];
+    for (part, codec) in (0..).zip(codecs) {
+        let ids = part * 200_000..(part + 1) * 200_000_i32;
+        let notes = ids.clone().map(|id| format!("{:x}", i64::from(id).wrapping_mul(0x1e37_79b9_7f4a_7c15)));
+        let (ids, notes) = (Int32Array::from_iter_values(ids), StringArray::from_iter_values(notes));
+        write(
+            &folder,
+            &format!("parts/{part}"),
+            parquet(vec![("note", Arc::new(notes)), ("ID", Arc::new(ids))], codec),
+        );
+    }
+    session.run("COPY t FROM 'parts' (FORMAT parquet)").await;
+    assert_eq!(session.value(TALLY).await, "800000|800000|0|799999");
+
+    // In the file, the long value is there only once.
+    let long =
+        DictionaryArray::new(Int32Array::from(vec![0; 4000]), Arc::new(StringArray::from(vec!["x".repeat(100_000)])));
+    write(&folder, "long", parquet(vec![("note", Arc::new(long))], Compression::SNAPPY));
+    session.run("CREATE TABLE long (note text) DISTRIBUTED RANDOMLY; COPY long FROM 'long' (FORMAT parquet)").await;
+    assert_eq!(session.value("SELECT sum(length(note)), count(DISTINCT gp_segment_id) FROM long").await, "400000000|6");
+    cluster.status().await.assert_within_memory_caps();
+
+    let amounts = Decimal128Array::from(vec![Some(1500), None, Some(1505), Some(0), Some(0), Some(0), Some(0)]);
+    let columns: Vec<(&str, ArrayRef)> = vec![
+        ("amount", Arc::new(amounts.with_precision_and_scale(20, 3).unwrap())),
+        ("small", Arc::new(UInt64Array::from(vec![32_767, 0, 0, 32_768, 0, 0, 0]))),
+        ("at", Arc::new(TimestampNanosecondArray::from(vec![1000, -1000, 0, 0, 1001, 0, 0]))),
+        ("rate", Arc::new(Float64Array::from(vec![0.1, -2.0, 0.0, 0.0, 0.0, 0.125, 0.0]))),
+        ("code", Arc::new(StringArray::from(vec!["ab", "", "", "", "", "", "abc"]))),
+        ("day", Arc::new(Date32Array::from(vec![20_000; 7]))),
+        ("paid", Arc::new(BooleanArray::from(vec![true; 7]))),
+    ];
+    write(&folder, "values", parquet(columns, Compression::UNCOMPRESSED));
+    let columns =
+        "amount numeric(9,2), small smallint, at timestamp, rate numeric(4,2), code varchar(2), day date, paid bool";
+    session.run(&format!("CREATE TABLE v ({columns})")).await;
+    let load = "COPY v FROM 'values' (FORMAT parquet)";
+    assert_eq!(failure(&session, load).await, "22003: COPY v, file \"values\", row 3, column amount");
+    session.run(&format!("{load} LOG ERRORS SEGMENT REJECT LIMIT 9")).await;
+    let exact = [
+        "1.50|32767|1970-01-01 00:00:00.000001|0.10|ab|2024-10-04|t",
+        "NULL|0|1969-12-31 23:59:59.999999|-2.00||2024-10-04|t",
+    ];
+    assert_eq!(session.rows("SELECT * FROM v ORDER BY amount").await, exact);
+    let rejected = ["3|amount|22003", "4|small|22003", "5|at|22008", "6|rate|22003", "7|code|22001"];
+    assert_eq!(session.rows("SELECT linenum, colname, errcode FROM v_errors ORDER BY 1").await, rejected);
+
+    session.run("CREATE TABLE zoned (at timestamptz)").await;
+    assert!(session.error("COPY zoned FROM 'values' (FORMAT parquet)").await.starts_with("42804"));
+    assert!(session.error("COPY t FROM 'values' (FORMAT parquet)").await.starts_with("42703"));
+    write(&folder, "text", csv(0..10));
+    assert_eq!(failure(&session, "COPY t FROM 'text' (FORMAT parquet)").await, "22P04: COPY t, file \"text\"");
+}
+
+#[tokio::test]
+async fn a_primary_killed_in_the_middle_of_a_load_doubles_and_drops_nothing() {
+    let (cluster, session, folder) = cluster_with_folder(3, 1).await;
+    write(&folder, "rows.csv", csv(0..3_000_000));
+    let primary = cluster.status().await.select(|copy| copy.role == Role::Primary && copy.segment == Some(0));
+    let kill_once_it_has_rows = async {
+        let has_written =
+            || fs::read_dir(primary.0[0].dir.join("incoming")).is_ok_and(|mut files| files.next().is_some());
+        eventually("the primary writes", async || has_written().then_some(())).await;
+        primary.kill();
+    };
+    tokio::join!(session.run("COPY t FROM 'rows.csv' CSV"), kill_once_it_has_rows);
+    assert!(cluster.logs().iter().any(|(_, log)| log.contains("running a statement again")), "the kill came too late");
+    assert_eq!(session.value(TALLY).await, "3000000|3000000|0|2999999");
+
+    // A client's rows cannot be read again, so that load fails whole.
+    let primary = cluster.await_health().await.one(Role::Primary).alone();
+    let mut sink = Box::pin(session.copy_in("COPY t FROM STDIN CSV").await.unwrap());
+    // This is more than the sockets hold, so the segments have taken some.
+    for part in 0..20 {
+        sink.send(Bytes::from(csv(part * 100_000..(part + 1) * 100_000))).await.unwrap();
+    }
+    primary.kill();
+    assert_eq!(testbed::sqlstate(&sink.as_mut().finish().await.unwrap_err()), Some("40001"));
+    assert_eq!(session.value(TALLY).await, "3000000|3000000|0|2999999");
+}
+
+#[tokio::test]
+async fn with_a_host_down_shared_files_are_loaded_and_its_own_are_not_skipped() {
+    let (cluster, session, folder) = cluster_with_folder(4, 1).await;
+    let lose_a_host = async || {
+        cluster.await_health().await.on_host("h3").kill();
+        let has_moved =
+            |copy: &testbed::Process| copy.role == Role::Primary && copy.segment == Some(3) && copy.host != "h3";
+        cluster
+            .await_status("its primary moves", |status| status.takes_writes && status.processes.iter().any(has_moved))
+            .await;
+    };
+    for host in 0..4 {
+        write(&folder, &format!("h{host}/rows.csv"), csv(host * 1000..(host + 1) * 1000));
+    }
+    lose_a_host().await;
+    session.run("COPY t FROM '*/rows.csv' CSV").await;
+    assert_eq!(session.value(TALLY).await, "4000|4000|0|3999");
+
+    let each_its_own = |config: &mut ClusterConfig| {
+        config.load_folder = None;
+        config.hosts.iter_mut().for_each(|host| host.load_folder = Some(folder.join(&host.name)));
+    };
+    let session = reconfigure(&cluster, each_its_own).await;
+    lose_a_host().await;
+    assert_eq!(session.error("COPY t FROM 'rows.csv' CSV").await, "57P03: the files of host h3 are unavailable");
+    cluster.up().await;
+    cluster.await_health().await;
+    session.run("TRUNCATE t; COPY t FROM 'rows.csv' CSV").await;
+    assert_eq!(session.value(TALLY).await, "4000|4000|0|3999");
+
+    // Two hosts turn out to mount the same file.
+    fs::remove_file(folder.join("h1/rows.csv")).unwrap();
+    fs::hard_link(folder.join("h0/rows.csv"), folder.join("h1/rows.csv")).unwrap();
+    assert!(session.error("COPY t FROM 'rows.csv' CSV").await.contains("would be loaded twice"));
+}
