@@ -116,7 +116,9 @@ pub fn runtime_filter(rows: f64) -> f64 {
 pub fn aggregate(input: Flow, groups: Flow) -> f64 {
     let bytes = groups.table_bytes();
     let spill = spilled(bytes) * SPILL_PER_BYTE * input.table_bytes();
-    input.rows * (2.0 + 0.15 * input.width + 1.5 * cache_miss(bytes)) + groups.rows * 10.0 + hold(bytes) + spill
+    // Each aggregate's states are an array of their own, so a wider group is more misses.
+    let misses = (1.0 + groups.width / 24.0).min(4.0);
+    input.rows * (2.0 + 0.15 * input.width + misses * cache_miss(bytes)) + groups.rows * 10.0 + hold(bytes) + spill
 }
 
 pub fn fits_partial_aggregate(groups: Flow) -> bool {
