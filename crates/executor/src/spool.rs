@@ -88,12 +88,16 @@ impl Spool {
         self.rows
     }
 
+    pub fn batches(self: &Arc<Self>) -> Box<dyn Iterator<Item = Result<Batch>> + Send> {
+        let spool = self.clone();
+        let in_memory = (0..self.batches.len()).map(move |number| Ok(spool.batches[number].clone()));
+        Box::new(in_memory.chain(self.file.as_ref().map(SpillFile::reader).into_iter().flatten()))
+    }
+
     /// One pass over these columns, shared between `workers`.
     pub fn read(self: &Arc<Self>, columns: &[ColumnId], workers: usize) -> Result<Vec<Rows>> {
         let positions = columns.iter().map(|id| position(*id, &self.columns)).collect::<Result<Vec<_>>>()?;
-        let spool = self.clone();
-        let in_memory = (0..self.batches.len()).map(move |number| Ok(spool.batches[number].clone()));
-        let mut batches = in_memory.chain(self.file.as_ref().map(SpillFile::reader).into_iter().flatten());
+        let mut batches = self.batches();
         let rows = stream::pull(move || Ok(batches.next().transpose()?.map(|batch| batch.project(&positions))));
         Ok(stream::spread(rows, workers))
     }

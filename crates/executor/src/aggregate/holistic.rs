@@ -224,9 +224,7 @@ impl Summarise for Percentile {
                 Some(fraction) if !(0.0..=1.0).contains(&fraction) => {
                     return Err(out_of_range(&format!("percentile value {fraction} is not between 0 and 1")));
                 }
-                Some(fraction) if count > 0 && self.interpolates => Some(fraction * (count - 1) as f64),
-                Some(fraction) if count > 0 => Some(((fraction * count as f64).ceil() - 1.0).max(0.0)),
-                _ => None,
+                fraction => fraction.and_then(|fraction| percentile_place(fraction, self.interpolates, count)),
             };
             below.push(place.map_or(NOWHERE, |place| start + place.floor() as usize));
             above.push(place.map_or(NOWHERE, |place| start + place.ceil() as usize));
@@ -237,7 +235,13 @@ impl Summarise for Percentile {
     }
 }
 
-fn interpolate(below: &ArrayRef, above: &ArrayRef, weights: &[f64]) -> Result<ArrayRef> {
+/// Where a percentile lies among so many values in order, counting from 0.
+pub fn percentile_place(fraction: f64, interpolates: bool, count: usize) -> Option<f64> {
+    let last = count.checked_sub(1)? as f64;
+    Some(if interpolates { fraction * last } else { ((fraction * count as f64).ceil() - 1.0).max(0.0) })
+}
+
+pub fn interpolate(below: &ArrayRef, above: &ArrayRef, weights: &[f64]) -> Result<ArrayRef> {
     let nulls = below.nulls().cloned();
     if let (Some(below), Some(above)) =
         (below.as_primitive_opt::<Float64Type>(), above.as_primitive_opt::<Float64Type>())

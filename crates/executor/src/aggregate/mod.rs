@@ -5,7 +5,8 @@
 //! itself downstream, and a complete one ([`hashed`]) combines what partial ones output.
 //!
 //! DISTINCT, `string_agg`, percentiles and `mode` need a group's values together, and one group may be larger
-//! than memory. An operator with any of these sorts instead ([`sorted`]).
+//! than memory. An operator with any of these sorts instead ([`sorted`]), unless it has only [`percentiles`] of a
+//! few groups.
 
 mod accumulator;
 mod coder;
@@ -13,7 +14,9 @@ pub(crate) mod fold;
 mod groups;
 mod hashed;
 mod holistic;
+mod narrowing;
 mod partial;
+mod percentiles;
 #[cfg(test)]
 pub(crate) mod reference;
 mod sorted;
@@ -33,6 +36,7 @@ use self::fold::Signature;
 use self::hashed::{Hashed, HashedParts};
 pub(crate) use self::holistic::Concatenation;
 use self::partial::Partial;
+use self::percentiles::Percentiles;
 use self::sorted::SortedAggregation;
 pub(crate) use self::table::true_rows;
 use self::table::{Call, LEAST_TABLE_BYTES, Shape};
@@ -50,6 +54,8 @@ pub fn complete(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
     let (_, aggregates) = parts(node)?;
     if are_folds(aggregates) {
         Ok(Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?))
+    } else if let Some(percentiles) = Percentiles::new(node, setup)? {
+        Ok(Arc::new(percentiles))
     } else {
         Ok(Arc::new(SortedAggregation::new(node, setup)?))
     }

@@ -90,6 +90,11 @@ impl Table {
         if self.keys == 0 { 1 } else { self.groups.count() }
     }
 
+    /// The group of each row of the last batch, if there are keys.
+    pub fn ids(&self) -> &[u32] {
+        &self.ids
+    }
+
     /// How many rows of the last batch belong to the first so many groups.
     pub fn rows_in_first(&self, groups: usize) -> usize {
         self.ids.iter().filter(|&&id| id < groups as u32).count()

@@ -96,6 +96,32 @@ fn distinct_and_ordered_aggregates_agree_with_the_reference_several_at_once() {
 }
 
 #[test]
+fn percentiles_alone_agree_with_the_reference_whether_the_groups_are_few_or_many() {
+    for seed in 0..48 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let keys = seed as usize % 3;
+        let mut columns: Vec<_> =
+            (0..keys).map(|_| (*TYPES.choose(random).unwrap(), *[3, 10, 30_000].choose(random).unwrap())).collect();
+        let value = *[Type::Float8, Type::Int4, Type::Int8].choose(random).unwrap();
+        columns.extend([(value, *[5, 50_000].choose(random).unwrap()), (Type::Bool, 2)]);
+        let sample = Sample::random(&columns, [0, 1, 90_000, 90_000][seed as usize % 4], random);
+        let (value, filter) = (sample.columns[keys], random.random_bool(0.3).then(|| sample.columns[keys + 1].into()));
+        let order_by = vec![random_key(value, random)];
+        let percentile = |(function, fraction)| {
+            let args = vec![Expr::Literal(Value::Float(fraction), Type::Float8)];
+            Some(Aggregate { args, order_by: order_by.clone(), filter: filter.clone(), ..call(function, value)? })
+        };
+        let calls = [(PercentileCont, 0.37), (PercentileDisc, 0.0), (PercentileDisc, 0.5), (PercentileCont, 1.0)];
+        let aggregates: Vec<_> = calls.into_iter().filter_map(percentile).collect();
+        assert!(Percentiles::new(&node(&sample, keys, &aggregates, false), &setup(0, 1)).unwrap().is_some());
+        let expected = expected(&sample, keys, &aggregates);
+        for budget in BUDGETS {
+            assert_same(&aggregated(&sample, keys, &aggregates, &setup(budget, 2)).unwrap(), &expected, &seed);
+        }
+    }
+}
+
+#[test]
 fn groups_far_beyond_memory_are_divided_again_within_the_minimum() {
     let row = |n: i128| vec![Value::Text(format!("{:x<300}", n % 150_000)), Value::Int(n)];
     let sample = Sample::of_rows(&[Type::Text, Type::Int4], (0..200_000).map(row));
