@@ -12,6 +12,7 @@ mod cte;
 mod leaves;
 mod motion;
 mod order;
+mod running;
 mod union;
 mod window;
 mod write;
@@ -44,6 +45,8 @@ pub struct Planner<'a> {
     definitions: Vec<cte::Definition>,
     /// The CTEs whose rows change with each round of a recursion that is being planned.
     changing: Vec<CteId>,
+    /// Whether the windows that are being planned came of dividing one: see [`running`].
+    is_in_pieces: bool,
 }
 
 /// The cheapest path that brings the outputs to the coordinator.
@@ -60,6 +63,7 @@ pub fn place(root: Logical, outputs: &[Column], columns: &mut Columns, environme
         spools: HashMap::new(),
         definitions: Vec::new(),
         changing: Vec::new(),
+        is_in_pieces: false,
     };
     let Choices { profile, paths } = planner.plan_towards(root, Sites::Coordinator)?;
     let width = profile.width_of(ids(outputs));

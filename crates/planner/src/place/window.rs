@@ -1,4 +1,4 @@
-//! Places windows, each of whose partitions must be whole on one site.
+//! Places windows, each of whose partitions must be whole on one site, unless it is cut [into pieces](super::running).
 //!
 //! When only the first few ranks of each partition are wanted, each segment can first drop the rows that are not
 //! even among the first few of its own share: a row's rank in the whole partition is never better than that.
@@ -20,6 +20,11 @@ use crate::scalar::{as_bound, widened_column};
 impl Planner<'_> {
     /// `filter` is what will be applied to the result.
     pub(super) fn window(&mut self, input: Logical, window: Window, filter: &Expr) -> Result<Choices> {
+        if last_wanted_rank(&window, filter).is_none()
+            && let Some(choices) = self.window_in_pieces(&input, &window)?
+        {
+            return Ok(choices);
+        }
         let Choices { mut profile, paths } = self.plan(input)?;
         let width = profile.width();
         let keys = window.partition_by.iter().filter(|key| !key.is_volatile()).cloned().collect_vec();

@@ -168,6 +168,18 @@ fn a_window_over_the_distribution_key_needs_no_motion() {
 }
 
 #[test]
+fn a_running_total_of_a_common_key_is_cut_into_pieces_but_a_moving_one_is_not() {
+    let is_cut = |call: &str, window: &str| {
+        freight().explain(&format!("SELECT {call} OVER ({window}) FROM invoice_line")).contains("Partial Aggregate")
+    };
+    assert!(is_cut("sum(amount)", "PARTITION BY shipper_id ORDER BY invoice_date"));
+    assert!(is_cut("row_number()", "ORDER BY invoice_id"));
+    assert!(!is_cut("sum(amount)", "PARTITION BY shipment_id ORDER BY invoice_date"));
+    assert!(!is_cut("sum(amount)", "PARTITION BY shipper_id ORDER BY invoice_date ROWS 3 PRECEDING"));
+    assert!(!is_cut("sum(amount::float8)", "PARTITION BY shipper_id ORDER BY invoice_date"));
+}
+
+#[test]
 fn a_window_over_another_key_is_redistributed() {
     let sql = "SELECT rank() OVER (PARTITION BY lane_id ORDER BY weight_kg) FROM shipment";
     insta::assert_snapshot!(freight().explain(sql), @"
