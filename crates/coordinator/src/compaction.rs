@@ -60,6 +60,24 @@ impl Leader {
         }
     }
 
+    /// Segments do not know the catalog, so they cannot tell that their files hold a column that has been dropped.
+    pub(crate) async fn reclaim_dropped_columns(self: &Arc<Self>) {
+        let dropped = |table: &Table| usize::from(table.next_column.0) - 1 - table.columns.len();
+        let (everywhere, mut reclaimed) = ((0..self.segments()).map(SegmentId).collect(), HashMap::new());
+        loop {
+            tokio::time::sleep(INTERVAL).await;
+            let catalog = self.applied().state.catalog().clone();
+            reclaimed.retain(|table, _| catalog.get(*table).is_some());
+            for table in catalog.tables().filter(|table| dropped(table) > 0) {
+                if reclaimed.get(&table.id) != Some(&dropped(table))
+                    && self.compact_once(table.id, &everywhere, false).await.is_ok_and(|rewrote| rewrote.is_empty())
+                {
+                    reclaimed.insert(table.id, dropped(table));
+                }
+            }
+        }
+    }
+
     async fn compact_in_background(self: Arc<Self>, table: Arc<Table>, segments: BTreeSet<SegmentId>) {
         if let Err(error) = self.compact_once(table.id, &segments, false).await {
             tracing::info!("gave up a compaction of {}: {error}", table.name.name);

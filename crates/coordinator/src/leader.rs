@@ -75,6 +75,7 @@ impl Leader {
             () = leader.direct_copies() => {}
             () = leader.act_on_reports() => {}
             () = leader.compact_untidy_tables() => {}
+            () = leader.reclaim_dropped_columns() => {}
         }
     }
 

@@ -29,6 +29,8 @@ pub struct TableColumn {
     pub number: ColumnNumber,
     pub name: String,
     pub ty: Type,
+    /// For a `time(p)` or `timestamp(p)`: the digits of a second that values are rounded to, if fewer than all six.
+    pub second_digits: Option<u8>,
     pub not_null: bool,
     /// SQL text, bound again by each INSERT.
     pub default: Option<String>,

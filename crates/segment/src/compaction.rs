@@ -23,7 +23,8 @@ pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) ->
     let Compact { table, stamp, thorough } = call;
     let turn = TURN.acquire().await;
     let tables = SegmentTables::at(&server, stamp).await?;
-    let Some(files) = tables.statement.begin_compaction(table.storage, thorough)? else { return Ok(false) };
+    let numbers: Vec<_> = table.columns.iter().map(|column| column.number).collect();
+    let Some(files) = tables.statement.begin_compaction(table.storage, &numbers, thorough)? else { return Ok(false) };
     let cancelled = CancellationToken::new();
     let _cancel_if_dropped = cancelled.clone().drop_guard();
     blocking(move || {

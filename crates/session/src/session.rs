@@ -290,6 +290,7 @@ impl Session {
             }
             self.notices.extend(bound.notices);
             self.bound_memory = Some(memory);
+            self.open_transaction().dropped_at_commit.extend(bound.dropped_at_commit);
             return Ok((bound.statement, Some(view)));
         }
     }

@@ -21,7 +21,7 @@ pub(crate) async fn drop_schemas(leader: &Arc<Leader>, chosen: impl Fn(&str) -> 
     Ok(())
 }
 
-fn drop_with_dependents(catalog: &Catalog, id: ObjectId, changes: &mut Vec<CatalogChange>) {
+pub(crate) fn drop_with_dependents(catalog: &Catalog, id: ObjectId, changes: &mut Vec<CatalogChange>) {
     if !changes.contains(&CatalogChange::Drop(id)) {
         catalog.dependents(id).for_each(|dependent| drop_with_dependents(catalog, dependent.id(), changes));
         changes.push(CatalogChange::Drop(id));

@@ -9,12 +9,15 @@ use std::sync::{Arc, OnceLock};
 
 use coordinator::{Changes, Leader, Route, Snapshot};
 use model::catalog::{Catalog, CatalogChange};
-use model::{OwnWrites, Result, SegmentId, SegmentStamp, SqlError, SqlState, StatementNumber, StorageId, TxnId};
+use model::{
+    ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError, SqlState, StatementNumber, StorageId, TxnId,
+};
 use roaring::RoaringBitmap;
 use sql::{Isolation, TransactionMode};
 
 use crate::Warehouse;
 use crate::settings::Settings;
+use crate::temporary::drop_with_dependents;
 
 /// What would be committed now.
 #[derive(Clone, Default)]
@@ -44,6 +47,8 @@ pub(crate) struct Transaction {
     pub savepoints: Vec<Savepoint>,
     /// The settings to go back to on a rollback, kept at the first SET.
     pub settings_before: Option<Settings>,
+    /// Tables made ON COMMIT DROP, some of which may be gone already.
+    pub dropped_at_commit: Vec<ObjectId>,
     /// Under REPEATABLE READ, the first statement's snapshot.
     snapshot: Option<Snapshot>,
     has_read: bool,
@@ -65,6 +70,7 @@ impl Transaction {
             work: Arc::default(),
             savepoints: Vec::new(),
             settings_before: None,
+            dropped_at_commit: Vec::new(),
             snapshot: None,
             has_read: false,
             writer: OnceLock::new(),
@@ -134,6 +140,13 @@ impl Transaction {
     }
 
     pub(crate) async fn commit(mut self, warehouse: &Warehouse) -> Result<()> {
+        if !self.dropped_at_commit.is_empty() {
+            let (view, mut drops) = (self.view().await?, Vec::new());
+            for &table in self.dropped_at_commit.iter().filter(|table| view.catalog.get(**table).is_some()) {
+                drop_with_dependents(&view.catalog, table, &mut drops);
+            }
+            self.change_catalog(&view, drops)?;
+        }
         if self.writer.get().is_none() && self.work.catalog.is_empty() {
             return Ok(());
         }

@@ -1,6 +1,6 @@
 //! The state of binding one statement, and the limits that keep a hostile one from exhausting the process.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use expr::{Coercion, Column, ColumnId, Expr};
@@ -38,6 +38,8 @@ pub struct Bound {
     pub locks: Vec<(ObjectId, LockMode)>,
     /// Such as `table "t" does not exist, skipping`.
     pub notices: Vec<SqlError>,
+    /// A table that it creates ON COMMIT DROP.
+    pub dropped_at_commit: Option<ObjectId>,
 }
 
 pub fn bind(parsed: &Parsed, environment: &dyn Environment, parameters: Parameters) -> Result<Bound> {
@@ -67,8 +69,10 @@ pub(crate) struct Binder<'a> {
     /// The views that are being expanded, outermost first.
     pub views: Vec<Arc<View>>,
     pub usage: Usage,
-    /// The expressions that are `numeric(p,s)` to PostgreSQL too, rather than of a scale that we have worked out.
-    pub declared_decimals: HashSet<Expr>,
+    /// The places of the expressions that are `numeric(p,s)` or `timestamp(p)` to PostgreSQL, as opposed to those that
+    /// only happen to have so many. CREATE TABLE AS gives its columns the former.
+    pub declared_places: HashMap<Expr, u8>,
+    pub dropped_at_commit: Option<ObjectId>,
     parameters: Parameters<'a>,
     inferred_types: Vec<Type>,
     locks: Vec<(ObjectId, LockMode)>,
@@ -91,7 +95,8 @@ impl<'a> Binder<'a> {
             deferred: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),
-            declared_decimals: HashSet::new(),
+            declared_places: HashMap::new(),
+            dropped_at_commit: None,
             parameters,
             inferred_types: Vec::new(),
             locks: Vec::new(),
@@ -125,7 +130,13 @@ impl<'a> Binder<'a> {
         // One order for all statements, so that two of them alone cannot deadlock.
         self.locks.sort();
         self.locks.dedup();
-        Ok(Bound { statement, parameter_types, locks: self.locks, notices: self.notices })
+        Ok(Bound {
+            statement,
+            parameter_types,
+            locks: self.locks,
+            notices: self.notices,
+            dropped_at_commit: self.dropped_at_commit,
+        })
     }
 
     fn command(&mut self, command: &Command) -> Result<Statement> {
@@ -190,17 +201,16 @@ impl<'a> Binder<'a> {
         self.notices.push(SqlError::new(state, message));
     }
 
-    pub fn note_declared(&mut self, expr: &Expr) {
-        if matches!(expr.ty(), Type::Decimal { .. }) {
-            self.declared_decimals.insert(expr.clone());
-        }
+    pub fn note_declared(&mut self, expr: &Expr, second_digits: Option<u8>) {
+        let places = if let Type::Decimal { scale, .. } = expr.ty() { Some(scale) } else { second_digits };
+        self.declared_places.extend(places.map(|places| (expr.clone(), places)));
     }
 
     /// A new column for the values of an expression.
     pub fn column_for(&mut self, name: impl Into<String>, expr: &Expr) -> Column {
         let column = self.columns.add(name, expr.ty());
-        if matches!(column.ty, Type::Decimal { .. }) && self.declared_decimals.contains(expr) {
-            self.note_declared(&column.into());
+        if let Some(&places) = self.declared_places.get(expr) {
+            self.declared_places.insert(column.into(), places);
         }
         column
     }

@@ -1,5 +1,6 @@
 //! COPY: in, it is an INSERT of the rows of a client or of files; out, it is a query.
 
+use expr::Column;
 use itertools::Itertools;
 use model::{LockMode, Result, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical};
@@ -7,6 +8,7 @@ use plan::{CopyFormat, CopyOptions, CopyOrigin, RejectPolicy};
 
 use crate::binder::Binder;
 use crate::query::Rows;
+use crate::scalar::round_time;
 use crate::syntax::{Copy, CopyRows, OptionValue, syntax_error};
 use crate::write::{check_distinct_columns, column_positions};
 use crate::{Statement, WriteVerb};
@@ -48,7 +50,10 @@ impl Binder<'_> {
             }
             None => None,
         };
-        let values = positions.into_iter().zip(columns.iter().map(|(column, _)| (*column).into())).collect();
+        let value = |(position, (column, _)): (usize, &(Column, String))| {
+            Ok((position, round_time((*column).into(), table.columns[position].second_digits)?))
+        };
+        let values = positions.into_iter().zip(&columns).map(value).collect::<Result<_>>()?;
         let copy = CopyIn { table_name: table.name.name.clone(), columns, options, origin, rejects };
         let verb = WriteVerb::CopyIn(Box::new(copy.clone()));
         let (plan, _) = self.store_with_defaults(Logical::CopyIn(copy), &table, values)?;

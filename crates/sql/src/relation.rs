@@ -143,7 +143,7 @@ impl Binder<'_> {
             let mut column = segment_id;
             if let Some(stored) = table.columns.iter().find(|stored| stored.number == *number) {
                 column = self.columns.add(format!("{alias}.{name}"), stored.ty);
-                self.note_declared(&column.into());
+                self.note_declared(&column.into(), stored.second_digits);
                 columns.push((column, ScanColumn::Stored(stored.clone())));
                 if self.views.len() <= 1 {
                     self.usage.stored_as.insert(column.id, (table.id, *number));

@@ -21,13 +21,6 @@ pub(crate) struct NamedType {
     pub second_digits: Option<u8>,
 }
 
-pub(crate) fn column_type(data_type: &DataType) -> Result<Type> {
-    match resolve(data_type)? {
-        NamedType { ty, second_digits: None, .. } => Ok(ty),
-        NamedType { .. } => Err(SqlError::unsupported(format!("a column of type {data_type}"))),
-    }
-}
-
 pub(crate) fn resolve(data_type: &DataType) -> Result<NamedType> {
     let unsupported = || SqlError::unsupported(format!("type {}", data_type.to_string().to_lowercase()));
     let length = |length: &Option<CharacterLength>| match length {

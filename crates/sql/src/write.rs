@@ -16,7 +16,7 @@ use sqlparser::ast;
 use crate::binder::Binder;
 use crate::query::{Rows, check_table_clauses, is_unordered};
 use crate::relation::{columns_of, no_such_relation};
-use crate::scalar::{coerce_or, is_keyword, is_null, not, row_fields, unnested};
+use crate::scalar::{coerce_or, is_keyword, is_null, not, round_time, row_fields, unnested};
 use crate::scope::{Clause, Field, Level, Source, name_parts, refuse, simple_name};
 use crate::syntax::{parse_expr, syntax_error};
 use crate::{Statement, Write, WriteVerb};
@@ -70,10 +70,11 @@ pub(crate) fn column_positions(table: &Table, names: &[String]) -> Result<Vec<us
 }
 
 fn assign(value: Expr, column: &TableColumn, what: &str) -> Result<Expr> {
-    coerce_or(value, column.ty, Coercion::Assignment, |from| {
+    let value = coerce_or(value, column.ty, Coercion::Assignment, |from| {
         let message = format!("column \"{}\" is of type {} but {what} is of type {from}", column.name, column.ty);
         SqlError::new(SqlState::DATATYPE_MISMATCH, message).hint("You will need to rewrite or cast the expression.")
-    })
+    })?;
+    round_time(value, column.second_digits)
 }
 
 /// A table's columns, as its constraints and RETURNING see them.

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use columnar::VisibleFile;
+use model::ColumnNumber;
 
 use crate::manifest::Entry;
 
@@ -25,28 +26,40 @@ pub(crate) struct Weight {
     bytes: u64,
     rows: u64,
     live_rows: u64,
+    holds_dropped_column: bool,
 }
 
 impl From<&Entry> for Weight {
     fn from(entry: &Entry) -> Weight {
-        Weight { bytes: entry.file.summary.bytes, rows: entry.file.summary.rows.into(), live_rows: entry.live_rows() }
-    }
-}
-
-impl From<&VisibleFile> for Weight {
-    fn from(file: &VisibleFile) -> Weight {
-        Weight { bytes: file.summary.bytes, rows: file.summary.rows.into(), live_rows: file.live_rows() }
+        Weight {
+            bytes: entry.file.summary.bytes,
+            rows: entry.file.summary.rows.into(),
+            live_rows: entry.live_rows(),
+            holds_dropped_column: false,
+        }
     }
 }
 
 impl Weight {
+    /// `columns` are those that the table has now.
+    pub(crate) fn of(file: &VisibleFile, columns: &[ColumnNumber]) -> Weight {
+        let holds_dropped_column = file.summary.columns().iter().any(|(number, _)| !columns.contains(number));
+        Weight {
+            bytes: file.summary.bytes,
+            rows: file.summary.rows.into(),
+            live_rows: file.live_rows(),
+            holds_dropped_column,
+        }
+    }
+
     fn live_bytes(&self) -> u64 {
         self.bytes * self.live_rows / self.rows.max(1)
     }
 
     fn is_hollow(&self, thorough: bool) -> bool {
         let deleted = self.rows - self.live_rows;
-        deleted > 0 && (thorough || (self.bytes > TINY_BYTES && deleted * ROWS_PER_DELETED_ROW >= self.rows))
+        self.holds_dropped_column
+            || deleted > 0 && (thorough || (self.bytes > TINY_BYTES && deleted * ROWS_PER_DELETED_ROW >= self.rows))
     }
 }
 
@@ -91,7 +104,7 @@ mod tests {
     use super::*;
 
     fn file(bytes: u64) -> Weight {
-        Weight { bytes, rows: 1000, live_rows: 1000 }
+        Weight { bytes, rows: 1000, live_rows: 1000, holds_dropped_column: false }
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use columnar::{FileSummary, VisibleFile};
-use model::{OwnWrites, Result, SegmentStamp, SqlError, StorageId};
+use model::{ColumnNumber, OwnWrites, Result, SegmentStamp, SqlError, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
@@ -81,9 +81,14 @@ impl Statement {
 
     /// Makes this statement a compaction, if the table needs one. The caller must then write the live rows of the files
     /// returned, in order, as the statement's only writes.
-    pub fn begin_compaction(&self, storage: StorageId, thorough: bool) -> Result<Option<Arc<[VisibleFile]>>> {
+    pub fn begin_compaction(
+        &self,
+        storage: StorageId,
+        columns: &[ColumnNumber],
+        thorough: bool,
+    ) -> Result<Option<Arc<[VisibleFile]>>> {
         let files = self.files(storage)?;
-        let weights: Vec<_> = files.iter().map(Weight::from).collect();
+        let weights: Vec<_> = files.iter().map(|file| Weight::of(file, columns)).collect();
         let Some(range) = compaction::choose(&weights, thorough) else { return Ok(None) };
         *self.purpose.lock() = Purpose::Compaction(storage, range.clone());
         Ok(Some(files[range].into()))

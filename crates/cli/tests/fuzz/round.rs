@@ -107,7 +107,10 @@ impl Round {
                 }
             }
             Outcome::Unanswered(code) => tally.count(&format!("skipped, since PostgreSQL gave {code}")),
-            Outcome::Tolerated(error) => tally.count(&format!("tolerated: {error}")),
+            Outcome::Tolerated(error) => {
+                println!("FUZZ_SEED={}: tolerated {error} from {}", self.seed, statement.sql);
+                tally.count(&format!("tolerated: {error}"));
+            }
             Outcome::Differed(how) => {
                 let (sql, how) = self.shrink(seed, statement, how).await;
                 let script = format!("{}/fuzz-{}-{seed}.sql", env!("CARGO_TARGET_TMPDIR"), self.seed);

@@ -5,6 +5,7 @@ mod close;
 mod memory;
 mod outside;
 mod protocol;
+mod reclamation;
 mod scripts;
 mod sqllogictest;
 mod transactions;

@@ -92,8 +92,15 @@ fn plan(query: &Query) -> plan::physical::Scan {
         |position: &usize| query.output.contains(position) || query.ranges.iter().any(|range| range.0 == *position);
     let stored = |position: usize| {
         let (number, ty) = (ColumnNumber(position as u16), TYPES[position]);
-        let stored =
-            TableColumn { number, name: String::new(), ty, not_null: false, default: None, missing: Value::Null };
+        let stored = TableColumn {
+            number,
+            name: String::new(),
+            ty,
+            second_digits: None,
+            not_null: false,
+            default: None,
+            missing: Value::Null,
+        };
         (column(position), ScanColumn::Stored(stored))
     };
     let compare = |position: usize, op, bound: i64| {

@@ -93,7 +93,18 @@ pub struct Query {
 
 pub fn stored(number: usize, ty: Type, missing: Value) -> (Type, ScanColumn) {
     let number = ColumnNumber(number as u16);
-    (ty, ScanColumn::Stored(TableColumn { number, name: String::new(), ty, not_null: false, default: None, missing }))
+    (
+        ty,
+        ScanColumn::Stored(TableColumn {
+            number,
+            name: String::new(),
+            ty,
+            second_digits: None,
+            not_null: false,
+            default: None,
+            missing,
+        }),
+    )
 }
 
 impl Query {

@@ -21,7 +21,15 @@ fn insert(input: Node, checks: Vec<Check>) -> Node {
 /// The number, its segment and its row id.
 fn scan(filter: Option<RuntimeFilterId>) -> Node {
     let (name, missing) = ("number".to_owned(), Value::Null);
-    let stored = TableColumn { number: ColumnNumber(0), name, ty: Type::Int8, not_null: false, default: None, missing };
+    let stored = TableColumn {
+        number: ColumnNumber(0),
+        name,
+        ty: Type::Int8,
+        second_digits: None,
+        not_null: false,
+        default: None,
+        missing,
+    };
     let columns = [Type::Int8, Type::Int4, Type::Int8].map(column);
     let scan = Scan {
         table: table(),

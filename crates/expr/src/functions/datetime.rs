@@ -87,6 +87,9 @@ pub const FUNCTIONS: &[Overload] = &[
     function("make_timestamptz", &[Int4, Int4, Int4, Int4, Int4, Float8, Text], TimestampTz, make_timestamptz)
         .optional(1),
     function("make_interval", &[Int4, Int4, Int4, Int4, Int4, Int4, Float8], Interval, make_interval).optional(7),
+    function("(round_seconds)", &[Time, Int4], Time, round_seconds).infallible(),
+    function("(round_seconds)", &[Timestamp, Int4], Timestamp, round_seconds).infallible(),
+    function("(round_seconds)", &[TimestampTz, Int4], TimestampTz, round_seconds).infallible(),
     function("to_timestamp", &[Float8], TimestampTz, from_epoch),
     function("now transaction_timestamp current_timestamp", &[], TimestampTz, |r| ok(r.call.clock.transaction_start)),
     function("statement_timestamp", &[], TimestampTz, |r| ok(r.call.clock.statement_start)),
@@ -221,6 +224,18 @@ fn make_timestamptz(r: Row) -> Result<Cell> {
         None => r.zone().clone(),
     };
     ok(zone.to_instant(timestamp_at(make_date(r)?, make_time(r, 3)?)?)?)
+}
+
+/// For `time(p)` and `timestamp(p)`. As in PostgreSQL, a timestamp's halves go away from the year 2000.
+fn round_seconds(r: Row) -> Result<Cell> {
+    let (micros, unit) = (r.int(0), 10_i64.pow(6 - r.int(1).clamp(0, 6) as u32));
+    let origin = if r.ty(0) == Time { 0 } else { calendar::days_from_civil(2000, 1, 1) * DAY };
+    let excess = micros.rem_euclid(unit);
+    match is_finite(micros) {
+        true if excess * 2 > unit || excess * 2 == unit && micros > origin => ok(micros - excess + unit),
+        true => ok(micros - excess),
+        false => ok(micros),
+    }
 }
 
 fn make_interval(r: Row) -> Result<Cell> {

@@ -20,8 +20,8 @@ use crate::{Statement, WriteVerb};
 
 const MAX_COLUMNS: u16 = 1600;
 
-pub(super) fn plain_column(name: String, ty: Type) -> ColumnDefinition {
-    ColumnDefinition { name, ty, not_null: false, default: None, checks: Vec::new() }
+pub(super) fn plain_column(name: String, ty: Type, second_digits: Option<u8>) -> ColumnDefinition {
+    ColumnDefinition { name, ty, second_digits, not_null: false, default: None, checks: Vec::new() }
 }
 
 pub(super) fn check_column_name(name: &str) -> Result<()> {
@@ -31,19 +31,37 @@ pub(super) fn check_column_name(name: &str) -> Result<()> {
 
 impl Binder<'_> {
     pub fn create_table(&mut self, create: &CreateTable) -> Result<Statement> {
-        let CreateTable { name, temporary, if_not_exists, content, distribution } = create;
+        let CreateTable { name, temporary, if_not_exists, drops_at_commit, content, distribution } = create;
+        if *drops_at_commit && !temporary {
+            return Err(SqlError::new(
+                SqlState::INVALID_TABLE_DEFINITION,
+                "ON COMMIT can only be used on temporary tables",
+            ));
+        }
         let name = self.place(name, *temporary)?;
         let tag = if matches!(content, TableContent::Query { .. }) { "CREATE TABLE AS" } else { "CREATE TABLE" };
         if *if_not_exists && self.catalog.find(&name).is_some() {
             self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists, skipping", name.name));
             return Ok(self.defined(tag));
         }
+        let statement = self.create_with_content(name.clone(), content, distribution.as_ref(), tag)?;
+        self.dropped_at_commit = self.catalog.find(&name).filter(|_| *drops_at_commit).map(Relation::id);
+        Ok(statement)
+    }
+
+    fn create_with_content(
+        &mut self,
+        name: QualifiedName,
+        content: &TableContent,
+        distribution: Option<&DistributedBy>,
+        tag: &'static str,
+    ) -> Result<Statement> {
         match content {
             TableContent::Elements(elements) => {
                 let table = self.table_from_elements(name, elements)?;
                 let by_first_column =
                     Distribution::Hashed(table.columns.iter().take(1).map(|column| column.number).collect());
-                self.create(table, distribution.as_ref(), by_first_column)?;
+                self.create(table, distribution, by_first_column)?;
                 Ok(self.defined(tag))
             }
             TableContent::Query { column_names, query, with_data } => {
@@ -52,7 +70,7 @@ impl Binder<'_> {
                     return Err(syntax_error("too many column names were specified"));
                 }
                 rows.outputs.iter_mut().zip(column_names).for_each(|((name, _), given)| name.clone_from(given));
-                match self.create_table_as(name, rows, distribution.as_ref())? {
+                match self.create_table_as(name, rows, distribution)? {
                     Statement::Write(write) if !with_data => Ok(Statement::Define { tag, changes: write.changes }),
                     statement => Ok(statement),
                 }
@@ -87,11 +105,12 @@ impl Binder<'_> {
         let (plan, fields) = self.materialize(rows)?;
         let column = |field: &Field| {
             // PostgreSQL limits the digits only of a number that is copied from a column, or cast.
-            let ty = match field.column.ty {
-                Type::Decimal { .. } if !self.declared_decimals.contains(&field.column.into()) => Type::Numeric,
-                ty => ty,
+            let (ty, second_digits) = match (field.column.ty, self.declared_places.get(&field.column.into())) {
+                (Type::Decimal { .. }, None) => (Type::Numeric, None),
+                (ty @ Type::Decimal { .. }, _) => (ty, None),
+                (ty, places) => (ty, places.copied()),
             };
-            TableElement::Column(plain_column(field.name.clone(), ty))
+            TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
         };
         let columns: Vec<_> = fields.iter().map(column).collect();
         let table = self.table_from_elements(name, &columns)?;
@@ -129,7 +148,11 @@ impl Binder<'_> {
                         let (not_null, default) = (column.not_null, column.default.clone().filter(|_| *defaults));
                         self.add_column(
                             &mut table,
-                            &ColumnDefinition { not_null, default, ..plain_column(column.name.clone(), column.ty) },
+                            &ColumnDefinition {
+                                not_null,
+                                default,
+                                ..plain_column(column.name.clone(), column.ty, column.second_digits)
+                            },
                         )?;
                     }
                     table.checks.extend(model.checks.iter().filter(|_| *constraints).cloned());
@@ -145,7 +168,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
-        let ColumnDefinition { name, ty, not_null, default, checks: _ } = definition;
+        let &ColumnDefinition { ref name, ty, second_digits, not_null, ref default, checks: _ } = definition;
         check_column_name(name)?;
         if table.next_column.0 > MAX_COLUMNS {
             return Err(SqlError::new(
@@ -154,7 +177,7 @@ impl Binder<'_> {
             ));
         }
         let (number, name, default) = (table.next_column, name.clone(), default.clone());
-        let column = TableColumn { number, name, ty: *ty, not_null: *not_null, default, missing: Value::Null };
+        let column = TableColumn { number, name, ty, second_digits, not_null, default, missing: Value::Null };
         self.for_stored_text().default_of(&column)?;
         table.columns.push(column);
         table.next_column = number.next();

@@ -1,6 +1,7 @@
 //! Calls: which kind of function a name is, and the functions that SQL gives syntax of their own.
 
 use expr::{Coercion, Expr};
+use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::Series;
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
@@ -106,6 +107,9 @@ pub(super) fn trim_function(side: Option<ast::TrimWhereField>) -> &'static str {
 
 impl Binder<'_> {
     pub(super) fn function(&mut self, function: &ast::Function) -> Result<Expr> {
+        if let Some(interval) = self.interval_from_named_parts(function)? {
+            return Ok(interval);
+        }
         let call = Call::of(function)?;
         let name = call.name.as_str();
         if aggregate::is_aggregate(name) {
@@ -129,14 +133,44 @@ impl Binder<'_> {
             ("current_timestamp" | "localtimestamp", [precision])
                 if let Some(Ok(digits)) = digits(precision).map(str::parse::<u8>) =>
             {
-                let now = self.scalar_function(name, Vec::new())?;
-                if digits < 6 { round_time(now, digits) } else { Ok(now) }
+                round_time(self.scalar_function(name, Vec::new())?, Some(digits))
             }
             _ => {
                 let args = self.scalars(call.args)?;
                 self.scalar_function(name, args)
             }
         }
+    }
+
+    /// `make_interval(days => 3)`: the one function that is usually called with names.
+    fn interval_from_named_parts(&mut self, function: &ast::Function) -> Result<Option<Expr>> {
+        const PARTS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let ast::Function { name, args: FunctionArguments::List(list), filter: None, over: None, .. } = function else {
+            return Ok(None);
+        };
+        let named = |arg| match arg {
+            &FunctionArg::ExprNamed {
+                name: ast::Expr::Identifier(ref name),
+                arg: FunctionArgExpr::Expr(ref value),
+                ..
+            }
+            | &FunctionArg::Named { ref name, arg: FunctionArgExpr::Expr(ref value), .. } => {
+                Some((PARTS.iter().position(|part| *part == name.value)?, value))
+            }
+            _ => None,
+        };
+        let given = list.args.iter().map(named).collect::<Option<Vec<_>>>().unwrap_or_default();
+        if given.is_empty()
+            || !given.iter().map(|(part, _)| part).all_unique()
+            || function_name(name)? != "make_interval"
+        {
+            return Ok(None);
+        }
+        let mut args = vec![expr::number_literal("0")?; PARTS.len()];
+        for (part, value) in given {
+            args[part] = self.scalar(value)?;
+        }
+        expr::call("make_interval", args).map(Some)
     }
 
     pub fn scalar_function(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {

@@ -57,16 +57,9 @@ impl Binder<'_> {
             return self.relation_id(name);
         }
         let target = type_name::resolve(data_type)?;
-        let cast = match (input.ty(), target.ty) {
-            // Padding is not stored, so only the type's length can keep it.
-            (Type::Char(_), Type::Char(None)) => input,
-            _ => expr::coerce(input, target.ty, Coercion::Explicit)?,
-        };
-        self.note_declared(&cast);
-        match target.second_digits {
-            None => Ok(cast),
-            Some(digits) => round_time(cast, digits),
-        }
+        let cast = round_time(expr::coerce(input, target.ty, Coercion::Explicit)?, target.second_digits)?;
+        self.note_declared(&cast, target.second_digits);
+        Ok(cast)
     }
 
     /// `'name'::regclass`, as the number by which the system relations know it.
@@ -109,12 +102,7 @@ impl Binder<'_> {
     }
 }
 
-pub(super) fn round_time(time: Expr, digits: u8) -> Result<Expr> {
-    let (unit, half) = match digits {
-        0 if time.ty() != Type::Time => ("second", "500 ms"),
-        3 if time.ty() != Type::Time => ("milliseconds", "500 us"),
-        _ => return Err(SqlError::unsupported(format!("{} with a precision of {digits}", time.ty()))),
-    };
-    let half = expr::coerce(quoted(half), Type::Interval, Coercion::Explicit)?;
-    expr::call("date_trunc", vec![quoted(unit), expr::call("+", vec![time, half])?])
+pub(crate) fn round_time(time: Expr, digits: Option<u8>) -> Result<Expr> {
+    let Some(digits) = digits else { return Ok(time) };
+    expr::call("(round_seconds)", vec![time, Expr::Literal(Value::Int(digits.into()), Type::Int4)])
 }

@@ -12,6 +12,7 @@ mod window;
 pub(crate) use comparison::row_fields;
 use expr::{Coercion, CompareOp, Expr, unify};
 pub(crate) use function::{function_name, plain_call, positional};
+pub(crate) use literal::round_time;
 use model::{Result, SqlError, SqlState, Type};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 pub(crate) use subquery::Deferred;

@@ -240,9 +240,12 @@ impl Binder<'_> {
             Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => Type::Interval,
             _ => return Err(unsupported(String::new())),
         };
-        let offset =
+        let mut offset =
             coerce_or(offset, offset_type, Coercion::Implicit, |ty| unsupported(format!(" and offset type {ty}")))?;
-        self.frame_offset(&offset, which)?;
+        // An offset so large that it stands for "all" must not overflow.
+        if self.frame_offset(&offset, which)?.as_int().is_some_and(|size| size > i32::MAX.into()) {
+            offset = super::statistics::as_decimal(offset)?;
+        }
         expr::call(if is_before == key.descending { "+" } else { "-" }, vec![widened(key.expr.clone())?, offset])
     }
 

@@ -102,6 +102,7 @@ pub(crate) struct CreateTable {
     pub name: Name,
     pub temporary: bool,
     pub if_not_exists: bool,
+    pub drops_at_commit: bool,
     pub content: TableContent,
     pub distribution: Option<DistributedBy>,
 }
@@ -120,6 +121,7 @@ pub(crate) enum TableElement {
 pub(crate) struct ColumnDefinition {
     pub name: String,
     pub ty: Type,
+    pub second_digits: Option<u8>,
     pub not_null: bool,
     pub default: Option<String>,
     pub checks: Vec<CheckDefinition>,

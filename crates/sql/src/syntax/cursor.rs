@@ -1,6 +1,6 @@
 //! A position in one statement's tokens, with the small steps from which the grammar is built.
 
-use model::{Result, SqlError, Type};
+use model::{Result, SqlError};
 use sqlparser::ast;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -8,7 +8,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 use super::dialect::Stoppable;
 use super::tokens::{MAX_NESTING, byte_range, is_reserved, is_word};
 use super::{Name, syntax_error, too_complex};
-use crate::type_name;
+use crate::type_name::{self, NamedType};
 
 /// How many times `sqlparser` may recurse for each parenthesis.
 const CALLS_PER_LEVEL: usize = 4;
@@ -183,8 +183,8 @@ impl<'a> Cursor<'a> {
         self.delegate(Parser::parse_query)
     }
 
-    pub fn data_type(&mut self) -> Result<Type> {
-        type_name::column_type(&self.delegate(Parser::parse_data_type)?)
+    pub fn data_type(&mut self) -> Result<NamedType> {
+        type_name::resolve(&self.delegate(Parser::parse_data_type)?)
     }
 
     fn delegate<T>(&mut self, parse: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>) -> Result<T> {

@@ -7,6 +7,7 @@ use super::{
     Alteration, CheckDefinition, ColumnDefinition, Command, CreateTable, CreateView, Cursor, DistributedBy, ObjectKind,
     TableContent, TableElement, syntax_error,
 };
+use crate::type_name::NamedType;
 
 /// PostgreSQL's and Greenplum's kinds of object that Ledgerline lacks.
 const MISSING_KINDS: &[&str] = &[
@@ -112,11 +113,12 @@ impl Cursor<'_> {
         let (if_not_exists, name) = (self.eat("if not exists"), self.name()?);
         self.refuse("CREATE TABLE ... ", &["partition of", "of"])?;
         let only_names = *self.peek(0) != Token::LParen || matches!(self.peek(2), Token::Comma | Token::RParen);
+        let drops_at_commit;
         let content = if *self.peek(0) == Token::LParen && *self.peek(1) == Token::RParen {
             return Err(SqlError::unsupported("a table without columns"));
         } else if only_names {
             let column_names = self.optional_list(Self::identifier)?;
-            self.storage_clauses()?;
+            drops_at_commit = self.storage_clauses()?;
             self.expect("as")?;
             self.refuse("CREATE TABLE AS ", &["execute"])?;
             let ends =
@@ -126,15 +128,16 @@ impl Cursor<'_> {
             TableContent::Query { column_names, query, with_data }
         } else {
             let elements = self.optional_list(Self::table_element)?;
-            self.storage_clauses()?;
+            drops_at_commit = self.storage_clauses()?;
             TableContent::Elements(elements)
         };
         let distribution = self.distribution()?;
         self.refuse("CREATE TABLE ... ", &["partition by"])?;
-        Ok(CreateTable { name, temporary, if_not_exists, content, distribution })
+        Ok(CreateTable { name, temporary, if_not_exists, drops_at_commit, content, distribution })
     }
 
-    fn storage_clauses(&mut self) -> Result<()> {
+    /// Returns whether they say ON COMMIT DROP.
+    fn storage_clauses(&mut self) -> Result<bool> {
         if self.eat("using") {
             self.eat_any(&["heap", "ao_row", "ao_column"])
                 .ok_or_else(|| SqlError::unsupported("this access method"))?;
@@ -143,8 +146,9 @@ impl Cursor<'_> {
             self.storage_options()?;
         }
         self.eat("without oids");
-        self.eat("on commit preserve rows");
-        self.refuse("CREATE TABLE ... ", &["inherits", "on commit delete rows", "on commit drop", "tablespace"])
+        let on_commit = self.eat_any(&["on commit preserve rows", "on commit drop"]);
+        self.refuse("CREATE TABLE ... ", &["inherits", "on commit delete rows", "tablespace"])?;
+        Ok(on_commit == Some("on commit drop"))
     }
 
     fn storage_options(&mut self) -> Result<()> {
@@ -209,8 +213,9 @@ impl Cursor<'_> {
     }
 
     fn column_definition(&mut self) -> Result<ColumnDefinition> {
-        let (name, ty) = (self.identifier()?, self.data_type()?);
-        let mut column = ColumnDefinition { name, ty, not_null: false, default: None, checks: Vec::new() };
+        let (name, NamedType { ty, second_digits, .. }) = (self.identifier()?, self.data_type()?);
+        let mut column =
+            ColumnDefinition { name, ty, second_digits, not_null: false, default: None, checks: Vec::new() };
         let mut nullable = false;
         loop {
             let name = self.constraint_name()?;

@@ -176,7 +176,7 @@ impl Cursor<'_> {
     }
 
     fn prepare(&mut self) -> Result<Statement> {
-        let (name, parameter_types) = (self.identifier()?, self.optional_list(Self::data_type)?);
+        let (name, parameter_types) = (self.identifier()?, self.optional_list(|cursor| Ok(cursor.data_type()?.ty))?);
         self.expect("as")?;
         let statement = Parsed::new(Command::Query(self.query()?), self.depth);
         Ok(Statement::Prepare { name, statement, parameter_types })

@@ -79,3 +79,27 @@ DROP TABLE never;
 PREPARE p (integer) AS SELECT $1 + 1, $2::text LIMIT $1;
 EXECUTE p (1, 'a');
 DEALLOCATE p;
+
+-- A time's precision rounds whatever is stored, however it gets there.
+CREATE TABLE stamps (id int, whole timestamp(0), tenths timestamptz(1) DEFAULT '2024-01-01 00:00:00.25', clock time(2));
+INSERT INTO stamps VALUES (1, '2024-01-01 23:59:59.5', '1999-01-01 00:00:00.25', '23:59:59.995'), (2, 'infinity', DEFAULT, NULL);
+INSERT INTO stamps (id, whole) SELECT 3, timestamp '1960-01-01 00:00:00.51';
+UPDATE stamps SET clock = '01:02:03.456' WHERE id = 2;
+ALTER TABLE stamps ADD late timestamp(3) DEFAULT '2024-01-01 00:00:00.12351';
+CREATE TABLE stamps_again AS SELECT id, whole, tenths + interval '0' AS unrounded, clock::time(1) FROM stamps;
+CREATE TABLE stamps_alike (LIKE stamps);
+INSERT INTO stamps_again VALUES (4, '2024-01-01 00:00:00.777', '2024-01-01 00:00:00.777', '00:00:00.777');
+INSERT INTO stamps_alike (whole) VALUES ('2024-01-01 00:00:00.777');
+SELECT * FROM stamps UNION ALL SELECT * FROM stamps_alike;
+SELECT *, whole + make_interval(days => id, secs => 1.5) FROM stamps_again;
+
+BEGIN;
+CREATE TEMP TABLE fleeting ON COMMIT DROP AS SELECT 1 AS n;
+CREATE TEMP TABLE undone (n int) ON COMMIT DROP;
+CREATE TEMP VIEW of_fleeting AS SELECT * FROM fleeting;
+DROP TABLE undone;
+SELECT * FROM of_fleeting;
+COMMIT;
+SELECT * FROM fleeting;
+SELECT * FROM of_fleeting;
+CREATE TABLE lasting (n int) ON COMMIT DROP;
