@@ -15,7 +15,7 @@ use model::{Result, SqlError, Type, Value};
 use plan::logical::{CteId, JoinKind, Logical};
 
 use super::marks::is_never_null;
-use super::reuse::{Kept, can_be_copied};
+use super::reuse::Kept;
 use super::{Decorrelator, Outer, compare, has_exactly_one_row, pass_on, substitute, take_order};
 
 struct Domain<'a> {
@@ -55,20 +55,30 @@ impl Domain<'_> {
 }
 
 /// The lowest part of a plan that has all its values of these columns, and no others unless the plan is empty.
-fn source_of<'p>(plan: &'p Logical, columns: &[Column]) -> &'p Logical {
+///
+/// Each `With` on the way down is taken out and added to `kept`, to be put back above whatever reads that part. So many
+/// subqueries about the same rows share one stored copy, rather than each storing the result of those before it.
+fn source_of<'p>(plan: &'p mut Logical, columns: &[Column], kept: &mut Vec<Kept>) -> &'p mut Logical {
+    while let Logical::With { cte, definition, body } = plan {
+        kept.push(Kept::new(*cte, definition.take()));
+        *plan = body.take();
+    }
     let candidates = match plan {
-        Logical::Join { kind: JoinKind::Inner, condition, .. } if *condition == Expr::TRUE => plan.inputs(),
-        Logical::Join { kind: JoinKind::Left | JoinKind::Single | JoinKind::Mark { .. }, left: input, .. }
-        | Logical::Project { input, .. }
-        | Logical::Window { input, .. }
-        | Logical::Sort { input, .. } => vec![&**input],
-        _ => Vec::new(),
+        Logical::Join { kind: JoinKind::Inner, condition, .. } if *condition == Expr::TRUE => 2,
+        Logical::Join { kind: JoinKind::Left | JoinKind::Single | JoinKind::Mark { .. }, .. }
+        | Logical::Project { .. }
+        | Logical::Window { .. }
+        | Logical::Sort { .. } => 1,
+        _ => 0,
     };
-    let has_all = |input: &&Logical| {
+    let has_all = |input: &Logical| {
         let outputs = input.outputs();
         columns.iter().all(|column| outputs.contains(column))
     };
-    candidates.into_iter().find(has_all).map_or(plan, |input| source_of(input, columns))
+    match plan.inputs().into_iter().take(candidates).position(has_all) {
+        Some(position) => source_of(plan.inputs_mut().swap_remove(position), columns, kept),
+        None => plan,
+    }
 }
 
 impl Decorrelator<'_> {
@@ -84,13 +94,15 @@ impl Decorrelator<'_> {
         let is_total = kind == JoinKind::Inner && condition == Expr::TRUE && has_exactly_one_row(&right);
         let kind = if is_total { JoinKind::Left } else { kind };
         let nullable = outer.0.iter().map(|column| !is_never_null(&(*column).into(), &left)).collect();
-        let kept =
-            if can_be_copied(source_of(&left, &outer.0)) { Kept::NOTHING } else { self.make_copyable(&mut left)? };
-        let values = source_of(&left, &outer.0).clone().aggregate(outer.0.clone(), Vec::new());
+        let mut kept = Vec::new();
+        let source = source_of(&mut left, &outer.0, &mut kept);
+        kept.push(self.make_copyable(source)?);
+        let values = source.clone().aggregate(outer.0.clone(), Vec::new());
         let mut domain = Domain { outer, values, nullable, recursions: HashMap::new() };
         let (right, carried) = self.push(right, &mut domain)?;
         let condition = Expr::all([domain.same_value(&outer.0, &carried), condition.into_conjuncts()].concat());
-        Ok(kept.around(self.independent_join(left, kind, right, condition)?))
+        let join = self.independent_join(left, kind, right, condition)?;
+        Ok(kept.into_iter().rfold(join, |body, kept| kept.around(body)))
     }
 
     fn values_of(&mut self, domain: &Domain) -> Result<Pushed> {

@@ -22,6 +22,10 @@ pub(super) struct Kept(Option<(CteId, Logical)>);
 impl Kept {
     pub const NOTHING: Kept = Kept(None);
 
+    pub fn new(cte: CteId, definition: Logical) -> Kept {
+        Kept(Some((cte, definition)))
+    }
+
     pub fn around(self, body: Logical) -> Logical {
         match self.0 {
             Some((cte, definition)) => Logical::With { cte, definition: Box::new(definition), body: Box::new(body) },
@@ -30,7 +34,7 @@ impl Kept {
     }
 }
 
-pub(super) fn can_be_copied(plan: &Logical) -> bool {
+fn can_be_copied(plan: &Logical) -> bool {
     let (mut nodes, mut repeats) = (0, !plan.is_volatile());
     plan.visit(&mut |node| {
         nodes += 1;
@@ -59,7 +63,7 @@ impl Decorrelator<'_> {
         let ((definition, renamed), cte) = (self.copy(plan)?, self.columns.add_cte());
         let columns = plan.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
         *plan = Logical::CteScan { cte, columns };
-        Ok(Kept(Some((cte, definition))))
+        Ok(Kept::new(cte, definition))
     }
 
     pub(super) fn copy(&mut self, plan: &Logical) -> Result<(Logical, HashMap<ColumnId, Column>)> {

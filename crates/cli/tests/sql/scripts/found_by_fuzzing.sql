@@ -9,3 +9,15 @@ DELETE FROM copied c WHERE EXISTS (SELECT 1 FROM spread s WHERE s.k = c.k AND s.
 
 -- The CASE's condition went into the subquery to guard its division, and was then taken for an ungrouped column.
 SELECT id, CASE WHEN k + 1 > 2 THEN (SELECT max(c.id / (s.id - 4)) FROM copied c) END FROM spread s GROUP BY k + 1, id;
+
+-- Inside a lateral query, each subquery stored the result of those before it, and so doubled the plan.
+SELECT s.id, counts.* FROM spread s, LATERAL (SELECT
+    (SELECT count(*) FROM copied WHERE k + 0 > top.k), (SELECT count(*) FROM copied WHERE k + 1 > top.k),
+    (SELECT count(*) FROM copied WHERE k + 2 > top.k), (SELECT count(*) FROM copied WHERE k + 3 > top.k),
+    (SELECT count(*) FROM copied WHERE k + 4 > top.k), (SELECT count(*) FROM copied WHERE k + 5 > top.k),
+    (SELECT count(*) FROM copied WHERE k + 6 > top.k), (SELECT count(*) FROM copied WHERE k + 7 > top.k),
+    (SELECT count(*) FROM copied WHERE k + 8 > top.k), (SELECT count(*) FROM copied WHERE k + 9 > top.k),
+    (SELECT count(*) FROM copied WHERE k + 10 > top.k), (SELECT count(*) FROM copied WHERE k + 11 > top.k),
+    (SELECT count(*) FROM copied WHERE k + 12 > top.k), (SELECT count(*) FROM copied WHERE k + 13 > top.k),
+    (SELECT count(*) FROM copied WHERE k + 14 > top.k), (SELECT count(*) FROM copied WHERE k + 15 > top.k)
+    FROM (SELECT k FROM spread WHERE id > s.id ORDER BY id LIMIT 2) top) counts;
