@@ -56,11 +56,21 @@ pub struct Options {
     pub hot_keys: bool,
     /// Moves rows even where they already lie as they should.
     pub force_motions: bool,
+    /// Unless zero, seeds an exaggeration of each table's size, so that small tables get the plans of large ones.
+    /// If it is odd, every possible run-time filter is also thought worth making.
+    pub exaggeration: u32,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { broadcast: true, early_aggregation: true, runtime_filters: true, hot_keys: true, force_motions: false }
+        Self {
+            broadcast: true,
+            early_aggregation: true,
+            runtime_filters: true,
+            hot_keys: true,
+            force_motions: false,
+            exaggeration: 0,
+        }
     }
 }
 

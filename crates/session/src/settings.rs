@@ -66,6 +66,7 @@ const DEFINITIONS: &[Definition] = &[
     // Switches for tests and experiments. None changes an answer.
     setting("ledgerline.broadcast", "on", Kind::Bool),
     setting("ledgerline.early_aggregation", "on", Kind::Bool),
+    setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.force_motions", "off", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
@@ -183,6 +184,7 @@ impl Settings {
             runtime_filters: self.is_on("ledgerline.runtime_filters"),
             hot_keys: self.is_on("ledgerline.hot_keys"),
             force_motions: self.is_on("ledgerline.force_motions"),
+            exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
         }
     }
 

@@ -45,7 +45,8 @@ impl Scope<'_> {
     /// Its first column is an integer.
     fn unnamed_item(&self) -> Relation {
         self.dice.part(|| match self.dice.below(100) {
-            70..97 if self.depth > 0 => parenthesized(self.nested().query(&self.kinds())),
+            62..97 if self.depth > 0 => parenthesized(self.nested().query(&self.kinds())),
+            54..62 => parenthesized(self.nested().without_subqueries().query(&self.kinds())),
             97.. => parenthesized(self.nested().values()),
             _ => self.table(),
         })

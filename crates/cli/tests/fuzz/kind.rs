@@ -79,8 +79,10 @@ impl Kind {
         match self {
             _ if dice.chance(4) => format!("NULL::{}", self.types()[0]),
             Integer if dice.chance(8) => format!("(-{n})"),
+            Integer if dice.chance(3) => ((n as u64) << 32).to_string(),
             Money => format!("{}.{}0", n / 2, n % 2 * 5),
             Numeric => format!("{n}{}", dice.pick(&["", ".0", ".5", ".499"])),
+            Text if dice.chance(30) => self.of_number(&(n / 11 * 11 + dice.pick(&[3, 3, 5])).to_string()),
             Text => format!("'{}{n}'::text", ["a", "b", "é"][n % 3]),
             Bool => n.is_multiple_of(2).to_string(),
             _ => self.of_number(&n.to_string()),

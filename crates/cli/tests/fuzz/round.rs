@@ -18,6 +18,7 @@ const STATEMENTS_PER_SETTINGS: usize = 10;
 const HANG: Duration = Duration::from_secs(120);
 const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0";
 const LONGEST_STATEMENT: usize = 5000;
+const EXPLAINED_ONE_IN: u64 = 10;
 const MOST_FINDINGS: usize = 5;
 
 /// The only errors that Ledgerline may give where PostgreSQL answers. SQL leaves open for which rows an expression is
@@ -38,7 +39,6 @@ struct Statement {
     /// For a write, a query that shows its effect.
     check: Option<String>,
     commits: bool,
-    is_large: bool,
     parts: Vec<Part>,
 }
 
@@ -102,7 +102,7 @@ impl Round {
                 if has_rows && statement.check.is_none() {
                     tally.count("answers with at least one row");
                 }
-                if statement.is_large {
+                if seed.is_multiple_of(EXPLAINED_ONE_IN) {
                     tally.count_plan(&self.ours.query(&format!("EXPLAIN {}", statement.sql)).await);
                 }
             }
@@ -138,7 +138,7 @@ impl Round {
             Some(table) => (scope.write(table), Some(digest(&table.relation))),
             None => (scope.report(), None),
         };
-        Statement { sql, check, commits: dice.chance(50), is_large: most_rows > 1000.0, parts: dice.parts() }
+        Statement { sql, check, commits: dice.chance(50), parts: dice.parts() }
     }
 
     async fn compare(&mut self, statement: &Statement, commits: bool) -> Outcome {
@@ -197,10 +197,14 @@ fn settings(dice: &Dice) -> String {
         ("hot_keys", 85),
         ("runtime_filters", 85),
     ];
-    let switches = percents_on.map(|(name, percent)| format!("SET ledgerline.{name} = {}", dice.chance(percent)));
-    let buffer = dice.pick(&[1 << 20, 1 << 20, 1 << 20, 4096, 1]);
-    let zone = dice.pick(&["UTC", "UTC", "America/New_York", "Asia/Kolkata"]);
-    format!("{}; SET ledgerline.motion_buffer_bytes = {buffer}; SET TimeZone = '{zone}'", switches.join("; "))
+    let mut values =
+        percents_on.map(|(name, percent)| format!("ledgerline.{name} = {}", dice.chance(percent))).to_vec();
+    values.extend([
+        format!("ledgerline.motion_buffer_bytes = {}", dice.pick(&[1 << 20, 1 << 20, 1 << 20, 4096, 1])),
+        format!("ledgerline.exaggeration = {}", if dice.chance(60) { dice.below(1000) } else { 0 }),
+        format!("TimeZone = '{}'", dice.pick(&["UTC", "UTC", "America/New_York", "Asia/Kolkata"])),
+    ]);
+    format!("SET {}", values.join("; SET "))
 }
 
 fn error(replies: &[Reply]) -> Option<(&str, &str)> {

@@ -67,6 +67,7 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
             "smallint" => format!("{name} % 9000"),
             "bigint" if dice.chance(30) => format!("CASE WHEN {name} % 5 = 4 THEN {name} * 4294967296 ELSE {name} END"),
             "float8" if dice.chance(30) => format!("CASE {name} WHEN 2 THEN 'NaN' ELSE {name} * 0.5::float8 END"),
+            "text" if dice.chance(30) => format!("'a prefix that many share ' || {name}"),
             _ => kind.of_number(&name.to_string()),
         });
         declarations

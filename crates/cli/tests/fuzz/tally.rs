@@ -5,7 +5,7 @@ use std::fmt;
 
 use testbed::Reply;
 
-/// Words of EXPLAIN that show which parts of the engine the statements on large tables reach.
+/// Words of EXPLAIN that show which parts of the engine a sample of the statements reach.
 const PLAN_WORDS: [&str; 7] = [
     "Redistribute Motion",
     "Broadcast Motion",
@@ -33,8 +33,9 @@ impl Tally {
             _ => None,
         };
         let plan = String::from_utf8(plan.iter().filter_map(line).flatten().collect()).unwrap();
+        self.count("sampled plans");
         for word in PLAN_WORDS.iter().filter(|word| plan.contains(*word)) {
-            self.count(&format!("large plans with {word}"));
+            self.count(&format!("sampled plans with {word}"));
         }
     }
 

@@ -228,13 +228,13 @@ impl Groups {
         let (packed, slots, words) = (&self.packed[0], &mut self.slots[..], &mut self.words[0]);
         let mask = slots.len() - 1;
         ids.extend(packed.iter().map(|&word| slots[spread(word) & mask]));
-        let mut last_sought = (!packed[0], VACANT);
+        let mut last_sought = (0, VACANT);
         for (id, &word) in ids.iter_mut().zip(packed) {
             if words.get(*id as usize) == Some(&word) {
                 continue;
             }
             // Input is often clustered, so that a new group's rows come together.
-            if word != last_sought.0 {
+            if word != last_sought.0 || last_sought.1 == VACANT {
                 let mut slot = spread(word) & mask;
                 while slots[slot] != VACANT && words[slots[slot] as usize] != word {
                     slot = (slot + 1) & mask;

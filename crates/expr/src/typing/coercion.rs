@@ -163,7 +163,9 @@ pub fn unify(construct: &str, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
     };
     let exprs = exprs.into_iter().map(settle).collect::<Result<Vec<_>>>()?;
     // A NULL has no length or scale to be kept, though its type counts.
-    let narrowest = meet_all(construct, exprs.iter().filter(|expr| !is_null(expr)).map(Expr::ty))?;
+    let are_all_null = exprs.iter().all(is_null);
+    let deciding = exprs.iter().filter(|expr| !is_null(expr) || are_all_null && expr.ty() != open);
+    let narrowest = meet_all(construct, deciding.map(Expr::ty))?;
     let ty = if unconstrained(narrowest) == open { narrowest } else { open };
     exprs.into_iter().map(|expr| coerce(expr, ty, Coercion::Implicit)).collect()
 }

@@ -177,11 +177,12 @@ impl Rules {
             _ => build == LEFT,
         };
         let keys = if drops_unmatched_probes && self.options.runtime_filters { split.keys() } else { &[] };
+        let is_forced = self.options.exaggeration % 2 == 1;
         keys.iter()
             .enumerate()
             .filter(move |(_, key)| !key.nulls_equal && widened_column(&key.operands[1 - build].expr).is_some())
             .map(move |(position, key)| (position, key.coverage(build, rows)))
-            .filter(|(_, kept)| *kept < USEFUL_FILTER)
+            .filter(move |(_, kept)| *kept < USEFUL_FILTER || is_forced)
     }
 
     pub fn filtering(&self, split: &Split, build: usize, rows: f64) -> Filtering {

@@ -1,6 +1,7 @@
 //! Where rows begin: tables, constants, series and COPY's data.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::rc::Rc;
 
 use expr::{Column, CompareOp, Expr};
@@ -62,6 +63,7 @@ impl Planner<'_> {
     fn stored_profile(&self, scan: &Scan) -> Profile {
         let statistics = self.environment.statistics.get(&scan.table.storage);
         let rows = statistics.map_or(UNKNOWN_TABLE_ROWS, |statistics| statistics.rows).max(1.0);
+        let rows = rows * self.exaggeration_of(&scan.table.name.name);
         let mut columns = BTreeMap::new();
         for (column, source) in &scan.columns {
             let origin = Origin::new(scan.columns[0].0.id, rows);
@@ -79,6 +81,12 @@ impl Planner<'_> {
             columns.insert(column.id, profile);
         }
         Profile { rows, columns }
+    }
+
+    fn exaggeration_of(&self, table: &str) -> f64 {
+        let seed = self.environment.options.exaggeration;
+        let drawn = BuildHasherDefault::<DefaultHasher>::default().hash_one((seed, table));
+        if seed == 0 { 1.0 } else { 30_f64.powi((drawn % 4) as i32) }
     }
 
     fn stored_locus(&self, scan: &Scan, filters: &[Expr]) -> Result<Locus> {

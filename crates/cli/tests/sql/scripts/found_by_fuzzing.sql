@@ -21,3 +21,10 @@ SELECT s.id, counts.* FROM spread s, LATERAL (SELECT
     (SELECT count(*) FROM copied WHERE k + 12 > top.k), (SELECT count(*) FROM copied WHERE k + 13 > top.k),
     (SELECT count(*) FROM copied WHERE k + 14 > top.k), (SELECT count(*) FROM copied WHERE k + 15 > top.k)
     FROM (SELECT k FROM spread WHERE id > s.id ORDER BY id LIMIT 2) top) counts;
+
+-- A hash aggregate marked "no key sought yet" with the complement of the batch's first key, which can be a key too.
+SELECT n, count(*)
+FROM ((VALUES (9223372036854775807), (-9223372036854775807 - 1), (0)) UNION ALL (VALUES (0::bigint), (-1))) v(n) GROUP BY n;
+
+-- A CASE whose branches are all NULL lost its length.
+SELECT mode() WITHIN GROUP (ORDER BY CASE id WHEN 1 THEN NULL::char(7) END) FROM spread;
