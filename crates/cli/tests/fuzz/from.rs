@@ -87,7 +87,7 @@ impl Scope<'_> {
     }
 
     /// Nothing, if the join would be too large.
-    fn join(&self, left: &Relation) -> Option<Relation> {
+    pub fn join(&self, left: &Relation) -> Option<Relation> {
         let dice = self.dice;
         let right = match dice.below(100) {
             75..88 if self.depth > 0 => return self.join_laterally(left),

@@ -4,6 +4,7 @@
 
 use std::rc::Rc;
 
+use crate::from::parenthesized;
 use crate::kind::Kind;
 use crate::scope::{Scope, list};
 use crate::tables::{Column, Relation};
@@ -18,7 +19,10 @@ const ROWS_WORTH_SENDING: f64 = 3000.0;
 impl Scope<'_> {
     /// A statement that reads.
     pub fn report(&self) -> String {
-        let query = self.query(&self.dice.several(6, || Kind::random(self.dice)));
+        let query = match self.dice.chance(35) {
+            true => self.everything(),
+            false => self.query(&self.dice.several(6, || Kind::random(self.dice))),
+        };
         if self.dice.chance(2) {
             return format!(
                 "SELECT count(*) FROM (SELECT * FROM ({}) q LIMIT {}) some_rows",
@@ -27,7 +31,7 @@ impl Scope<'_> {
             );
         }
         if query.rows > ROWS_WORTH_SENDING && self.dice.chance(90) {
-            return digest(&crate::from::parenthesized(query));
+            return digest(&parenthesized(query));
         }
         let order = self.dice.clause(25, || self.total_order(query.columns.len()));
         let needs_trimming = query.columns.iter().any(|column| column.kind == Kind::Numeric);
@@ -35,6 +39,14 @@ impl Scope<'_> {
             return query.sql;
         }
         format!("SELECT {} FROM ({}) report{order}", canonical(&query.columns), query.sql)
+    }
+
+    /// All the columns of a join with a query, so that no part of that query can be left out as unused.
+    fn everything(&self) -> Relation {
+        let inner = self.aliased(&parenthesized(self.nested().query(&self.kinds())), None);
+        let source = self.dice.maybe(85, || self.join(&inner)).flatten().unwrap_or(inner);
+        let ((items, columns), filter) = (named(&source.columns), self.over(&source).filter(None));
+        Relation { sql: format!("SELECT {items} FROM {}{filter}", source.sql), columns, ..source }
     }
 
     /// Its columns are of these kinds, and are named `c1`, `c2` and so on.

@@ -22,7 +22,7 @@ impl Scope<'_> {
             format!(" OVER ({partition} {order}{})", dice.clause(75, || self.frame("ROWS", &["1", "2", "7", "0"])));
         let output = |&kind: &Kind| {
             let call =
-                dice.maybe(65, || if dice.chance(50) { scope.by_row(kind, &strict) } else { scope.by_peers(kind) });
+                dice.maybe(55, || if dice.chance(50) { scope.by_row(kind, &strict) } else { scope.by_peers(kind) });
             call.map_or_else(|| scope.operand(kind), |call| Column::computed(call, kind))
         };
         kinds.iter().map(output).collect()
