@@ -43,10 +43,13 @@ A quotient has up to 20 places, so the product of two has 40, and analytical que
 - *Round silently.* It breaks the contract for exact inputs.
 - *Mark quotients as inexact*, and round only those. Every sum, file and motion would have to carry the mark.
 
-We round only if an operand is a `Numeric`, only places beyond the 16th, and only when 38 digits are exceeded after dropping
-trailing zeros. Otherwise the result is 22003. So `Decimal` arithmetic is exact or fails, and a product of quotients keeps
-what the contract promises of a quotient. The gap: a value with more than 16 places in a column declared plain `numeric`
-cannot be told from a quotient, and is rounded like one.
+The first version took a fourth way: round if an operand is a `Numeric`, since any quotient is one. But so is a column
+declared plain `numeric`, whose exact products were then rounded too, and `sum` gave up places without any limit:
+`99999999999999999999999999999999999999 - 0.25` lost its cents. That broke the contract, so the third rule was built after all.
+
+It cost less than feared. A `Numeric`'s scale needs six bits of its byte, and the mark takes a seventh, so files and motions
+carry it unawares. Division, roots and logarithms set it; sums and products pass it on; `round` and casts clear it. A marked result
+that exceeds 38 digits gives up places beyond the 16th. An unmarked one gives up only trailing zeros, or fails with 22003.
 
 ## Wrong guesses
 

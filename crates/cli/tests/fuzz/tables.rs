@@ -97,7 +97,8 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
         let kind = dice.pick(&[Kind::Integer, Kind::Text, Kind::Money]);
         columns.push(Column::computed("h".to_owned(), kind));
         types.push(kind.types()[0]);
-        filling.push(format!("ALTER TABLE {name} ADD h {} DEFAULT {}", kind.types()[0], kind.literal(dice)));
+        let default = kind.of_number(dice.pick(&["0", "1", "3", "NULL::int"]));
+        filling.push(format!("ALTER TABLE {name} ADD h {} DEFAULT {default}", kind.types()[0]));
     }
     let definition = format!("CREATE TABLE {name} ({})", declarations.join(", "));
     Table { relation: Relation { sql: name, columns, rows: rows as f64 }, types, distribution, definition, filling }

@@ -96,9 +96,12 @@ impl Pattern {
             }
         }
         let translated = match is_literal {
-            true => Translation { source: source.chars().map(literal).collect(), ..Translation::default() },
+            true => Translation { source: source.chars().map(atom).collect(), ..Translation::default() },
             false => Translation::of(source, !syntax.get_dot_matches_new_line())?,
         };
+        if ignores_case && translated.brackets_foreign_letter {
+            return Err(SqlError::unsupported("ignoring case in brackets that hold a letter outside ASCII"));
+        }
         let build = |kind| {
             let limits = Regex::config().nfa_size_limit(Some(MAX_AUTOMATON_BYTES)).hybrid_cache_capacity(CACHE_BYTES);
             let mut builder = Regex::builder();
@@ -143,10 +146,21 @@ struct Translation {
     source: String,
     has_choice: bool,
     has_lazy: bool,
+    brackets_foreign_letter: bool,
 }
 
 fn literal(c: char) -> String {
     if c.is_alphanumeric() { c.to_string() } else { format!("\\x{{{:x}}}", u32::from(c)) }
+}
+
+/// In the C collation only ASCII letters have a case.
+fn is_foreign_letter(c: char) -> bool {
+    !c.is_ascii() && (c.is_lowercase() || c.is_uppercase())
+}
+
+/// A literal outside brackets.
+fn atom(c: char) -> String {
+    if is_foreign_letter(c) { format!("(?-i:{c})") } else { literal(c) }
 }
 
 impl Translation {
@@ -157,7 +171,11 @@ impl Translation {
             let is_bound = c == '{' && rest.starts_with(|c: char| c.is_ascii_digit());
             match c {
                 '\\' => this.source += &escape(&mut rest)?,
-                '[' => this.source += &bracket(&mut rest, stops_at_newline)?,
+                '[' => {
+                    let members = bracket(&mut rest, stops_at_newline)?;
+                    this.brackets_foreign_letter |= members.contains(is_foreign_letter);
+                    this.source += &members;
+                }
                 '(' if ["?=", "?!", "?<=", "?<!"].iter().any(|look| rest.starts_with(look)) => {
                     return Err(SqlError::unsupported("look-around in a regular expression"));
                 }
@@ -167,6 +185,7 @@ impl Translation {
                 }
                 '*' | '+' if after_quantifier => return Err(invalid("quantifier operand invalid")),
                 '{' if !is_bound => this.source += "\\{",
+                _ if is_foreign_letter(c) => this.source += &atom(c),
                 _ => this.source.push(c),
             }
             this.has_lazy |= c == '?' && after_quantifier;

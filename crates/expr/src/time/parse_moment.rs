@@ -199,7 +199,7 @@ impl<'a> Fields<'a> {
                 set(&mut self.days, number(digits)? - JULIAN_1970)?;
                 return Ok(1 + digits.len());
             }
-            _ if position_of(word, &DAY_NAMES).is_some() => {}
+            _ if !self.wants_time && position_of(word, &DAY_NAMES).is_some() => {}
             _ => {
                 let name = &rest[..span(rest, |c| c.is_ascii_alphanumeric() || "/_+-:".contains(c))];
                 let flaw = || if name.contains('/') { Flaw::Zone(name.to_owned()) } else { Flaw::Syntax };

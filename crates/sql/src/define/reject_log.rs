@@ -21,7 +21,8 @@ impl Binder<'_> {
             self.lock(log.id, LockMode::Append);
             log
         } else {
-            let columns = RejectLog::COLUMNS.map(|(name, ty)| TableElement::Column(plain_column(name.to_owned(), ty, None)));
+            let columns =
+                RejectLog::COLUMNS.map(|(name, ty)| TableElement::Column(plain_column(name.to_owned(), ty, None)));
             let name = self.place(name, false)?;
             let log = self.table_from_elements(name, &columns)?;
             self.create(log, None, Distribution::Random)?

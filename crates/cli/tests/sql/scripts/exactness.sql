@@ -24,3 +24,5 @@ SELECT extract(minute FROM 'infinity'::date);
 SELECT to_char(123456789012345.6789, 'FMRN');
 SELECT to_char(9223372036854775807, '999V99');
 SELECT to_number('1234', '99V99'), to_char(12, '99V99');
+SELECT 'Thu Jan 2 03:04:05 2025'::time;
+SELECT 'É' ~* 'é', 'Aéé' ~* '^aé+$', regexp_replace('ÉéE', 'é|e', '-', 'gi'), 'É' ~ '[éÉ]';
