@@ -22,6 +22,7 @@ PLAN = [
     (["pause_host", "plain"], 10),
     (["cut_host", "plain", "both ways"], 10),
     (["pause_process", "mirror"], 5),
+    (["slow_mirror", "20s"], 5),
     (["kill_host", "leader", "same"], 10),
     (["pause_host", "leader"], 10),
     (["cut_host", "leader", "both ways"], 10),
@@ -48,6 +49,7 @@ def run(program, folder, seed, options):
             lines = [json.loads(line) for line in record.read_text().splitlines()]
             faults[-1] |= {"limit": limit, "missed": max(line["ended"] for line in lines) < WARM_UP + limit}
             # Every run asks the same questions, and an answer that was given before need not be checked again.
+            # So the queries an hour that the check prints mean nothing.
             answers |= {json.dumps([line["sql"], line["rows"]] if "rows" in line else line): line for line in lines}
     record.write_text("".join(json.dumps(line) + "\n" for line in answers.values()))
     problems += rig.stop()

@@ -41,6 +41,7 @@ def deck():
         "cut_link": [["leader-standby", "leader-plain", "standby-plain"], ["both ways", "one way"]],
         "slow_network": [WHOSE, ["outgoing", "incoming"]],
         "bad_disk": [WHOSE, ["full", "slow", "failing"]],
+        "slow_mirror": [["1s", "2500ms", "20s"]],
         "damage_files": [["primary", "mirror"]],
         "crash_in_commit": [COMMIT_STEPS, ROLES[:3]],
         "half_sent_select": [],
@@ -185,6 +186,11 @@ class Fault:
         injection = "error=EIO" if trouble == "failing" else "delay_enter=20s"
         with self.rig.full_disk(host) if trouble == "full" else traced(self.rig.pids(host), "fdatasync,fsync", injection):
             time.sleep(2)
+            self.endure()
+
+    def slow_mirror(self, flush):
+        with traced([self.hit(self.having("mirror"))["pid"]], "fdatasync,fsync", f"delay_enter={flush}"):
+            time.sleep(8)
             self.endure()
 
     def damage_files(self, role):

@@ -5,6 +5,7 @@ All times are from one clock in one process, so "before" in the record is really
 
 import itertools
 import json
+import logging
 import os
 import queue
 import socket
@@ -18,6 +19,9 @@ import psycopg
 from psycopg.conninfo import conninfo_to_dict
 
 from . import books
+
+# It complains of every broken connection, which the record already tells of.
+logging.getLogger("psycopg").setLevel(logging.ERROR)
 
 UNIX_TIME_AT_ZERO = time.time() - time.monotonic()
 # A client of a machine that has hung hears nothing, and has to give up by itself.

@@ -16,7 +16,8 @@ use crate::{ClusterState, Command, Member, Membership, Place, Report};
 const PRIMARY_SILENCE: Duration = Duration::from_secs(4);
 /// With the time to start another, this keeps a paused or slow mirror from holding commits for five seconds.
 const MIRROR_SILENCE: Duration = Duration::from_secs(3);
-const MIRROR_STALL: Duration = Duration::from_secs(3);
+/// A stall is reported up to a heartbeat late, whereas a silence is counted from the heartbeat before it.
+const MIRROR_STALL: Duration = MIRROR_SILENCE.saturating_sub(super::HEARTBEAT);
 const DISK_STALL: Duration = Duration::from_secs(5);
 /// How long a copy must have answered before it is given back a role that another is filling.
 const PROBATION: Duration = Duration::from_secs(2);
