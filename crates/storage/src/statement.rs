@@ -115,8 +115,8 @@ impl Statement {
                 writes.replaced = Move::plan(&ids[range.clone()], &files[range], &writes.added)?;
             }
             Purpose::Bundling(crowd) => {
-                let files = tables.remove(&crowd.storage).unwrap_or_default().added;
-                return self.with_transaction(|transaction, _| transaction.bundle(crowd, files)).map(|()| false);
+                let (me, files) = (self.own()?.current, tables.remove(&crowd.storage).unwrap_or_default().added);
+                return self.with_transaction(|transaction, _| transaction.bundle(me, crowd, files)).map(|()| false);
             }
         }
         let current = self.own()?.current;

@@ -212,6 +212,7 @@ impl Store {
         }
         let transaction = state.work.entry(own.txn).or_insert_with(Transaction::new);
         transaction.require(&own.earlier)?;
+        transaction.note_begun(own.current);
         action(transaction, &state.logged.manifest)
     }
 

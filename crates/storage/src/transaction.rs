@@ -37,6 +37,8 @@ struct Bundle {
 
 pub(crate) struct Transaction {
     began: Instant,
+    /// The latest statement to have begun.
+    latest: u32,
     finished: RoaringBitmap,
     unbundled: BTreeMap<u32, Vec<(StorageId, TableWrites)>>,
     bundles: Vec<Bundle>,
@@ -46,7 +48,7 @@ pub(crate) struct Transaction {
 impl Transaction {
     pub fn new() -> Transaction {
         let (finished, unbundled, bundles, added_lately) = Default::default();
-        Transaction { began: Instant::now(), finished, unbundled, bundles, added_lately }
+        Transaction { began: Instant::now(), latest: 0, finished, unbundled, bundles, added_lately }
     }
 
     pub fn age(&self) -> Duration {
@@ -60,6 +62,10 @@ impl Transaction {
 
     pub fn require(&self, statements: &RoaringBitmap) -> Result<()> {
         if statements.is_subset(&self.finished) { Ok(()) } else { Err(work_lost()) }
+    }
+
+    pub fn note_begun(&mut self, statement: StatementNumber) {
+        self.latest = self.latest.max(statement.0);
     }
 
     pub fn add(&mut self, statement: StatementNumber, tables: BTreeMap<StorageId, TableWrites>) {
@@ -114,13 +120,14 @@ impl Transaction {
         (files.len() >= LEAST_BUNDLE).then_some(Crowd { storage, files })
     }
 
-    /// Puts `files`, which hold the crowd's rows in order, in its place.
-    pub fn bundle(&mut self, crowd: Crowd, files: Vec<Arc<FileRecord>>) -> Result<()> {
+    /// Puts `files`, which hold the crowd's rows in order, in its place. It is too late if a statement after `by` has
+    /// begun, as one may once `by` is cancelled, since that may delete from the files as they were.
+    pub fn bundle(&mut self, by: StatementNumber, crowd: Crowd, files: Vec<Arc<FileRecord>>) -> Result<()> {
         let statements: Vec<_> = crowd.files.iter().map(|(statement, file)| (*statement, file.summary.rows)).collect();
         if statements.iter().map(|(_, rows)| rows).sum::<u32>() != files.iter().map(|file| file.summary.rows).sum() {
             return Err(SqlError::internal("bundling changed the number of rows"));
         }
-        if statements.iter().all(|(statement, _)| self.unbundled.contains_key(statement)) {
+        if by.0 == self.latest && statements.iter().all(|(statement, _)| self.unbundled.contains_key(statement)) {
             statements.iter().for_each(|(statement, _)| drop(self.unbundled.remove(statement)));
             self.bundles.push(Bundle { storage: crowd.storage, files, statements });
         }

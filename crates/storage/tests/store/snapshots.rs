@@ -138,6 +138,21 @@ fn a_thousand_single_row_statements_become_a_few_files_and_can_still_be_rolled_b
 }
 
 #[test]
+fn a_cancelled_statement_that_is_still_bundling_does_not_take_files_from_under_the_next() {
+    let folder = Folder::new();
+    let mut txn = folder.begin();
+    (0..256).for_each(|row| folder.run(&mut txn, |it| insert(it, &[row])).unwrap());
+    let cancelled = folder.statement(txn.snapshot, Some(&txn.own)).unwrap();
+    let (_, files) = cancelled.begin_bundling().unwrap().unwrap();
+    txn.own.current = txn.own.current.next();
+    folder.run(&mut txn, |it| delete(it, |row| row > 1)).unwrap();
+    insert(&cancelled, &rows_of(files).unwrap());
+    cancelled.finish().unwrap();
+    folder.commit(txn).unwrap();
+    assert_eq!(folder.rows(), [0, 1]);
+}
+
+#[test]
 fn a_file_is_removed_only_once_the_horizon_passes_it() {
     let folder = Folder::new();
     let before = folder.autocommit(|it| insert(it, &many_rows(1)));
