@@ -8,12 +8,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use interconnect::CallError;
 use model::call::{Call, Lane};
-use model::{Epoch, Result, SegmentId, SqlState, TxnId};
+use model::{Epoch, Result, SegmentId, SqlState};
 use parking_lot::Mutex;
 use protocol::{Member, Preparation, Prepare, Vote};
 use serde::{Deserialize, Serialize};
@@ -108,7 +109,7 @@ pub async fn prepare(server: Arc<Server>, call: Prepare) -> Result<Vote> {
 
 /// Tries until the mirror has flushed, or its disk is full.
 async fn send_to_mirror(server: &Server, mirror: Member, request: &Mirror) -> Result<Member> {
-    let stall = server.stalls.begin(request.epoch, request.writes.txn);
+    let stall = server.stalls.begin(request.epoch);
     let mut last_progress = None;
     loop {
         match server.peers.call(mirror.place, request).await {
@@ -144,18 +145,23 @@ pub async fn mirror(server: Arc<Server>, call: Mirror) -> Result<Mirrored> {
     Ok(Mirrored::FlushedBy(replica.me()))
 }
 
-/// Since when each transaction has seen no progress from the mirror.
+/// Since when each prepare has seen no progress from the mirror.
+///
+/// They are numbered, and not known by their transactions: one that was cancelled may end after its repeat has begun.
 #[derive(Default)]
-pub struct Stalls(Mutex<HashMap<(Epoch, TxnId), Instant>>);
+pub struct Stalls {
+    since: Mutex<HashMap<(Epoch, u64), Instant>>,
+    begun: AtomicU64,
+}
 
 impl Stalls {
     pub fn longest(&self, epoch: Epoch) -> Duration {
-        let stalls = self.0.lock();
+        let stalls = self.since.lock();
         stalls.iter().filter(|(key, _)| key.0 == epoch).map(|(_, since)| since.elapsed()).max().unwrap_or_default()
     }
 
-    fn begin(&self, epoch: Epoch, txn: TxnId) -> Stall<'_> {
-        let stall = Stall { stalls: self, key: (epoch, txn) };
+    fn begin(&self, epoch: Epoch) -> Stall<'_> {
+        let stall = Stall { stalls: self, key: (epoch, self.begun.fetch_add(1, Ordering::Relaxed)) };
         stall.restart();
         stall
     }
@@ -163,17 +169,30 @@ impl Stalls {
 
 struct Stall<'a> {
     stalls: &'a Stalls,
-    key: (Epoch, TxnId),
+    key: (Epoch, u64),
 }
 
 impl Stall<'_> {
     fn restart(&self) {
-        self.stalls.0.lock().insert(self.key, Instant::now());
+        self.stalls.since.lock().insert(self.key, Instant::now());
     }
 }
 
 impl Drop for Stall<'_> {
     fn drop(&mut self) {
-        self.stalls.0.lock().remove(&self.key);
+        self.stalls.since.lock().remove(&self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cancelled_prepare_does_not_take_the_stall_of_its_repeat_with_it() {
+        let stalls = Stalls::default();
+        let (cancelled, _repeat) = (stalls.begin(Epoch(1)), stalls.begin(Epoch(1)));
+        drop(cancelled);
+        assert_eq!(stalls.since.lock().len(), 1);
     }
 }
