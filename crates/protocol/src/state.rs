@@ -229,12 +229,13 @@ impl ClusterState {
     }
 
     fn apply_commit(&mut self, term: Term, record: &CommitRecord) -> Result<(), Rejection> {
+        // This comes first: a repeat that lands in a later term must not be answered as a rollback.
+        if self.outcomes.has_committed(record.txn) {
+            return Ok(());
+        }
         if record.txn.term != term {
             // Its locks died with the leader that held them, and the copies may have been told that it ended.
             return Err(Rejection::Failed(SqlError::interrupted("the coordinator changed during the transaction")));
-        }
-        if self.outcomes.has_committed(record.txn) {
-            return Ok(());
         }
         let segments = || record.segments.iter().map(|segment| SegmentId(segment as u16));
         require(segments().all(|segment| self.membership(segment).epoch <= record.prepared_in))?;
@@ -353,4 +354,22 @@ fn as_runs<S: serde::Serializer>(segments: &RoaringBitmap, serializer: S) -> Res
 
 fn storages_of(catalog: &Catalog) -> BTreeSet<StorageId> {
     catalog.tables().map(|table| table.storage).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_that_is_repeated_in_a_later_term_is_still_a_commit() {
+        let mut state = ClusterState::new(Layout { hosts: 3, segments_per_host: 1, slots_per_host: 3 });
+        let record = |sequence| {
+            let (segments, storages, catalog) = Default::default();
+            let txn = TxnId { term: Term(1), sequence };
+            Command::Commit(CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog })
+        };
+        assert_eq!(state.apply(Term(1), &record(0)), Ok(CommitNumber(1)));
+        assert_eq!(state.apply(Term(2), &record(0)), Ok(CommitNumber(1)));
+        assert!(matches!(state.apply(Term(2), &record(1)), Err(Rejection::Failed(_))));
+    }
 }
