@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use model::{Epoch, Site, SqlError, Term};
+use model::{CoordinatorId, Epoch, Site, SqlError, Term};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -97,6 +97,11 @@ impl Leader {
         let count = self.ids_given.fetch_add(1, Ordering::Relaxed);
         assert!(count < 1 << ID_COUNTER_BITS, "term {} has used up its ids", self.term);
         self.term.0 << ID_COUNTER_BITS | count
+    }
+
+    /// Asks another coordinator for a sign of life, and waits a second for it.
+    pub async fn hears_from(&self, standby: CoordinatorId) -> bool {
+        self.log.peers.others().any(|peer| peer == standby) && self.log.term_of(standby).await.is_some()
     }
 
     pub(crate) fn applied(&self) -> Arc<Applied> {

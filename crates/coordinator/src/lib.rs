@@ -27,6 +27,7 @@ mod survey;
 mod transaction;
 
 pub use leader::Leader;
+pub use locks::HeldLocks;
 pub use office::{Coordinator, Leadership};
 pub use raft::DeclareLost;
 pub use routes::Route;

@@ -13,6 +13,16 @@ use model::{LockMode, ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+/// The locks that a transaction had at some moment.
+#[derive(Default)]
+pub struct HeldLocks(HashMap<ObjectId, LockMode>);
+
+impl HeldLocks {
+    pub fn bytes(&self) -> usize {
+        self.0.capacity() * size_of::<(ObjectId, LockMode)>()
+    }
+}
+
 #[derive(Default)]
 pub struct LockManager {
     table: Mutex<LockTable>,
@@ -26,13 +36,29 @@ impl LockManager {
         granted.await.map_err(|_| SqlError::internal("a transaction ended while it waited for a lock"))
     }
 
+    pub fn held_by(&self, txn: TxnId) -> HeldLocks {
+        let table = self.table.lock();
+        let with_mode = |object: &ObjectId| Some((*object, *table.locks.get(object)?.holders.get(&txn)?));
+        HeldLocks(table.objects_of.get(&txn).into_iter().flatten().filter_map(with_mode).collect())
+    }
+
     pub fn release_all(&self, txn: TxnId) {
+        self.release_since(txn, &HeldLocks::default());
+    }
+
+    /// Gives up the locks that were taken after `kept` was noted, and weakens those that were upgraded.
+    pub fn release_since(&self, txn: TxnId, kept: &HeldLocks) {
         let mut table = self.table.lock();
         for object in table.objects_of.remove(&txn).unwrap_or_default() {
+            let kept = kept.0.get(&object).copied();
             table.update(object, |lock| {
-                lock.holders.remove(&txn);
+                let held = lock.holders.remove(&txn);
+                lock.holders.extend(held.min(kept).map(|mode| (txn, mode)));
                 lock.queue.retain(|waiter| waiter.txn != txn);
             });
+            if kept.is_some() {
+                table.objects_of.entry(txn).or_default().insert(object);
+            }
         }
     }
 }

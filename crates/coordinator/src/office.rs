@@ -60,6 +60,10 @@ impl Coordinator {
         self.failure.wait().await.clone()
     }
 
+    pub fn id(&self) -> CoordinatorId {
+        self.peers.me
+    }
+
     pub fn config(&self) -> &Arc<ClusterConfig> {
         &self.peers.config
     }

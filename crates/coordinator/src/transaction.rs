@@ -21,9 +21,9 @@ use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::Leader;
 use crate::raft::check_size;
 use crate::routes::{FAILOVER_PATIENCE, no_whole_copy};
+use crate::{HeldLocks, Leader};
 
 const REPREPARE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -94,6 +94,15 @@ impl Transaction {
     /// Waits its turn; fails with 40P01 if that would be a deadlock. Dropping the future leaves the queue.
     pub async fn lock(&self, object: ObjectId, mode: LockMode) -> Result<()> {
         self.leader.while_in_office(self.leader.locks.acquire(self.id, object, mode)).await
+    }
+
+    pub fn locks(&self) -> HeldLocks {
+        self.leader.locks.held_by(self.id)
+    }
+
+    /// Nothing that was written since `kept` was noted may be committed after this.
+    pub fn release_locks_since(&self, kept: &HeldLocks) {
+        self.leader.locks.release_since(self.id, kept);
     }
 
     /// Returns once the changes are on both copies of every segment touched, and the decision is in the log.

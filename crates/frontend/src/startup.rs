@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
-use model::{Result, SqlError, SqlState};
+use model::{CoordinatorId, Result, SqlError, SqlState};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
 use session::{Session, Warehouse};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::conversation::Conversation;
+use crate::forward::{FORWARDED_BY, cut_if_stranded};
 use crate::wire::{Incoming, Outgoing, Wire, protocol_violation};
 
 const CANCEL_REQUEST: u32 = 80877102;
@@ -22,17 +24,26 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Without a warehouse, the client is told why not.
 pub async fn greet(mut client: TcpStream, warehouse: Result<Arc<Warehouse>>) -> io::Result<()> {
-    let (code, mut packet) = tokio::time::timeout(TIMEOUT, first_packet(&mut client)).await??;
+    let (code, mut packet, standby) = tokio::time::timeout(TIMEOUT, first_packet(&mut client)).await??;
     if code == CANCEL_REQUEST {
         let (pid, secret) = (packet.try_get_i32()?, packet.try_get_i32()?);
         let session = warehouse.ok().and_then(|warehouse| warehouse.session(pid));
         session.filter(|session| session.secret == secret).inspect(|session| session.cancel());
         return Ok(());
     }
+    let socket = standby.map(|_| socket2::SockRef::from(&client).try_clone()).transpose()?;
     let (reader, writer) = client.into_split();
     let mut outgoing = Outgoing::new(writer);
     match open(code, &packet, &warehouse, &mut outgoing).await {
         Ok(session) => {
+            let _watch = socket.zip(standby).zip(warehouse.ok()).map(|((socket, standby), warehouse)| {
+                AbortOnDropHandle::new(tokio::spawn(cut_if_stranded(
+                    socket,
+                    standby,
+                    session.handle().clone(),
+                    warehouse,
+                )))
+            });
             let incoming = Incoming::start(reader, session.handle().clone(), session.memory().clone());
             Conversation::new(session, Wire { incoming, outgoing }).run().await;
         }
@@ -44,7 +55,9 @@ pub async fn greet(mut client: TcpStream, warehouse: Result<Arc<Warehouse>>) -> 
     Ok(())
 }
 
-async fn first_packet(client: &mut TcpStream) -> io::Result<(u32, BytesMut)> {
+/// With the standby through which it came, if any.
+async fn first_packet(client: &mut TcpStream) -> io::Result<(u32, BytesMut, Option<CoordinatorId>)> {
+    let mut standby = None;
     loop {
         let length = client.read_u32().await? as usize;
         if !(8..=MAX_PACKET_BYTES).contains(&length) {
@@ -55,7 +68,8 @@ async fn first_packet(client: &mut TcpStream) -> io::Result<(u32, BytesMut)> {
         client.read_exact(&mut packet).await?;
         match packet.get_u32() {
             SSL_REQUEST | GSS_REQUEST => client.write_all(b"N").await?,
-            code => return Ok((code, packet)),
+            FORWARDED_BY => standby = u8::try_from(packet.try_get_u32()?).ok().map(CoordinatorId),
+            code => return Ok((code, packet, standby)),
         }
     }
 }

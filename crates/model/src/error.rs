@@ -125,11 +125,14 @@ pub struct Fields {
     pub hint: Option<String>,
     /// Where it happened, such as the line and column of a COPY.
     pub context: Option<String>,
+    /// Whether it is [`SqlError::interrupted`]. A conflict has the same SQLSTATE, but no second attempt gets past that.
+    pub is_interruption: bool,
 }
 
 impl SqlError {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self(Box::new(Fields { state, message: message.into(), detail: None, hint: None, context: None }))
+        let message = message.into();
+        Self(Box::new(Fields { state, message, detail: None, hint: None, context: None, is_interruption: false }))
     }
 
     #[must_use]
@@ -166,7 +169,9 @@ impl SqlError {
 
     /// The membership changed, or a peer was lost, under a statement. Drivers read 40001 as "safe to repeat".
     pub fn interrupted(message: impl Into<String>) -> Self {
-        Self::new(SqlState::SERIALIZATION_FAILURE, message)
+        let mut error = Self::new(SqlState::SERIALIZATION_FAILURE, message);
+        error.0.is_interruption = true;
+        error
             .detail("The transaction was rolled back.")
             .hint("Run the transaction again; failover finishes within a minute.")
     }

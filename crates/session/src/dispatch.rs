@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
 use memory::{Account, Reservation};
 use model::catalog::Table;
-use model::{Batch, Result, SegmentId, Site, SqlError, SqlState, StatementNumber};
+use model::{Batch, Result, SegmentId, Site, SqlError, StatementNumber};
 use plan::logical::{Logical, Query};
 use plan::physical::Plan;
 use planner::Planned;
@@ -94,7 +94,7 @@ impl Dispatch {
         loop {
             let error = tokio::select! {
                 attempt = self.attempt(delivery, client_data.take(), second_chance.is_some()) => match attempt {
-                    Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => error,
+                    Err(error) if error.is_interruption => error,
                     Err(error) if memory::is_refusal(&error) && second_chance.is_none() => error,
                     outcome => return outcome,
                 },

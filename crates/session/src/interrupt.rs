@@ -3,6 +3,7 @@
 //! Stopping a statement is dropping its future. So a session guards each wait that is safe to abandon, and leaves
 //! unguarded the one that is not: a commit, whose outcome the client must hear.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use model::{Result, SqlError, SqlState};
@@ -15,11 +16,21 @@ pub struct Handle {
     /// What a cancel request must show.
     pub secret: i32,
     interruption: watch::Sender<Option<SqlError>>,
+    is_writing: AtomicBool,
 }
 
 impl Handle {
     pub(crate) fn new(pid: i32) -> Self {
-        Self { pid, secret: rand::random(), interruption: watch::Sender::new(None) }
+        Self { pid, secret: rand::random(), interruption: watch::Sender::new(None), is_writing: false.into() }
+    }
+
+    /// Whether its open transaction may hold locks.
+    pub fn is_writing(&self) -> bool {
+        self.is_writing.load(Relaxed)
+    }
+
+    pub(crate) fn set_writing(&self, is_writing: bool) {
+        self.is_writing.store(is_writing, Relaxed);
     }
 
     /// Cancels the statement that is running, if there is one.

@@ -6,8 +6,8 @@ use std::time::SystemTime;
 
 use memory::{Account, Reservation};
 use model::catalog::{CatalogChange, changed_meanwhile};
-use model::{Batch, LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
-use sql::{Bound, Isolation, Parameters, Parsed, Statement};
+use model::{Batch, LockMode, ObjectId, Result, SqlError, SqlState, Term, Type, Value};
+use sql::{Bound, Parameters, Parsed, Statement};
 
 use crate::environment::Environment;
 use crate::interrupt::{Guard, Handle};
@@ -41,7 +41,9 @@ pub struct Session {
     pub(crate) notices: Vec<SqlError>,
     /// Rises as each transaction ends.
     transactions_ended: u64,
-    may_have_temp_tables: bool,
+    pub(crate) savepoints_made: u64,
+    /// The term in which it made its temporary schema, or tried to.
+    temp_tables_since: Option<Term>,
     context: expr::Context,
     handle: Arc<Handle>,
     guard: Guard,
@@ -51,6 +53,8 @@ pub(crate) struct Cursor {
     pub rows: Rows,
     /// For one declared WITH HOLD, the transaction that must commit for it to outlive that transaction.
     pub held_since: Option<u64>,
+    /// Going back to any of these closes it.
+    pub savepoints_before: u64,
     pub _memory: Reservation,
 }
 
@@ -96,7 +100,8 @@ impl Session {
             cursors: HashMap::new(),
             notices: Vec::new(),
             transactions_ended: 0,
-            may_have_temp_tables: false,
+            savepoints_made: 0,
+            temp_tables_since: None,
             context: expr::Context::default(),
         })
     }
@@ -167,7 +172,7 @@ impl Session {
             Some((_, Some(statement))) => (types.to_vec(), self.fields_of(&statement)),
             Some((parsed, None)) => {
                 self.begin_statement(None).await?;
-                let view = self.open_transaction().view().await?;
+                let view = self.view_for(parsed).await?;
                 let (bound, _memory) = self.bind(parsed, &view, Parameters::Types(types))?;
                 (bound.parameter_types, self.fields_of(&bound.statement))
             }
@@ -263,6 +268,17 @@ impl Session {
         self.transaction.as_mut().expect("a statement has begun")
     }
 
+    async fn view_for(&mut self, statement: &Parsed) -> Result<View> {
+        let view = self.open_transaction().view_for(statement).await?;
+        // Another leader drops them. Were the session to go on, their names might find permanent tables.
+        let has_outlived_term = self.temp_tables_since.is_some_and(|term| term != view.leader.term());
+        if has_outlived_term && !view.catalog.has_schema(&self.temp_schema) {
+            let message = "terminating connection because its temporary tables were lost in a failover";
+            return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again."));
+        }
+        Ok(view)
+    }
+
     fn bind(&self, parsed: &Parsed, view: &View, parameters: Parameters) -> Result<(Bound, Reservation)> {
         let transaction = self.transaction.as_ref().expect("a statement has begun");
         self.memory
@@ -278,12 +294,12 @@ impl Session {
         if let Some(statement) = session_statement {
             return Ok((statement, None));
         }
-        let mut view = self.open_transaction().view().await?;
+        let mut view = self.view_for(parsed).await?;
         loop {
             let (bound, memory) = self.bind(parsed, &view, Parameters::Values(parameters))?;
             if self.check_writable(&bound.statement)? || !bound.locks.is_empty() {
                 self.lock(&bound.locks, &view).await?;
-                let bound_in = std::mem::replace(&mut view, self.open_transaction().view().await?).catalog;
+                let bound_in = std::mem::replace(&mut view, self.view_for(parsed).await?).catalog;
                 if bound_in != view.catalog {
                     continue;
                 }
@@ -312,6 +328,7 @@ impl Session {
 
     async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &View) -> Result<()> {
         let patience = self.settings.timeout("lock_timeout").unwrap_or(std::time::Duration::MAX);
+        self.handle.set_writing(true);
         let transaction = &*self.open_transaction();
         let writer = transaction.writer();
         for &(object, mode) in locks {
@@ -319,7 +336,7 @@ impl Session {
             tokio::time::timeout(patience, writer.lock(object, mode)).await.map_err(timed_out)??;
         }
         // An old snapshot may show a definition that is gone, and rows written to it would break the new one's rules.
-        if transaction.isolation == Isolation::RepeatableRead {
+        if transaction.has_fixed_snapshot() {
             let (then, now) = (view.snapshot.catalog(), transaction.leader.snapshot().await?);
             if locks.iter().any(|&(object, _)| then.get(object) != now.catalog().get(object)) {
                 return Err(changed_meanwhile());
@@ -377,7 +394,9 @@ impl Session {
     async fn commit(&mut self) -> Result<()> {
         let Some(mut transaction) = self.transaction.take() else { return Ok(()) };
         let is_temp_schema = |change: &CatalogChange| matches!(change, CatalogChange::CreateSchema { name, .. } if *name == self.temp_schema);
-        self.may_have_temp_tables |= transaction.work.catalog.iter().any(is_temp_schema);
+        if transaction.work.catalog.iter().any(is_temp_schema) {
+            self.temp_tables_since = Some(transaction.leader.term());
+        }
         let settings_before = transaction.settings_before.take();
         let outcome = transaction.commit(&self.warehouse).await;
         self.end_transaction(outcome.is_ok(), settings_before);
@@ -395,6 +414,7 @@ impl Session {
             self.settings = settings;
         }
         self.settings.end_transaction();
+        self.handle.set_writing(false);
         let this = self.transactions_ended;
         self.cursors.retain(|_, cursor| cursor.held_since.is_some_and(|since| committed || since < this));
         self.transactions_ended += 1;
@@ -405,7 +425,7 @@ impl Session {
     }
 
     pub(crate) async fn drop_temp_tables(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.may_have_temp_tables) {
+        if self.temp_tables_since.take().is_some() {
             crate::temporary::drop_schemas(&self.warehouse.leader().await?, |schema| schema == self.temp_schema)
                 .await?;
         }

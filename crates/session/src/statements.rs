@@ -206,7 +206,8 @@ impl Session {
             dispatch.stream()?
         };
         let _memory = self.memory.require(ENTRY_BYTES)?;
-        self.cursors.insert(name, Cursor { rows, _memory, held_since: hold.then_some(self.transactions_ended()) });
+        let held_since = hold.then_some(self.transactions_ended());
+        self.cursors.insert(name, Cursor { rows, _memory, held_since, savepoints_before: self.savepoints_made });
         done("DECLARE CURSOR")
     }
 
@@ -231,9 +232,12 @@ impl Session {
             }
             Statement::Savepoint(name) => {
                 self.require_block("SAVEPOINT")?;
-                let _memory = self.memory.require(ENTRY_BYTES + self.settings.bytes())?;
-                let (settings, transaction) = (self.settings.clone(), self.open_transaction());
-                transaction.savepoints.push(Savepoint { name, work: transaction.work.clone(), settings, _memory });
+                let locks = self.open_transaction().locks();
+                let _memory = self.memory.require(ENTRY_BYTES + self.settings.bytes() + locks.bytes())?;
+                self.savepoints_made += 1;
+                let (number, settings) = (self.savepoints_made, self.settings.clone());
+                let work = self.open_transaction().work.clone();
+                self.open_transaction().savepoints.push(Savepoint { name, number, work, locks, settings, _memory });
                 done("SAVEPOINT")
             }
             Statement::Release(name) => {
@@ -243,10 +247,10 @@ impl Session {
             }
             Statement::RollbackTo(name) => {
                 let position = self.find_savepoint("ROLLBACK TO SAVEPOINT", &name)?;
-                let transaction = self.open_transaction();
-                transaction.savepoints.truncate(position + 1);
-                (transaction.work, transaction.has_failed) = (transaction.savepoints[position].work.clone(), false);
-                self.settings = transaction.savepoints[position].settings.clone();
+                let savepoint = self.open_transaction().roll_back_to(position);
+                let number = savepoint.number;
+                self.settings = savepoint.settings.clone();
+                self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
                 done("ROLLBACK")
             }
             Statement::Set { name, value, local } => self.set(&name, value.as_deref(), local).and(done("SET")),
@@ -363,9 +367,11 @@ impl Session {
         }
     }
 
-    fn refuse_in_block(&self, verb: &str) -> Result<()> {
+    /// For a statement that runs transactions of its own. They would wait for ever for a lock that this one holds,
+    /// as it can without BEGIN if a write came earlier in the query string.
+    fn refuse_in_block(&mut self, verb: &str) -> Result<()> {
         let message = format!("{verb} cannot run inside a transaction block");
-        if self.status() == Status::Idle {
+        if self.status() == Status::Idle && !self.open_transaction().has_locked_or_written() {
             Ok(())
         } else {
             Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))

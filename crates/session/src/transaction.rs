@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use coordinator::{Changes, Leader, Route, Snapshot};
+use coordinator::{Changes, HeldLocks, Leader, Route, Snapshot};
 use model::catalog::{Catalog, CatalogChange};
 use model::{
     ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError, SqlState, StatementNumber, StorageId, TxnId,
 };
 use roaring::RoaringBitmap;
-use sql::{Isolation, TransactionMode};
+use sql::{Isolation, Parsed, TransactionMode};
 
 use crate::Warehouse;
 use crate::settings::Settings;
@@ -29,7 +29,10 @@ pub(crate) struct Work {
 
 pub(crate) struct Savepoint {
     pub name: String,
+    /// How many its session has made, itself included.
+    pub number: u64,
     pub work: Arc<Work>,
+    pub locks: HeldLocks,
     pub settings: Settings,
     pub _memory: memory::Reservation,
 }
@@ -92,17 +95,35 @@ impl Transaction {
         self.writer.get_or_init(|| self.leader.begin())
     }
 
-    /// What a statement that starts now must see.
-    pub(crate) async fn view(&mut self) -> Result<View> {
+    pub(crate) fn has_fixed_snapshot(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
+    pub(crate) fn has_locked_or_written(&self) -> bool {
+        self.writer.get().is_some()
+    }
+
+    pub(crate) fn locks(&self) -> HeldLocks {
+        self.writer.get().map(coordinator::Transaction::locks).unwrap_or_default()
+    }
+
+    /// What a statement that starts now must see. The first fixes the snapshot of REPEATABLE READ, unless it is LOCK
+    /// TABLE, whose purpose is that the snapshot be taken after the wait.
+    pub(crate) async fn view_for(&mut self, statement: &Parsed) -> Result<View> {
+        let view = self.view().await?;
+        if !statement.is_lock_table() {
+            self.has_read = true;
+            self.snapshot = (self.isolation == Isolation::RepeatableRead).then(|| view.snapshot.clone());
+        }
+        Ok(view)
+    }
+
+    async fn view(&self) -> Result<View> {
         let is_fresh = self.snapshot.is_none();
         let snapshot = match &self.snapshot {
             Some(snapshot) => snapshot.clone(),
             None => self.leader.snapshot().await?,
         };
-        self.has_read = true;
-        if self.isolation == Isolation::RepeatableRead {
-            self.snapshot = Some(snapshot.clone());
-        }
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
         let catalog = snapshot.catalog().with(&self.work.catalog)?;
         let txn = self.writer.get().map(coordinator::Transaction::id);
@@ -130,13 +151,24 @@ impl Transaction {
         }
     }
 
-    /// Nothing of a failed transaction can commit unless it has a savepoint, so its locks need not wait for ROLLBACK.
+    /// Forgets what was done after the savepoint at this position, and frees the locks that were taken for it.
+    pub(crate) fn roll_back_to(&mut self, position: usize) -> &Savepoint {
+        self.savepoints.truncate(position + 1);
+        let savepoint = &self.savepoints[position];
+        (self.work, self.has_failed) = (savepoint.work.clone(), false);
+        self.writer.get().inspect(|writer| writer.release_locks_since(&savepoint.locks));
+        savepoint
+    }
+
+    /// Nothing since a failed transaction's last savepoint can commit, so those locks need not wait for ROLLBACK.
     pub(crate) fn fail(&mut self) {
-        self.has_failed = true;
-        if self.savepoints.is_empty() {
+        if let Some(last) = self.savepoints.len().checked_sub(1) {
+            self.roll_back_to(last);
+        } else {
             self.writer.take();
             self.snapshot = None;
         }
+        self.has_failed = true;
     }
 
     pub(crate) async fn commit(mut self, warehouse: &Warehouse) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
+use model::CoordinatorId;
 use testbed::{Cluster, Role, Session, Status, eventually, sqlstate};
 
 use crate::LEDGERLINE;
@@ -157,4 +158,51 @@ async fn a_leader_without_a_majority_refuses_until_it_has_one() {
     standbys.resume();
     cluster.await_health().await;
     assert_eq!(cluster.connect().await.value("SELECT n FROM t").await, "1");
+}
+
+#[tokio::test]
+async fn a_standby_that_hangs_does_not_keep_its_clients_locks() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let status = cluster.status().await;
+    let via = |host: &str| cluster.dsn_via(CoordinatorId(host[1..].parse().unwrap()));
+    let standby = status.one(Role::Standby);
+    let direct = Session::open(&via(&status.one(Role::Coordinator).host)).await.unwrap();
+    let writer = Session::open(&via(&standby.host)).await.unwrap();
+    let reader = Session::open(&via(&standby.host)).await.unwrap();
+    direct.run("CREATE TABLE t AS SELECT 0 AS n; SET lock_timeout = '60s'").await;
+    writer.run("BEGIN; UPDATE t SET n = n + 1").await;
+    reader.run("BEGIN; SELECT n FROM t").await;
+
+    standby.alone().pause();
+    direct.run("UPDATE t SET n = n + 10").await;
+    standby.alone().resume();
+    assert!(writer.try_rows("COMMIT").await.is_err());
+    assert_eq!(reader.value("SELECT n FROM t").await, "10");
+}
+
+#[tokio::test]
+async fn a_session_whose_temporary_table_went_in_a_failover_does_not_fall_through_to_a_permanent_one() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let home = cluster.status().await.one(Role::Coordinator).host.clone();
+    let owner = Session::open(&cluster.dsn_via(CoordinatorId(home[1..].parse().unwrap()))).await.unwrap();
+    owner.run("CREATE TABLE t AS SELECT 1 AS n; CREATE TEMPORARY TABLE t (n int)").await;
+    let temporary = format!("TABLE pg_temp_{}.t", owner.value("SELECT pg_backend_pid()").await);
+
+    // The session lies idle while the others lead, until its own coordinator is elected again.
+    let mut leader = cluster.status().await.one(Role::Coordinator).clone();
+    loop {
+        leader.alone().pause();
+        let successor = |process: &testbed::Process| process.role == Role::Coordinator && process.host != leader.host;
+        let status = cluster.await_status("another leads", |status| status.processes.iter().any(successor)).await;
+        leader.alone().resume();
+        leader = status.select(successor).0.remove(0);
+        cluster.await_health().await;
+        let other = cluster.connect().await;
+        eventually("the table is dropped", async || other.try_rows(&temporary).await.err()).await;
+        if leader.host == home {
+            break;
+        }
+    }
+    assert!(owner.try_rows("DELETE FROM t").await.is_err());
+    assert_eq!(cluster.connect().await.value("SELECT count(*) FROM t").await, "1");
 }

@@ -48,8 +48,43 @@ async fn repeatable_read_keeps_its_snapshot_through_compaction_and_refuses_a_los
     writer.run("UPDATE a SET n = 5; DROP TABLE b").await;
     writer.run("VACUUM a").await;
     assert_eq!(reader.value("SELECT count(*), sum(a.n) FROM a JOIN b USING (id)").await, "100|0");
-    assert!(reader.error("UPDATE a SET n = n + 1; COMMIT").await.starts_with("40001"));
+    // A conflict is no failover: to run the statement again on the same snapshot would only use up this time.
+    reader.run("SET statement_timeout = '30s'").await;
+    let refusal = reader.error("UPDATE a SET n = n + 1; COMMIT").await;
+    assert!(refusal.starts_with("40001"), "{refusal}");
     assert_eq!(writer.value("SELECT count(*), sum(n) FROM a").await, "100|500");
+}
+
+#[tokio::test]
+async fn lock_table_does_not_fix_the_snapshot_of_repeatable_read() {
+    let (_cluster, locker, writer) = two_sessions().await;
+    locker.run("BEGIN ISOLATION LEVEL REPEATABLE READ; LOCK TABLE b").await;
+    writer.run("UPDATE a SET n = 5; ALTER TABLE a ADD COLUMN m int").await;
+    locker.run("LOCK TABLE a; UPDATE a SET n = n + 1; COMMIT").await;
+    assert_eq!(writer.value("SELECT sum(n) FROM a").await, "600");
+}
+
+#[tokio::test]
+async fn going_back_to_a_savepoint_frees_the_locks_taken_since_and_no_others() {
+    let (_cluster, first, second) = two_sessions().await;
+    second.run("SET lock_timeout = '100ms'").await;
+    first.run("BEGIN; INSERT INTO a VALUES (0, 0); SAVEPOINT s; DELETE FROM a; TRUNCATE b; ROLLBACK TO s").await;
+    second.run("UPDATE a SET n = 1; UPDATE b SET n = 1").await;
+    assert!(second.error("TRUNCATE a").await.starts_with("55P03"));
+
+    // After an error there is nowhere to go but back, so the locks do not wait to be told.
+    first.error("DELETE FROM a; SELECT 1 / 0").await;
+    second.run("UPDATE a SET n = n + 1").await;
+    first.run("ROLLBACK TO s; UPDATE a SET n = n + 1; COMMIT").await;
+    assert_eq!(second.value("SELECT count(*), sum(n) FROM a").await, "101|301");
+}
+
+#[tokio::test]
+async fn vacuum_does_not_wait_for_a_lock_that_its_own_query_string_holds() {
+    let (_cluster, session, _) = two_sessions().await;
+    session.run("SET statement_timeout = '30s'; DELETE FROM a WHERE id % 2 = 0").await;
+    let refusal = session.error("UPDATE a SET n = 1; VACUUM a").await;
+    assert!(refusal.starts_with("25001"), "{refusal}");
 }
 
 #[tokio::test]

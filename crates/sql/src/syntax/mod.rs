@@ -104,6 +104,10 @@ impl Parsed {
     pub fn as_session_statement(&self) -> Option<Statement> {
         if let Command::Session(statement) = self.command() { Some(Statement::clone(statement)) } else { None }
     }
+
+    pub fn is_lock_table(&self) -> bool {
+        matches!(self.command(), Command::Lock(..))
+    }
 }
 
 impl fmt::Debug for Parsed {

@@ -85,6 +85,17 @@ FETCH 1 FROM rich;
 FETCH 2 FROM kept;
 CLOSE kept;
 
+-- Going back to a savepoint closes the cursors declared since, whose rows may never have been.
+BEGIN;
+DECLARE early CURSOR FOR SELECT count(*) FROM account;
+SAVEPOINT a;
+INSERT INTO account VALUES (777, 7);
+DECLARE late CURSOR WITH HOLD FOR SELECT id FROM account WHERE id = 777;
+ROLLBACK TO a;
+FETCH ALL FROM early;
+COMMIT;
+FETCH ALL FROM late;
+
 PREPARE above (integer) AS SELECT count(*) FROM account WHERE id > $1;
 EXECUTE above (40);
 EXECUTE above ('45');
