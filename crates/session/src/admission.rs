@@ -7,7 +7,7 @@
 //!
 //! The rest is about who waits for whom. Short queries have a quarter of the pool to themselves. Loads go at their
 //! clients' pace, so they may hold only half of the remainder. Long queries are sorted into classes by their work,
-//! each class eight times the last, and a few of each class run at once: enough to keep the processors busy, and
+//! each class four times the last, and a few of each class run at once: enough to keep the processors busy, and
 //! few enough to spill little. So a query waits only for others of its own size, and first come is first served.
 
 use std::collections::BTreeMap;
@@ -21,10 +21,10 @@ use tokio::sync::oneshot;
 
 /// A query is short if it costs each segment less than this, and wants little memory.
 const SHORT_WORK: Duration = Duration::from_millis(25);
-const CLASS_RATIO: u128 = 8;
+const CLASS_RATIO: u128 = 4;
 const RUNNING_IN_A_CLASS: usize = 4;
 /// A query that has run this many times longer than its work was misjudged, and moves up out of its class.
-const OVERSTAY: u32 = 32;
+const OVERSTAY: u32 = 16;
 const RECHECK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
