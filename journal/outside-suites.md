@@ -43,7 +43,7 @@ repository, by query text. Digests in the repository would spare a new machine t
 ## sqllogictest
 
 The plan was to ask PostgreSQL only where we differ from SQLite. But it costs a fraction of what our cluster does for a query, and the corpus
-records only rounded values, so every query goes to both, and names, types and text must match. The whole takes 14 minutes on about ten cores.
+records only rounded values, so every query goes to both, and names, types and text must match. The whole took 14 and 18 minutes on about ten cores.
 
 The first run gave one wrong answer in 5.46 million. Integer division took a divisor of *one row* for a constant, and divided by
 the value that lay beneath its NULL (a82c1d1). A sample of 100,000 queries had not met it, so run the whole after changing a kernel.
