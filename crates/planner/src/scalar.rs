@@ -55,23 +55,12 @@ pub fn widened_column(expr: &Expr) -> Option<Column> {
     }
 }
 
-/// The operator that gives the same answer with its operands exchanged.
-pub fn mirrored(op: CompareOp) -> CompareOp {
-    match op {
-        CompareOp::Lt => CompareOp::Gt,
-        CompareOp::LtEq => CompareOp::GtEq,
-        CompareOp::Gt => CompareOp::Lt,
-        CompareOp::GtEq => CompareOp::LtEq,
-        symmetric => symmetric,
-    }
-}
-
 /// A comparison with a constant, turned so that the constant is on the right.
 pub fn as_bound(predicate: &Expr) -> Option<(&Expr, CompareOp, &Value)> {
     let Expr::Compare(op, left, right) = predicate else { return None };
     match (&**left, &**right) {
         (subject, Expr::Literal(value, _)) => Some((subject, *op, value)),
-        (Expr::Literal(value, _), subject) => Some((subject, mirrored(*op), value)),
+        (Expr::Literal(value, _), subject) => Some((subject, op.mirrored(), value)),
         _ => None,
     }
 }

@@ -103,7 +103,9 @@ impl<T> Queue<T> {
             Lane::Long => {
                 let class_now = |(other, since): &(Demand, Instant)| class(other.work.max((now - *since) / OVERSTAY));
                 let peers = self.running_in(Lane::Long).filter(|running| class_now(running) == class(demand.work));
+                // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
                 peers.count() < RUNNING_IN_A_CLASS
+                    && self.held_by(Lane::Load) + demand.memory.minimum <= self.main_pool()
             }
         }
     }
@@ -235,6 +237,7 @@ mod tests {
     #[test]
     fn stalled_loads_leave_room_for_queries() {
         let mut queue = queue_of(&[(Demand { is_load: true, ..demand(15, 1000) }, "load"); 10]);
+        queue.join(demand(60, 1000), "too large to fit beside them");
         queue.join(demand(30, 1000), "query");
         assert_eq!(started(&mut queue, Instant::now()), ["load", "load", "query"]);
     }

@@ -55,7 +55,7 @@ impl ZoneTest {
             },
             Expr::Compare(op, left, right) => ZoneTest::Within(match (&**left, &**right) {
                 (left, Expr::Literal(value, _)) => compare(left, *op, value)?,
-                (Expr::Literal(value, _), right) => compare(right, mirrored(*op), value)?,
+                (Expr::Literal(value, _), right) => compare(right, op.mirrored(), value)?,
                 _ => return None,
             }),
             Expr::InList(sought, items) => ZoneTest::Within(KeyRanges::any_of(column(sought)?, items)?),
@@ -150,14 +150,4 @@ fn bare_column(expr: &Expr) -> Option<Column> {
         _ => false,
     };
     if keeps_values { bare_column(input) } else { None }
-}
-
-fn mirrored(op: CompareOp) -> CompareOp {
-    match op {
-        CompareOp::Lt => CompareOp::Gt,
-        CompareOp::LtEq => CompareOp::GtEq,
-        CompareOp::Gt => CompareOp::Lt,
-        CompareOp::GtEq => CompareOp::LtEq,
-        symmetric => symmetric,
-    }
 }

@@ -6,7 +6,7 @@ use expr::{Column, ColumnId, CompareOp, Expr};
 use model::{Type, Value};
 use plan::logical::{JoinKind, Logical};
 
-use crate::scalar::{ColumnSet, any, as_bound, as_literal, mirrored, widened_column};
+use crate::scalar::{ColumnSet, any, as_bound, as_literal, widened_column};
 
 /// What a predicate demands of these columns alone: `(a = 1 AND b = 2) OR (a = 3 AND b = 4)` needs `a = 1 OR a = 3`.
 pub fn restricted_to(predicate: &Expr, columns: &ColumnSet) -> Option<Expr> {
@@ -38,7 +38,7 @@ pub fn carried_across(condition: &[Expr], source: &Logical, target: &Logical, ta
         let (Some(a), Some(b)) = (widened_column(a), widened_column(b)) else { continue };
         let (to, op, from) = match (targets.contains(&a.id), targets.contains(&b.id)) {
             (true, false) => (a, *op, b),
-            (false, true) => (b, mirrored(*op), a),
+            (false, true) => (b, op.mirrored(), a),
             _ => continue,
         };
         let carried: Vec<Fact> = facts(source, from.id).into_iter().filter_map(|fact| carry(op, fact)).collect();
