@@ -53,6 +53,25 @@ On a cluster of 8 segments with 10 million events, 30 queries chosen to be hosti
   million rows, in two alternating rounds: `receivables_aging` took 3.5 and 3.1 core-seconds against 3.6 and 3.0 without,
   and its wall time was worse both times. Not kept.
 
+## Percentiles without sorting
+
+A median of a million floats in three groups held 97 MB, and was sorted together with its text key. Selecting in memory would
+need each group to fit. So `8617395` spools values with their groups' numbers, and narrows in on the wanted ranks with histograms,
+in two or three passes and 256 kB of counters. Whether the groups are few is only estimated, so it goes back to sorting past 1,024
+results. At 100 million events, in two alternating rounds on a busy machine, `customer_reach` went from 998 and 869 ms of
+processor time to 670 and 651, and from 736 and 422 ms of wall time to 231 and 218. Over 20 million page views, Bazaar's
+`speed_percentiles` went from 3,274 to 1,095 ms in one round; that build also had other changes, which were not told apart.
+
+## A table of 20,000 groups is not cheap
+
+The planner grouped `dwell_time` by facility before joining to the 2,000 facilities. That took 2,239 and 2,350 ms of processor
+time, against 1,909 and 1,732 with `SET ledgerline.early_aggregation = off`: four aggregates are four arrays, and each misses the
+cache. `295001a` charges for that by the group's width.
+
+It also moved `history_by_industry` from grouping by day to extracting the year of each row, which was worse: 1,519 and 1,643 ms
+against 1,360 and 1,355. Since `0826ec5` a date's field is worked out once for each day of a batch, and the new plan takes 1,313 and
+1,316 ms against 1,435 and 1,403.
+
 ## Wrong guesses
 
 A shortcut for runs of equal keys was meant for invoices, whose lines were assumed to be adjacent. They are not: the data
@@ -61,5 +80,5 @@ has a block of first lines, then a block of second lines. It is the table of 16,
 ## What is weak
 
 Text is flattened on its way into a bucket, compressed, and interned again on its way out, even if it has four distinct
-values. That is about a sixth of the profile of the clustered case. Clustered input is also grouped twice, although few of
-its groups are ever split between two tables. An operator that sorts is read by one worker.
+values. That is about a sixth of the profile of the clustered case. Clustered input is also grouped twice, unless it comes
+[straight from a scan](clustered-keys.md). An operator that sorts is read by one worker.

@@ -55,13 +55,31 @@ At first every string was replaced by its rank. That is ideal for a few distinct
 column of names before the real sort begins: 284, 349 and 492 ns in the three budgets. When a sample says that they are mostly
 distinct, `c97936f` reads their bytes as numbers instead, after any common prefix: 177, 255 and 374 ns in alternating runs.
 
+## A running total in pieces
+
+In `rebate_threshold` one shipper has 3.7 million rows, which one worker sorted and summed while the cluster waited. The
+pieces of such a partition could be shared between one segment's workers, but that helps 192 segments no more than 8. So `44d7873`
+does it in the planner, with no new operator: the common keys' rows are partitioned by their day as well, and each day's total
+of the days before is joined on. It reads the table three times in place of once. At 100 million events on 8 segments, in two
+alternating rounds with a load of about 170 from other work:
+
+| | Whole | In pieces |
+| --- | --- | --- |
+| Rows in the busiest segment's windows | 4,756,560 | at most 1,789,096 |
+| Spilled there | 107 MB | at most 10 MB |
+| Wall time, ms | 1,817 / 1,646 | 1,249 / 1,024 |
+| Processor time, ms | 3,584 / 3,419 | 3,516 / 3,424 |
+
+We expected to save processor time as well, and did not: the two further scans, the join and a broadcast of the shippers cost what
+the merge and the tape had. It applies to `row_number`, `rank`, and running counts and exact sums, over a filtered scan, when the
+first sort key is a column of integers, dates or timestamps and statistics show a partition of 250,000 rows.
+
 ## What is weak
 
-At 100 million rows `dwell_time` and `rebate_threshold` each cost 3.4 to 4.5 core-seconds, and their profiles are flat: the
-largest items, at 4 to 7% each, are gathering rows, copying them, and the kernel's finding pages for spill files. What is
-left to gain is in making fewer passes.
+At 100 million rows `rebate_threshold` costs 3.5 core-seconds, and its profile is flat. The largest item, at 8%, is joining
+the runs of scattered rows, once for the motion and again for the buckets. What is left to gain is in making fewer passes.
 
-- Input that is clustered by its partition key is scattered by hash all the same. Sorted runs, read in parallel by ranges
-  of the key, would keep its order.
-- A partition larger than memory is written three times: to its bucket, as runs, and as a tape. A running total needs no tape.
-- One worker sorts and computes that partition, and so any window without PARTITION BY.
+- Input that is clustered by its partition key is scattered by hash all the same, unless it comes
+  [straight from a scan](clustered-keys.md).
+- A partition larger than memory that cannot be cut into pieces is written three times: to its bucket, as runs, and as a
+  tape. One worker sorts and computes it.

@@ -1,0 +1,48 @@
+# Clustered keys: finishing groups as the scan goes
+
+## The problem
+
+`dwell_time` and `receivables_aging` were a third of a deck's processor time. Each has a window or a grouping directly
+over a scan, by an id in whose order the table is roughly stored. Each scattered 3 million rows a segment into buckets,
+spilled 53 or 11 MB of them even when it ran alone, and read them back. No function stood out in their profiles: the cost was the
+number of passes.
+
+## The options
+
+1. **Hash the key's high bits**, so that a batch falls into few buckets and is sliced, not scattered. It needs a guess at
+   how many bits, and every row is still held until the input ends. Not built.
+2. **Keep batches as they come, with their ranges**, and read them back by ranges. It would work on any input, but still writes
+   a copy of what is already on disk with its ranges known. Not built.
+3. **Ask the table's zones.** They are true bounds, so they can say before a row is read which blocks hold a range of keys.
+   Built in `91b4218`: `columnar/src/scan/ranges.rs` and `executor/src/clustered.rs`.
+
+A range ends where its own rows outnumber by 24,576 those that the next range would have to read again. So the cuts find the
+seams if there are any, and the values are read less than twice if there are none. If any range would have over 262,144 rows, as
+when the table is not clustered or one key is very common, the segment uses buckets as before. Both numbers were reasoned from
+the size of the cache and not tuned.
+
+## Measurements
+
+100 million events on 8 segments, one query at a time. Milliseconds of processor time over all processes, on 32 cores with a
+load of over 100 from other work, where one binary's figures vary by 10 to 20%.
+
+| | Buckets | Ranges |
+| --- | --- | --- |
+| `dwell_time`, one run after the other | 4,642 | 2,960 |
+| the same, in other runs | 3,977 to 4,403 | 1,943 to 2,605 |
+| `receivables_aging`, one run after the other | 3,875 | 2,120 |
+| the same, in other runs | 3,483 to 4,503 | 1,652 to 1,902 |
+| Spilled on each segment | 53 and 11 MB | none |
+
+## A wrong guess
+
+The next profile had 9% of `dwell_time` in the kernel, under the sort's allocations. We guessed that jemalloc was clearing large
+zeroed blocks by giving their pages back, and made the allocator write the zeros. Four queries, twice each, then took 77,000
+page faults against 79,000, and 17.2 core-seconds against 17.9, which is noise. It was not kept.
+
+## What is weak
+
+- Only a scan with nothing above it counts. A join or a computed column between it and the grouping means buckets.
+- Aggregates that sort (`string_agg`, `mode`) do not use ranges.
+- The planner does not know of them, so it overestimates both the time and the memory of such a query.
+- Every file's footer is read before the first row is, in one step.
