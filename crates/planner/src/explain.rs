@@ -110,7 +110,11 @@ impl Writer<'_> {
 
     fn scan(&self, scan: &Scan) -> Description {
         let alias = if scan.alias == scan.table.name { String::new() } else { format!(" {}", scan.alias) };
-        let filters = scan.filters.iter().map(|filter| self.sql(filter)).join(" AND ");
+        let conjunct = |filter: &Expr| match filter {
+            Expr::Or(_) if scan.filters.len() > 1 => format!("({})", self.sql(filter)),
+            _ => self.sql(filter),
+        };
+        let filters = scan.filters.iter().map(conjunct).join(" AND ");
         let name = |id| self.planned.columns.name(id);
         let runtime =
             scan.runtime_filters.iter().map(|(id, column)| format!("{} in rf{}", name(*column), id.0)).join(", ");
