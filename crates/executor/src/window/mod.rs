@@ -45,7 +45,7 @@ fn prepare(node: &Node, setup: &Setup) -> Result<Arc<Window>> {
     let mut to_sort = Projection::of_columns(&carried, node.inputs[0].column_ids(), &setup.context)?;
     let partition = spec.partition_by.iter().map(|key| to_sort.add(key)).collect::<Result<Vec<_>>>()?;
     let peers = Order::of_keys(&spec.order_by, &mut to_sort)?;
-    let partitioning = Partitioning { partition: partition.iter().copied().map(Order::ascending).collect(), peers };
+    let mut partitioning = Partitioning { partition: partition.iter().copied().map(Order::ascending).collect(), peers };
 
     let mut to_tape = Projection::new(carried.iter().map(|column| column.id).collect(), &setup.context);
     let (mut calls, mut outputs) = (Vec::new(), Vec::new());
@@ -58,7 +58,12 @@ fn prepare(node: &Node, setup: &Setup) -> Result<Arc<Window>> {
             None => Output::Tape(to_tape.add(&(*column).into())?),
         });
     }
+    let order = partitioning.order();
+    if !calls.iter().any(Call::needs_peers) {
+        partitioning.peers.clear();
+    }
     Ok(Arc::new(Window {
+        order,
         to_sort,
         carried: (0..carried.len()).collect(),
         to_tape,
@@ -89,6 +94,8 @@ struct Window {
     carried: Vec<usize>,
     /// Arguments are computed after the sort, so that they are not moved by it.
     to_tape: Projection,
+    order: Vec<Order>,
+    /// It has no keys for peers unless some call asks for them.
     partitioning: Arc<Partitioning>,
     calls: Vec<Call>,
     outputs: Vec<Output>,
@@ -103,7 +110,7 @@ enum Output {
 
 impl Window {
     fn sorter(&self) -> Sorter {
-        Sorter::new(self.partitioning.order(), None, &self.setup.memory, self.setup.workers.max(2))
+        Sorter::new(self.order.clone(), None, &self.setup.memory, self.setup.workers.max(2))
     }
 
     fn split(&self, sorter: Sorter) -> Result<Bucket> {
