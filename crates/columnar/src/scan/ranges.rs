@@ -30,8 +30,8 @@ const MOST_RANGE_ROWS: u64 = 256 << 10;
 const LEAST_BLOCK_ROWS: u64 = 256;
 /// What a block takes while ranges are cut, and in the ranges that it is in.
 const BYTES_PER_BLOCK: usize = 64;
-/// This much is not worth asking the broker's leave for.
-const FEW_BYTES: usize = 64 << 10;
+/// What they may take even if nothing is lent, which is when they save most.
+const LEAST_BYTES: usize = 512 << 10;
 
 /// Shared by the workers of a pipeline, who take one range at a time.
 pub struct KeyRanges {
@@ -68,9 +68,10 @@ impl KeyRanges {
     pub fn new(scan: &Arc<Scan>, output: usize) -> Result<Option<KeyRanges>> {
         let mut reservation = scan.memory.reservation();
         let bytes = BYTES_PER_BLOCK * MORSEL_BLOCKS * scan.morsels_left();
-        if scan.rows_left() <= RANGE_ROWS || bytes > FEW_BYTES && !reservation.try_resize(bytes) {
+        if scan.rows_left() <= RANGE_ROWS || bytes > LEAST_BYTES && !reservation.try_resize(bytes) {
             return Ok(None);
         }
+        reservation.require(bytes)?;
         let column = scan.output[output];
         let ranges = cut(column, blocks(scan, column)?).filter(|ranges| ranges.len() > 1);
         Ok(ranges.map(|ranges| KeyRanges { scan: scan.clone(), ranges: Mutex::new(ranges), _reservation: reservation }))

@@ -70,6 +70,20 @@ async fn a_load_finishes_when_each_sender_has_rows_for_one_receiver_at_a_time() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn grouping_a_table_that_is_stored_in_order_needs_no_disk() {
+    let cluster = Cluster::start().await;
+    cluster.rows(limit(gather(insert(numbers(600_000), Vec::new())), 0, 1), ROOMY).await;
+    let input = Node { estimated_rows: 600e3, ..scan(None) };
+    let keys = vec![input.columns[0]];
+    let groups =
+        node(Operator::Aggregate { keys: keys.clone(), aggregates: Vec::new(), partial: false }, vec![input], keys);
+    let id = groups.id;
+    let outcome = cluster.run(gather(groups), CRAMPED).await.unwrap();
+    assert_eq!(sorted_ints(&outcome.rows()), (1..=600_000).collect::<Vec<_>>());
+    assert_eq!(outcome.metrics(id).map(|metrics| metrics.spilled_bytes).sum::<u64>(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_insert_of_nothing_writes_nothing_and_a_failed_check_is_its_error() {
     let cluster = Cluster::start().await;
     let outcome = cluster.run(gather(insert(numbers(0), Vec::new())), ROOMY).await.unwrap();
