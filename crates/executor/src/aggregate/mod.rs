@@ -5,7 +5,7 @@
 //! itself downstream, and a complete one ([`hashed`]) combines what partial ones output.
 //!
 //! DISTINCT, `string_agg`, percentiles and `mode` need a group's values together, and one group may be larger
-//! than memory. An operator with any of these sorts instead ([`sorted`]), unless it has only [`percentiles`] of a
+//! than memory. An operator with any of these sorts instead ([`sorted`]), unless they are just [`percentiles`] of a
 //! few groups.
 
 mod accumulator;

@@ -1,15 +1,15 @@
 //! Complete aggregation for percentiles of one value, in few groups, without sorting.
 //!
-//! Writers keep only each row's value and the number of its group, in a spool. One reader then passes over that two
-//! or three times, [narrowing](super::narrowing) in on the ranks that are wanted. If the groups turn out to be
-//! many, all the rows go to an aggregation that [sorts](super::sorted) after all.
+//! Writers share a table, which computes any folds, and spool each row with its group's number in place of its keys.
+//! One reader then passes over the spool two or three times, [narrowing](super::narrowing) in on the ranks that are
+//! wanted. If the groups turn out to be many, all the rows go to an aggregation that [sorts](super::sorted) after all.
 
 use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{Float64Type, Int32Type};
-use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr};
 use memory::Reservation;
 use model::batch::BATCH_BYTES;
 use model::{Batch, Layout, Result, Value};
@@ -19,10 +19,10 @@ use plan::physical::{Node, Operator};
 use super::holistic::{interpolate, percentile_place};
 use super::narrowing::{Narrowing, Wanted};
 use super::sorted::SortedAggregation;
-use super::table::{Shape, Table};
+use super::table::{Call, Shape, Table};
 use super::{filtered, output_positions, parts};
 use crate::operator::{Breaker, Reader, Setup, Writer};
-use crate::rowset::block::{Widths, no_rows};
+use crate::rowset::block::{self, Widths, no_rows};
 use crate::rowset::key::{lanes, range_of};
 use crate::rowset::projection::Projection;
 use crate::spool::{Spool, SpoolWriter};
@@ -31,13 +31,14 @@ use crate::spool::{Spool, SpoolWriter};
 const MOST_RESULTS: usize = 1024;
 
 pub struct Percentiles {
-    /// Makes the keys, and then the value.
+    /// Makes the keys, the value, and then the folds' arguments and filters.
     projection: Projection,
     keys: usize,
     layout: Layout,
     descending: bool,
-    /// Each aggregate's fraction, and whether it interpolates.
+    /// Each percentile's fraction, and whether it interpolates.
     calls: Vec<(f64, bool)>,
+    /// Positions among the keys, the folds and the percentiles.
     outputs: Vec<usize>,
     /// Takes what `projection` makes.
     by_sorting: Arc<SortedAggregation>,
@@ -60,10 +61,11 @@ impl Percentiles {
     /// `None` unless the node is one for this operator.
     pub fn new(node: &Node, setup: &Setup) -> Result<Option<Self>> {
         let (keys, aggregates) = parts(node)?;
-        let calls: Option<Vec<_>> = aggregates.iter().map(|(_, aggregate)| as_percentile(aggregate)).collect();
-        let (Some(calls), Some((_, first))) = (calls, aggregates.first()) else { return Ok(None) };
+        let (folds, others): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(|(_, it)| it.is_decomposable());
+        let calls: Option<Vec<_>> = others.iter().map(|(_, aggregate)| as_percentile(aggregate)).collect();
+        let (Some(calls), Some((_, first))) = (calls, others.first()) else { return Ok(None) };
         let (order, layout) = (&first.order_by[0], first.order_by[0].expr.ty().layout());
-        if aggregates.iter().any(|(_, other)| other.order_by != first.order_by || other.filter != first.filter)
+        if others.iter().any(|(_, other)| other.order_by != first.order_by || other.filter != first.filter)
             || !matches!(layout, Layout::I32 | Layout::I64 | Layout::F64)
             || node.estimated_rows * calls.len() as f64 > MOST_RESULTS as f64
         {
@@ -73,7 +75,9 @@ impl Percentiles {
         if projection.add(&filtered(&order.expr, first.filter.as_ref()))? != keys.len() {
             return Ok(None);
         }
-        let shape = Shape { keys: keys.iter().map(|key| key.ty.layout()).collect(), calls: Vec::new() };
+        let fold_calls = folds.iter().map(|(_, fold)| Call::new(fold, &mut projection)).collect::<Result<_>>()?;
+        let shape = Shape { keys: keys.iter().map(|key| key.ty.layout()).collect(), calls: fold_calls };
+        let projected = over_projection(node, keys, &projection, [&folds[..], &others].concat(), &shape.calls);
         let gathered = Gathered {
             table: Table::new(&shape, &setup.memory)?,
             has_overflowed: false,
@@ -87,8 +91,8 @@ impl Percentiles {
             layout,
             descending: order.descending,
             calls,
-            outputs: output_positions(node)?,
-            by_sorting: Arc::new(SortedAggregation::new(&over_keys_and_value(node, order)?, setup)?),
+            outputs: output_positions(&projected)?,
+            by_sorting: Arc::new(SortedAggregation::new(&projected, setup)?),
             setup: setup.clone(),
             gathered: Mutex::new(Some(gathered)),
         }))
@@ -108,7 +112,9 @@ impl Percentiles {
         gathered.counts.resize(gathered.table.groups(), 0);
         for_each_value(values, |row| gathered.counts[groups[row] as usize] += 1);
         gathered.bounds = (gathered.bounds.0.min(least), gathered.bounds.1.max(greatest));
-        gathered.rows.push(Batch::new(vec![Arc::new(Int32Array::from(groups)), values.clone()], rows.rows()))?;
+        let mut spooled: Vec<ArrayRef> = vec![Arc::new(Int32Array::from(groups))];
+        spooled.extend_from_slice(&rows.columns()[self.keys..]);
+        gathered.rows.push(Batch::new(spooled, rows.rows()))?;
         if gathered.counts.len() * self.calls.len() > MOST_RESULTS || !gathered.table.may_keep(2)? {
             gathered.has_overflowed = true;
             gathered.table.must_keep()?;
@@ -154,18 +160,29 @@ fn as_percentile(aggregate: &Aggregate) -> Option<(f64, bool)> {
     (is_percentile && !aggregate.exprs().any(Expr::is_volatile)).then_some((fraction, interpolates))
 }
 
-/// The same aggregation, of an input that has the keys and then the value, already filtered.
-fn over_keys_and_value(node: &Node, order: &SortKey) -> Result<Node> {
-    let (keys, aggregates) = parts(node)?;
-    let value = Column { id: ColumnId(u32::MAX), ty: order.expr.ty() };
-    let order_by = vec![SortKey { expr: value.into(), ..order.clone() }];
-    let of_value = |(column, aggregate): &(Column, Aggregate)| {
-        (*column, Aggregate { filter: None, order_by: order_by.clone(), ..aggregate.clone() })
-    };
-    let aggregates = aggregates.iter().map(of_value).collect();
+/// The same aggregation, of what the projection makes. The first of the `aggregates` are the `folds`.
+fn over_projection(
+    node: &Node,
+    keys: &[Column],
+    projection: &Projection,
+    mut aggregates: Vec<(Column, Aggregate)>,
+    folds: &[Call],
+) -> Node {
+    let computed =
+        projection.types().zip(0..).skip(keys.len()).map(|(ty, n)| Column { id: ColumnId(u32::MAX - n), ty });
+    let columns: Vec<Column> = keys.iter().copied().chain(computed).collect();
+    let column = |position: usize| Expr::from(columns[position]);
+    for (position, (_, aggregate)) in aggregates.iter_mut().enumerate() {
+        if let Some(fold) = folds.get(position) {
+            aggregate.args = fold.argument.map(column).into_iter().collect();
+            (aggregate.filter, aggregate.order_by) = (fold.filter.map(column), Vec::new());
+        } else {
+            (aggregate.filter, aggregate.order_by[0].expr) = (None, column(keys.len()));
+        }
+    }
     let like = |operator, inputs, columns| Node { id: node.id, operator, inputs, columns, estimated_rows: 0.0 };
-    let input = like(Operator::ClientData, Vec::new(), [keys, &[value]].concat());
-    Ok(like(Operator::Aggregate { keys: keys.to_vec(), aggregates, partial: false }, vec![input], node.columns.clone()))
+    let input = like(Operator::ClientData, Vec::new(), columns);
+    like(Operator::Aggregate { keys: keys.to_vec(), aggregates, partial: false }, vec![input], node.columns.clone())
 }
 
 /// Numbers that order as the values do, and that [`of_ordinals`] turns back. Unlike lanes, they tell -0 from 0.
@@ -210,8 +227,9 @@ impl Breaker for Percentiles {
             return Ok(Box::new(PercentilesReader { percentiles: self, state: State::Done }));
         }
         let (spool, mut reservation) = (rows.into_spool(), self.setup.memory.reservation());
-        let keys = Keys { rows: Batch::concat(&keys)?, _table: table };
+        let mut keys = Keys { rows: Batch::concat(&keys)?, _table: table };
         let state = if has_overflowed {
+            keys.rows = keys.rows.project(&Vec::from_iter(0..self.keys));
             State::Replaying { keys, rows: spool.batches(), writer: self.by_sorting.clone().writer()? }
         } else {
             reservation.require(Narrowing::most_bytes(2 * self.calls.len() * counts.len()))?;
@@ -231,7 +249,7 @@ impl Writer for PercentilesWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
         self.percentiles.projection.apply_in_pieces(batch, |rows| {
             let add = |rows: Batch| if self.percentiles.gather(&rows)? { Ok(()) } else { self.by_sorting.push(rows) };
-            crate::rowset::block::pieces(&rows, BATCH_BYTES).into_iter().try_for_each(add)
+            block::pieces(&rows, BATCH_BYTES).into_iter().try_for_each(add)
         })
     }
 
@@ -245,7 +263,7 @@ struct PercentilesReader {
     state: State,
 }
 
-/// The keys of each group, and the table whose reservation pays for them.
+/// The keys of each group with its folds' results, and the table whose reservation pays for them.
 struct Keys {
     rows: Batch,
     _table: Table,
@@ -313,7 +331,7 @@ fn replay(spooled: &Batch, keys: &Batch, writer: &mut dyn Writer) -> Result<()> 
         let groups = &groups_of(spooled)[start..];
         let rows = widths.fitting(groups.iter().map(|&group| group as usize), BATCH_BYTES);
         let mut columns = keys.take(&groups[..rows].iter().map(|&group| group as u32).collect())?.into_columns();
-        columns.push(spooled.column(1).slice(start, rows));
+        columns.extend(spooled.columns()[1..].iter().map(|column| column.slice(start, rows)));
         writer.push(Batch::new(columns, rows))?;
         start += rows;
     }

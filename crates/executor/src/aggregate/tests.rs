@@ -96,7 +96,7 @@ fn distinct_and_ordered_aggregates_agree_with_the_reference_several_at_once() {
 }
 
 #[test]
-fn percentiles_alone_agree_with_the_reference_whether_the_groups_are_few_or_many() {
+fn percentiles_with_or_without_folds_agree_with_the_reference_whether_the_groups_are_few_or_many() {
     for seed in 0..48 {
         let random = &mut StdRng::seed_from_u64(seed);
         let keys = seed as usize % 3;
@@ -112,7 +112,12 @@ fn percentiles_alone_agree_with_the_reference_whether_the_groups_are_few_or_many
             Some(Aggregate { args, order_by: order_by.clone(), filter: filter.clone(), ..call(function, value)? })
         };
         let calls = [(PercentileCont, 0.37), (PercentileDisc, 0.0), (PercentileDisc, 0.5), (PercentileCont, 1.0)];
-        let aggregates: Vec<_> = calls.into_iter().filter_map(percentile).collect();
+        let mut aggregates: Vec<_> = calls.into_iter().filter_map(percentile).collect();
+        if random.random_bool(0.5) {
+            let flagged = Aggregate { filter: Some(sample.columns[keys + 1].into()), ..Aggregate::count_rows() };
+            aggregates.extend([call(Max, value), call(Count, sample.columns[0]), Some(flagged)].into_iter().flatten());
+            aggregates.shuffle(random);
+        }
         assert!(Percentiles::new(&node(&sample, keys, &aggregates, false), &setup(0, 1)).unwrap().is_some());
         let expected = expected(&sample, keys, &aggregates);
         for budget in BUDGETS {

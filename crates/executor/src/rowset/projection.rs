@@ -1,7 +1,7 @@
 //! Gives each expression that an operator needs a position in a batch, so that the rest knows only positions.
 
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
-use model::{Batch, Result};
+use model::{Batch, Result, Type};
 
 use crate::oversize::{self, Tally};
 
@@ -33,6 +33,10 @@ impl Projection {
     pub fn add(&mut self, expr: &Expr) -> Result<usize> {
         let known = self.outputs.iter().position(|(other, _)| other == expr);
         known.filter(|_| expr.as_column().is_some() || !expr.is_volatile()).map_or_else(|| self.append(expr), Ok)
+    }
+
+    pub fn types(&self) -> impl Iterator<Item = Type> {
+        self.outputs.iter().map(|(expr, _)| expr.ty())
     }
 
     fn append(&mut self, expr: &Expr) -> Result<usize> {

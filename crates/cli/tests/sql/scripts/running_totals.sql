@@ -16,8 +16,8 @@ SELECT sum(so_far * (id % 101))
 FROM (SELECT id, sum(k) OVER (PARTITION BY x, p ORDER BY at DESC NULLS LAST, id ROWS UNBOUNDED PRECEDING) AS so_far FROM t WHERE id % 100 < 99) w;
 SELECT sum(place * (id % 103)) FROM (SELECT id, rank() OVER (PARTITION BY p ORDER BY day NULLS FIRST) AS place FROM t) w WHERE place > 1000;
 
--- Percentiles of few groups are found without sorting; so are those of many, until that is noticed.
-SELECT x, percentile_cont(0.5) WITHIN GROUP (ORDER BY k), percentile_cont(0.999) WITHIN GROUP (ORDER BY k) FROM t GROUP BY x ORDER BY x;
+-- Percentiles of few groups are found without sorting.
+SELECT x, count(*), sum(v) FILTER (WHERE n > 3), percentile_cont(0.5) WITHIN GROUP (ORDER BY k), percentile_cont(0.999) WITHIN GROUP (ORDER BY k) FROM t GROUP BY x ORDER BY x;
 SELECT percentile_disc(0.3) WITHIN GROUP (ORDER BY at DESC) FILTER (WHERE n = 2) FROM t;
-SELECT sum(median) FROM (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY v) AS median FROM t WHERE n + 1 > n GROUP BY n / 7 + id / 100000 * 0 + p) g;
+SELECT sum(median) FROM (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY v) AS median FROM t GROUP BY p) g;
 SELECT sum(extract(month FROM day) * (id % 11)), sum(extract(year FROM at)) FROM t WHERE id > 0;
