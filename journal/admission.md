@@ -58,8 +58,8 @@ Throughput is level, so four was chosen for the slack that it leaves under the c
 in [memory.md](memory.md). **The price** is in the heavy queries: with a fixed number of clients someone has to wait,
 and the p99 went from 5.5 s to about 7.5 s while the median medium query went from 1.9 s to 0.55 s.
 
-**Later**, on the [second workload](text-keys.md), short look-ups waited 2.5 s at the 95th percentile. They cost just over
-the short lane's limit, and shared a class with joins whose cost on text had been underestimated up to six times. Classes
+**Later**, on the [second workload](text-keys.md), short look-ups waited 2.5 s at the 95th percentile. The likely cause: they
+cost just over the short lane's limit, and shared a class with joins whose cost on text had been underestimated up to six times. Classes
 are now four times the last, not eight, and a misjudged query moves up twice as soon. That change was reasoned and not
 timed by itself; [speed.md](speed.md) has the figures with it.
 

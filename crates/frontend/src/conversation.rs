@@ -42,7 +42,7 @@ struct Portal {
 
 enum Progress {
     NotStarted,
-    Reading(Rows, Tag),
+    Reading(Box<Rows>, Tag),
     Done,
 }
 
@@ -225,7 +225,7 @@ impl Conversation {
             Progress::NotStarted => self.session.execute(statement, &portal.parameters, &mut self.wire).await?,
             Progress::Reading(rows, tag) if self.session.status() != Status::Failed => {
                 self.session.arm();
-                Outcome::Rows(rows, tag)
+                Outcome::Rows(*rows, tag)
             }
             _ => return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")),
         };
@@ -246,7 +246,7 @@ impl Conversation {
                     ));
                 }
                 let sent = send_rows(&self.session, &mut rows, &portal.formats, limit, out).await?;
-                portal.progress = Progress::Reading(rows, tag);
+                portal.progress = Progress::Reading(Box::new(rows), tag);
                 if sent == limit {
                     out.send(PortalSuspended::new());
                     return Ok(());

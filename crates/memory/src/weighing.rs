@@ -95,8 +95,8 @@ mod tests {
     use super::*;
     use crate::Account;
 
-    fn list(items: usize) -> Result<Vec<Box<[u8; 1024]>>> {
-        Ok((0..items).inspect(|_| checkpoint()).map(|_| Box::new([1; 1024])).collect())
+    fn list(items: usize) -> Result<Vec<Vec<u8>>> {
+        Ok((0..items).inspect(|_| checkpoint()).map(|_| vec![1; 1024]).collect())
     }
 
     #[test]
