@@ -77,6 +77,7 @@ fn timestamp_to_char<'a>(r: Row<'a>, zone: Option<&Zone>) -> Result<Cell<'a>> {
 fn as_text(r: Row) -> Option<String> {
     match r.cell(0) {
         Cell::Bool(value) => Some(value.to_string()),
+        Cell::Text(text) if r.ty(0) == model::Type::Char(None) => Some(text.trim_end_matches(' ').to_owned()),
         Cell::Text(text) => Some(text.into_owned()),
         _ => spelled(r, 0).map(Into::into),
     }

@@ -164,7 +164,7 @@ impl Pushdown<'_> {
     }
 
     /// Keeps only the rows of a definition that at least one of its scans wants.
-    fn with(&self, cte: CteId, mut definition: Logical, body: Logical) -> Logical {
+    fn with(&self, cte: CteId, mut definition: Logical, mut body: Logical) -> Logical {
         let mut demands = Vec::new();
         demands_on(&body, cte, &mut demands);
         if demands.is_empty() && !writes(&definition) {
@@ -172,6 +172,14 @@ impl Pushdown<'_> {
         }
         if let Some(demands) = demands.into_iter().collect::<Option<Vec<Expr>>>().filter(|all| !all.is_empty()) {
             definition = self.sink(definition, self.simplified(any(demands.into_iter().unique().collect())));
+        }
+        if is_empty(&definition) {
+            body.visit_mut(&mut |node| {
+                if matches!(node, Logical::CteScan { cte: scanned, .. } if *scanned == cte) {
+                    *node = empty(node.outputs());
+                }
+            });
+            return self.normalise(body);
         }
         Logical::With { cte, definition: Box::new(definition), body: Box::new(body) }
     }

@@ -6,6 +6,10 @@ INSERT INTO spread VALUES (1, 2), (2, 2), (3, NULL), (4, 1);
 
 -- A subquery that is known to be empty left no replicated scan to delete from, and the statement was refused.
 DELETE FROM copied c WHERE EXISTS (SELECT 1 FROM spread s WHERE s.k = c.k AND s.id < NULL::int);
+-- Likewise when the empty rows were stored, for a subquery's domain.
+DELETE FROM copied c USING (SELECT DISTINCT k FROM spread ORDER BY k FETCH FIRST 1 ROW WITH TIES) top
+WHERE c.k = top.k AND c.id = NULL::int AND (c.k, c.id) NOT IN (
+    SELECT s.k, s.id FROM spread s WHERE EXISTS (SELECT 1 FROM copied d WHERE s.k = d.k AND (c.k <= 0 OR d.id IS NOT NULL)));
 
 -- The CASE's condition went into the subquery to guard its division, and was then taken for an ungrouped column.
 SELECT id, CASE WHEN k + 1 > 2 THEN (SELECT max(c.id / (s.id - 4)) FROM copied c) END FROM spread s GROUP BY k + 1, id;

@@ -13,7 +13,8 @@ SELECT short::bytea, short::bpchar, free::bpchar, 'x  '::bpchar, char 'y ' FROM 
 
 CREATE VIEW mixed AS SELECT id, coalesce(short, long, free) AS code FROM codes;
 SELECT id, code::text, code::varchar, code::char(4), code || '|', concat(code, '|'), length(code), octet_length(code),
-    upper(code), code LIKE 'a', code LIKE 'a %', code ~ ' $', 'a' LIKE code, position(' ' IN code) FROM mixed;
+    upper(code), code LIKE 'a', code LIKE 'a %', code ~ ' $', 'a' LIKE code, position(' ' IN code),
+    quote_literal(code), format('%s|%L', code, code) FROM mixed;
 SELECT id, code = 'a', code = 'a     ', code = 'a '::text, code = 'a '::varchar, code > 'a', code IN ('bc', 'x'),
     code IS DISTINCT FROM 'a', CASE code WHEN 'a ' THEN 1 END FROM mixed;
 SELECT a.id, b.id FROM mixed a JOIN mixed b USING (code);
