@@ -54,6 +54,8 @@ fn main() {
     let copy = CopyIn {
         table_name: "t".to_owned(),
         columns,
+        not_null: Vec::new(),
+        second_digits: Vec::new(),
         options: options.clone(),
         origin: plan::CopyOrigin::Client,
         rejects: None,

@@ -37,6 +37,16 @@ fn bad_format(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
 }
 
+#[cold]
+fn null_in(column: &str, table: &str) -> SqlError {
+    let message = format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
+    SqlError::new(SqlState::NOT_NULL_VIOLATION, message)
+}
+
+fn first_null(array: &dyn arrow::array::Array) -> Option<usize> {
+    array.logical_nulls().filter(|nulls| nulls.null_count() > 0)?.iter().position(|is_valid| !is_valid)
+}
+
 fn count_of(wanted: u8, bytes: &[u8]) -> usize {
     memchr::memchr_iter(wanted, bytes).count()
 }

@@ -10,14 +10,15 @@ use plan::{CopyFormat, CopyOptions};
 
 use crate::marks::Marks;
 use crate::piece::{Piece, Rejection, place};
-use crate::splitter::row_length;
-use crate::{ABSENT, bad_format, count_of};
+use crate::splitter::rows_of;
+use crate::{ABSENT, bad_format, count_of, first_null, null_in};
 
 /// After an error in the binary format it holds part of a row, and must not be used again.
 pub struct Parser {
     table: String,
     options: CopyOptions,
     columns: Vec<Column>,
+    not_null: Vec<usize>,
     decoded: Vec<u8>,
 }
 
@@ -45,7 +46,13 @@ impl Parser {
             Ok(Column { name: name.clone(), reader: ValueReader::new(column.ty, format, context)?, is_null_if })
         });
         let columns = columns.collect::<Result<_>>()?;
-        Ok(Self { table: copy.table_name.clone(), options: options.clone(), columns, decoded: Vec::new() })
+        Ok(Self {
+            table: copy.table_name.clone(),
+            options: options.clone(),
+            columns,
+            not_null: copy.not_null.clone(),
+            decoded: Vec::new(),
+        })
     }
 
     pub fn parse(&mut self, piece: Piece) -> Result<Batch> {
@@ -53,30 +60,44 @@ impl Parser {
             CopyFormat::Binary => self.parse_binary(piece)?,
             _ => self.parse_text(piece.bytes).map_err(|fault| self.locate(fault, piece))?,
         };
-        Ok(Batch::new(self.columns.iter_mut().map(|column| column.reader.finish()).collect(), rows))
+        self.finish(piece, rows)
     }
 
     /// Parses text or CSV, leaving out the rows that cannot be read. Only a piece that has one is tried row by row.
     pub fn sift(&mut self, piece: Piece, reject: &mut dyn FnMut(Rejection) -> Result<()>) -> Result<Batch> {
-        if let Ok(batch) = self.parse(piece) {
-            return Ok(batch);
+        if let Ok(rows) = self.parse_text(piece.bytes) {
+            return self.finish(piece, rows);
         }
-        let (mut rest, mut line, mut sound) = (piece.bytes, piece.first_line, Vec::new());
-        while !rest.is_empty() {
-            let row;
-            (row, rest) = rest.split_at(row_length(rest, &self.options));
-            match self.parse_text(row) {
-                Ok(_) => sound.extend_from_slice(row),
-                Err(fault) => {
-                    let column = fault.field.as_ref().map(|(column, _)| &*self.columns[*column].name);
-                    let error = self.locate(fault, Piece { first_line: line, bytes: row, ..piece });
-                    let raw = row.strip_suffix(b"\r\n").or(row.strip_suffix(b"\n")).or(Some(row));
-                    reject(Rejection { file: piece.file, line, column, raw, error })?;
-                }
+        let mut sound = Vec::new();
+        for (row, is_ended) in rows_of(piece, &self.options.clone()) {
+            let Err(fault) = self.parse_text(row.bytes) else {
+                self.finish(row, 1)?;
+                sound.extend_from_slice(row.bytes);
+                continue;
+            };
+            let column = fault.field.as_ref().map(|(column, _)| &*self.columns[*column].name);
+            let (error, raw) = (self.locate(fault, row), row.bytes);
+            let raw = raw.strip_suffix(b"\r\n").or(raw.strip_suffix(b"\n")).unwrap_or(raw);
+            // A quote that is never closed takes all the rows after it, and they must not pass for one reject.
+            if !is_ended && raw.contains(&b'\n') {
+                return Err(error);
             }
-            line += count_of(b'\n', row) as i64;
+            reject(Rejection { file: row.file, line: row.first_line, column, raw: Some(raw), error })?;
         }
         self.parse(Piece { bytes: &sound, ..piece })
+    }
+
+    /// Takes the rows that were just read from a piece.
+    fn finish(&mut self, piece: Piece, rows: usize) -> Result<Batch> {
+        let batch = Batch::new(self.columns.iter_mut().map(|column| column.reader.finish()).collect(), rows);
+        let nulls = self.not_null.iter().filter_map(|&column| Some((first_null(batch.column(column))?, column)));
+        let Some((row, column)) = nulls.min() else { return Ok(batch) };
+        let line = match self.options.format {
+            CopyFormat::Binary => piece.first_line + row as i64,
+            _ => rows_of(piece, &self.options).nth(row).map_or(piece.first_line, |(row, _)| row.first_line),
+        };
+        let (name, place) = (&self.columns[column].name, place(Some(&self.table), piece.file));
+        Err(null_in(name, &self.table).context(format!("{place}, line {line}, column {name}")))
     }
 
     fn parse_text(&mut self, piece: &[u8]) -> Result<usize, Fault> {

@@ -214,9 +214,15 @@ impl FileSplitter {
     }
 }
 
-/// The length of the first of some whole rows of text or CSV.
-pub(crate) fn row_length(rows: &[u8], options: &CopyOptions) -> usize {
-    if let Extent::Rows(length) = text_row(rows, options) { length } else { rows.len() }
+/// Each row of a piece of text or CSV, and whether a line feed ends it rather than the end of the data.
+pub(crate) fn rows_of<'a>(mut rest: Piece<'a>, options: &CopyOptions) -> impl Iterator<Item = (Piece<'a>, bool)> {
+    std::iter::from_fn(move || {
+        let length = if let Extent::Rows(length) = text_row(rest.bytes, options) { Some(length) } else { None };
+        let (bytes, after) = rest.bytes.split_at(length.unwrap_or(rest.bytes.len()));
+        let row = Piece { bytes, ..rest };
+        rest = Piece { bytes: after, first_line: row.first_line + count_of(b'\n', bytes) as i64, ..rest };
+        (!bytes.is_empty()).then_some((row, length.is_some()))
+    })
 }
 
 fn text_row(bytes: &[u8], options: &CopyOptions) -> Extent {

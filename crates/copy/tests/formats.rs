@@ -14,6 +14,8 @@ fn load(options: &CopyOptions, data: &[u8], message_bytes: usize) -> Result<Vec<
     let copy = CopyIn {
         table_name: "t".to_owned(),
         columns: columns.collect(),
+        not_null: Vec::new(),
+        second_digits: Vec::new(),
         options: options.clone(),
         origin: plan::CopyOrigin::Client,
         rejects: None,

@@ -150,6 +150,10 @@ pub struct CopyIn {
     pub table_name: String,
     /// With their names, for error messages.
     pub columns: Vec<(Column, String)>,
+    /// The positions of those that are NOT NULL. The insert checks that too, but no longer knows a row's line.
+    pub not_null: Vec<usize>,
+    /// For each, the digits of a second that it keeps, if it is declared to keep fewer than all.
+    pub second_digits: Vec<Option<u8>>,
     pub options: CopyOptions,
     pub origin: CopyOrigin,
     pub rejects: Option<RejectPolicy>,

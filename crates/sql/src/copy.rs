@@ -50,11 +50,14 @@ impl Binder<'_> {
             }
             None => None,
         };
+        let not_null = positions.iter().positions(|position| table.columns[*position].not_null).collect();
+        let second_digits = positions.iter().map(|position| table.columns[*position].second_digits).collect();
         let value = |(position, (column, _)): (usize, &(Column, String))| {
             Ok((position, round_time((*column).into(), table.columns[position].second_digits)?))
         };
         let values = positions.into_iter().zip(&columns).map(value).collect::<Result<_>>()?;
-        let copy = CopyIn { table_name: table.name.name.clone(), columns, options, origin, rejects };
+        let copy =
+            CopyIn { table_name: table.name.name.clone(), columns, not_null, second_digits, options, origin, rejects };
         let verb = WriteVerb::CopyIn(Box::new(copy.clone()));
         let (plan, _) = self.store_with_defaults(Logical::CopyIn(copy), &table, values)?;
         let count = self.count_rows(plan);

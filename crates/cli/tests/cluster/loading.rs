@@ -174,7 +174,16 @@ async fn rejected_rows_are_counted_and_their_record_commits_with_the_load() {
     assert_eq!(session.rows(record).await, expected);
     assert_eq!(from_client("LOG ERRORS SEGMENT REJECT LIMIT 26 PERCENT").await.unwrap(), 3);
     assert_eq!(session.rows(record).await[4..], ["NULL|3|id|22P02|no,c"]);
+    write(&folder, "quote.csv", "1,a\n2,\"b\n3,c\n4,d\n");
+    let swallowed = failure(&session, "COPY t FROM 'quote.csv' CSV SEGMENT REJECT LIMIT 9").await;
+    assert_eq!(swallowed, "22P04: COPY t, file \"quote.csv\", line 2: \"2,\"b\"");
     assert_eq!(session.value("SELECT count(*) FROM t").await, "60006");
+
+    // A constraint is never a reason to reject a row and go on.
+    session.run("CREATE TABLE n (id bigint, note text NOT NULL)").await;
+    write(&folder, "null.csv", format!("{}5,\nsix,x\n", csv(0..2)));
+    let null = failure(&session, "COPY n FROM 'null.csv' CSV SEGMENT REJECT LIMIT 9").await;
+    assert_eq!(null, "23502: COPY n, file \"null.csv\", line 5, column note");
 }
 
 #[tokio::test]
@@ -232,7 +241,12 @@ async fn parquet_values_arrive_exactly_or_not_at_all() {
     let rejected = ["3|amount|22003", "4|small|22003", "5|at|22008", "6|rate|22003", "7|code|22001"];
     assert_eq!(session.rows("SELECT linenum, colname, errcode FROM v_errors ORDER BY 1").await, rejected);
 
-    session.run("CREATE TABLE zoned (at timestamptz)").await;
+    session.run("CREATE TABLE zoned (at timestamptz); CREATE TABLE n (amount numeric NOT NULL)").await;
+    session.run("CREATE TABLE coarse (at timestamp(3))").await;
+    let rounded = failure(&session, "COPY coarse FROM 'values' (FORMAT parquet)").await;
+    assert_eq!(rounded, "22008: COPY coarse, file \"values\", row 1, column at");
+    let null = failure(&session, "COPY n FROM 'values' (FORMAT parquet)").await;
+    assert_eq!(null, "23502: COPY n, file \"values\", row 2, column amount");
     assert!(session.error("COPY zoned FROM 'values' (FORMAT parquet)").await.starts_with("42804"));
     assert!(session.error("COPY t FROM 'values' (FORMAT parquet)").await.starts_with("42703"));
     write(&folder, "text", csv(0..10));

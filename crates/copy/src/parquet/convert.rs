@@ -12,6 +12,8 @@ use arrow::datatypes::*;
 use expr::{Context, Format, ValueReader};
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type};
 
+const MICROSECONDS: u8 = 6;
+
 /// Is told the row of each value that does not fit. That row becomes NULL.
 pub type Fault<'a> = dyn FnMut(usize, SqlError) + 'a;
 
@@ -28,7 +30,9 @@ pub fn check(from: &DataType, to: Type) -> Result<()> {
         DataType::Time32(_) | DataType::Time64(_) => to == Type::Time,
         DataType::Timestamp(_, zone) => to == if zone.is_some() { Type::TimestampTz } else { Type::Timestamp },
         DataType::Utf8View => is_text || to == Type::Uuid,
-        DataType::BinaryView | DataType::FixedSizeBinary(_) => is_text || to.layout() == Layout::Bytes,
+        // Some writers do not mark their strings as such.
+        DataType::BinaryView => is_text || to.layout() == Layout::Bytes,
+        DataType::FixedSizeBinary(_) => to.layout() == Layout::Bytes,
         _ => from.is_integer() && (to.is_exact_number() || is_float),
     };
     if is_possible {
@@ -89,6 +93,16 @@ pub fn convert(array: &ArrayRef, to: Type, context: &Context, fault: &mut Fault)
     })
 }
 
+/// Finds the times that a column such as `timestamp(0)` would round.
+pub fn check_second_digits(times: &ArrayRef, ty: Type, digits: u8, fault: &mut Fault) {
+    for (row, time) in times.as_primitive_opt::<Int64Type>().into_iter().flatten().enumerate() {
+        let time = Numeric::new(time.unwrap_or(0).into(), MICROSECONDS);
+        if rescale(time, digits).is_none() {
+            fault(row, inexact(spell(time), ty));
+        }
+    }
+}
+
 /// Makes an array of whichever values are not errors.
 fn build<T: ArrowPrimitiveType, V>(
     values: impl Iterator<Item = Option<V>>,
@@ -135,7 +149,6 @@ fn exact(values: &mut dyn Iterator<Item = Option<Result<Numeric>>>, to: Type, fa
 
 /// The power of ten that a type counts in, and how far.
 fn units_of(ty: Type) -> (u8, RangeInclusive<i128>) {
-    const MICROSECONDS: u8 = 6;
     let digits = |precision: u8| 1 - 10_i128.pow(precision.into())..=10_i128.pow(precision.into()) - 1;
     let between = |least: i64, most: i64| least.into()..=most.into();
     match ty {

@@ -7,6 +7,7 @@ mod convert;
 mod pages;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
@@ -26,7 +27,7 @@ use plan::logical::CopyIn;
 use self::pages::Pages;
 use crate::folder::OpenFile;
 use crate::piece::place;
-use crate::{LoadFolder, Rejection};
+use crate::{LoadFolder, Rejection, first_null, null_in};
 
 pub struct ParquetReader {
     file: Arc<OpenFile>,
@@ -41,12 +42,16 @@ pub struct ParquetReader {
     decoded: Vec<usize>,
     /// Each of the table's, with its position in `decoded`.
     columns: Vec<(String, Type, usize)>,
-    /// This reader's row groups that it has not begun, each with the number of its first row.
-    groups: std::vec::IntoIter<(usize, i64)>,
+    /// Positions in `columns`, each with the error for a NULL there.
+    not_null: Vec<(usize, SqlError)>,
+    second_digits: Vec<Option<u8>>,
+    /// This reader's row groups that it has not begun, each with the numbers of its rows.
+    groups: std::vec::IntoIter<(usize, Range<i64>)>,
     group: Option<(ParquetRecordBatchReader, Pages)>,
     /// Decoded, but not yet converted.
     waiting: Option<RecordBatch>,
-    row: i64,
+    /// The numbers of the rows of the current group that are still to come.
+    rows: Range<i64>,
 }
 
 impl ParquetReader {
@@ -79,13 +84,14 @@ impl ParquetReader {
                 (name.clone(), column.ty, decoded.partition_point(|field| field < source))
             });
         let columns = columns.collect();
+        let not_null = copy.not_null.iter().map(|&i| (i, null_in(&copy.columns[i].1, &copy.table_name))).collect();
 
-        let first_rows = metadata
+        let numbered = metadata
             .metadata()
             .row_groups()
             .iter()
-            .scan(1_i64, |next, group| Some(std::mem::replace(next, next.saturating_add(group.num_rows()))));
-        let groups = first_rows.enumerate().skip(turn).step_by(load.readers.len()).collect::<Vec<_>>().into_iter();
+            .scan(1_i64, |next, group| Some(std::mem::replace(next, next.saturating_add(group.num_rows()))..*next));
+        let groups = numbered.enumerate().skip(turn).step_by(load.readers.len()).collect::<Vec<_>>().into_iter();
         let (context, memory) = (context.clone(), memory.clone());
         Ok(Self {
             file,
@@ -96,31 +102,47 @@ impl ParquetReader {
             _footer: footer,
             decoded,
             columns,
+            not_null,
+            second_digits: copy.second_digits.clone(),
             groups,
             group: None,
             waiting: None,
-            row: 1,
+            rows: 1..1,
         })
     }
 
     /// Rows with a value that does not fit its column go to `reject`, and are left out.
     pub fn next_batch(&mut self, reject: &mut dyn FnMut(Rejection) -> Result<()>) -> Result<Option<Batch>> {
         let Some(stored) = self.next_stored().map_err(|error| error.context(&self.place))? else { return Ok(None) };
+        for (column, error) in &self.not_null {
+            let (name, _, position) = &self.columns[*column];
+            if let Some(row) = first_null(stored.column(*position)) {
+                return Err(error.clone().context(format!(
+                    "{}, row {}, column {name}",
+                    self.place,
+                    self.rows.start + row as i64
+                )));
+            }
+        }
         let (mut arrays, mut faults) = (Vec::new(), BTreeMap::new());
-        for (name, ty, position) in &self.columns {
+        for ((name, ty, position), second_digits) in self.columns.iter().zip(&self.second_digits) {
             let mut fault = |row, error| _ = faults.entry(row).or_insert((name.as_str(), error));
-            arrays.push(convert::convert(stored.column(*position), *ty, &self.context, &mut fault)?);
+            let array = convert::convert(stored.column(*position), *ty, &self.context, &mut fault)?;
+            if let Some(digits) = *second_digits {
+                convert::check_second_digits(&array, *ty, digits, &mut fault);
+            }
+            arrays.push(array);
         }
         let mut batch = Batch::new(arrays, stored.num_rows());
         if !faults.is_empty() {
             batch = batch.filter(&(0..batch.rows()).map(|row| !faults.contains_key(&row)).collect::<BooleanArray>())?;
         }
         for (row, (column, error)) in faults {
-            let line = self.row + row as i64;
+            let line = self.rows.start + row as i64;
             let error = error.context(format!("{}, row {line}, column {column}", self.place));
             reject(Rejection { file: Some(&self.file.version.name), line, column: Some(column), raw: None, error })?;
         }
-        self.row += stored.num_rows() as i64;
+        self.rows.start += stored.num_rows() as i64;
         Ok(Some(batch))
     }
 
@@ -140,8 +162,12 @@ impl ParquetReader {
             if let Some((decoder, pages)) = &mut self.group {
                 self.waiting = decode(pages, || decoder.next().transpose())?;
                 self.group.take_if(|_| self.waiting.is_none());
-            } else if let Some((group, first_row)) = self.groups.next() {
-                (self.group, self.row) = (Some(self.begin_group(group)?), first_row);
+            } else if self.rows.start != self.rows.end {
+                return Err(crate::bad_format(
+                    "a row group does not have as many rows as the Parquet file's footer says",
+                ));
+            } else if let Some((group, rows)) = self.groups.next() {
+                (self.group, self.rows) = (Some(self.begin_group(group)?), rows);
             } else {
                 return self.file.check_unchanged().map(|()| None);
             }

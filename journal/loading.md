@@ -1,0 +1,70 @@
+# Loading: what held one stream back, and how files are shared out
+
+## One stream
+
+The goal is 300 MB/s of CSV through one `COPY FROM STDIN`, mirrored and flushed.
+
+    ledgerline up --dir /tmp/ll --port 6000 --detach
+    python bench/closebench.py load --dsn postgresql://ledgerline@127.0.0.1:6000/ledgerline --rows 10000000
+
+The suspects were the segments' writing phases, which had been cut to one worker each to keep rows in order, and the
+lockstep between their senders. Both guesses were wrong. The machine was too busy for wall times to mean anything,
+so we read each thread's processor time from `/proc`, after 974 MB:
+
+| Threads | Seconds |
+| --- | --- |
+| Coordinator, sessions (read the socket, find the ends of rows) | 1.2 |
+| Coordinator, the one worker that deals the pieces | **3.5** |
+| Each of 8 primaries, workers (parse, route, encode) | 1.2 |
+| Each of 8 primaries, sockets | 0.3 |
+
+A serial stage of 3.5 s cannot pass 280 MB/s. `perf` put it in LZ4: a motion compressed every string column, and a piece
+of CSV is one long string. Two changes followed.
+
+- `7af4ae7`: raw bytes are not compressed. The dealer then took 0.57 s for 777 MB, a fifth as much for each byte. Between
+  machines the coordinator now sends as many bytes as it receives; no real network was measured.
+- `19f805b`: four pieces may be on their way at once. A piece is larger than a sender's allowance, so each waited a round
+  trip for credit. This was reasoned, and not measured apart from the first change.
+
+Motions within one machine have since stopped compressing anything; these figures are from before that.
+On an idle machine with 32 cores, 4 hosts x 2 segments, the median and range of three alternating runs at 10 million rows:
+
+| MB/s | `baseline` | With both |
+| --- | --- | --- |
+| To the leader | 188 (175 to 192) | **474** (449 to 475) |
+| Through a standby | 182 (171 to 185) | **454** (394 to 464) |
+
+One run at 100 million rows copied 10,098 MB in 17.4 s, which is **579 MB/s**. The cluster's folder then held 4,404 MB,
+or **2.2 GB a copy**, against a limit of 2.5. The standby's forwarding needed no change. We did not find out what limits it now.
+
+## Files
+
+**Splitting one large CSV file.** Three ways were weighed, and only the last was built.
+
+1. Give each segment a range of bytes. A reader that starts in the middle cannot know whether it is inside quotes, or
+   on which line. And eight distant ranges, read at once, put eight distant times into every block.
+2. Have every segment read the whole file, and keep every eighth piece. That is exact, but reads it once for each segment.
+3. Have one segment cut the file and deal the pieces, as the coordinator does for a client. It is exact, reads the file
+   once, works when only one host has the file, and shares all the rest of the plan with `STDIN`.
+
+The reader cost about 0.8 s more than its neighbours for 777 MB, so one should feed about a gigabyte a second. Hence
+one reader for every eight segments; that ratio was not tried on a larger cluster. One file never has more than one.
+
+**Shared folder, or each host's own?** The first idea was to infer it, by treating files of one name and size as one file.
+But hosts that each write `part-0.csv` in rows of a fixed width would lose all but one, and while a host is down nobody can
+know what it has. So the configuration says which it is, and the listings are only used to catch it lying.
+
+**The record of rejected rows** is an ordinary table, which each segment appends to within the load's statement.
+Greenplum keeps side files, which do not commit with the load; ours needed no new storage, and no change to commit.
+
+10 million events, on the idle machine (median of three). Order, from one run on a busy one, is the median range of `event_id` in 4,096 consecutive rows
+of one segment, where perfect order would give about 33,000:
+
+| From | Seconds | Order |
+| --- | --- | --- |
+| One CSV file, 777 MB | 1.44 | 71,000 |
+| One Parquet file from DuckDB, 180 MB, row groups of 122,880 | 1.43 | 881,000 |
+
+Parquet's rows are mixed across the eight row groups that are read at once. That is under 1% of a table of 100 million rows,
+so we accepted it; with row groups of a million rows it would be 8%, and pruning would suffer. The two primaries that we watched peaked at
+48 MiB while loading Parquet, the `parquet` crate's code included, and at 44 MiB for CSV.
