@@ -1,0 +1,109 @@
+#!/usr/bin/env python3
+"""Cuts the power of hosts under the clients of `promises`, so that whatever was not flushed is really lost.
+
+`kill -9` leaves the page cache alone, and so cannot find a missing flush. Here each host's disk is ext4 on a loop
+device, which is shut down without a flush of its data or its journal. That takes root, which `faults` does not.
+"""
+
+import argparse
+import fcntl
+import os
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from random import Random
+
+from faults.repertoire import WHOSE, Fault
+from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, Stuck, paused, sh, wait_for
+from faults.trial import conclude
+from promises.check import is_acknowledged
+from promises.clients import Recording, now
+from servers import RELEASE_BUILD
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+WITHOUT_ANY_FLUSH = struct.pack("I", 2)
+VICTIMS = [*WHOSE, "two", "all", "all", "all twice"]
+
+
+class PoweredRig(Rig):
+    def start(self, *hosts):
+        for host in hosts:
+            image = Path("/run", f"{host}.ext4")
+            if not image.exists():
+                sh(f"truncate -s 2G {image} && mkfs.ext4 -q {image}")
+            if not self.disk(host).is_mount():
+                sh(f"mount -o loop {image} {self.disk(host)}")
+                assert not self.canary(host).exists() or not self.canary(host).read_text(), "an unflushed write survived"
+        super().start(*hosts)
+
+    def canary(self, host):
+        return self.disk(host) / "lost+found" / "canary"
+
+    def cut_power(self, *hosts):
+        with paused(*self.pids(*hosts)):
+            for host in hosts:
+                assert self.disk(host).is_mount(), "this would shut down some other file system"
+                with open(self.canary(host), "w") as canary:
+                    print("never flushed", file=canary, flush=True)
+                    fcntl.ioctl(canary, EXT4_IOC_SHUTDOWN, WITHOUT_ANY_FLUSH)
+            self.kill_hosts(*hosts)
+        for host in hosts:
+            # The kernel may take a moment to close a dead process's files.
+            assert wait_for(lambda: subprocess.run(["umount", "-q", self.disk(host)]).returncode == 0, 30)
+
+
+class PowerCut(Fault):
+    def power_cut(self, whose):
+        # Half come just after a commit, when a missing flush would matter most.
+        self.await_line(is_acknowledged) if self.random.random() < 0.5 else time.sleep(self.random.uniform(0, 2))
+        self.line["at"] = now()
+        if whose in WHOSE:
+            self.rig.cut_power(self.hit_host(self.host(whose)))
+            return self.endure()
+        self.is_multiple()
+        self.rig.cut_power(*(self.random.sample(HOSTS, 2) if whose == "two" else HOSTS))
+        if whose == "all twice":
+            self.rig.start(*HOSTS)
+            time.sleep(self.random.uniform(0, 5))
+            self.rig.cut_power(*HOSTS)
+
+
+def run(args, folder):
+    # Each host has a copy of our private mounts, and would otherwise keep a dead disk open.
+    sh("mount --make-rshared /")
+    rig, random, faults, problems = PoweredRig(args.ledgerline, folder, disks_in_memory=False), Random(args.seed), [], []
+    with Recording(rig.dsn, rig.folder / "record.jsonl", args.seed) as recording:
+        try:
+            for number in range(args.cuts):
+                fault = PowerCut(rig, recording, random, rig.await_health())
+                faults.append(fault.line)
+                fault.inflict("power_cut", VICTIMS[number % len(VICTIMS)])
+                rig.await_health()
+                fault.await_service()
+                fault.line["healthy"] = now()
+        except Stuck as stuck:
+            problems.append(f"after {faults[-1]['what']}: {stuck}")
+    conclude(rig, recording, faults, problems := problems + rig.stop())
+    print((rig.folder / "report.txt").read_text(), *problems, f"{len(faults)} cuts, {len(problems)} problems", sep="\n")
+    return not problems
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--ledgerline", default=RELEASE_BUILD, help="the program")
+    parser.add_argument("--cuts", type=int, default=28)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--keep", help="a new folder for the record and logs")
+    args = parser.parse_args()
+    if os.getpid() == 1:
+        sys.exit(not run(args, args.keep))
+    namespaces = [word for word in PRIVATE_NAMESPACES if word != "--map-root-user"]
+    with tempfile.TemporaryDirectory(prefix="ledgerline-") as scratch:
+        sys.exit(subprocess.run([*namespaces, sys.executable, *sys.argv, "--keep", args.keep or scratch]).returncode)
+
+
+if __name__ == "__main__":
+    main()
