@@ -84,6 +84,10 @@ pub struct Report {
     pub sweep: u64,
     /// How long its own disk has been stuck, full or failing.
     pub disk_stall: Duration,
+    /// How long its flushes have all been slow, by their sum.
+    pub slow_streak: Duration,
+    /// `None` if it has not flushed lately.
+    pub slowest_flush: Option<Duration>,
     /// How long commits have been waiting for a mirror that makes no progress.
     pub mirror_stall: Duration,
     /// The hosts that it probes, and that have not answered for [`PROBE_SILENCE`](crate::PROBE_SILENCE).

@@ -82,6 +82,8 @@ impl Server {
         let unsound = self.store.unsound_files();
         let count = |wanted| unsound.iter().filter(|(_, condition)| *condition == wanted).count() as u64;
         let awaits_scrub = count(Condition::Unverified) > 0 && !self.sample_is_sound.load(Ordering::Relaxed);
+        let disk = self.store.files().disk();
+        let slowest_flush = disk.slowest_flush_lately();
         Ok(Report {
             incarnation: replica.me().incarnation,
             epoch,
@@ -91,10 +93,9 @@ impl Server {
             is_suspect: awaits_scrub || count(Condition::Damaged) > 0,
             sweep: self.store.sweep(),
             disk_stall: self.store.disk_stall(),
-            mirror_stall: self
-                .stalls
-                .longest(epoch)
-                .saturating_sub(self.store.files().disk().slowest_flush_lately() * 2),
+            slow_streak: disk.slow_streak(),
+            slowest_flush,
+            mirror_stall: self.stalls.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             unreachable: self.probes.unreachable(),
             oldest_work: self.store.oldest_work(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 /// Less than this will not hold one more file of a load.
 const LEAST_FREE_BYTES: u64 = 64 << 20;
 const KEPT_FOR_LOGS_BYTES: u64 = LEAST_FREE_BYTES / 2;
+const SLOW_FLUSH: Duration = Duration::from_millis(500);
 /// How long a slow flush or a failed write is held against the disk.
 const LATELY: Duration = Duration::from_secs(10);
 
@@ -25,14 +26,37 @@ pub struct Disk(Mutex<Record>);
 #[derive(Default)]
 struct Record {
     slowest_flush: Option<(Instant, Duration)>,
+    /// When the last flush ended, and the sum of the slow ones since there was a quick one.
+    slow_streak: Option<(Instant, Duration)>,
     last_failure: Option<Instant>,
     unfit_since: Option<Instant>,
 }
 
+impl Record {
+    fn note_flush(&mut self, began: Instant, ended: Instant) {
+        let took = ended - began;
+        if Some(took) >= lately(self.slowest_flush) {
+            self.slowest_flush = Some((ended, took));
+        }
+        // Flushes that overlap are one wait, and count once.
+        let added = ended.saturating_duration_since(self.slow_streak.map_or(began, |(last, _)| last.max(began)));
+        self.slow_streak = (took >= SLOW_FLUSH).then(|| (ended, lately(self.slow_streak).unwrap_or_default() + added));
+    }
+}
+
+fn lately(noted: Option<(Instant, Duration)>) -> Option<Duration> {
+    noted.filter(|(at, _)| at.elapsed() < LATELY).map(|(_, duration)| duration)
+}
+
 impl Disk {
     /// How long the slowest recent flush took: what a mirror on an equally busy disk should be forgiven.
-    pub fn slowest_flush_lately(&self) -> Duration {
-        self.0.lock().slowest_flush.filter(|(at, _)| at.elapsed() < LATELY).map_or(Duration::ZERO, |(_, took)| took)
+    pub fn slowest_flush_lately(&self) -> Option<Duration> {
+        lately(self.0.lock().slowest_flush)
+    }
+
+    /// Tells a disk that has become slow from one that hesitated once.
+    pub fn slow_streak(&self) -> Duration {
+        lately(self.0.lock().slow_streak).unwrap_or_default()
     }
 
     /// How long it has been full, or failing writes.
@@ -41,11 +65,18 @@ impl Disk {
     }
 
     pub(crate) fn flush(&self, file: &File) -> io::Result<()> {
+        self.timed(|| file.sync_data())
+    }
+
+    pub(crate) fn flush_folder(&self, folder: &Path) -> io::Result<()> {
+        let folder = File::open(folder)?;
+        self.timed(|| folder.sync_all())
+    }
+
+    fn timed(&self, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let began = Instant::now();
-        self.observe(file.sync_data())?;
-        if began.elapsed() >= self.slowest_flush_lately() {
-            self.0.lock().slowest_flush = Some((Instant::now(), began.elapsed()));
-        }
+        self.observe(flush())?;
+        self.0.lock().note_flush(began, Instant::now());
         Ok(())
     }
 
@@ -83,6 +114,17 @@ mod tests {
     use model::{SqlError, SqlState};
 
     use super::*;
+
+    #[test]
+    fn a_slow_streak_counts_overlapping_flushes_once_and_ends_with_a_quick_one() {
+        let (mut record, start) = (Record::default(), Instant::now());
+        let mut streak_after = |began, ended| {
+            record.note_flush(start + Duration::from_secs(began), start + Duration::from_secs(ended));
+            record.slow_streak.map(|(_, streak)| streak.as_secs())
+        };
+        let streaks = [streak_after(0, 2), streak_after(1, 3), streak_after(5, 6), streak_after(6, 6)];
+        assert_eq!(streaks, [Some(2), Some(3), Some(4), None]);
+    }
 
     #[test]
     fn a_file_that_would_fit_but_leave_the_logs_no_room_is_refused() {

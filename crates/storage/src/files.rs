@@ -234,7 +234,7 @@ impl Draft {
         self.files.disk.flush(&self.file)?;
         self.files.disk.observe(fs::rename(&self.path, self.files.path(id)))?;
         // Without this, it could leave a prepared transaction in the log and its file gone.
-        File::open(&self.files.dir)?.sync_all()?;
+        self.files.disk.flush_folder(&self.files.dir)?;
         self.files.present.lock().insert(id, (self.length, Condition::Sound));
         self.files.forget_descriptor(id);
         Ok(())

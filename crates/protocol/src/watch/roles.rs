@@ -19,6 +19,9 @@ const MIRROR_SILENCE: Duration = Duration::from_secs(3);
 /// A stall is reported up to a heartbeat late, whereas a silence is counted from the heartbeat before it.
 const MIRROR_STALL: Duration = MIRROR_SILENCE.saturating_sub(super::HEARTBEAT);
 const DISK_STALL: Duration = Duration::from_secs(5);
+/// A commit takes several flushes in a row, so a disk need not be stuck to hold it for long.
+const SLOW_STREAK: Duration = Duration::from_secs(4);
+const QUICK_FLUSH: Duration = Duration::from_millis(250);
 /// How long a copy must have answered before it is given back a role that another is filling.
 const PROBATION: Duration = Duration::from_secs(2);
 /// A primary hands over when no transaction would be lost. After this long, it settles for losing only young ones.
@@ -127,11 +130,11 @@ impl<'a> Roles<'a> {
     /// drops the copies that stood in.
     fn restore_balance(&mut self, primary: Member, report: &Report, mirror: Member) -> Option<Command> {
         let membership = self.membership();
-        let returning = self.answers().find(|(other, report)| {
+        let returning = self.answers().find(|(other, others)| {
             !membership.has(*other)
                 && membership.rank(other.place) < membership.rank(mirror.place)
-                && is_caught_up(report, membership)
-                && self.is_reliable(*other)
+                && is_caught_up(others, membership)
+                && self.is_reliable(*other, report)
                 && self.can_pair(primary, *other)
         });
         if let Some((returning, _)) = returning {
@@ -142,7 +145,7 @@ impl<'a> Roles<'a> {
             return None;
         }
         if membership.rank(mirror.place) < membership.rank(primary.place)
-            && self.is_reliable(mirror)
+            && self.is_reliable(mirror, report)
             && !self.is_benched(mirror)
         {
             let waited = self.now - *self.trouble.handover_due_since.get_or_insert(self.now);
@@ -207,9 +210,9 @@ impl<'a> Roles<'a> {
         self.sightings.is_trusted(self.now, self.segment, process.place)
     }
 
-    fn is_reliable(&self, process: Member) -> bool {
+    fn is_reliable(&self, process: Member, primarys: &Report) -> bool {
         self.is_trusted(process)
-            && self.answer_of(process).is_some_and(has_working_disk)
+            && self.answer_of(process).is_some_and(|its| has_working_disk(its) && !has_slower_disk(its, primarys))
             && self.sightings.steady_for(self.now, self.segment, process.place) >= PROBATION
     }
 
@@ -233,5 +236,10 @@ impl<'a> Roles<'a> {
 
 /// Trouble that both copies have, as when one machine plays many hosts, is no reason to move.
 fn has_worse_disk(copy: &Report, other: &Report) -> bool {
-    copy.disk_stall > DISK_STALL && has_working_disk(other)
+    let is_too_slow = copy.slow_streak > SLOW_STREAK && has_slower_disk(copy, other);
+    (copy.disk_stall > DISK_STALL || is_too_slow) && has_working_disk(other)
+}
+
+fn has_slower_disk(copy: &Report, other: &Report) -> bool {
+    !copy.slow_streak.is_zero() && other.slowest_flush.is_some_and(|slowest| slowest < QUICK_FLUSH)
 }

@@ -105,6 +105,12 @@ impl Sightings {
         answering.map(|(_, place)| place.host).collect()
     }
 
+    /// The hosts on which some copy's last flush was slow.
+    pub fn slow_hosts(&self) -> BTreeSet<HostId> {
+        let is_slow = |sighting: &Sighting| sighting.report.as_ref().is_some_and(|it| !it.slow_streak.is_zero());
+        self.0.iter().filter(|(_, sighting)| is_slow(sighting)).map(|((_, place), _)| place.host).collect()
+    }
+
     /// Which host cannot reach which, on the word of copies that the leader has been hearing without a break.
     pub fn complaints(&self, now: Duration) -> impl Iterator<Item = (HostId, HostId)> {
         let steady = self.0.keys().filter(move |(segment, place)| self.steady_for(now, *segment, *place) >= FRESH);

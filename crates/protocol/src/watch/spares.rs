@@ -3,7 +3,7 @@
 //! Many hosts that vanish together are more likely a switch or a reboot than that many dead machines, and copying all
 //! their data would only load the survivors. So the cluster waits, and refuses the writes that it cannot mirror.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use model::{HostId, SegmentId};
@@ -15,8 +15,13 @@ use crate::{ClusterState, Membership};
 /// How long to wait for hosts that vanished together. While over a third of all hosts are gone, the wait has no end.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// The hosts that can take a copy, each with the number that it has.
-pub(super) struct Spares(BTreeMap<HostId, u16>);
+#[derive(Default)]
+pub(super) struct Spares {
+    /// The hosts that can take a copy, each with the number that it has.
+    loads: BTreeMap<HostId, u16>,
+    /// These are chosen last.
+    slow: BTreeSet<HostId>,
+}
 
 impl Spares {
     pub fn survey(now: Duration, state: &ClusterState, sightings: &Sightings) -> Spares {
@@ -24,13 +29,13 @@ impl Spares {
         let lost: Vec<_> = sightings.silence_by_host(now).into_values().filter(|silence| *silence >= FRESH).collect();
         let lost_lately = lost.iter().filter(|silence| **silence < PATIENCE).count();
         if lost_lately > (hosts / 8).max(1) || lost.len() > (hosts / 3).max(2) {
-            return Spares(BTreeMap::new());
+            return Spares::default();
         }
         let mut loads: BTreeMap<_, _> = sightings.fit_hosts(now).into_iter().map(|host| (host, 0)).collect();
         for (_, place) in state.copies() {
             loads.entry(place.host).and_modify(|load| *load += 1);
         }
-        Spares(loads)
+        Spares { loads, slow: sightings.slow_hosts() }
     }
 
     /// The least loaded host that has room, no copy of this segment, and a way to its primary.
@@ -43,8 +48,8 @@ impl Spares {
                 && copies.iter().all(|place| place.host != host)
                 && !cuts.separate(primary, host)
         };
-        let candidates = self.0.iter_mut().filter(|(host, load)| has_room(**host, **load));
-        let (host, load) = candidates.min_by_key(|(_, load)| **load)?;
+        let candidates = self.loads.iter_mut().filter(|(host, load)| has_room(**host, **load));
+        let (host, load) = candidates.min_by_key(|(host, load)| (self.slow.contains(host), **load))?;
         *load += 1;
         Some(*host)
     }

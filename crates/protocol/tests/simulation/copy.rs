@@ -84,6 +84,7 @@ pub struct Process {
     urgent: BTreeSet<TxnId>,
     has_gaps: bool,
     stuck_since: Option<Duration>,
+    slow_since: Option<Duration>,
     /// When each of the hosts that it probes was last within reach.
     probed: BTreeMap<HostId, Duration>,
 }
@@ -101,6 +102,7 @@ impl Process {
             urgent,
             has_gaps: true,
             stuck_since: None,
+            slow_since: None,
             probed,
         }
     }
@@ -131,10 +133,12 @@ impl Process {
     }
 
     pub fn tick(&mut self, context: &mut Context, disk: &mut Disk, disk_is_stuck: bool) {
+        let is_slow = context.slow_disks.contains(&self.replica.me().place.host);
+        self.slow_since = self.slow_since.or(Some(context.now)).filter(|_| is_slow);
         self.stuck_since = self.stuck_since.or(Some(context.now)).filter(|_| disk_is_stuck);
         let here = self.replica.me().place.host;
         self.probed.iter_mut().filter(|(host, _)| context.links(here, **host)).for_each(|(_, at)| *at = context.now);
-        if !disk_is_stuck && context.random.random_bool(0.4) {
+        if !disk_is_stuck && context.random.random_bool(if is_slow { 0.02 } else { 0.4 }) {
             disk.log.clone_from(&self.store.image);
             disk.log.prepared.iter().for_each(|txn| context.checker.flushed(self.segment, *txn, self.replica.me()));
         }
@@ -198,6 +202,8 @@ impl Process {
             is_suspect: false,
             sweep: 0,
             disk_stall: self.stuck_since.map_or(Duration::ZERO, |since| context.now - since),
+            slow_streak: self.slow_since.map_or(Duration::ZERO, |since| context.now - since),
+            slowest_flush: Some(Duration::from_millis(if self.slow_since.is_some() { 1000 } else { 50 })),
             mirror_stall: waits.map(|preparing| context.now - preparing.began).max().unwrap_or_default(),
             unreachable: out_of_reach.map(|(host, _)| *host).collect(),
             oldest_work: (!self.store.work.is_empty()).then_some(Duration::ZERO),

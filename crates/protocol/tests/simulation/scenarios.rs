@@ -101,6 +101,19 @@ fn a_primary_whose_disk_is_stuck_is_replaced_and_stays_out_until_it_works() {
 }
 
 #[test]
+fn a_host_whose_disk_is_slow_but_never_stuck_loses_its_roles_until_it_is_quick() {
+    for seed in SEEDS {
+        let (mut world, [primary, _]) = busy_cluster(seed, 4, 2);
+        world.slow_disks.insert(primary.host);
+        within(&mut world, 8, |world| has_members(world, |_, place| place.host != primary.host));
+        wait(&mut world, 30);
+        assert!(has_members(&world, |_, place| place.host != primary.host));
+        world.slow_disks.clear();
+        within(&mut world, 60, World::is_balanced);
+    }
+}
+
+#[test]
 fn a_cut_between_two_hosts_takes_the_primaries_off_one_until_it_heals() {
     for seed in SEEDS {
         let (mut world, _) = busy_cluster(seed, 4 + seed as u16 % 3, 2);

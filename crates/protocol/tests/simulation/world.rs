@@ -32,6 +32,7 @@ pub struct Context<'a> {
     pub bug: Option<Bug>,
     pub random: &'a mut StdRng,
     pub checker: &'a mut Checker,
+    pub slow_disks: &'a BTreeSet<HostId>,
     network: &'a mut Network,
 }
 
@@ -54,6 +55,7 @@ macro_rules! context {
             bug: $world.bug,
             random: &mut $world.random,
             checker: &mut $world.checker,
+            slow_disks: &$world.slow_disks,
             network: &mut $world.network,
         }
     };
@@ -80,6 +82,7 @@ pub struct World {
     leader_heard_at: Duration,
     pub folders: BTreeMap<(SegmentId, Place), Folder>,
     pub dead_hosts: BTreeSet<HostId>,
+    pub slow_disks: BTreeSet<HostId>,
     pub paused_hosts: BTreeSet<HostId>,
 }
 
@@ -98,6 +101,7 @@ impl World {
             folders: BTreeMap::new(),
             dead_hosts: BTreeSet::new(),
             paused_hosts: BTreeSet::new(),
+            slow_disks: BTreeSet::new(),
         }
     }
 
