@@ -82,7 +82,6 @@ test of its own, which fails without the fix. The simulation could not have foun
 
 ## Not measured
 
-- Real power cuts, real partitions, and separate machines. `kill -9` loses no page cache, so the placing of flushes has been
-  checked only by reading and in the simulation's model of the store.
+- Separate machines. Power cuts, partitions and bad disks were tried on one: see `half-failures-and-power-cuts.md`.
 - Backfill of more than a few tens of megabytes a segment, or throughput during it. It is throttled to 100 MiB/s a copy.
 - A killed host is waited for as long as a silent one, though a refused connection is better evidence.

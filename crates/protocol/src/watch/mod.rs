@@ -25,9 +25,9 @@ use self::spares::Spares;
 use crate::{ClusterState, Command, Member, Place, Report};
 
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
-/// With a heartbeat to report it, this is less than a mirror may stall. So a cut is known as such before the mirror
+/// With a heartbeat to report it, this is no more than a mirror may stall. So a cut is known as such before the mirror
 /// beyond it is given up, which may be the only copy that can take over.
-pub const PROBE_SILENCE: Duration = Duration::from_millis(2250);
+pub const PROBE_SILENCE: Duration = Duration::from_secs(2);
 /// A longer gap between decisions means that the leader itself was held up, and the silence was its own.
 const LONGEST_ATTENTIVE_GAP: Duration = Duration::from_millis(1500);
 const TIDY_EVERY: Duration = Duration::from_secs(2);
