@@ -30,7 +30,7 @@ waits for a moment with no open writes. After 30 s without one it settles for lo
 Heartbeats touch only memory: the log is written by a thread of its own. Silence is not counted while the leader itself was
 held up. A mirror's stall is forgiven twice the primary's own slowest recent flush, and a bad disk counts only if the other
 member's is good, so a disk that all copies share moves nothing. The limits (3 s for a mirror, 4 s for a primary) come from
-the targets of 5 s and 10 s, and were not tuned.
+the targets of 5 s and 10 s, and were not tuned, except that a stalled mirror gets 2.5 s ([why](checking-the-promises.md)).
 
 **Wrong at first:** we counted only a stuck *log* as a bad disk. With one host on a full tmpfs, its primaries kept their roles
 and every load failed with 53100 for the 20 s that we watched, because their small log writes still fitted. Copies now report
@@ -66,10 +66,10 @@ its first run, which says little by itself. The planted bugs say more:
 | skip the epoch check | 32 |
 | take "no record yet" for an abort | 10 |
 
-`LEDGERLINE_FAULTS=200 cargo test --release -p ledgerline --test cluster random` kills, pauses, empties, rolls back and damages
+A test that `bench/faults` has since replaced (f97cf52 removed it) killed, paused, emptied, rolled back and damaged
 real processes and folders under checking clients. Faults overlap, so the gaps below are not those of one failure.
 
-| `LEDGERLINE_SEED` | Result |
+| Seed, of 200 faults | Result |
 |---|---|
 | 2 | 6,075 commits, 348 rollbacks, longest gap between commits 9.8 s, no broken promise |
 | 3 | **failed** after 97 faults: no wrong answer, but the cluster never became healthy again |

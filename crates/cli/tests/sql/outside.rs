@@ -34,12 +34,12 @@ async fn sqlsmith_and_garbage_on_every_port_harm_no_process() {
 #[tokio::test]
 async fn clients_records_keep_the_promises_under_faults() {
     const FAULTS: &str = "ahead_of|stale_copy|half_sent|both_copies|leader both ways|plain failing|leader empty|\
-        everything old|leader flushes|backfill source$|pause_host standby";
+        everything old|leader flushes|backfill source$|pause_host leader|slow_log";
     let probe = std::process::Command::new("unshare").args(["--map-root-user", "--net", "--mount", "true"]).status();
     if !probe.is_ok_and(|status| status.success()) {
         return eprintln!("SKIPPED: this machine does not allow user namespaces");
     }
-    let options = ["--ledgerline", LEDGERLINE, "--faults", "18", "--clusters", "2", "--only", FAULTS];
+    let options = ["--ledgerline", LEDGERLINE, "--faults", "21", "--clusters", "2", "--only", FAULTS];
     let report = python("bench/faults", &options).await;
-    assert!(report.ends_with("\n20 faults, 0 problems\n"), "{report}");
+    assert!(report.ends_with("\n23 faults, 0 problems\n"), "{report}");
 }

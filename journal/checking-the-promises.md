@@ -1,0 +1,49 @@
+# Checking the promises from outside
+
+The protocol's own tests were written with its code, and share its assumptions. So the promises were listed again from the
+documents, and checked by clients that know only a DSN. [docs/promises.md](../docs/promises.md) has the list and the figures.
+
+## How a read is judged
+
+A general checker searches for an order of transactions that explains the record. We avoid the search: every transaction
+writes its own number on every segment, so a read *says* which transactions it saw, and each of its other figures has one
+right value. What is left is comparing sets. The price is that writers never touch each other's rows, so conflicts are left
+to `crates/cli/tests/sql`. No search was built to compare with.
+
+Crashes at each step of a commit need no hooks in the product. `strace` holds one process at a system call on its log, and
+the victim is killed meanwhile. The same tool makes disks slow and failing, and a throttled link keeps rows half sent.
+
+## What it found
+
+| Found | By | Done |
+| --- | --- | --- |
+| Writers got `58030` from a primary whose flush failed, though its mirror was about to take over. 5 times in the first 210 faults. | `bad_disk failing` | It is now `40001` (f97cf52). None in the next 420. |
+| During the close, a mirror whose flushes hung held commits for 5.04 s, against 5. Noticing took 3.55 s, since a stall is reported up to a heartbeat late, and the tail 1.5 s. | `slow_mirror` | A stall now gets 2.5 s (97b6df8). The next run gave 3.3 s, so most of the gain was a quicker tail, by luck; expect 4.5 s at such a load. |
+| `pg_xact_status('…'::xid8)` was refused. | by hand | Accepted (f97cf52). |
+
+No run lost a commit or gave a wrong answer.
+
+**Not fixed:** a host whose network is slow but answers keeps its primaries. At 2 Mbit/s commits stopped for up to 15.5 s.
+
+## Where the checker was wrong at first
+
+Two of the planted bugs got through, and each showed a gap in the checker.
+
+- **A snapshot without confirming the term** survived three cuts of the leader's host. A cut-off leader also stops by its own
+  clock (read in the code, not measured), so it takes a pause, and a query that is sent *after* the new leader commits and *before* the old one wakes. Now the
+  writer of the view leaves a silent coordinator after 3 s, and each coordinator has idle sessions that ask about one a second.
+  Four pauses then gave 13 stale reads.
+- **No epoch check** survived 40 kills of mirrors, since a restarted mirror still has what it flushed. The race needs a live
+  mirror to be replaced while a commit is on its way. Slowing the coordinators' flushes by 100 ms while a host returns opens
+  it wide enough: four such faults lost a segment. The simulation finds this one in 32 seeds of 100, and is the better guard.
+
+## Three changes to the older fault tests, reviewed
+
+- **`Processes::pause` waits until every thread has stopped** (18a7ca5). As strict. It changes no assertion, and the test that
+  had failed was wrong: a standby that has not stopped yet may rightly confirm its leader.
+- **Each writer starts at a different coordinator** (18a7ca5). Its assertions are the same, it still leaves one writer on the
+  leader, and it adds forwarding. But it is weaker in two ways: progress by any writer counts, so the paused leader is woken after one
+  failover and not after its clients' 20 s, and the stuck writer need not have recovered by then. The 22 s that prompted it were the
+  clients' own patience, and neither version held that time to a limit. `bench/faults` now does, with clients that reconnect.
+- **`a_leader_that_slept_through_an_election…` reads a view** (eee7bbb). Stricter, since no segment can refuse in the coordinator's place.
+  With the confirmation removed it failed 5 runs of 6, and without that bug 0 of 6. It is a race, so one pass proves little.
