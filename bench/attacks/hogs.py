@@ -14,8 +14,8 @@ import psycopg
 # Out of memory, over the spill quota, or one of PostgreSQL's own limits.
 CLEAN_FAILURES = {"53200", "53100", "54000", "54001", "54011"}
 MB = 1_000_000
-# 400 bytes for each event, which nothing can compute later or keep in a dictionary.
-FAT = "(SELECT event_id, shipment_id, shipper_id, delay_minutes, lpad(event_id::text, 400, 'x') AS pad FROM shipment_event OFFSET 0)"
+# 400 bytes for each of the first events, which nothing can compute later or keep in a dictionary.
+FAT = "(SELECT event_id, shipment_id, shipper_id, delay_minutes, lpad(event_id::text, 400, 'x') AS pad FROM shipment_event WHERE event_id < 4000000 OFFSET 0)"
 # Rows of 1 to 15 MB, of which a tenth does not compress.
 LONG_ROWS = """SELECT n, repeat(noise, n % 15 + 1) AS s FROM generate_series(1, 30) n,
     (SELECT repeat(string_agg(md5(i::text), ''), 10) AS noise FROM generate_series(1, 3125) i) x"""
@@ -136,6 +136,7 @@ SPILLS = {
     "wide_insert": undone("INSERT INTO hog_wide SELECT * FROM hog_wide"),
     "wide_projection": query("SELECT " + ", ".join(f"max(event_id::numeric / {c + 1})" for c in WIDE) + " FROM shipment_event WHERE event_id < 40000"),
     "long_projection": query("SELECT " + ", ".join(f"lpad(n::text, {3000 + c}) AS c{c}" for c in range(50)) + " FROM generate_series(1, 5000) n ORDER BY 1 LIMIT 1"),
+    "long_keys": query("SELECT count(*) FROM shipment a JOIN shipment b ON lpad(a.tracking_no::text, 20000) = lpad(b.tracking_no::text, 20000) WHERE greatest(a.shipment_id, 0) < 9000 AND greatest(b.shipment_id, 0) < 9000"),
     "delete_all": undone("DELETE FROM shipment_event"),
     "update_all": undone("UPDATE shipment SET weight_kg = weight_kg + 1"),
     "stop_reading": stop_reading("SELECT * FROM shipment_event WHERE event_id < 500000"),
@@ -146,7 +147,7 @@ TOO_LARGE = {
     "gigabyte": query("SELECT length(repeat(name, 1000000000)) FROM shipper"),
     "string_agg": query(f"SELECT length(string_agg(pad, ',')) FROM {FAT} a"),
     "string_aggs": query(f"SELECT max(s) FROM (SELECT string_agg(pad, ',' ORDER BY event_id) AS s FROM {FAT} a GROUP BY event_id % 32) g"),
-    "long_values": query("SELECT max(md5(upper(repeat(scanner, 15000000 / length(scanner))) || event_id)) FROM shipment_event WHERE event_id % 50000 = 0"),
+    "long_values": query("SELECT max(md5(upper(repeat(scanner, 15000000 / length(scanner))) || event_id)) FROM shipment_event WHERE event_id % 50000 = 0 AND event_id < 2000000"),
     "long_columns": query("SELECT " + ", ".join(f"s || {c}" for c in range(40)) + " FROM hog_long ORDER BY n LIMIT 1"),
     "repeated_column": query("SELECT " + ", ".join(["s"] * 100) + " FROM hog_long WHERE n = 14"),
     "long_load": undone(f"INSERT INTO hog_sink {LONG_ROWS}"),

@@ -17,7 +17,7 @@ use crate::join::widest_value;
 const FEW_ROWS: usize = 64;
 
 /// Applies `step` to some of the first rows that are `pending`, a stack.
-pub fn apply_to_next(pending: &mut Vec<Batch>, step: impl Fn(&Batch) -> Result<Batch>) -> Result<Option<Batch>> {
+pub fn apply_to_next<T>(pending: &mut Vec<Batch>, step: impl Fn(&Batch) -> Result<T>) -> Result<Option<T>> {
     while let Some(batch) = pending.pop() {
         match (batch.rows() > 0).then(|| step(&batch)) {
             Some(Err(error)) if error.state == SqlState::OUT_OF_MEMORY && batch.rows() > 1 => {

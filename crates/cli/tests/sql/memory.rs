@@ -31,7 +31,8 @@ async fn many_queries_that_spill_finish_together() {
 
 #[tokio::test]
 async fn wide_tables_and_long_rows_are_answered() {
-    let hogs = "wide_sort wide_insert wide_projection long_projection long_load long_result long_sort long_fan_out";
+    let hogs =
+        "wide_sort wide_insert wide_projection long_projection long_keys long_load long_result long_sort long_fan_out";
     let report =
         set_hogs_on_a_cluster(&format!("--rows 200000 --clients 1 {hogs} copy_long_rows values in_list")).await;
     assert!(report.lines().filter(|line| line.contains(" x1 ")).all(|line| line.ends_with("1 answered")), "{report}");
@@ -135,7 +136,9 @@ async fn a_hot_key_gives_no_segment_of_thirty_two_twice_its_share() {
         FROM shipment_event e JOIN shipment p USING (shipment_id) LEFT JOIN shipper s ON s.shipper_id = p.shipper_id";
     let on_null =
         "SELECT max(s.name), count(*) FROM shipment_event e LEFT JOIN shipper s ON s.shipper_id = e.delay_minutes";
-    for sql in [on_a_table, on_a_join, on_null] {
+    let on_an_expression = "SELECT max(s.name), sum(e.weight_kg)
+        FROM (SELECT shipper_id + 1 AS next, weight_kg FROM shipment_event OFFSET 0) e JOIN shipper s ON s.shipper_id = e.next";
+    for sql in [on_a_table, on_a_join, on_null, on_an_expression] {
         let imbalance = worst_imbalance(&session, sql).await;
         assert!((1.0..=2.0).contains(&imbalance), "{imbalance} for {sql}");
     }

@@ -170,10 +170,14 @@ struct BuildWriter {
 
 impl Writer for BuildWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
-        let batch = compact(&self.shape.build.arrange(&batch)?)?;
-        self.filters.iter_mut().for_each(|(key, filter)| filter.insert(batch.column(*key)));
-        self.filters_held.require(self.filters.iter().map(|(_, filter)| filter.held_bytes()).sum())?;
-        self.collected.lock().push(&self.shape, &self.memory, batch)
+        let mut pending = vec![batch];
+        while let Some(arranged) = self.shape.build.arrange_next(&mut pending)? {
+            let batch = compact(&arranged)?;
+            self.filters.iter_mut().for_each(|(key, filter)| filter.insert(batch.column(*key)));
+            self.filters_held.require(self.filters.iter().map(|(_, filter)| filter.held_bytes()).sum())?;
+            self.collected.lock().push(&self.shape, &self.memory, batch)?;
+        }
+        Ok(())
     }
 
     fn finish(self: Box<Self>) -> Result<()> {

@@ -95,17 +95,18 @@ pub fn probe(built: Arc<Built>, input: Vec<Rows>) -> Vec<Rows> {
 async fn probe_resident(built: &Built, mut rows: Rows, output: &Output) -> Result<()> {
     let mut prober = Prober::new(&built.shape, &built.table, &built.memory);
     let mut probe = async |batch: Batch| prober.probe(&batch, None, true, output).await;
+    let mut pending = Vec::new();
     let Some(spilled) = &built.spilled else {
-        while let Some(batch) = rows.try_next().await? {
-            probe(built.shape.probe.arrange(&batch)?).await?;
+        while let Some(batch) = next_arranged(built, &mut rows, &mut pending).await? {
+            probe(batch).await?;
         }
         return Ok(());
     };
     let mut splitter = Splitter::new(spilled.probe.clone(), &built.memory)?;
     loop {
-        let next = rows.try_next().await?;
+        let next = next_arranged(built, &mut rows, &mut pending).await?;
         if let Some(batch) = &next {
-            splitter.push(&built.shape.probe, &built.shape.probe.arrange(batch)?, spilled.resident)?;
+            splitter.push(&built.shape.probe, batch, spilled.resident)?;
         }
         if next.is_none() || splitter.is_full() {
             for batch in splitter.flush(spilled.resident)? {
@@ -116,4 +117,11 @@ async fn probe_resident(built: &Built, mut rows: Rows, output: &Output) -> Resul
             return Ok(());
         }
     }
+}
+
+async fn next_arranged(built: &Built, rows: &mut Rows, pending: &mut Vec<Batch>) -> Result<Option<Batch>> {
+    if pending.is_empty() {
+        pending.extend(rows.try_next().await?);
+    }
+    built.shape.probe.arrange_next(pending)
 }

@@ -8,6 +8,7 @@ use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;
 use crate::rowwise::{ids, position};
+use crate::oversize::{self, Tally};
 
 pub struct Shape {
     pub kind: JoinKind,
@@ -135,10 +136,14 @@ impl Side {
         self.keys.iter().map(|&key| self.layouts[key])
     }
 
-    pub fn arrange(&self, input: &Batch) -> Result<Batch> {
-        let payload = self.payload.iter().map(|&position| Ok(input.column(position).clone()));
-        let columns = payload.chain(self.other_keys.iter().map(|key| key.evaluate(input)));
-        Ok(Batch::new(columns.collect::<Result<_>>()?, input.rows()))
+    /// Arranges as many of the first rows that are `pending`, a stack, as make a batch.
+    pub fn arrange_next(&self, pending: &mut Vec<Batch>) -> Result<Option<Batch>> {
+        oversize::apply_to_next(pending, |input| {
+            let mut tally = Tally::default();
+            let payload = self.payload.iter().map(|&position| Ok(input.column(position).clone()));
+            let columns = payload.chain(self.other_keys.iter().map(|key| tally.add(key.evaluate(input)?)));
+            Ok(Batch::new(columns.collect::<Result<_>>()?, input.rows()))
+        })
     }
 
     /// The keys of an arranged batch, ready to be hashed and equated.

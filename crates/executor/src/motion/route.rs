@@ -7,6 +7,7 @@ use model::distribution::{hash_rows, segments_of};
 use model::{Batch, Result, SqlError, Type};
 use plan::physical::{HotKeys, Routing};
 
+use crate::oversize::{self, Tally};
 use crate::rowwise::position;
 
 pub enum Router {
@@ -41,9 +42,18 @@ impl Router {
     }
 
     pub fn targets(&self, batch: &Batch, receivers: u16) -> Result<Vec<u16>> {
+        let (mut pending, mut targets) = (vec![batch.clone()], Vec::new());
+        while let Some(more) = oversize::apply_to_next(&mut pending, |piece| self.targets_at_once(piece, receivers))? {
+            targets.extend(more);
+        }
+        Ok(targets)
+    }
+
+    fn targets_at_once(&self, batch: &Batch, receivers: u16) -> Result<Vec<u16>> {
         match self {
             Router::Hash { keys, hot_hashes, hot_target } => {
-                let evaluate = |(key, ty): &(Evaluator, Type)| Ok((key.evaluate(batch)?, *ty));
+                let mut tally = Tally::default();
+                let evaluate = |(key, ty): &(Evaluator, Type)| Ok((tally.add(key.evaluate(batch)?)?, *ty));
                 let hashes = hash_rows(&keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?, batch.rows())?;
                 let mut targets = segments_of(&hashes, receivers);
                 for hot in hot_hashes {

@@ -202,7 +202,8 @@ fn padding(r: Row<'_>) -> Result<(&str, String)> {
     let text = split(r.text(0), length).0;
     let missing = length - text.chars().count();
     check_size(text.len() + missing * fill.chars().map(char::len_utf8).max().unwrap_or(0))?;
-    Ok((text, fill.chars().cycle().take(missing).collect()))
+    let each = fill.chars().count().max(1);
+    Ok((text, fill.repeat(missing / each) + split(fill, missing % each).0))
 }
 
 fn replace(r: Row) -> Result<Cell> {

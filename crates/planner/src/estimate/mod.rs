@@ -7,6 +7,7 @@
 //! Invariant: no answer depends on anything here.
 
 mod selectivity;
+mod skew;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -231,7 +232,10 @@ impl Profile {
     }
 
     pub fn project(&self, exprs: &[(Column, Expr)]) -> Profile {
-        Profile { rows: self.rows, columns: exprs.iter().map(|(column, expr)| (column.id, self.of(expr))).collect() }
+        Profile {
+            rows: self.rows,
+            columns: exprs.iter().map(|(column, expr)| (column.id, self.of_key(expr))).collect(),
+        }
     }
 
     /// Changes the number of rows without regard to their values.

@@ -271,7 +271,7 @@ impl Graph {
     }
 
     fn operand(&self, planner: &mut Planner, expr: &Expr, owner: Option<usize>) -> Operand {
-        let (relations, mut profile) = (self.relations_of(expr), self.profile.of(expr));
+        let (relations, mut profile) = (self.relations_of(expr), self.profile.of_key(expr));
         // To the joins after its own, an outer join's right side is NULL wherever it found no match.
         if let Some(attachment) = self.attachment(relations).filter(|_| owner.is_none_or(|it| relations != 1 << it)) {
             profile.null_fraction = 1.0 - attachment.matched * (1.0 - profile.null_fraction);
