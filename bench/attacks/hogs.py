@@ -202,22 +202,26 @@ def attempt(dsn, name):
 
 @contextmanager
 def pestering(dsn):
-    """Runs those in TOO_LARGE in turn until the block ends. Yields the list of those that ended as they may not."""
+    """Runs those in TOO_LARGE in turn, a few at once, until the block ends. Yields the list of those that ended as they may not."""
     over, endings, bad_endings = threading.Event(), Counter(), []
 
+    names = itertools.cycle(TOO_LARGE)
+
     def pester():
-        for name in itertools.takewhile(lambda _: not over.is_set(), itertools.cycle(TOO_LARGE)):
+        for name in itertools.takewhile(lambda _: not over.is_set(), names):
             ending, is_allowed = attempt(dsn, name)
             endings[ending] += 1
             if not is_allowed:
                 bad_endings.append(f"{name}: {ending}")
 
     set_up(dsn)
-    client = threading.Thread(target=pester)
-    client.start()
+    clients = [threading.Thread(target=pester) for _ in range(4)]
+    for client in clients:
+        client.start()
     try:
         yield bad_endings
     finally:
         over.set()
-        client.join()
+        for client in clients:
+            client.join()
         print(f"hostile client: {dict(endings)}; {len(bad_endings)} ended badly", *bad_endings, sep="\n", flush=True)

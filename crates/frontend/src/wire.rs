@@ -110,7 +110,9 @@ async fn read_body(
             return Err(connection_lost());
         }
     }
-    Ok(Received { kind, request: decode(frame), _memory: memory })
+    let request = decode(frame);
+    memory.iter_mut().try_for_each(|memory| memory.require(length))?;
+    Ok(Received { kind, request, _memory: memory })
 }
 
 fn decode(mut frame: BytesMut) -> Result<Request> {

@@ -14,6 +14,8 @@ const APPETITE: usize = 3;
 const BENEFIT_OF_THE_DOUBT: usize = 4 << 20;
 /// A client that runs ordinary statements, one at a time, holds no more.
 const MODEST_CLIENT_BYTES: usize = 4 << 20;
+/// One long statement may need nearly all that immodest clients may have.
+const HOARDERS_APPETITE: usize = 15;
 /// Less than this is not worth a file.
 const SMALL_RESULT_BYTES: usize = 256 << 10;
 
@@ -111,12 +113,15 @@ impl Ledger {
     /// Nothing can be taken back from a client, so hoarders that come one by one would leave nothing in the end.
     /// They are kept from a quarter of the pool, and what could go to disk is kept from three.
     fn has_room_for_client(self, holding: Holding, purpose: Purpose) -> bool {
-        let part = match purpose {
-            Purpose::Borrow if holding.held() > SMALL_RESULT_BYTES => self.pool / 4,
-            _ if holding.held() <= MODEST_CLIENT_BYTES => self.pool,
-            _ => self.pool / 4 * 3,
-        };
-        holding.held() <= part.saturating_sub(self.claimed_by_clients).saturating_mul(APPETITE)
+        let free_of = |part: usize| part.saturating_sub(self.claimed_by_clients);
+        holding.held()
+            <= match purpose {
+                Purpose::Borrow if holding.held() > SMALL_RESULT_BYTES => {
+                    free_of(self.pool / 4).saturating_mul(APPETITE)
+                }
+                _ if holding.held() <= MODEST_CLIENT_BYTES => free_of(self.pool).saturating_mul(APPETITE),
+                _ => free_of(self.pool / 4 * 3).saturating_mul(HOARDERS_APPETITE),
+            }
     }
 
     /// About how much a holding could come to.

@@ -23,7 +23,7 @@ const ALWAYS_PARSED_BYTES: usize = 80;
 /// What a permit stands for.
 const UNIT_BYTES: usize = 4 << 20;
 /// Whoever has the turn may be waiting for a lock that this session holds. After this long it tries its luck.
-const PATIENCE: Duration = Duration::from_secs(20);
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The statements of a query string, and what they hold while they are in use.
 pub struct Script {

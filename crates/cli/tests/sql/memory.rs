@@ -132,8 +132,8 @@ async fn a_hot_key_gives_no_segment_of_thirty_two_twice_its_share() {
     python("bench/closebench.py", &["load", "--dsn", &cluster.dsn(), "--rows", "3000000", "--via", "sql"]).await;
     session.run("SET ledgerline.broadcast = off; SET ledgerline.early_aggregation = off").await;
     let on_a_table = "SELECT max(s.name), sum(e.weight_kg) FROM shipment_event e JOIN shipper s USING (shipper_id)";
-    let on_a_join = "SELECT max(s.name), sum(e.weight_kg)
-        FROM shipment_event e JOIN shipment p USING (shipment_id) LEFT JOIN shipper s ON s.shipper_id = p.shipper_id";
+    let on_a_join = "SELECT max(s.name), sum(j.weight_kg) FROM shipper s JOIN
+        (SELECT p.shipper_id, e.weight_kg FROM shipment_event e JOIN shipment p USING (shipment_id) OFFSET 0) j USING (shipper_id)";
     let on_null =
         "SELECT max(s.name), count(*) FROM shipment_event e LEFT JOIN shipper s ON s.shipper_id = e.delay_minutes";
     let on_an_expression = "SELECT max(s.name), sum(e.weight_kg)

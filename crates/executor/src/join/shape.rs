@@ -7,8 +7,8 @@ use model::{Batch, Layout, Result};
 use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;
-use crate::rowwise::{ids, position};
 use crate::oversize::{self, Tally};
+use crate::rowwise::{ids, position};
 
 pub struct Shape {
     pub kind: JoinKind,

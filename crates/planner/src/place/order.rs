@@ -40,6 +40,10 @@ impl Planner<'_> {
     }
 
     pub(super) fn limit(&mut self, input: Logical, offset: u64, limit: Option<u64>, home: Sites) -> Result<Choices> {
+        // `OFFSET 0` is how one keeps PostgreSQL from merging a subquery. By now it has done that, and counts nothing.
+        if offset == 0 && limit.is_none() {
+            return self.plan_towards(input, home);
+        }
         let wanted = limit.map(|limit| limit.saturating_add(offset));
         let Choices { mut profile, paths } = match input {
             Logical::Sort { input, keys } => self.sort(*input, keys, wanted, home)?,
