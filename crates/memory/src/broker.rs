@@ -339,6 +339,11 @@ impl Reservation {
             && (ledger.is_crowded_by(holding) || guard::excess() > 0)
     }
 
+    /// Fails if the process really has no room for so much more, whatever the ledger says.
+    pub(crate) fn check_headroom(&self, bytes: usize) -> Result<()> {
+        if guard::excess_after(bytes) == 0 { Ok(()) } else { Err(self.account.holder.refusal(bytes)) }
+    }
+
     fn resize(&mut self, bytes: usize, purpose: Purpose) -> bool {
         if bytes == self.size {
             return true;

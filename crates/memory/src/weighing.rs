@@ -18,6 +18,7 @@ use crate::Reservation;
 
 /// The reservation is kept this far ahead, so that few checkpoints have anything to do.
 const STRIDE: i64 = 1 << 20;
+const LEAP: i64 = 16 * STRIDE;
 
 struct Scales {
     reservation: Reservation,
@@ -80,6 +81,11 @@ fn catch_up() {
     let reserved = SCALES.with_borrow_mut(|scales| {
         let Scales { reservation, tare } = scales.as_mut().expect("something is being weighed");
         let next = net_bytes() + STRIDE;
+        // A leap is a vector that has doubled. Before the next look it may fill up, and be copied in doubling again.
+        let leap = net_bytes() - NEXT_LOOK.get().unwrap_or(next);
+        if leap > LEAP {
+            reservation.check_headroom(3 * leap as usize)?;
+        }
         reservation.require((next - *tare) as usize).map(|()| next)
     });
     NEXT_LOOK.set(reserved.as_ref().ok().copied());

@@ -55,7 +55,9 @@ impl Session {
         let bytes = |each_mark: usize| TEXT_COPIES * sql.len() + marks * each_mark;
         self.arm();
         let turn = self.guard().run(async { Ok(self.warehouse.parse_queue.turn(bytes(TREE_BYTES)).await) }).await?;
-        let weighed = self.memory.require(bytes(TOKEN_BYTES)).and_then(|memory| memory.weigh(|| sql::parse(sql)));
+        let parse = || self.memory.require(bytes(TOKEN_BYTES))?.weigh(|| sql::parse(sql));
+        // A long statement takes seconds, and other sessions' tasks may be queued on this thread.
+        let weighed = if turn.is_some() { tokio::task::block_in_place(parse) } else { parse() };
         let (statements, memory) = match weighed {
             Err(_) if sql.len() <= ALWAYS_PARSED_BYTES => (sql::parse(sql)?, self.memory.reservation()),
             weighed => weighed?,
