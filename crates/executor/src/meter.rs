@@ -7,15 +7,18 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Poll, ready};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use futures::StreamExt;
-use memory::Account;
+use futures::{FutureExt, StreamExt};
+use memory::{Account, Pace};
 use plan::physical::{NodeId, NodeMetrics};
 
 use crate::oversize;
 use crate::scheduler::slice_is_over;
 use crate::stream::Rows;
+
+/// How long a worker leaves its thread to others before each batch, while the process is close to its cap.
+const PAUSE: Duration = Duration::from_millis(5);
 
 thread_local! {
     /// All the time that meters on this thread have charged. An operator is not charged again for its inputs.
@@ -50,6 +53,7 @@ impl Meter {
     /// Wraps one worker's output of this node. What the node holds is freed as soon as its rows end.
     pub fn watch(self: &Arc<Self>, rows: Rows) -> Rows {
         let (meter, mut rows, mut pieces) = (self.clone(), Some(rows), Vec::new());
+        let mut pause = None;
         let next = move |context: &mut std::task::Context<'_>| {
             while let Some(input) = &mut rows {
                 let now = Instant::now();
@@ -57,13 +61,17 @@ impl Meter {
                     context.waker().wake_by_ref();
                     return Poll::Pending;
                 }
-                meter.memory.check()?;
+                if meter.memory.check()? == Pace::Slow {
+                    ready!(pause.get_or_insert_with(|| Box::pin(tokio::time::sleep(PAUSE))).poll_unpin(context));
+                }
                 if let Some(piece) =
                     oversize::apply_to_next(&mut pieces, |piece| oversize::admit(piece).map(|()| piece.clone()))?
                 {
                     return Poll::Ready(Some(Ok(piece)));
                 }
-                match ready!(meter.time_from(now, || input.poll_next_unpin(context))?) {
+                let next = ready!(meter.time_from(now, || input.poll_next_unpin(context))?);
+                pause = None;
+                match next {
                     Some(batch) if batch.rows() == 0 => {}
                     Some(batch) => {
                         meter.rows.fetch_add(batch.rows() as u64, Relaxed);

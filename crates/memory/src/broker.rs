@@ -87,7 +87,7 @@ impl Broker {
     pub fn new(cap_bytes: usize, spill_dir: PathBuf) -> Result<Arc<Broker>> {
         std::fs::create_dir_all(&spill_dir)?;
         guard::watch(cap_bytes);
-        Ok(Self::with_pool(lendable_bytes(cap_bytes), guard::margin(cap_bytes) / 2, spill_dir))
+        Ok(Self::with_pool(lendable_bytes(cap_bytes), guard::margin(cap_bytes) / 3, spill_dir))
     }
 
     /// Lends up to `pool` bytes, and pays no heed to what the process really holds: for tests and tools.
@@ -206,6 +206,14 @@ pub(crate) struct Meter {
     pub(crate) spilled: AtomicU64,
 }
 
+/// How fast a query that was not cancelled should go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    Full,
+    /// Cancelled queries need a thread in order to free what they hold, and the others must not outrun them.
+    Slow,
+}
+
 /// One query's memory in one process, or one client's.
 #[derive(Clone)]
 pub struct Account {
@@ -241,20 +249,20 @@ impl Account {
 
     /// Tells the ledger what the query really holds. If the process is near its cap although every query has been
     /// asked to spill, cancels some, and fails if this is one of them. Cheap enough for every batch.
-    pub fn check(&self) -> Result<()> {
+    pub fn check(&self) -> Result<Pace> {
         let holder = &*self.holder;
         if holder.seen().abs_diff(holder.reported.load(Relaxed)) >= REPORT_STRIDE {
             holder.change(None, |_| ());
         }
-        let beyond = guard::excess().saturating_sub(holder.broker.tolerance);
-        if beyond == 0 {
-            return Ok(());
+        let excess = guard::excess();
+        if excess <= holder.broker.tolerance {
+            return Ok(Pace::Full);
         }
         let mut books = holder.broker.books.lock();
-        books.cancel(beyond);
+        books.cancel(excess);
         let is_cancelled = books.line(holder.id).is_cancelled;
         drop(books);
-        if is_cancelled { Err(holder.refusal(0)) } else { Ok(()) }
+        if is_cancelled { Err(holder.refusal(0)) } else { Ok(Pace::Slow) }
     }
 
     /// Resolves if the query is cancelled, which may be while it waits for rows and so checks nothing.

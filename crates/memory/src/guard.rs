@@ -16,7 +16,7 @@ use tikv_jemallocator::Jemalloc;
 
 use crate::owners;
 
-const STRIDE: usize = 2 << 20;
+const STRIDE: usize = 1 << 20;
 
 /// One arena, so that what one thread frees another can use; no huge pages, which round every block up to 2 MiB.
 #[unsafe(export_name = "_rjem_malloc_conf")]

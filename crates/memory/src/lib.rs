@@ -20,7 +20,7 @@ mod spill;
 mod step;
 mod weighing;
 
-pub use broker::{Account, Broker, Reservation, is_refusal, lendable_bytes};
+pub use broker::{Account, Broker, Pace, Reservation, is_refusal, lendable_bytes};
 pub use guard::resident_bytes;
 pub use owners::on_the_house;
 pub use spill::{SpillFile, SpillReader, SpillWriter};

@@ -1,0 +1,95 @@
+# Holding the memory cap
+
+No process's peak resident size (VmHWM) may pass its cap, 256 MiB for a segment and 1 GiB for a coordinator, without
+help from cgroups. A query that cannot fit must fail alone. [Admission](../crates/session/src/admission.rs) is the first
+layer; this is about the other two, in `crates/memory`.
+
+The figures come from `bench/caps.py --hosts 2` (four segments, 2 million events), which resets every process's peak
+before each trial and keeps a neighbour asking throughout. The machine was shared and overloaded, so no time here is a benchmark.
+
+## The first design: reservations and a guard
+
+Operators reserve what they keep. A query is sure of the minimum that admission set aside, and may borrow three times
+what would then be left free. An operator that is refused spills; nothing waits for memory. Beneath that, the allocator reads
+the real resident size after every megabyte or two that a thread asks for. Near the cap it returns freed pages, then makes
+everyone spill, then cancelled the query with the largest reservation. These choices were reasoned, and no rival was built.
+
+That held for many ordinary rows. Each kind of join, a single huge key, grouping, percentiles, set operations, shared
+CTEs and whole-partition windows over 800 MB of rows all answered, with primaries at 228 MiB or less.
+
+## What broke it
+
+With one hostile client, 11 of 58 trials failed. Processes were limited to 6 GB, which is how they died.
+
+| The client | Before | After |
+| --- | --- | --- |
+| 40 columns computed from a 15 MB string | primaries died; the neighbour was cancelled four times, for holding "0 MiB" | 53200, 171 MiB |
+| one 15 MB column, selected 100 times | primary at 680 MiB | 53200, 168 MiB |
+| inserts rows of 1 to 15 MB | primary at 349 MiB | answered, 178 MiB |
+| a 10 MB parameter, used 300 times | coordinator died | 53200, 616 MiB |
+| a 10 MB literal above a UNION of 300 | coordinator died | 53200, 639 MiB |
+| 100,000 subqueries | coordinator at 1,245 MiB | 53200, 876 MiB |
+| 150,000 statements in one string | coordinator at 1,727 MiB | 53200, 877 MiB |
+| 2,000 prepared statements | coordinator at 1,382 MiB; the neighbour failed 11 times | 53200, 657 MiB |
+| inserts into 1,000 columns | refused: "needs 215 MiB" | answered, 74 MiB |
+
+Peaks include freed pages that jemalloc keeps, up to 219 MiB and 877 MiB. The causes were four.
+
+1. **Reservations describe what operators keep, not what passes between them.** The guard saw the total, but blamed the wrong query.
+2. **An allocation cannot be refused.** One step of one thread could make hundreds of megabytes before any check.
+3. **Trees were estimated from their text,** and binding and planning can copy a subtree any number of times.
+4. **Each prepared statement had an account of its own,** and each account may always have 4 MiB.
+
+Reading the code found a fifth: what a query had *borrowed* counted against what it might *require*. So when newcomers' minimums
+had claimed the pool, a large but innocent join was refused the buffer with which to spill.
+
+## What we do now
+
+**The allocator charges each block of over 64 KiB to its query** (`owners.rs`), and the ledger takes the greater of that and the
+reservations. The victim is the query with most that it can neither spill nor was promised, and it is woken if it is waiting.
+Counting each thread's net bytes would be simpler, but frames are taken by one thread and freed by another, so a long query's count would
+drift without bound. A trailer on each block would push every power of two into the next size class. Both were reasoned and not built.
+
+**Whatever makes an oversize value asks first** (`step.rs`), for three copies of it, and batches are cut to 2 MiB between operators
+(`oversize.rs`). We considered blocking in the allocator instead, but a blocked thread may hold a lock that the one it waits for needs.
+
+**Trees are weighed, not estimated** (`weighing.rs`). We first wrote a better estimate, with a test that compared it with jemalloc's
+peak for 26 shapes of syntax. It was too low for 19: one more `,1` takes 1.5 kB in a list, 2.9 kB among outputs and 4.6 kB in ORDER BY, and
+`union(((select 1)))` takes 31 kB. A safe estimate would have refused a VALUES of 100,000 rows, so it was never committed. Now the parser's
+dialect, the binder and `Expr::clone` pass a checkpoint, and work that outgrows its reservation is unwound. Long statements take turns.
+A large VALUES stays on the coordinator and travels as rows; any other large plan counts four times towards its query's minimum.
+
+**A session has one account** for messages, trees, portals, cursors, savepoints and results. A quarter of the pool is kept from
+sessions that hold over 4 MiB, since nothing can be taken back from them.
+
+**A refused query gets a second chance,** one such query at a time, with one worker and half the pool as its minimum. Without it, 20 sorts of
+15 MB rows at once all failed, each refused for what the others held. With it, 40 of 40 answered, at 201 MiB.
+
+## Wrong guesses
+
+- A flat 256 KiB for each running query's batches in transit: 20 clients with 300 cursors each took the coordinator to 2,044 MiB. Now each
+  batch carries its reservation, and a stalled query that cannot borrow runs ahead to disk: 753 MiB with 40 such clients.
+- A session that held all it might could not parse its own ROLLBACK. Very short statements are now always parsed.
+- Weighing sees a vector only after it has doubled, which copies it. `SELECT *,*,...` reached 977 MiB. A leap now needs real room for the next.
+- Cancelling was not enough. A victim frees nothing until its tasks get a thread, and 40 joins at once touched 256 MiB in a development build.
+  We had cancelled only what was beyond the tolerance, and let the rest run on. Now the others pause before each batch until the process has shrunk.
+
+## Beside the close
+
+`bench/close.py --hostile --via sql --decks 6 --idle-sessions 260`, at 100 million events: 0 wrong, 0 failed, primaries at 211 MiB.
+Admission gave the hostile clients only 13 turns in that time.
+
+## Hot keys
+
+Statistics give each column's commonest values, and the planner carries them through joins and, by evaluating them, through expressions of one
+column. With broadcast and early aggregation off on 32 segments, the busiest segment gets 1.13 times the mean when the hot key is NULL, and 1.32 times
+when joining on `shipper_id + 1`. The remedy is chosen by cost: 300,000 shipments were sent to their shippers' segments, ten times the mean to one,
+since that saved a motion. Nothing finds a hot key while running, nor one made of several columns.
+
+## Still weak
+
+- Grouping or joining *by* 15 MB strings may fail with 53200 even alone.
+- The rows that a recursive UNION has seen do not spill, and a finished join table cannot yield.
+- Only a query that has sent no row, and is not a COPY or after a write in its transaction, gets a second chance.
+- Blocks of 64 KiB or less, the footer cache and calls in flight are charged to nobody. They come out of the 56 MiB that is never lent.
+- The guard is a race that it has so far won. It is not a proof.
