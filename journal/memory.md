@@ -72,7 +72,9 @@ sessions that hold over 4 MiB, since nothing can be taken back from them.
 - A session that held all it might could not parse its own ROLLBACK. Very short statements are now always parsed.
 - Weighing sees a vector only after it has doubled, which copies it. `SELECT *,*,...` reached 977 MiB. A leap now needs real room for the next.
 - Cancelling was not enough. A victim frees nothing until its tasks get a thread, and 40 joins at once touched 256 MiB in a development build.
-  We had cancelled only what was beyond the tolerance, and let the rest run on. Now the others pause before each batch until the process has shrunk.
+  We had cancelled only what was beyond the tolerance, and let the rest run on. Now the others pause before each batch until the process has shrunk,
+  and nine trials of 40 or 100 queries at once peaked at 230 to 245 MiB. 97 of their 540 queries took a second chance: admission had guessed
+  24 bytes for strings of 400, and let too many in.
 
 ## Beside the close
 
