@@ -79,7 +79,8 @@ sessions that hold over 4 MiB, since nothing can be taken back from them.
 ## Beside the close
 
 `bench/close.py --hostile --via sql --decks 6 --idle-sessions 260`, at 100 million events: 0 wrong, 0 failed, primaries at 211 MiB.
-Admission gave the hostile clients only 13 turns in that time.
+Admission gave the hostile clients only 13 turns in that time. In a profile of the close at 10 million events, the allocator's
+wrappers, the broker and the measuring of batches together take about 2% of the samples. We did not measure their share before.
 
 ## Hot keys
 
