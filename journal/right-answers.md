@@ -1,0 +1,103 @@
+# Right answers: the differential fuzzer
+
+## The problem
+
+The planner has many ways to run a query, and which it takes depends on sizes, distributions and skew. Hand-written
+tests reach few of them, and mostly on tables too small for batches, zone maps or workers to matter.
+
+## What was built
+
+`crates/cli/tests/fuzz` sends random statements to Ledgerline and to PostgreSQL 15. A seed makes a *round*: a cluster of 2,
+3, 5 or 8 segments, nine or ten tables of 0 to 200,000 rows, and 500 statements. Every ten statements it redraws the time zone
+and the `ledgerline.*` switches. Names, types, command tags and the text of values are compared; after a write, so is a digest of the table.
+
+Three choices shaped it.
+
+- **One right answer, by construction**, rather than a lenient comparison. Whatever keeps rows by their order is ordered by all
+  columns, floats are multiples of a power of two, and a `numeric` that may be any of several equal ones has its scale trimmed.
+- **Shrinking by pruning seeds.** Each part of a statement has its own generator, so one part can be made trivial without changing the
+  rest. It takes some 30 lines, and knows nothing of SQL.
+- **Lying to the planner.** Large tables are slow, above all in PostgreSQL, so only a fifth of the statements may read them.
+  `ledgerline.exaggeration` multiplies each table's estimated size by up to 27,000, so the rest can get the plans of large tables too.
+
+Any error where PostgreSQL answers is a finding, with two exceptions that are counted: an overflow (22003) and a subquery's second
+row (21000), which depend on the rows that an expression is evaluated for. The four such cases that I shrank were all of that kind.
+Statements are at most 5,000 characters long, and a FULL JOIN's condition never has a subquery about both sides, which is refused.
+
+## Can it fail?
+
+Four bugs were planted, one at a time, and the fuzzer run from seed 0.
+
+| Planted bug | An earlier generator | The final one |
+| --- | --- | --- |
+| A hot key's matches are not broadcast | 11 findings in about 1,750 statements | not run again |
+| A subquery's domain ignores NULL | 20 findings in about 1,250 | not run again |
+| A text's first eight bytes are taken for the whole in zone maps | none in 3,900 | 1 in 5,900 |
+| A run-time filter passes beneath a window | none in 5,900 | 2 in 5,900 |
+
+The two misses were the useful part. Zone maps went untested because nearly every block held both `''` and a late letter, so now some
+columns share one long prefix. Windows inside a join went untested because the outer query seldom used their result and the planner
+dropped them, so now a third of the queries show every column of a joined query. Even so, CI's 2,000 statements would miss either
+bug more often than not. It takes the long run.
+
+## What it found
+
+Each is in `crates/cli/tests/sql/scripts/found_by_fuzzing.sql`.
+
+| Symptom | Cause |
+| --- | --- |
+| XX000 from GROUP BY, in two runs out of three | The hash table marked "no key sought yet" with the complement of a batch's first key, which can be a key too. |
+| 54001 for a few subqueries inside a lateral query | Each stored the result of those before it, and a correlated store is inlined, so the plan doubled each time. |
+| 42803 for a valid query | The guard that a CASE puts on a subquery's divisor was taken for a use of an ungrouped column. |
+| 0A000 for a DELETE from a replicated table | An input that could have no rows was not recognised as empty: once beneath an EXISTS, once in a stored WITH query. |
+| 0A000 for `mode` | A CASE of nothing but NULLs lost its `char(n)` length. |
+
+None was a wrong row. Twice the rows differed and PostgreSQL 15 was wrong; [compatibility.md](../docs/compatibility.md) has both, and the
+generator avoids them. I expected dozens of wrong answers from the planner. The wrong answers that there were came from reading the code and from
+`bench/probe_expressions.py`: [rounded sums and products](numerics.md), lost padding, and a few casts, pictures and regular expressions.
+
+## Padding
+
+A `char(n)` is held without its blanks, so that it hashes and compares as text does. But `coalesce(code, 'none')` has no one length
+from which to restore them. Refusing such expressions was not an option, since they are everywhere in reports. Teaching every operator
+to ignore blanks would have put a type into code that knows only layouts. So a `char` *without* a length holds its blanks, and the binder
+never lets an operator compare one: it groups by the trimmed text and shows any member of the group. `scripts/padding.sql` has the cases.
+
+## Disk
+
+On three segments, by `du` and `find`, in a development build on a busy machine:
+
+| After | Files | MB | Scan, best of 30 |
+| --- | --- | --- | --- |
+| nothing | 43 | 0.5 | |
+| 10,000 single-row commits | 43 | 6 | 1.5 ms, against 1.2 for the same rows in one commit |
+| loading 1,500,000 rows | 49 | 59 | |
+| deleting nine in ten, and 6 s | 49 | 12 | |
+| loading as many again, and updating all under an old snapshot | 61 | 124 | |
+| ending that snapshot, and 6 s | 49 | 66 | |
+| dropping the table, and 6 s | 43 | 7 | |
+
+A dropped *column* gave nothing back, because segments do not know the catalog. The coordinator now has them rewrite such files;
+`crates/cli/tests/sql/reclamation.rs` checks it. A file with less than a quarter of its rows deleted still keeps them until VACUUM.
+
+## The long run
+
+At commit `2a0d78a`, in a development build, with seeds that had not been used before:
+
+```
+FUZZ_SEED=20000 FUZZ_ROUNDS=226 FUZZ_CLIENTS=10 cargo test --workspace --test fuzz -- --nocapture
+```
+
+| Of 113,000 statements | |
+| --- | --- |
+| Queries that both answered, alike | 101,647 |
+| of which had at least one row | 50,530 |
+| Writes that both made, alike | 9,033 |
+| Mismatches, crashes, hangs, processes over their cap | 0 |
+| Tolerated: 21000 from Ledgerline alone | 27 |
+| Not sent to Ledgerline, since PostgreSQL refused them (mostly 42803) or took over 3 s | 2,293 |
+
+It took 8 minutes. Of 11,053 sampled plans, 6,036 redistributed rows, 5,853 broadcast some, 5,730 had a run-time filter and 1,500 treated hot keys.
+The run before it, from seed 10000, had one finding in 112,728: the second refused DELETE above.
+
+The fuzzer does not check that Ledgerline fails where PostgreSQL does, nor the scale of a `numeric` of mixed scales. The scripts do both, for far fewer statements.
