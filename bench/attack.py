@@ -1,8 +1,13 @@
 #!/usr/bin/env python3
 """Attacks a fresh cluster with sqlsmith's statements, and with garbage bytes on every port, both at once.
 
-It passes if no process died, panicked or passed its cap, no statement gave an internal error, hung or lost its
-connection, and the cluster is healthy and holds the same rows afterwards. Needs Debian's sqlsmith and postgresql-15.
+It passes if no process died, panicked or passed its cap, no statement gave an internal error, hung, found a part
+of the cluster unavailable or lost its connection, and the cluster is healthy and holds the same rows afterwards.
+
+Then as much garbage again is sent with the cluster's id, as if by one of its own processes. Peers are trusted, so that
+may put the cluster out of service, but still no process may die, panic or pass its cap.
+
+Needs Debian's sqlsmith and postgresql-15.
 """
 
 import argparse
@@ -30,6 +35,7 @@ class Attack:
         self.cluster, self.args = cluster, args
         self.outcomes, self.examples, self.faults = Counter(), {}, []
         self.statement, self.sent_at = "SELECT 1", time.monotonic()
+        self.garbage, self.connections = Garbage(cluster, Random(args.seed)), 0
         self.over = threading.Event()
 
     def connect(self):
@@ -48,7 +54,7 @@ class Attack:
             state, text = self.attempt(connection)
             self.outcomes[state] += 1
             self.examples[state] = text
-            if state in ["XX000", "XX001", "lost"]:
+            if state in ["XX000", "XX001", "40001", "57P01", "57P03", "lost"]:
                 self.fault(f"{state} {text}")
             if connection.broken:
                 connection = self.connect()
@@ -63,11 +69,14 @@ class Attack:
             return error.sqlstate or "lost", str(error).splitlines()[0][:200]
 
     def send_garbage(self):
-        garbage, connections = Garbage(self.cluster, Random(self.args.seed)), 0
         while not self.over.wait(1 / CONNECTIONS_PER_SECOND):
-            garbage.send_some(self.statement)
-            connections += 1
-        return f"{connections} connections of garbage to {len(garbage.ports)} ports"
+            self.garbage.send_some(self.statement)
+            self.connections += 1
+
+    def forge_calls(self):
+        self.garbage.pass_for_a_peer()
+        for _ in range(self.connections):
+            self.garbage.send_some(self.statement)
 
     def run(self, postgres):
         connection = self.connect()
@@ -76,7 +85,7 @@ class Attack:
         self.sent_at, pool = began, ThreadPoolExecutor()
         senders = pool.submit(self.send_statements, smith.statements(postgres, Random(self.args.seed))), pool.submit(self.send_garbage)
         try:
-            while not any(sender.done() for sender in senders):
+            while not self.faults and not any(sender.done() for sender in senders):
                 time.sleep(0.2)
                 if self.cluster.has_lost_a_process():
                     return self.fault("a process died")
@@ -84,13 +93,18 @@ class Attack:
                     return self.fault("a statement hung")
         finally:
             self.over.set()
-        senders[0].result()
-        print(f"{self.outcomes.total()} statements and {senders[1].result()} in {time.monotonic() - began:.0f} s")
+        for sender in senders:
+            sender.result()
+        garbage = f"{self.connections} connections of garbage to {len(self.garbage.ports)} ports"
+        print(f"{self.outcomes.total()} statements and {garbage} in {time.monotonic() - began:.0f} s", flush=True)
+        if self.faults:
+            return
         if connection.execute(CONTENTS).fetchall() != contents:
             self.fault("the tables have changed")
         connection.execute("INSERT INTO nothing (id) SELECT id FROM parcels")
         if not self.cluster.status()["healthy"]:
             self.fault("the cluster is not healthy")
+        self.forge_calls()
 
 
 def main():

@@ -23,9 +23,19 @@ LIMITs. Nine differed by a `char(n)`'s padding after a cast to `bpchar` (59e5d91
 
 Noise stops at the first length or checksum, so most garbage is a proper conversation that is then damaged. On the internal
 ports it knows the cluster's id and makes good checksums. Of 8,324 such connections, all but two were greeted back, and
-over 400 calls decoded and reached a handler. That harmed nothing, but it proves little: a peer is trusted, and a call that is *valid* is obeyed.
+over 400 calls decoded and reached a handler. That harmed nothing, and we wrongly concluded that it could run beside sqlsmith.
 
-What did harm was size. A listener used to greet first, so a stranger could echo the greeting and pass for a peer, who may send
+**The first full hour failed** (64c1a9f, seed 4). No process died or panicked, but after 40 seconds a random call was a valid directive with
+epoch 13101110543017254, and segment 0 obeyed it and became a spare. Every query that needed it failed from then on, so only 5,709
+statements ran, and yet `status` said that the cluster was healthy. Half an hour in, the coordinator became unavailable too; we guess at a
+forged Raft message, but the logs do not say. The script then stopped before it had read the memory peaks.
+
+Ledgerline was not changed: it trusts whoever knows the cluster's id, and only authenticating peers would alter that. The script was.
+Garbage that runs beside sqlsmith now gives a wrong id, and any 40001, 57P01 or 57P03 is a fault at once. As much again is sent afterwards with
+the right id, and must kill no process, but may stop the service. Still open: `status` should notice a copy whose epoch is ahead of the
+coordinator's, and calls are decoded without a check for trailing bytes, which makes a chance call likelier.
+
+Size did harm too. A listener used to greet first, so a stranger could echo the greeting and pass for a peer, who may send
 frames of 65 MiB. Five unfinished frames took a host process, a primary or a mirror to 312-316 MiB, over the cap of 256. Counting frames
 against the broker was not tried, since whoever reads a link must never wait or refuse. Now the dialler speaks first (6ad6986), and the
 same flood leaves them at 15 MiB. The id is not a password: it travels in the clear.

@@ -1,7 +1,7 @@
 """Bytes that no client or peer should send, for every port on which a cluster listens.
 
 Noise is turned away by the first check that it meets, so most garbage starts out as a proper conversation: in
-PostgreSQL's protocol, or in the interconnect's, with the right greeting and checksums. Then it is damaged. Every
+PostgreSQL's protocol, or in the interconnect's, with the right checksums. Then it is damaged. Every
 port gets every kind, as it would from a client that has the wrong address.
 """
 
@@ -52,7 +52,11 @@ class Garbage:
         self.calls = sorted(name.encode() for name in re.findall(r'const NAME: &\'static str = "(.*)"', source))
         version = int(re.search(r"WIRE_VERSION: u32 = (\d+)", source)[1])
         cluster_id = tomllib.loads((cluster.folder / "cluster.toml").read_text())["cluster_id"]
-        self.greeting = frame(varint(0) + varint(version) + varint(1) + varint(cluster_id))
+        self.greeting, self.own_greeting = (frame(varint(0) + varint(version) + varint(1) + varint(n)) for n in [cluster_id ^ 1, cluster_id])
+
+    def pass_for_a_peer(self):
+        """From now on, calls reach their handlers. Some are valid by chance, and are obeyed."""
+        self.greeting = self.own_greeting
 
     def send_some(self, statement):
         """One connection's worth. `statement` is SQL to start from."""
@@ -145,7 +149,7 @@ class Garbage:
         return [(b"Q", b"COPY scans (%s) FROM STDIN (FORMAT %s)\0" % (column, form)), (b"d", rows), (self.random.choice([b"c", b"c", b"f"]), b"")]
 
     def peer(self, _):
-        """The cluster's own greeting, and then frames with good checksums: calls, rows and worse."""
+        """A greeting, and then frames with good checksums: calls, rows and worse."""
         random, frames = self.random, []
         for _ in range(random.randrange(1, 8)):
             name = random.choice(self.calls)
