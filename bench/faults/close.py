@@ -28,10 +28,13 @@ PLAN = [
     (["cut_host", "leader", "both ways"], 10),
 ]
 WARM_UP = 3
+# Its copies are large, and share the machine with the close while they are filled.
+HEALTH_PATIENCE = 180
 
 
 def run(program, folder, seed, options):
-    rig, faults, problems = Rig(program, folder, disks_in_memory=False, threads=max(2, os.cpu_count() // 8)), [], []
+    rig = Rig(program, folder, disks_in_memory=False, threads=max(2, os.cpu_count() // 8), patience=HEALTH_PATIENCE)
+    faults, problems = [], []
     record, answers, random = rig.folder / "close.jsonl", {}, Random(seed)
     closebench = [sys.executable, Path(__file__).parent.with_name("closebench.py"), "--dsn", rig.dsn, "--record", record, *options]
     subprocess.run([*closebench, "--via", "sql", "load"], check=True)

@@ -27,6 +27,8 @@ COMMIT_STEPS = {
 }
 ROLES = ["primary", "mirror", "coordinator", "standby"]
 WHOSE = ["leader", "standby", "plain"]
+# Well past a failover, so that both sides act on the cut and connections back off.
+CUT_SECONDS = 20
 DISKS = ["same", "empty", "old", "damaged"]
 
 
@@ -117,7 +119,7 @@ class Fault:
         if self.await_line(is_acknowledged, since=since):
             self.await_line(lambda line: "rows" in line, since=since)
 
-    def endure(self):
+    def endure(self, at_least=0):
         """One in five ends early, perhaps before it has been noticed, or in the middle of the failover."""
         if self.may_be_brief and self.random.random() < 0.2:
             time.sleep(self.random.uniform(0, 5))
@@ -125,6 +127,7 @@ class Fault:
             self.await_service()
             # A deposed leader gets time to be asked something that it could answer from the past.
             time.sleep(self.random.uniform(0, 2) + 3 * (not self.line["spares_readers"]))
+            time.sleep(max(0, self.line["at"] + at_least - now()))
 
     def await_refusal(self):
         since = now()
@@ -166,7 +169,7 @@ class Fault:
         outgoing = [(host, other) for other in HOSTS if other != host and direction != "incoming"]
         incoming = [(other, host) for other in HOSTS if other != host and direction != "outgoing"]
         with self.rig.cut(outgoing + incoming):
-            self.endure()
+            self.endure(at_least=CUT_SECONDS)
 
     def cut_link(self, between, direction):
         hosts = [self.host(whose) for whose in between.split("-")]
@@ -174,7 +177,7 @@ class Fault:
             hosts = [self.hit_host(host) for host in hosts]
         pairs = self.random.sample([hosts, hosts[::-1]], 2 if direction == "both ways" else 1)
         with self.rig.cut(pairs):
-            self.endure()
+            self.endure(at_least=CUT_SECONDS)
 
     def slow_network(self, whose, direction):
         with self.rig.throttled([self.hit_host(self.host(whose))], "2mbit", direction):
@@ -183,6 +186,7 @@ class Fault:
 
     def bad_disk(self, whose, trouble):
         host = self.hit_host(self.host(whose))
+        self.line["fills_a_disk"] = trouble == "full"
         injection = "error=EIO" if trouble == "failing" else "delay_enter=20s"
         with self.rig.full_disk(host) if trouble == "full" else traced(self.rig.pids(host), "fdatasync,fsync", injection):
             time.sleep(2)

@@ -21,7 +21,7 @@ HOSTS = ["h0", "h1", "h2", "h3"]
 SEGMENTS = range(8)
 PORT = 5432
 DISK_SIZE = "4g"
-HEALTH_PATIENCE = 180
+HEALTH_PATIENCE = 120
 CAPS = {"coordinator": 1 << 30, "segment": 256 << 20, "host": 256 << 20}
 
 
@@ -93,9 +93,9 @@ def traced(pids, calls, injection, path=None):
 
 
 class Rig:
-    def __init__(self, program, folder, disks_in_memory=True, threads=2):
+    def __init__(self, program, folder, disks_in_memory=True, threads=2, patience=HEALTH_PATIENCE):
         self.program, self.folder, self.supervisors = program, Path(folder), {}
-        self.peaks, self.panics = Counter(), set()
+        self.peaks, self.panics, self.patience = Counter(), set(), patience
         sh("mount -t tmpfs tmpfs /run && ip link set lo up")
         sh("ip link add name switch type bridge && ip addr add 10.9.0.100/24 dev switch && ip link set switch up")
         config = f'cluster_id = 1\nsegments_per_host = 2\nthreads_per_segment = {threads}\ncoordinators = ["h0", "h1", "h2"]\n'
@@ -147,11 +147,11 @@ class Rig:
                 return json.loads(report)
         return {"healthy": False, "takes_writes": False, "processes": []}
 
-    def await_health(self, patience=HEALTH_PATIENCE):
-        status = wait_for(lambda: (status := self.status())["healthy"] and status, patience, every=0.3)
+    def await_health(self):
+        status = wait_for(lambda: (status := self.status())["healthy"] and status, self.patience, every=0.3)
         if not status:
             ailing = [f"{it['role']} {it['segment']} on {it['host']} is {it['state']}" for it in self.status()["processes"] if it["state"] != "up"]
-            raise Stuck(f"not healthy after {patience} s: {', '.join(ailing)}")
+            raise Stuck(f"not healthy after {self.patience} s: {', '.join(ailing)}")
         return status
 
     @contextmanager

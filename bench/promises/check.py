@@ -11,7 +11,8 @@ A list of faults is optional. Each is a line of JSON, with Unix times by the rec
 `until` is when it was undone. `spares_readers` says that it is a single failure and not on the leader's host, so that no
 reader may see an error, except those connected to a coordinator in `drops`. `limit` is the longest that reads or writes
 may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. With
-`"refuses": {"segment": 3, "from": 2.0, "to": 8.0}`, both copies of that segment were down for that time.
+`"refuses": {"segment": 3, "from": 2.0, "to": 8.0}`, both copies of that segment were down for that time. Only a
+fault with `"fills_a_disk": true` explains a 53100.
 """
 
 import bisect
@@ -185,10 +186,12 @@ def check_streams(record, verdict):
 
 
 def check_errors(record, faults, verdict):
+    def overlaps(fault, line):
+        return fault["at"] <= line["ended"] and line["idle_since"] <= fault.get("healthy", fault["until"] + AFTERMATH)
+
     def explains(fault, line):
-        overlaps = fault["at"] <= line["ended"] and line["idle_since"] <= fault.get("healthy", fault["until"] + AFTERMATH)
         was_cut_short = line.get("received") and code_of(line) == "40001"
-        return overlaps and (not fault.get("spares_readers") or line["via"] in fault.get("drops", []) or was_cut_short)
+        return overlaps(fault, line) and (not fault.get("spares_readers") or line["via"] in fault.get("drops", []) or was_cut_short)
 
     for line in record:
         if "error" not in line:
@@ -196,6 +199,8 @@ def check_errors(record, faults, verdict):
         code, message = code_of(line), line["error"]["message"]
         if code not in ALLOWED or code == "08007" and "commit_sent" not in line:
             verdict.breach("errors have the contract's SQLSTATEs", line, f"{code} {message}")
+        if code == "53100" and faults is not None and not any(it.get("fills_a_disk") and overlaps(it, line) for it in faults):
+            verdict.breach("errors have the contract's SQLSTATEs", line, f"no disk was full, yet {code} {message}")
         if code == "57P03" and not re.search(r"segments? \d+|coordinator", message):
             verdict.breach("57P03 names what is unavailable", line, message)
         is_reader = line["op"] in ("read", "glance", "stream") and not (line["probe"] and "gave_up" in line)

@@ -28,12 +28,12 @@ fn copy(status: &Status, segment: u16, role: Role) -> Process {
     status.select(|process| process.segment == Some(segment) && process.role == role).0.remove(0)
 }
 
-fn data_files(copy: &Process) -> Vec<PathBuf> {
+pub fn data_files(copy: &Process) -> Vec<PathBuf> {
     fs::read_dir(copy.dir.join("files")).into_iter().flatten().flatten().map(|file| file.path()).collect()
 }
 
 /// In place, so that a process that has the file open sees it.
-fn scribble_on(path: &Path) {
+pub fn scribble_on(path: &Path) {
     use std::os::unix::fs::FileExt;
     if let Ok(file) = fs::OpenOptions::new().write(true).open(path) {
         file.write_all_at(b"not what was written", file.metadata().unwrap().len() / 2).unwrap();

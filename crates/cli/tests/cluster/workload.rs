@@ -15,6 +15,8 @@ use testbed::{Cluster, Session, eventually, sqlstate};
 use tokio::task::JoinSet;
 
 const READERS: usize = 2;
+/// What counts as progress, for each writer.
+const COMMITS_EACH: usize = 7;
 const ACCOUNTS: u64 = 16;
 /// Most batches are small enough to stay in the segments' logs. Every tenth makes files.
 const SMALL_BATCH: u64 = 64;
@@ -30,7 +32,8 @@ const AUDIT: &str = "
 #[derive(Default)]
 struct History {
     batches_begun: u64,
-    acknowledged: usize,
+    /// A count for each writer.
+    acknowledged: Vec<usize>,
     audits: usize,
     /// Acknowledged, or seen by a reader.
     committed: BTreeSet<u64>,
@@ -71,8 +74,10 @@ impl Workload {
             .await;
         let mut workload = Workload { history: SharedHistory::default(), clients: JoinSet::new() };
         // One writer for each coordinator, so that two of them go through a standby.
-        for coordinator in cluster.config().coordinator_ids() {
-            workload.clients.spawn(keep_working(cluster.dsn_via(coordinator), Role::Writer, workload.history.clone()));
+        for (writer, coordinator) in cluster.config().coordinator_ids().enumerate() {
+            let dsn = cluster.dsn_via(coordinator);
+            workload.history.get().acknowledged.push(0);
+            workload.clients.spawn(keep_working(dsn, Role::Writer(writer), workload.history.clone()));
         }
         for _ in 0..READERS {
             workload.clients.spawn(keep_working(cluster.dsn(), Role::Reader, workload.history.clone()));
@@ -82,13 +87,16 @@ impl Workload {
     }
 
     /// Waits for more commits and reads than could have been in flight already.
+    ///
+    /// Every writer must commit. So a coordinator stays paused until its own writer has given up and found another.
     pub async fn await_progress(&mut self) {
-        let tally = |history: &History| (history.acknowledged, history.audits);
+        let tally = |history: &History| (history.acknowledged.clone(), history.audits);
         let (commits, audits) = tally(&self.history.get());
         eventually("clients commit and read", async || {
             self.clients.try_join_next().transpose().expect("a client has found a broken promise");
             let now = tally(&self.history.get());
-            (now.0 > commits + 20 && now.1 > audits + 2 * READERS).then_some(())
+            let all_committed = now.0.iter().zip(&commits).all(|(now, before)| *now >= before + COMMITS_EACH);
+            (all_committed && now.1 > audits + 2 * READERS).then_some(())
         })
         .await;
     }
@@ -109,7 +117,7 @@ impl Workload {
 
 #[derive(Clone, Copy)]
 enum Role {
-    Writer,
+    Writer(usize),
     Reader,
 }
 
@@ -122,7 +130,7 @@ async fn keep_working(dsn: String, role: Role, history: SharedHistory) {
             continue;
         };
         let outcome = match role {
-            Role::Writer => tokio::time::timeout(CLIENT_PATIENCE, write(session, &history)).await,
+            Role::Writer(writer) => tokio::time::timeout(CLIENT_PATIENCE, write(session, writer, &history)).await,
             Role::Reader => tokio::time::timeout(CLIENT_PATIENCE, audit(session, &history)).await,
         };
         let complaint = match outcome {
@@ -146,7 +154,7 @@ fn lines_in(batch: u64) -> u64 {
     if batch.is_multiple_of(10) { LARGE_BATCH } else { SMALL_BATCH }
 }
 
-async fn write(session: &Session, history: &SharedHistory) -> Result<(), tokio_postgres::Error> {
+async fn write(session: &Session, writer: usize, history: &SharedHistory) -> Result<(), tokio_postgres::Error> {
     let batch = {
         let mut history = history.get();
         history.batches_begun += 1;
@@ -168,7 +176,7 @@ async fn write(session: &Session, history: &SharedHistory) -> Result<(), tokio_p
     match outcome.as_ref().map_err(sqlstate) {
         Ok(()) => {
             history.committed.insert(batch);
-            history.acknowledged += 1;
+            history.acknowledged[writer] += 1;
             let pause = history.last_commit.replace(Instant::now()).map(|last| last.elapsed());
             history.longest_pause = history.longest_pause.max(pause.unwrap_or_default());
         }

@@ -1,5 +1,7 @@
 //! The outside suites that `bench/` runs, each on a default cluster, at a size that suits a test.
 
+use std::io::{Write, stderr};
+
 use testbed::Cluster;
 
 use crate::{LEDGERLINE, python};
@@ -37,7 +39,8 @@ async fn clients_records_keep_the_promises_under_faults() {
         everything old|leader flushes|backfill source$|pause_host leader|slow_log";
     let probe = std::process::Command::new("unshare").args(["--map-root-user", "--net", "--mount", "true"]).status();
     if !probe.is_ok_and(|status| status.success()) {
-        return eprintln!("SKIPPED: this machine does not allow user namespaces");
+        // The harness would swallow `eprintln!`. The cluster tests' random faults need no namespaces, and still run.
+        return writeln!(stderr(), "SKIPPED bench/faults: this machine does not allow user namespaces").unwrap();
     }
     let options = ["--ledgerline", LEDGERLINE, "--faults", "21", "--clusters", "2", "--only", FAULTS];
     let report = python("bench/faults", &options).await;
