@@ -102,7 +102,7 @@ fn what_would_be_ignored_is_refused() {
         "CREATE TABLE t (a int, FOREIGN KEY (a) REFERENCES load)",
         "CREATE TABLE t (a serial)",
         "CREATE TABLE t (a text COLLATE \"en_US\")",
-        "CREATE TEMP TABLE t (a int) ON COMMIT DROP",
+        "CREATE TEMP TABLE t (a int) ON COMMIT DELETE ROWS",
         "INSERT INTO load VALUES (1) ON CONFLICT DO NOTHING",
         "SELECT * FROM load FOR UPDATE",
         "SELECT * FROM load TABLESAMPLE system (1)",
