@@ -76,6 +76,9 @@ sessions that hold over 4 MiB, since nothing can be taken back from them.
   and nine trials of 40 or 100 queries at once peaked at 230 to 245 MiB. 97 of their 540 queries took a second chance: admission had guessed
   24 bytes for strings of 400, and let too many in.
 
+**More slack.** 245 of 256 MiB is too close. The guard's margin was then widened from a seventh of the cap to a fifth: shedding starts
+at 205 MiB rather than 219, and a segment lends 149 MiB rather than 164. The figures above are from before that.
+
 ## Beside the close
 
 `bench/close.py --hostile --via sql --decks 6 --idle-sessions 260`, at 100 million events: 0 wrong, 0 failed, primaries at 211 MiB.

@@ -43,7 +43,7 @@ thread_local! {
 
 /// The room between the point at which the process starts to shed memory, and its cap.
 pub(crate) fn margin(cap_bytes: usize) -> usize {
-    cap_bytes / 7
+    cap_bytes / 5
 }
 
 /// Begins to watch this process. Only the first call counts. Where there is no `/proc`, nothing is watched.
