@@ -4,8 +4,9 @@
 It passes if no process died, panicked or passed its cap, no statement gave an internal error, hung, found a part
 of the cluster unavailable or lost its connection, and the cluster is healthy and holds the same rows afterwards.
 
-Then as much garbage again is sent with the cluster's id, as if by one of its own processes. Peers are trusted, so that
-may put the cluster out of service, but still no process may die, panic or pass its cap.
+Most garbage on internal ports knows the cluster's id. The calls that give orders are the exception: peers are trusted,
+so an order that is valid by chance is obeyed. A second round, as long as the first, forges those too. It may put the
+cluster out of service, but everything else must still hold, and if the rows can be read they must be the same.
 
 Needs Debian's sqlsmith and postgresql-15.
 """
@@ -27,6 +28,8 @@ from attacks.garbage import Garbage
 # A statement that outlives its one-second timeout by this many seconds has hung.
 PATIENCE = 60
 CONNECTIONS_PER_SECOND = 50
+BROKEN = ["XX000", "XX001", "lost"]
+UNAVAILABLE = ["40001", "57P01", "57P03"]
 CONTENTS = "SELECT (SELECT sum(id * weight) FROM parcels), (SELECT count(*) FROM scans), (SELECT count(*) FROM depots)"
 
 
@@ -35,7 +38,7 @@ class Attack:
         self.cluster, self.args = cluster, args
         self.outcomes, self.examples, self.faults = Counter(), {}, []
         self.statement, self.sent_at = "SELECT 1", time.monotonic()
-        self.garbage, self.connections = Garbage(cluster, Random(args.seed)), 0
+        self.garbage = Garbage(cluster, Random(args.seed))
         self.over = threading.Event()
 
     def connect(self):
@@ -45,16 +48,17 @@ class Attack:
         self.faults.append(what)
         print(f"-- FAULT: {what}\n{self.statement}", flush=True)
 
-    def send_statements(self, statements):
-        deadline, connection = time.monotonic() + self.args.seconds, self.connect()
+    def send_statements(self, statements, seconds, forbidden):
+        deadline, connection, sent = time.monotonic() + seconds, self.connect(), 0
         for self.statement in statements:
             self.sent_at = time.monotonic()
-            if self.over.is_set() or self.sent_at > deadline or self.outcomes.total() == self.args.statements:
-                break
+            if self.over.is_set() or self.sent_at > deadline or sent == self.args.statements:
+                return sent
+            sent += 1
             state, text = self.attempt(connection)
             self.outcomes[state] += 1
             self.examples[state] = text
-            if state in ["XX000", "XX001", "40001", "57P01", "57P03", "lost"]:
+            if state in forbidden:
                 self.fault(f"{state} {text}")
             if connection.broken:
                 connection = self.connect()
@@ -69,21 +73,18 @@ class Attack:
             return error.sqlstate or "lost", str(error).splitlines()[0][:200]
 
     def send_garbage(self):
+        connections = 0
         while not self.over.wait(1 / CONNECTIONS_PER_SECOND):
             self.garbage.send_some(self.statement)
-            self.connections += 1
+            connections += 1
+        return f"{connections} connections of garbage to {len(self.garbage.ports)} ports"
 
-    def forge_calls(self):
-        self.garbage.pass_for_a_peer()
-        for _ in range(self.connections):
-            self.garbage.send_some(self.statement)
-
-    def run(self, postgres):
-        connection = self.connect()
-        print(f"sqlsmith sees {smith.prepare(postgres, connection)} operators and functions", flush=True)
-        contents, began = connection.execute(CONTENTS).fetchall(), time.monotonic()
-        self.sent_at, pool = began, ThreadPoolExecutor()
-        senders = pool.submit(self.send_statements, smith.statements(postgres, Random(self.args.seed))), pool.submit(self.send_garbage)
+    def round(self, statements, seconds, forbidden):
+        """Sends statements and garbage at once. `forbidden` are the outcomes that are faults."""
+        self.over.clear()
+        self.sent_at = began = time.monotonic()
+        pool = ThreadPoolExecutor()
+        senders = pool.submit(self.send_statements, statements, seconds, forbidden), pool.submit(self.send_garbage)
         try:
             while not self.faults and not any(sender.done() for sender in senders):
                 time.sleep(0.2)
@@ -93,18 +94,33 @@ class Attack:
                     return self.fault("a statement hung")
         finally:
             self.over.set()
-        for sender in senders:
-            sender.result()
-        garbage = f"{self.connections} connections of garbage to {len(self.garbage.ports)} ports"
-        print(f"{self.outcomes.total()} statements and {garbage} in {time.monotonic() - began:.0f} s", flush=True)
-        if self.faults:
-            return
+        print(f"{senders[0].result()} statements and {senders[1].result()} in {time.monotonic() - began:.0f} s", flush=True)
+
+    def check_contents(self, connection, contents):
         if connection.execute(CONTENTS).fetchall() != contents:
             self.fault("the tables have changed")
+
+    def run(self, postgres):
+        connection = self.connect()
+        print(f"sqlsmith sees {smith.prepare(postgres, connection)} operators and functions", flush=True)
+        contents, began = connection.execute(CONTENTS).fetchall(), time.monotonic()
+        statements = smith.statements(postgres, Random(self.args.seed))
+        self.round(statements, self.args.seconds, BROKEN + UNAVAILABLE)
+        if self.faults:
+            return
+        self.check_contents(connection, contents)
         connection.execute("INSERT INTO nothing (id) SELECT id FROM parcels")
         if not self.cluster.status()["healthy"]:
-            self.fault("the cluster is not healthy")
-        self.forge_calls()
+            return self.fault("the cluster is not healthy")
+
+        self.garbage.forges_orders = True
+        self.round(statements, time.monotonic() - began, BROKEN)
+        try:
+            self.check_contents(connection, contents)
+        except psycopg.Error as error:
+            if error.sqlstate not in UNAVAILABLE:
+                raise
+            print(f"forged orders put the cluster out of service: {error}")
 
 
 def main():

@@ -30,10 +30,22 @@ epoch 13101110543017254, and segment 0 obeyed it and became a spare. Every query
 statements ran, and yet `status` said that the cluster was healthy. Half an hour in, the coordinator became unavailable too; we guess at a
 forged Raft message, but the logs do not say. The script then stopped before it had read the memory peaks.
 
-Ledgerline was not changed: it trusts whoever knows the cluster's id, and only authenticating peers would alter that. The script was.
-Garbage that runs beside sqlsmith now gives a wrong id, and any 40001, 57P01 or 57P03 is a fault at once. As much again is sent afterwards with
-the right id, and must kill no process, but may stop the service. Still open: `status` should notice a copy whose epoch is ahead of the
-coordinator's, and calls are decoded without a check for trailing bytes, which makes a chance call likelier.
+Ledgerline was not changed: it trusts whoever knows the cluster's id. The script was wrong to expect service to survive valid orders
+from a trusted peer. Its first replacement (67c2bd2) gave up too much, as a review found: no garbage reached a handler while statements ran,
+and nothing but the processes was checked after forged calls. Now there are two rounds, both beside sqlsmith. In the first, three
+in four of the greetings have the real id and are followed by anything but the nine calls that give orders; any 40001, 57P01 or 57P03 is a fault.
+The second is the original attack, and is excused only unavailability. Both passed at 3,000 statements, and at 55 seconds with seed 4.
+**No full hour has passed.**
+
+Forging only directives put a segment out of service again within 16 seconds. Forging only Raft's votes and appends ended a term, and the
+cluster recovered, so the coordinator's lasting outage is still unexplained. These defects are **not fixed**:
+
+- `status` calls a member up if the appointed process answers, whatever epoch it reports. So it says healthy while a segment cannot serve,
+  and nothing repairs a copy whose epoch is ahead of the coordinator's.
+- Peers are not authenticated. `up` draws 63 random bits for the id, but [deploy.md](../docs/deploy.md) lets an operator choose one, with a date
+  as its example; guesses are not limited, and the id is in each host's log. Whoever has it can stop the cluster.
+- Calls are decoded without a check for trailing bytes, which makes a chance call likelier.
+- A peer's unfinished frames are not counted against the cap (below). The script floods only as a stranger.
 
 Size did harm too. A listener used to greet first, so a stranger could echo the greeting and pass for a peer, who may send
 frames of 65 MiB. Five unfinished frames took a host process, a primary or a mirror to 312-316 MiB, over the cap of 256. Counting frames

@@ -18,6 +18,8 @@ CRATES = Path(__file__).resolve().parents[2] / "crates"
 LISTENING = "0A"
 EDGES = [b"\0\0\0\0", b"\xff\xff\xff\xff", b"\x7f\xff\xff\xff", b"\x80\0\0\0", b"\xff\xff", b"\xff" * 9 + b"\x01", b"\0"]
 STARTUP = b"\0\3\0\0user\0ledgerline\0database\0ledgerline\0options\0-c statement_timeout=1000\0\0"
+# The calls by which one process changes what another stores, or whom it follows.
+ORDERS = b"directive prepare mirror offer compact raft.append raft.vote raft.snapshot raft.declare_lost".split()
 TYPE_OIDS = [0, 16, 17, 20, 21, 23, 25, 700, 701, 1042, 1043, 1082, 1083, 1114, 1184, 1186, 1700, 2950]
 
 
@@ -52,11 +54,8 @@ class Garbage:
         self.calls = sorted(name.encode() for name in re.findall(r'const NAME: &\'static str = "(.*)"', source))
         version = int(re.search(r"WIRE_VERSION: u32 = (\d+)", source)[1])
         cluster_id = tomllib.loads((cluster.folder / "cluster.toml").read_text())["cluster_id"]
-        self.greeting, self.own_greeting = (frame(varint(0) + varint(version) + varint(1) + varint(n)) for n in [cluster_id ^ 1, cluster_id])
-
-    def pass_for_a_peer(self):
-        """From now on, calls reach their handlers. Some are valid by chance, and are obeyed."""
-        self.greeting = self.own_greeting
+        self.greeting, self.wrong_greeting = (frame(varint(0) + varint(version) + varint(1) + varint(n)) for n in [cluster_id, cluster_id ^ 1])
+        self.forges_orders = False
 
     def send_some(self, statement):
         """One connection's worth. `statement` is SQL to start from."""
@@ -149,13 +148,15 @@ class Garbage:
         return [(b"Q", b"COPY scans (%s) FROM STDIN (FORMAT %s)\0" % (column, form)), (b"d", rows), (self.random.choice([b"c", b"c", b"f"]), b"")]
 
     def peer(self, _):
-        """A greeting, and then frames with good checksums: calls, rows and worse."""
+        """A greeting, and then frames with good checksums: calls, rows and worse. A stranger may try any call."""
         random, frames = self.random, []
+        is_stranger = not self.forges_orders and random.random() < 0.25
+        calls = [name for name in self.calls if is_stranger or self.forges_orders or name not in ORDERS]
         for _ in range(random.randrange(1, 8)):
-            name = random.choice(self.calls)
+            name = random.choice(calls)
             call = varint(1) + varint(random.randrange(4)) + varint(len(name)) + name
             frames.append(frame(random.choice([call, call, varint(4), varint(random.randrange(8))]) + self.fields()))
-        return self.greeting + b"".join(frames)
+        return (self.wrong_greeting if is_stranger else self.greeting) + b"".join(frames)
 
     def fields(self):
         """Mostly small numbers, which are likely to decode as tags and lengths."""
