@@ -82,6 +82,6 @@ test of its own, which fails without the fix. The simulation could not have foun
 
 ## Not measured
 
-- Separate machines. Power cuts, partitions and bad disks were tried on one: see `half-failures-and-power-cuts.md`.
+- More than three separate machines. See `failover-on-separate-machines.md` and `half-failures-and-power-cuts.md`.
 - Backfill of more than a few tens of megabytes a segment, or throughput during it. It is throttled to 100 MiB/s a copy.
 - A killed host is waited for as long as a silent one, though a refused connection is better evidence.

@@ -3,9 +3,7 @@
 A killed process is the easy failure. These are the others: a link, a disk that limps, a disk that fills, and the loss of power.
 
 **Everything here was measured on one machine**, with 4 hosts x 2 segments in network namespaces, under the clients of
-`bench/promises`, at a load average of 150 to 240 on 32 cores. The same on separate machines is still to be done, and so is
-throughput on 8 machines x 4 segments with one dead and during backfill. By reasoning only: four of the seven survivors then have
-five primaries instead of four, so a close that is bound by CPU can keep at most 80%.
+`bench/promises`, at a load average of 150 to 240 on 32 cores. See also `failover-on-separate-machines.md`.
 
 ## Power cuts
 
@@ -19,7 +17,8 @@ is written just before each cut must come back empty or not at all, which shows 
 | two hosts, from when power returns | 4 | 0.3 to 0.4 s | 0.3 to 0.5 s |
 | all four, from when power returns; four times again during recovery | 12 | 0.3 to 0.6 s | 0.3 to 0.6 s |
 
-That is 1,608 acknowledged writes and no broken promise. With `fdatasync` made to do nothing (by `LD_PRELOAD`), the check failed at
+That is 1,608 acknowledged writes and no broken promise; seed 2 had 1,728 and none.
+With `fdatasync` made to do nothing (by `LD_PRELOAD`), the check failed at
 the first cut of two hosts: a segment had lost commits on both copies, and stayed at 57P03 instead of answering without them.
 
 This loses all that was not flushed. It does not tear a block, or keep a later write and lose an earlier one.
