@@ -101,3 +101,11 @@ It took 8 minutes. Of 11,053 sampled plans, 6,036 redistributed rows, 5,853 broa
 The run before it, from seed 10000, had one finding in 112,728: the second refused DELETE above.
 
 The fuzzer does not check that Ledgerline fails where PostgreSQL does, nor the scale of a `numeric` of mixed scales. The scripts do both, for far fewer statements.
+
+## Regular expressions choose by length
+
+The engine picks among possible matches as Perl does, and PostgreSQL by the lengths that each part prefers. That had been listed
+as a known difference, and taken for rare. On 6,000 random small patterns with groups, alternatives and mixed quantifiers,
+**965** gave another answer than PostgreSQL's. Refusing such patterns would have refused `(.*?)-(\d+)`. So the engine now only
+finds where a match starts, and `expr/src/functions/submatch.rs` takes it apart by PostgreSQL's documented rules. The same 6,000
+now all agree. The cost is that groups are slower, which was not measured, and quadratic at worst, which is limited by a count of steps.

@@ -100,7 +100,11 @@ pub fn encoded_bytes(value: &impl Serialize) -> usize {
 }
 
 fn decode<T: DeserializeOwned>(bytes: Bytes) -> Result<T> {
-    postcard::from_bytes(&bytes).map_err(|error| SqlError::corrupted(format!("cannot decode a call: {error}")))
+    match postcard::take_from_bytes(&bytes) {
+        Ok((value, [])) => Ok(value),
+        Ok(_) => Err(SqlError::corrupted("cannot decode a call: bytes are left over")),
+        Err(error) => Err(SqlError::corrupted(format!("cannot decode a call: {error}"))),
+    }
 }
 
 /// The calls on one connection that await a reply.

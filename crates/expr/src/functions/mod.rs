@@ -15,6 +15,7 @@ mod like;
 mod math;
 mod regex;
 mod string;
+mod submatch;
 
 use std::sync::LazyLock;
 

@@ -3,18 +3,19 @@
 //! PostgreSQL's dialect is translated for an engine that runs in linear time, so no pattern can hold a worker hostage.
 //! The price is that back-references and look-around are refused.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use model::Type::{Bool, Int4, Text};
 use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use regex_automata::meta::Regex;
-use regex_automata::util::captures::Captures;
 use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
 
 use super::like::{escape_character, subject};
 use super::string::split;
+use super::submatch::{Part, Subject};
 use super::{Overload, function, ok};
 use crate::cell::{Cell, check_size};
 use crate::eval::call::{Compiled, Row};
@@ -25,10 +26,10 @@ pub const FUNCTIONS: &[Overload] = &[
     function("~*", &[Text, Text], Bool, |r| ok(is_match(r, "i")?)),
     function("!~*", &[Text, Text], Bool, |r| ok(!is_match(r, "i")?)),
     function("regexp_like", &[Text, Text, Text], Bool, |r| ok(single(r, 2)?.first.is_match(r.text(0)))).optional(1),
-    function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0)))),
+    function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0))?)),
     function("substring", &[Text, Text, Text], Text, |r| {
         let compile = || Pattern::new(&from_similar(r.text(1), r.text(2))?, "");
-        ok(r.call.compiled(&[1, 2], compile)?.extract(r.text(0)))
+        ok(r.call.compiled(&[1, 2], compile)?.extract(r.text(0))?)
     }),
     function("similar_to_escape", &[Text, Text], Text, |r| ok(from_similar(r.text(0), r.text_or(1, "\\"))?))
         .optional(1),
@@ -39,7 +40,7 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .optional(2),
     function("regexp_count", &[Text, Text, Int4, Text], Int4, |r| {
-        ok(single(r, 3)?.matches(r.text(0), start(r, 2)?).count())
+        ok(single(r, 3)?.matches(r.text(0), start(r, 2)?).try_fold(0usize, |count, found| found.map(|_| count + 1))?)
     })
     .optional(2),
     function("regexp_substr", &[Text, Text, Int4, Int4, Text, Int4], Text, |r| {
@@ -60,7 +61,9 @@ pub const FUNCTIONS: &[Overload] = &[
 struct Pattern {
     first: Regex,
     /// The engine prefers the first alternative that matches, and POSIX the longest. This lengthens a match.
+    /// `None` if the pattern prefers its shortest match.
     longest: Option<Regex>,
+    parts: Part,
     is_global: bool,
 }
 
@@ -111,41 +114,50 @@ impl Pattern {
                 None => invalid("regular expression is too complex"),
             })
         };
-        let longest = (translated.has_choice && !translated.has_lazy).then(|| build(MatchKind::All)).transpose()?;
-        Ok(Self { first: build(MatchKind::LeftmostFirst)?, longest, is_global })
+        let first = build(MatchKind::LeftmostFirst)?;
+        let parts = Part::parse(&translated.source, &syntax.case_insensitive(ignores_case));
+        let parts = parts.ok_or_else(|| invalid("regular expression is too complex"))?;
+        let longest = (!parts.prefers_shortest()).then(|| build(MatchKind::All)).transpose()?;
+        Ok(Self { first, longest, parts, is_global })
     }
 
     /// Successive matches from a byte offset. An empty match is allowed right after another match.
-    fn matches<'a>(&'a self, text: &'a str, mut from: usize) -> impl Iterator<Item = Captures> + 'a {
+    fn matches<'a>(&'a self, text: &'a str, mut from: usize) -> impl Iterator<Item = Result<Range<usize>>> + 'a {
         std::iter::from_fn(move || {
             let input = Input::new(text).range(Some(from).filter(|&from| from <= text.len())?..);
-            let mut captures = self.longest.as_ref().unwrap_or(&self.first).create_captures();
-            match &self.longest {
-                None => self.first.search_captures(&input, &mut captures),
-                Some(longest) => {
-                    let start = self.first.search(&input)?.start();
-                    longest.search_captures(&input.range(start..).anchored(Anchored::Yes), &mut captures);
-                }
-            }
-            let found = captures.get_match()?;
-            let next_char = text[found.end()..].chars().next().map_or(1, char::len_utf8);
-            from = found.end() + if found.is_empty() { next_char } else { 0 };
-            Some(captures)
+            let Range { start, end } = self.first.search(&input)?.range();
+            let end = match &self.longest {
+                Some(longest) => Ok(longest.search_half(&input.range(start..).anchored(Anchored::Yes))?.offset()),
+                None => Subject::new(text, end).shortest_end(&self.parts, start),
+            };
+            Some(end.map(|end| {
+                let next_char = text[end..].chars().next().map_or(1, char::len_utf8);
+                from = end + if start == end { next_char } else { 0 };
+                start..end
+            }))
         })
     }
 
-    /// The first group of the first match, or all of it if there are no groups.
-    fn extract<'t>(&self, text: &'t str) -> Option<&'t str> {
-        let captures = self.matches(text, 0).next()?;
-        Some(&text[captures.get_group(usize::from(captures.group_len() > 1))?.range()])
+    /// What a group gets of a match. Group 0 is all of it.
+    fn group(&self, text: &str, whole: Range<usize>, number: usize) -> Result<Option<Range<usize>>> {
+        if number == 0 { Ok(Some(whole)) } else { Subject::new(text, whole.end).group(number, &self.parts, whole) }
+    }
+
+    /// The first group, or the whole match if there are no groups.
+    fn first_group(&self) -> usize {
+        usize::from(self.first.captures_len() > 1)
+    }
+
+    /// The [`Self::first_group`] of the first match.
+    fn extract<'t>(&self, text: &'t str) -> Result<Option<&'t str>> {
+        let Some(whole) = self.matches(text, 0).next().transpose()? else { return Ok(None) };
+        Ok(self.group(text, whole, self.first_group())?.map(|span| &text[span]))
     }
 }
 
 #[derive(Default)]
 struct Translation {
     source: String,
-    has_choice: bool,
-    has_lazy: bool,
     brackets_foreign_letter: bool,
 }
 
@@ -188,8 +200,6 @@ impl Translation {
                 _ if is_foreign_letter(c) => this.source += &atom(c),
                 _ => this.source.push(c),
             }
-            this.has_lazy |= c == '?' && after_quantifier;
-            this.has_choice |= c == '|' || c == '?';
             after_quantifier = matches!(c, '*' | '+' | '?') || c == '}' && rest.starts_with('?');
         }
         Ok(this)
@@ -263,13 +273,12 @@ fn bracket(rest: &mut &str, stops_at_newline: bool) -> Result<String> {
 /// Spells a SIMILAR TO pattern as a regular expression. What lies between two escaped `"` becomes its one group.
 fn from_similar(mut rest: &str, escape: &str) -> Result<String> {
     let escape = escape_character(escape)?;
-    let has_group = escape.is_some_and(|escape| rest.contains(&format!("{escape}\"")));
     let (mut regex, mut separators, mut is_in_brackets) = ("^(?:".to_owned(), 0, false);
     while let Some(c) = pop(&mut rest) {
         match c {
             _ if Some(c) == escape => match pop(&mut rest) {
                 Some('"') if !is_in_brackets => {
-                    let Some(separator) = [")(", ")(?:"].get(separators) else {
+                    let Some(separator) = ["){1,1}?(", "){1,1}(?:"].get(separators) else {
                         return fail!(INVALID_ESCAPE_SEQUENCE, "SQL regular expression has too many separators");
                     };
                     regex += separator;
@@ -283,7 +292,7 @@ fn from_similar(mut rest: &str, escape: &str) -> Result<String> {
                 is_in_brackets = c != ']' || regex.ends_with(':');
                 regex.push(c);
             }
-            '%' => regex += if has_group && separators == 0 { ".*?" } else { ".*" },
+            '%' => regex += ".*",
             '_' => regex.push('.'),
             '(' => regex += "(?:",
             '.' | '^' | '$' => regex.extend(['\\', c]),
@@ -349,24 +358,27 @@ fn start(r: Row, position: usize) -> Result<usize> {
 }
 
 /// For the functions whose arguments are: text, pattern, start, n, ..., flags, group.
-fn nth_span(r: Row, flags: usize) -> Result<Option<std::ops::Range<usize>>> {
+fn nth_span(r: Row, flags: usize) -> Result<Option<Range<usize>>> {
     let (nth, group) = (at_least(r, 3, 1, "n")?, at_least(r, flags + 1, 0, "subexpr")?);
-    let Some(captures) = single(r, flags)?.matches(r.text(0), start(r, 2)?).nth(nth - 1) else { return Ok(None) };
-    Ok(captures.get_group(if (group, captures.group_len()) == (1, 1) { 0 } else { group }).map(|span| span.range()))
+    let (text, pattern) = (r.text(0), single(r, flags)?);
+    let mut found = pattern.matches(text, start(r, 2)?);
+    found.by_ref().take(nth - 1).try_for_each(|earlier| earlier.map(drop))?;
+    let Some(whole) = found.next().transpose()? else { return Ok(None) };
+    pattern.group(text, whole, if group == 1 { pattern.first_group() } else { group })
 }
 
 /// Replaces the `nth` match, or all if that is 0; without one, the flags decide.
 fn replace(r: Row, flags: usize, from: usize, nth: Option<usize>) -> Result<Cell> {
     let (text, pattern) = (r.text(0), pattern(r, flags)?);
-    let (skip, take) = match nth.unwrap_or(usize::from(!pattern.is_global)) {
-        0 => (0, usize::MAX),
-        nth => (nth - 1, 1),
-    };
+    let nth = nth.unwrap_or(usize::from(!pattern.is_global));
     let (mut result, mut copied) = (String::new(), 0);
-    for captures in pattern.matches(text, from).skip(skip).take(take) {
-        let Some(whole) = captures.get_match() else { break };
-        result += &text[copied..whole.start()];
-        copied = whole.end();
+    for (count, whole) in (1..=if nth == 0 { usize::MAX } else { nth }).zip(pattern.matches(text, from)) {
+        let whole = whole?;
+        if count < nth {
+            continue;
+        }
+        result += &text[copied..whole.start];
+        copied = whole.end;
         let mut template = r.text(2);
         while let Some(c) = pop(&mut template) {
             let group = match (c, template.chars().next()) {
@@ -379,7 +391,7 @@ fn replace(r: Row, flags: usize, from: usize, nth: Option<usize>) -> Result<Cell
                 }
             };
             template = &template[1..];
-            result += captures.get_group(group).map_or("", |span| &text[span.range()]);
+            result += pattern.group(text, whole.clone(), group)?.map_or("", |span| &text[span]);
             check_size(result.len())?;
         }
         check_size(result.len())?;
