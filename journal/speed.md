@@ -1,0 +1,124 @@
+# Speed: the baseline and the results
+
+The number is correct queries an hour on the close: 100 million rows, 40 clients, the writer on, 4 hosts x 2 segments
+of 256 MiB. The yardstick is DuckDB with 64 GiB on the same machine. The baseline is `f58a84e` (the tag `baseline`), the
+first commit that passed that run.
+
+Everything here ran on a virtual machine with 32 AMD EPYC threads and 125 GiB, clients included. Its host has other
+tenants, so "lost" gives the processor seconds that it spent waiting for them. Commands need `cargo build --release` and
+`pip install -r bench/requirements.txt`. Waits are in seconds, and memory is VmHWM in MiB.
+
+## The targets
+
+| Target | Measured | |
+| --- | --- | --- |
+| Throughput of 1.0 x DuckDB's | 230,084 against 124,424: 1.85 x, and 2.35 x the baseline | met |
+| The long-term goal of 2 x | 2.07, 1.94 and 1.80 x in the three rounds | **missed** |
+| Short queries' p95 no more than DuckDB's | 0.043 against 0.311 | met |
+| p99 of all within 2 x DuckDB's | 4.54 against 7.85 | met |
+| The writer's p95 under a second | 0.305 | met |
+| All processes' peak memory | 1,879 against 17,110 | |
+| A query alone within 2 x DuckDB's | 26.3 ms against 59.3: 0.44 x | met |
+| TPC-H at scale 10 within 3 x, no query over 20 x | 1.3 s against 2.1; the worst is 1.9 x | met |
+| TPC-DS at scale 1, the same | 2.4 s against 3.1; the worst is 2.7 x | met |
+| One COPY stream at 300 MB/s | 444 MB/s, in one run | met |
+| At most 2.5 GB a copy | 2.2 GB (4.41 GB for the whole cluster's folder) | met |
+
+Loading from files is in [loading.md](loading.md). Only the first six rows used fresh seeds and `84e97bf`; the rest were
+measured on `25cf89f`.
+
+## The close: the baseline, `84e97bf` and DuckDB in turn
+
+```sh
+bench/close.py --via sql --idle-sessions 260 --seed 131 --draw 731     # then 132 and 732, 133 and 733
+bench/closebench.py run check --dsn duckdb --duckdb-memory 64GiB --rows 100000000 --seed 131 --draw 731
+```
+
+The checks were put off until all the timing was done. Every run of the baseline and of Ledgerline had 0 wrong and 0
+failed, with no process over its cap or restarted. DuckDB is the reference, so its answers were not checked; none failed.
+It has no writer, mirror or socket to serve, and its memory includes its clients'. No timed run lost more than a second.
+
+| Seed | System | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | All processes | Busy, idle processor s |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 131 | baseline | 97,223 | 0.026 | 6.63 | 5.141 | 146 | 1,271 | 614, 580 |
+| 131 | Ledgerline | 224,276 | 0.043 | 4.54 | 0.268 | 204 | 1,879 | 483, 49 |
+| 131 | DuckDB | 108,407 | 0.307 | 9.61 | | | 17,110 | 1,019, 73 |
+| 132 | baseline | 100,871 | 0.028 | 6.73 | 5.502 | 139 | 1,265 | 565, 585 |
+| 132 | Ledgerline | 241,828 | 0.040 | 4.21 | 0.305 | 208 | 1,884 | 450, 46 |
+| 132 | DuckDB | 124,424 | 0.371 | 7.49 | | | 16,725 | 882, 71 |
+| 133 | baseline | 98,033 | 0.029 | 6.94 | 5.612 | 138 | 1,217 | 577, 612 |
+| 133 | Ledgerline | 230,084 | 0.043 | 5.19 | 0.349 | 200 | 1,822 | 471, 48 |
+| 133 | DuckDB | 127,650 | 0.311 | 7.85 | | | 17,421 | 865, 68 |
+| median | **baseline** | **98,033** | 0.028 | 6.73 | 5.502 | 139 | 1,265 | |
+| median | **Ledgerline** | **230,084** | 0.043 | 4.54 | 0.305 | 204 | 1,879 | |
+| median | **DuckDB** | **124,424** | 0.311 | 7.85 | | | 17,110 | |
+
+The baseline left half the machine idle. Most of the gain since is from using it ([admission](admission.md)); the work for
+a query fell by only a fifth. The price is that short queries wait half as long again, and that more of the cap is used.
+DuckDB has done 134,000 on such a machine on another day, and against that the lead would be 1.7 x.
+
+## The second workload, in the same rounds
+
+The same commands with `--workload bench/bazaar --rows 50000000 --decks 2`, and no idle sessions. All were right and within
+their caps. [text-keys.md](text-keys.md) says why this one is harder.
+
+| Seed | System | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | All processes |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 131 | Ledgerline | 46,010 | 0.820 | 12.38 | **2.777** | 200 | 1,828 |
+| 131 | DuckDB | 37,069 | 0.490 | 17.52 | | | 36,281 |
+| 132 | Ledgerline | 45,011 | 0.473 | 11.86 | 0.169 | 203 | 1,866 |
+| 132 | DuckDB | 21,387 | 1.163 | 28.20 | | | 31,332 |
+| 133 | Ledgerline | 44,187 | 0.750 | 10.96 | 0.163 | 202 | 1,861 |
+| 133 | DuckDB | 39,519 | 0.557 | 13.55 | | | 30,293 |
+
+That is 1.21 x by the medians, and 1.14 x DuckDB's best run. Short queries wait **longer** than DuckDB's, 0.750 against 0.557.
+Neither the writer's one slow run nor DuckDB's was investigated. Both tables are in `bench/speed.csv`, from which
+`bench/chart.py` draws the README's chart.
+
+## A query alone (`25cf89f`)
+
+`bench/closebench.py run check --rows 100000000 --clients 1 --each-once --decks 3`, with draws 11, 12 and 13 at seed 1, on
+each system in turn. The geometric mean of the 16 queries' median waits was 26.2, 26.4 and 26.3 ms, and DuckDB's 58.2,
+59.3 and 60.4. Ledgerline's answers were all right. Medians in milliseconds:
+
+| Query | Ledgerline | DuckDB | Query | Ledgerline | DuckDB |
+| --- | ---: | ---: | --- | ---: | ---: |
+| carrier_scorecard | 6 | 13 | receivables_aging | 97 | 130 |
+| contract_accrual | 108 | 1,374 | revenue_rollup | 21 | 35 |
+| customer_reach | **75** | 46 | shipper_fortnight | 4 | 9 |
+| dozen_joins | 53 | 106 | shipper_statement | 3 | 8 |
+| dwell_time | 103 | 610 | slow_facilities | 4 | 11 |
+| history_by_industry | 77 | 184 | top_shipper_trend | 36 | 69 |
+| on_time_by_route | 11 | 34 | track_shipment | 2 | 5 |
+| rebate_threshold | 222 | 300 | unbilled_deliveries | 67 | 158 |
+
+## TPC-H and TPC-DS (`25cf89f`)
+
+One run of each, in which a query's time is its best of three. Each lost under a second.
+
+| Command | Right | Total s | DuckDB | Ratios' geometric mean | Worst ratios | Worst primary |
+| --- | --- | ---: | ---: | ---: | --- | ---: |
+| `bench/tpc.py tpch --scale 10` | 22 of 22, by DuckDB | 1.3 | 2.1 | 0.59 | query 1: 1.9; 13 and 16: 1.1 | 141 |
+| `bench/tpc.py tpcds` | 99 of 99, by PostgreSQL's cached answers | 2.4 | 3.1 | 0.72 | query 95: 2.7; 90: 2.1; 67: 2.0 | 69 |
+
+## Other sizes, layouts and loads (`25cf89f`)
+
+One run each, at seed 1 and draw 1. These test answers and caps, not speed: the first lost 102 s to the host, and the
+rest ran beside one another. Every checked run had 0 wrong and 0 failed, and no run had a process over its cap or restarted.
+
+| `bench/close.py` with | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | Coordinator | All processes |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `--idle-sessions 260` (10,098 MB by COPY in 22.7 s) | 168,372 | 0.056 | 7.24 | 0.432 | 229 | 63 | 2,013 |
+| `--only dozen_joins` | 73,474 | | 2.00 | 0.475 | 171 | 57 | 1,504 |
+| `--only heavy` | 29,003 | | 7.25 | 0.371 | 227 | 45 | 2,014 |
+| `--clients 150` | 175,504 | 0.170 | 12.44 | 0.359 | 217 | 76 | 2,008 |
+| `--hostile --idle-sessions 260` | not checked | | | | 219 | 64 | 1,982 |
+| the same `--via sql`, on `67c2bd2`, alone (lost 47 s) | 176,567 | 0.046 | 3.70 | **2.458** | 213 | 210 | 2,083 |
+| `--rows 300000000 --via sql --decks 2 --hosts 3 --segments-per-host 1` | 24,361 | 0.177 | 23.63 | 0.453 | 233 | 46 | 864 |
+| `--rows 10000000 --clients 8` | 753,761 | 0.034 | 0.19 | 0.273 | 63 | 49 | 752 |
+| the same `--via sql` | 1,074,420 | 0.029 | 0.10 | 0.222 | 68 | 48 | 787 |
+| `--rows 1000000 --clients 8 --hosts 3 --segments-per-host 1` | 2,092,711 | 0.019 | 0.05 | 0.173 | 76 | 47 | 395 |
+| the same `--hosts 6 --segments-per-host 4` | 1,172,850 | 0.030 | 0.08 | 0.278 | 31 | 49 | 1,225 |
+
+The first hostile run was stopped at 240 s, while its answers were being checked; by then only two hostile statements
+had ended, both with 53200. In the second, seven got 53200 and five were answered, and the writer's p95 was well over a second.
