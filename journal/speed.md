@@ -36,7 +36,7 @@ bench/closebench.py run check --dsn duckdb --duckdb-memory 64GiB --rows 10000000
 
 The checks were put off until all the timing was done. Every run of the baseline and of Ledgerline had 0 wrong and 0
 failed, with no process over its cap or restarted. DuckDB is the reference, so its answers were not checked; none failed.
-It has no writer, mirror or socket to serve, and its memory includes its clients'. No timed run lost more than a second.
+It has no writer, mirror or socket to serve, and its memory includes its clients'. No timed run lost as much as 2 s.
 
 | Seed | System | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | All processes | Busy, idle processor s |
 | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -122,3 +122,20 @@ rest ran beside one another. Every checked run had 0 wrong and 0 failed, and no 
 
 The first hostile run was stopped at 240 s, while its answers were being checked; by then only two hostile statements
 had ended, both with 53200. In the second, seven got 53200 and five were answered, and the writer's p95 was well over a second.
+
+## Once more on the code of `84e97bf`
+
+The margin under the cap was widened after `25cf89f`, so the harder runs were repeated, side by side and with 267 s lost
+to the host. No process went over its cap or restarted. Two of the runs reached a limit of 236 s while their answers were
+being checked, so they show the caps only.
+
+| `bench/close.py` with | Answers | Queries/hour | Writer p95 | Worst primary | Coordinator | All processes |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| `--only dozen_joins` | 0 wrong, 0 failed | 55,773 | 0.579 | 181 | 55 | 1,614 |
+| `--only heavy` | 0 wrong, 0 failed | 15,152 | 0.849 | 189 | 44 | 1,748 |
+| `--rows 300000000 --via sql --decks 2 --hosts 3 --segments-per-host 1` | 0 wrong, 0 failed | 12,851 | 0.618 | 227 | 44 | 830 |
+| `--via sql --clients 150` | not checked | | | 202 | 77 | 1,851 |
+| `--via sql --hostile --idle-sessions 260` (nine got 53200, six were answered) | not checked | | | 201 | **817** | 2,595 |
+
+TPC-H at scale 10 took 1.4 s against DuckDB's 2.2 (worst ratio 1.8), and TPC-DS 2.7 s against 3.6 (worst 2.2), each alone
+and with every answer right.
