@@ -85,6 +85,19 @@ at 205 MiB rather than 219, and a segment lends 149 MiB rather than 164. The fig
 Admission gave the hostile clients only 13 turns in that time. In a profile of the close at 10 million events, the allocator's
 wrappers, the broker and the measuring of batches together take about 2% of the samples. We did not measure their share before.
 
+## The margin is still thin on three large segments
+
+At 300 million events on 3 hosts x 1 segment (`84e97bf`, a busy machine), the worst primary reached **247**, 229 and 225 MiB in three
+runs. The cause of the high one was not found. Two remedies were tried, and neither was kept:
+
+- At most 8 threads a segment instead of 21, on the guess that each can overshoot between two looks of the guard: 218 and **254** MiB.
+  So it is not the number of threads.
+- Lending 133 MiB instead of 149, and purging when four times a block would not fit: 221, 230, 223 and 222 MiB. That is too few runs
+  to show that the outliers went, and two of the tests of long values and statements failed with it.
+
+No run passed the cap, but one of these nine came within 2 MiB, which says that one will. The next step is to record jemalloc's live and dirty bytes
+at the peak, since the remedy depends on which it is.
+
 ## Hot keys
 
 Statistics give each column's commonest values, and the planner carries them through joins and, by evaluating them, through expressions of one

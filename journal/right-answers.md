@@ -109,3 +109,8 @@ as a known difference, and taken for rare. On 6,000 random small patterns with g
 **965** gave another answer than PostgreSQL's. Refusing such patterns would have refused `(.*?)-(\d+)`. So the engine now only
 finds where a match starts, and `expr/src/functions/submatch.rs` takes it apart by PostgreSQL's documented rules. The same 6,000
 now all agree. The cost is that groups are slower, which was not measured, and quadratic at worst, which is limited by a count of steps.
+
+## Repeated on `84e97bf`
+
+`FUZZ_SEED=20000 FUZZ_ROUNDS=226 FUZZ_CLIENTS=8 cargo test --workspace --test fuzz -- --nocapture`, the same seeds after the last changes
+to the planner and executor: 101,645 queries and 9,032 writes agreed and none differed. The same 27 errors 21000 were tolerated.
