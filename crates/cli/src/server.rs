@@ -89,7 +89,8 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         let broker = Broker::new(config.coordinator_memory.bytes(), dir.join("spill"))?;
         let shared = config.clone();
         let coordinator = control.spawn(async move { Coordinator::start(shared, id, &dir).await }).await??;
-        let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions);
+        let warehouse =
+            session::Warehouse::new(coordinator.clone(), network, broker, config, motions, session::Entry::default());
         tokio::spawn(frontend::serve(listener, warehouse));
         bail!("the coordinator cannot go on: {}", coordinator.failure().await)
     });

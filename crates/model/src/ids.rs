@@ -66,6 +66,10 @@ id! {
     ObjectId(u64)
 }
 id! {
+    /// A user or group, whatever its name is at the moment. Never reused, so a new role inherits nothing from an old one.
+    RoleId(u64)
+}
+id! {
     /// A table's rows. TRUNCATE gives the table new storage, so older snapshots keep reading the old one.
     StorageId(u64)
 }

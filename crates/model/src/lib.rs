@@ -8,6 +8,7 @@ pub mod distribution;
 mod error;
 mod ids;
 mod lock;
+pub mod scram;
 mod snapshot;
 pub mod statistics;
 mod types;

@@ -254,7 +254,7 @@ impl ClusterState {
     fn catalog_after(&self, record: &CommitRecord) -> model::Result<(Catalog, Vec<StorageId>)> {
         let mut known = storages_of(&self.catalog);
         known.extend(record.catalog.iter().filter_map(|change| match change {
-            CatalogChange::Create(new) | CatalogChange::Replace { new, .. } => Some(new.as_table()?.storage),
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => Some(new.as_table()?.storage),
             _ => None,
         }));
         if !record.storages.iter().all(|storage| known.contains(storage)) {

@@ -1,7 +1,7 @@
 //! What the binder may ask of a session.
 
 use model::catalog::{Catalog, QualifiedName};
-use model::{Result, Type, Value};
+use model::{Result, RoleId, Type, Value};
 
 use crate::settings::SERVER_VERSION;
 use crate::transaction::{Transaction, View};
@@ -20,6 +20,14 @@ impl sql::Environment for Environment<'_> {
 
     fn context(&self) -> &expr::Context {
         self.session.context()
+    }
+
+    fn current_role(&self) -> RoleId {
+        self.session.current_role()
+    }
+
+    fn session_role(&self) -> RoleId {
+        self.session.session_role()
     }
 
     fn search_path(&self) -> Vec<String> {

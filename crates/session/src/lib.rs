@@ -8,7 +8,9 @@ mod copy_files;
 mod copy_in;
 mod dispatch;
 mod environment;
+mod identity;
 mod interrupt;
+mod login;
 mod parsing;
 mod rows;
 mod session;
@@ -22,6 +24,7 @@ mod xact_id;
 
 pub use copy_in::CopySource;
 pub use interrupt::Handle;
+pub use login::Entry;
 pub use parsing::Script;
 pub use rows::{Fields, Rows};
 pub use session::{ENTRY_BYTES, Prepared, Session, Status};

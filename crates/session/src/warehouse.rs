@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 use crate::admission::Admission;
 use crate::interrupt::Handle;
+use crate::login::Entry;
 use crate::parsing::ParseQueue;
 use crate::statistics::Statistics;
 use crate::temporary;
@@ -30,6 +31,7 @@ const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
 pub struct Warehouse {
     coordinator: Arc<Coordinator>,
     pub(crate) config: Arc<ClusterConfig>,
+    pub(crate) entry: Entry,
     pub(crate) network: Arc<Network>,
     pub(crate) broker: Arc<Broker>,
     pub(crate) executor: Arc<Executor>,
@@ -52,6 +54,7 @@ impl Warehouse {
         broker: Arc<Broker>,
         config: Arc<ClusterConfig>,
         address: Address,
+        entry: Entry,
     ) -> Arc<Warehouse> {
         let threads = std::thread::available_parallelism().map_or(2, usize::from).min(MAX_WORKER_THREADS);
         Arc::new(Warehouse {
@@ -62,6 +65,7 @@ impl Warehouse {
             parse_queue: ParseQueue::new(config.coordinator_memory.bytes()),
             statistics: Statistics::new(network.clone()),
             config,
+            entry,
             network,
             broker,
             address,

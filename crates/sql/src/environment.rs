@@ -1,12 +1,16 @@
 //! What binding needs from the session.
 
 use model::catalog::{Catalog, QualifiedName};
-use model::{Result, Type, Value};
+use model::{Result, RoleId, Type, Value};
 
 pub trait Environment {
     /// At the statement's snapshot, with the transaction's own changes.
     fn catalog(&self) -> &Catalog;
     fn context(&self) -> &expr::Context;
+    /// The role whose rights the statement has: `current_user`.
+    fn current_role(&self) -> RoleId;
+    /// The role that the session is of: `session_user`.
+    fn session_role(&self) -> RoleId;
     /// Schema names in order, `$user` resolved. They need not exist.
     fn search_path(&self) -> Vec<String>;
     /// This session's schema for temporary tables, which `pg_temp` also names. It is searched first. It may not

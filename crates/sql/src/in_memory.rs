@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use model::catalog::{Catalog, DEFAULT_SCHEMA, QualifiedName};
-use model::{Result, SqlError, Type, Value};
+use model::{Result, RoleId, SqlError, Type, Value};
 use plan::logical::Query;
 
 use crate::{Bound, Environment, Parameters, Statement, SystemRelation, bind, parse};
@@ -55,6 +55,14 @@ impl Environment for InMemory {
 
     fn context(&self) -> &expr::Context {
         &self.context
+    }
+
+    fn current_role(&self) -> RoleId {
+        RoleId::BOOTSTRAP
+    }
+
+    fn session_role(&self) -> RoleId {
+        RoleId::BOOTSTRAP
     }
 
     fn search_path(&self) -> Vec<String> {

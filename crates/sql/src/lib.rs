@@ -26,4 +26,4 @@ pub use environment::{Environment, SystemRelation};
 pub use in_memory::InMemory;
 pub use scope::quote_identifier;
 pub use statement::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
-pub use syntax::{Parsed, parse};
+pub use syntax::{Parsed, parse, without_passwords};

@@ -28,7 +28,9 @@ pub fn encoded_size(value: &impl Serialize) -> usize {
 
 /// Refuses DDL that is too large, or that would make the catalog so. Dropping is always allowed.
 pub fn check_size(catalog: &Catalog, changes: &[CatalogChange]) -> Result<()> {
-    if changes.iter().all(|change| matches!(change, CatalogChange::Drop(_) | CatalogChange::DropSchema { .. })) {
+    if changes.iter().all(|change| {
+        matches!(change, CatalogChange::Drop(_) | CatalogChange::DropSchema { .. } | CatalogChange::DropRole(_))
+    }) {
         return Ok(());
     }
     let too_large = |what: &str, limit: usize| {

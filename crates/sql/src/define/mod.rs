@@ -9,7 +9,7 @@ mod reject_log;
 mod table;
 mod view;
 
-use model::catalog::{CatalogChange, QualifiedName, Relation, no_such_schema};
+use model::catalog::{Access, CatalogChange, ObjectClass, QualifiedName, Relation, no_such_schema};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
 use crate::Statement;
@@ -25,6 +25,12 @@ impl Binder<'_> {
         self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
         self.changes.push(change);
         Ok(())
+    }
+
+    fn create_relation(&mut self, relation: Relation) -> Result<()> {
+        let schema = self.catalog.schema_id(&relation.name().schema);
+        let access = self.catalog.access_of_new(ObjectClass::Relation, self.environment.current_role(), schema);
+        self.change(CatalogChange::Create(relation, access))
     }
 
     fn replace(&mut self, old: Relation, new: Relation) -> Result<()> {
@@ -66,7 +72,8 @@ impl Binder<'_> {
             if schema != temp_schema {
                 return Err(no_such_schema(&schema));
             }
-            self.change(CatalogChange::CreateSchema { name: temp_schema, id: self.fresh_object() })?;
+            let access = Access::new(ObjectClass::Schema, model::RoleId::BOOTSTRAP);
+            self.change(CatalogChange::CreateSchema { name: temp_schema, id: self.fresh_object(), access })?;
         }
         Ok(QualifiedName { schema, name })
     }
@@ -79,7 +86,8 @@ impl Binder<'_> {
         if if_not_exists && self.catalog.has_schema(name) {
             self.notice(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists, skipping"));
         } else {
-            self.change(CatalogChange::CreateSchema { name: name.to_owned(), id: self.fresh_object() })?;
+            let access = self.catalog.access_of_new(ObjectClass::Schema, self.environment.current_role(), None);
+            self.change(CatalogChange::CreateSchema { name: name.to_owned(), id: self.fresh_object(), access })?;
         }
         Ok(self.defined("CREATE SCHEMA"))
     }

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use model::catalog::{CatalogChange, CheckConstraint, Distribution, QualifiedName, Relation, Table, TableColumn};
+use model::catalog::{CheckConstraint, Distribution, QualifiedName, Relation, Table, TableColumn};
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 use sqlparser::ast;
 
@@ -236,7 +236,7 @@ impl Binder<'_> {
             }
         };
         let table = Arc::new(table);
-        self.change(CatalogChange::Create(Relation::Table(table.clone())))?;
+        self.create_relation(Relation::Table(table.clone()))?;
         Ok(table)
     }
 

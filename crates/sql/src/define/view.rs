@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use model::catalog::{CatalogChange, Relation, View};
+use model::catalog::{Relation, View};
 use model::{Result, SqlError, SqlState};
 
 use crate::Statement;
@@ -32,7 +32,7 @@ impl Binder<'_> {
         let column_names = fields.iter().map(|field| field.name.clone()).collect();
         let view = |id| Arc::new(View { id, name: name.clone(), column_names, sql: sql.clone(), references });
         match self.catalog.find(&name).filter(|_| *replace).cloned() {
-            None => self.change(CatalogChange::Create(Relation::View(view(self.fresh_object()))))?,
+            None => self.create_relation(Relation::View(view(self.fresh_object())))?,
             Some(Relation::Table(_)) => return Err(wrong_kind(&name, "view")),
             Some(Relation::View(old)) => {
                 self.check_replacement(&old, &fields)?;

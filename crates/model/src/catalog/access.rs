@@ -1,0 +1,235 @@
+//! Who owns an object, and who else may use it.
+//!
+//! This is kept beside an object's definition and not in it. So a GRANT neither waits for the night's load nor makes
+//! it fail, and plans carry no lists of grants to the segments.
+//!
+//! Invariant: only an owner grants, since there is no GRANT OPTION. A grant therefore needs no grantor, and revoking
+//! one never cascades.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, Roles};
+use crate::{ObjectId, Result, RoleId, SqlError, SqlState};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Privileges(u16);
+
+bitflags::bitflags! {
+    /// In the order of `LETTERS`. REFERENCES and TRIGGER can be granted, but nothing needs them.
+    impl Privileges: u16 {
+        const INSERT = 1;
+        const SELECT = 1 << 1;
+        const UPDATE = 1 << 2;
+        const DELETE = 1 << 3;
+        const TRUNCATE = 1 << 4;
+        const REFERENCES = 1 << 5;
+        const TRIGGER = 1 << 6;
+        const USAGE = 1 << 7;
+        const CREATE = 1 << 8;
+        const TEMPORARY = 1 << 9;
+        const CONNECT = 1 << 10;
+    }
+}
+
+/// How PostgreSQL abbreviates each privilege.
+const LETTERS: &str = "arwdDxtUCTc";
+
+impl Privileges {
+    /// The privilege that a word of SQL names.
+    pub fn named(word: &str) -> Option<Self> {
+        let word = word.to_uppercase();
+        Self::from_name(if word == "TEMP" { "TEMPORARY" } else { &word })
+    }
+
+    fn letters(self) -> String {
+        Self::all()
+            .iter()
+            .zip(LETTERS.chars())
+            .filter(|(one, _)| self.contains(*one))
+            .map(|(_, letter)| letter)
+            .collect()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ObjectClass {
+    Database,
+    Schema,
+    Relation,
+}
+
+impl ObjectClass {
+    /// What ALL PRIVILEGES means.
+    pub fn privileges(self) -> Privileges {
+        let of_database = Privileges::CREATE | Privileges::TEMPORARY | Privileges::CONNECT;
+        match self {
+            ObjectClass::Database => of_database,
+            ObjectClass::Schema => Privileges::USAGE | Privileges::CREATE,
+            ObjectClass::Relation => Privileges::all() - of_database - Privileges::USAGE,
+        }
+    }
+}
+
+/// At most one entry for each grantee, in the order in which they were first granted anything.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Grants(Vec<(RoleId, Privileges)>);
+
+impl Grants {
+    /// What an object has until something is granted or revoked.
+    pub fn initial(class: ObjectClass, owner: RoleId) -> Self {
+        let mut grants = Self::default();
+        if class == ObjectClass::Database {
+            grants.grant(RoleId::PUBLIC, Privileges::TEMPORARY | Privileges::CONNECT);
+        }
+        grants.grant(owner, class.privileges());
+        grants
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (RoleId, Privileges)> {
+        self.0.iter().copied()
+    }
+
+    pub fn grant(&mut self, grantee: RoleId, privileges: Privileges) {
+        match self.0.iter_mut().find(|(role, _)| *role == grantee) {
+            Some((_, held)) => *held |= privileges,
+            None if privileges.is_empty() => {}
+            None => self.0.push((grantee, privileges)),
+        }
+    }
+
+    pub fn revoke(&mut self, grantee: RoleId, privileges: Privileges) {
+        self.0.iter_mut().filter(|(role, _)| *role == grantee).for_each(|(_, held)| *held -= privileges);
+        self.0.retain(|(_, held)| !held.is_empty());
+    }
+
+    /// As PostgreSQL spells an `aclitem[]`'s elements, such as `analysts=r/loader`.
+    pub fn items(&self, grantor: RoleId, roles: &Roles) -> Vec<String> {
+        let spell = |role| match roles.name_of(role) {
+            _ if role == RoleId::PUBLIC => String::new(),
+            name if name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_') => name,
+            name => format!("\"{}\"", name.replace('"', "\"\"")),
+        };
+        self.iter().map(|(grantee, held)| format!("{}={}/{}", spell(grantee), held.letters(), spell(grantor))).collect()
+    }
+
+    pub(super) fn roles(&self) -> impl Iterator<Item = RoleId> {
+        self.iter().map(|(grantee, _)| grantee).filter(|grantee| *grantee != RoleId::PUBLIC)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    pub class: ObjectClass,
+    pub owner: RoleId,
+    /// `None` means [`Grants::initial`], and is shown as NULL.
+    pub grants: Option<Grants>,
+}
+
+impl Access {
+    pub fn new(class: ObjectClass, owner: RoleId) -> Self {
+        Self { class, owner, grants: None }
+    }
+
+    pub fn effective_grants(&self) -> Grants {
+        self.grants.clone().unwrap_or_else(|| Grants::initial(self.class, self.owner))
+    }
+
+    /// `relacl`, `nspacl` or `datacl`.
+    pub fn acl_items(&self, roles: &Roles) -> Option<Vec<String>> {
+        Some(self.grants.as_ref()?.items(self.owner, roles))
+    }
+
+    /// The new owner takes over whatever the old one held.
+    #[must_use]
+    pub fn owned_by(&self, owner: RoleId) -> Self {
+        let transfer = |old: &Grants| {
+            let mut new = Grants::default();
+            old.iter().for_each(|(role, held)| new.grant(if role == self.owner { owner } else { role }, held));
+            new
+        };
+        Self { class: self.class, owner, grants: self.grants.as_ref().map(transfer) }
+    }
+
+    pub(super) fn roles(&self) -> impl Iterator<Item = RoleId> {
+        self.grants.iter().flat_map(Grants::roles).chain([self.owner])
+    }
+}
+
+/// The future objects to which an ALTER DEFAULT PRIVILEGES applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DefaultScope {
+    pub creator: RoleId,
+    pub class: ObjectClass,
+    /// Grants for one schema add to those for all, which in turn replace [`Grants::initial`].
+    pub schema: Option<ObjectId>,
+}
+
+impl DefaultScope {
+    /// What the scope has until something is granted or revoked.
+    pub fn initial_grants(self) -> Grants {
+        if self.schema.is_some() { Grants::default() } else { Grants::initial(self.class, self.creator) }
+    }
+}
+
+impl Catalog {
+    /// Whether `role` may alter and drop the object, and grant it to others.
+    pub fn owns(&self, role: RoleId, object: ObjectId) -> bool {
+        self.access(object).is_some_and(|access| self.roles.has_privileges_of(role, access.owner))
+    }
+
+    /// All that `role` may do with the object, by any route.
+    pub fn privileges(&self, role: RoleId, object: ObjectId) -> Privileges {
+        let Some(access) = self.access(object) else { return Privileges::empty() };
+        if self.roles.is_superuser(role) {
+            return access.class.privileges();
+        }
+        let inherited = self.roles.inherited_by(role);
+        let everywhere = [
+            (RoleId::READ_ALL_DATA, Privileges::USAGE | Privileges::SELECT),
+            (RoleId::WRITE_ALL_DATA, Privileges::USAGE | Privileges::INSERT | Privileges::UPDATE | Privileges::DELETE),
+        ];
+        let grants = access.effective_grants();
+        let held = grants.iter().chain(everywhere).filter(|(to, _)| *to == RoleId::PUBLIC || inherited.contains(to));
+        held.map(|(_, privileges)| privileges).collect::<Privileges>() & access.class.privileges()
+    }
+
+    /// `has_table_privilege` and its kin: whether `role` has any of a list such as `SELECT, INSERT WITH GRANT OPTION`.
+    pub fn has_privilege(&self, role: RoleId, object: ObjectId, wanted: &str) -> Result<bool> {
+        let possible = self.access(object).map_or(Privileges::all(), |access| access.class.privileges());
+        let holds = |word: &str| {
+            let lower = word.trim().to_lowercase();
+            let to_grant = lower.strip_suffix(" with grant option");
+            let privilege = Privileges::named(to_grant.unwrap_or(&lower)).filter(|named| possible.contains(*named));
+            let privilege = privilege.ok_or_else(|| unrecognized_privilege(word))?;
+            Ok(if to_grant.is_some() {
+                self.owns(role, object)
+            } else {
+                self.privileges(role, object).contains(privilege)
+            })
+        };
+        wanted.split(',').try_fold(false, |any, word| holds(word).map(|holds| holds || any))
+    }
+
+    /// The access that an object starts with.
+    pub fn access_of_new(&self, class: ObjectClass, creator: RoleId, schema: Option<ObjectId>) -> Access {
+        let mut grants = self.default_grants(DefaultScope { creator, class, schema: None });
+        if schema.is_some() {
+            let added = self.default_grants(DefaultScope { creator, class, schema });
+            added.iter().for_each(|(grantee, privileges)| grants.grant(grantee, privileges));
+        }
+        grants.0.sort_by_key(|(grantee, _)| *grantee);
+        Access {
+            class,
+            owner: creator,
+            grants: Some(grants).filter(|grants| *grants != Grants::initial(class, creator)),
+        }
+    }
+
+    pub fn default_grants(&self, scope: DefaultScope) -> Grants {
+        self.defaults.get(&scope).cloned().unwrap_or_else(|| scope.initial_grants())
+    }
+}
+
+pub(super) fn unrecognized_privilege(word: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unrecognized privilege type: \"{}\"", word.trim()))
+}

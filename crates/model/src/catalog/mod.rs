@@ -1,0 +1,389 @@
+//! Schemas, tables, views and roles, as of one commit.
+//!
+//! A [`Catalog`] is a persistent structure: cloning is free, so each snapshot keeps the version that it began
+//! with, and a transaction lays its own uncommitted changes over a clone.
+//!
+//! Invariant: every object has an [`Access`], and every role that one names exists. Changes are checked again as they
+//! commit, so two transactions cannot break this between them.
+
+mod access;
+mod roles;
+
+use std::sync::Arc;
+
+pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
+pub use roles::{BOOTSTRAP_ROLE, Membership, Role, Roles, no_such_role};
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
+
+pub const DEFAULT_SCHEMA: &str = "public";
+/// The one database, by whatever name a client asks for it.
+pub const DATABASE: ObjectId = ObjectId(5);
+/// PostgreSQL's own id for it.
+const DEFAULT_SCHEMA_ID: ObjectId = ObjectId(2200);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub id: ObjectId,
+    pub name: QualifiedName,
+    pub storage: StorageId,
+    pub columns: Vec<TableColumn>,
+    /// The number that the next added column gets.
+    pub next_column: ColumnNumber,
+    pub distribution: Distribution,
+    pub checks: Vec<CheckConstraint>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TableColumn {
+    pub number: ColumnNumber,
+    pub name: String,
+    pub ty: Type,
+    /// For a `time(p)` or `timestamp(p)`: the digits of a second that values are rounded to, if fewer than all six.
+    pub second_digits: Option<u8>,
+    pub not_null: bool,
+    /// SQL text, bound again by each INSERT.
+    pub default: Option<String>,
+    /// What rows written before the column was added read as.
+    pub missing: Value,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheckConstraint {
+    pub name: String,
+    pub sql: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Distribution {
+    Hashed(Vec<ColumnNumber>),
+    Replicated,
+    Random,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub id: ObjectId,
+    pub name: QualifiedName,
+    pub column_names: Vec<String>,
+    /// The query, bound again at each use.
+    pub sql: String,
+    /// The relations that the query names, as it spells them. They keep this meaning through renames.
+    pub references: Vec<ViewReference>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewReference {
+    pub spelling: Vec<String>,
+    pub relation: ObjectId,
+    /// A table's columns as they were, so that `*` and old names keep their meaning through ALTER TABLE.
+    pub columns: Vec<(ColumnNumber, String)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct QualifiedName {
+    pub schema: String,
+    pub name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Relation {
+    Table(Arc<Table>),
+    View(Arc<View>),
+}
+
+impl Relation {
+    pub fn id(&self) -> ObjectId {
+        match self {
+            Relation::Table(table) => table.id,
+            Relation::View(view) => view.id,
+        }
+    }
+
+    pub fn name(&self) -> &QualifiedName {
+        match self {
+            Relation::Table(table) => &table.name,
+            Relation::View(view) => &view.name,
+        }
+    }
+
+    pub fn as_table(&self) -> Option<&Arc<Table>> {
+        if let Relation::Table(table) = self { Some(table) } else { None }
+    }
+
+    pub fn noun(&self) -> &'static str {
+        if self.as_table().is_some() { "table" } else { "view" }
+    }
+
+    fn references(&self) -> impl Iterator<Item = ObjectId> {
+        let references = if let Relation::View(view) = self { view.references.as_slice() } else { &[] };
+        references.iter().map(|reference| reference.relation)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CatalogChange {
+    CreateSchema {
+        name: String,
+        id: ObjectId,
+        access: Access,
+    },
+    DropSchema {
+        name: String,
+    },
+    Create(Relation, Access),
+    /// Applies only while the relation is still `old`, so one ALTER never silently undoes another.
+    Replace {
+        old: Relation,
+        new: Relation,
+    },
+    Drop(ObjectId),
+    CreateRole(Arc<Role>),
+    /// This and the next two also apply only to `old`.
+    ReplaceRole {
+        old: Arc<Role>,
+        new: Arc<Role>,
+    },
+    ReplaceAccess {
+        object: ObjectId,
+        old: Access,
+        new: Access,
+    },
+    ReplaceDefaultGrants {
+        scope: DefaultScope,
+        old: Grants,
+        new: Grants,
+    },
+    DropRole(RoleId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    schemas: OrdMap<String, ObjectId>,
+    relations: OrdMap<ObjectId, Relation>,
+    names: OrdMap<QualifiedName, ObjectId>,
+    roles: Roles,
+    access: OrdMap<ObjectId, Access>,
+    defaults: OrdMap<DefaultScope, Grants>,
+}
+
+impl Default for Catalog {
+    fn default() -> Self {
+        // As in PostgreSQL 15, anyone may look into the default schema, but not create there.
+        let mut grants = Grants::initial(ObjectClass::Schema, RoleId::BOOTSTRAP);
+        grants.grant(RoleId::PUBLIC, Privileges::USAGE);
+        let schema = Access { grants: Some(grants), ..Access::new(ObjectClass::Schema, RoleId::BOOTSTRAP) };
+        let database = Access::new(ObjectClass::Database, RoleId::BOOTSTRAP);
+        Self {
+            schemas: OrdMap::unit(DEFAULT_SCHEMA.to_owned(), DEFAULT_SCHEMA_ID),
+            relations: OrdMap::new(),
+            names: OrdMap::new(),
+            roles: Roles::default(),
+            access: OrdMap::from_iter([(DATABASE, database), (DEFAULT_SCHEMA_ID, schema)]),
+            defaults: OrdMap::new(),
+        }
+    }
+}
+
+impl Catalog {
+    pub fn has_schema(&self, name: &str) -> bool {
+        self.schemas.contains_key(name)
+    }
+
+    pub fn schema_id(&self, name: &str) -> Option<ObjectId> {
+        self.schemas.get(name).copied()
+    }
+
+    pub fn schemas(&self) -> impl Iterator<Item = (&str, ObjectId)> {
+        self.schemas.iter().map(|(name, id)| (name.as_str(), *id))
+    }
+
+    pub fn get(&self, id: ObjectId) -> Option<&Relation> {
+        self.relations.get(&id)
+    }
+
+    pub fn find(&self, name: &QualifiedName) -> Option<&Relation> {
+        self.get(*self.names.get(name)?)
+    }
+
+    pub fn relations(&self) -> impl Iterator<Item = &Relation> {
+        self.relations.values()
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.relations().filter_map(Relation::as_table)
+    }
+
+    /// The views that name this relation.
+    pub fn dependents(&self, id: ObjectId) -> impl Iterator<Item = &Relation> {
+        self.relations().filter(move |relation| relation.references().any(|referenced| referenced == id))
+    }
+
+    pub fn roles(&self) -> &Roles {
+        &self.roles
+    }
+
+    /// Of the database, a schema or a relation.
+    pub fn access(&self, object: ObjectId) -> Option<&Access> {
+        self.access.get(&object)
+    }
+
+    pub fn accesses(&self) -> impl Iterator<Item = (ObjectId, &Access)> {
+        self.access.iter().map(|(object, access)| (*object, access))
+    }
+
+    /// The scopes that ALTER DEFAULT PRIVILEGES has changed.
+    pub fn defaults(&self) -> impl Iterator<Item = (DefaultScope, &Grants)> {
+        self.defaults.iter().map(|(scope, grants)| (*scope, grants))
+    }
+
+    /// An object as messages name it, such as `table events`.
+    pub fn describe(&self, object: ObjectId) -> String {
+        match (self.get(object), self.schemas().find(|(_, id)| *id == object)) {
+            (Some(relation), _) => format!("{} {}", relation.noun(), relation.name().name),
+            (_, Some((name, _))) => format!("schema {name}"),
+            _ => "the database".to_owned(),
+        }
+    }
+
+    /// These definitions, under the roles and grants of a later commit. An object that is gone by then keeps its own.
+    #[must_use]
+    pub fn with_rights_of(&self, later: &Catalog) -> Catalog {
+        let mut access = later.access.clone();
+        if !access.ptr_eq(&self.access) {
+            let gone = self.accesses().filter(|(object, _)| later.access(*object).is_none());
+            access.extend(gone.map(|(object, access)| (object, access.clone())));
+        }
+        Catalog { roles: later.roles.clone(), access, defaults: later.defaults.clone(), ..self.clone() }
+    }
+
+    /// The catalog after all of these changes, or why one of them cannot apply.
+    pub fn with(&self, changes: &[CatalogChange]) -> Result<Catalog> {
+        let mut next = self.clone();
+        changes.iter().try_for_each(|change| next.apply(change))?;
+        Ok(next)
+    }
+
+    fn apply(&mut self, change: &CatalogChange) -> Result<()> {
+        match change {
+            CatalogChange::CreateSchema { name, id, access } => match self.schemas.insert(name.clone(), *id) {
+                Some(_) => Err(SqlError::new(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists"))),
+                None => self.set_access(*id, access),
+            },
+            CatalogChange::DropSchema { name } => {
+                let id = self.schemas.remove(name).ok_or_else(|| no_such_schema(name))?;
+                self.access.remove(&id);
+                self.defaults =
+                    self.defaults.clone().into_iter().filter(|(scope, _)| scope.schema != Some(id)).collect();
+                let member = self.relations().find(|relation| relation.name().schema == *name);
+                member.map_or(Ok(()), |member| Err(still_needed(&format!("schema {name}"), member)))
+            }
+            CatalogChange::Create(relation, access) => {
+                self.insert(relation).and(self.set_access(relation.id(), access))
+            }
+            CatalogChange::Replace { old, new } if self.remove(old.id())? == *old => self.insert(new),
+            CatalogChange::Replace { .. } => Err(changed_meanwhile()),
+            CatalogChange::Drop(id) => {
+                let dropped = self.remove(*id)?;
+                self.access.remove(id);
+                let (dependent, noun) = (self.dependents(*id).next(), dropped.noun());
+                dependent.map_or(Ok(()), |view| Err(still_needed(&format!("{noun} {}", dropped.name().name), view)))
+            }
+            CatalogChange::CreateRole(role) => self.roles.insert(role),
+            CatalogChange::ReplaceRole { old, new } if self.roles.remove(old.id)? == *old => self.roles.insert(new),
+            CatalogChange::ReplaceAccess { object, old, new } if self.access(*object) == Some(old) => {
+                self.set_access(*object, new)
+            }
+            CatalogChange::ReplaceDefaultGrants { scope, old, new } if self.default_grants(*scope) == *old => {
+                self.set_default_grants(*scope, new)
+            }
+            CatalogChange::ReplaceRole { .. }
+            | CatalogChange::ReplaceAccess { .. }
+            | CatalogChange::ReplaceDefaultGrants { .. } => Err(access_changed_meanwhile()),
+            CatalogChange::DropRole(id) => self.drop_role(*id),
+        }
+    }
+
+    fn check_roles_exist(&self, mut roles: impl Iterator<Item = RoleId>) -> Result<()> {
+        if roles.all(|role| self.roles.get(role).is_some()) { Ok(()) } else { Err(access_changed_meanwhile()) }
+    }
+
+    fn set_access(&mut self, object: ObjectId, access: &Access) -> Result<()> {
+        self.access.insert(object, access.clone());
+        self.check_roles_exist(access.roles())
+    }
+
+    fn set_default_grants(&mut self, scope: DefaultScope, grants: &Grants) -> Result<()> {
+        if scope.schema.is_some_and(|schema| self.access(schema).is_none()) {
+            return Err(access_changed_meanwhile());
+        }
+        match *grants == scope.initial_grants() {
+            true => self.defaults.remove(&scope),
+            false => self.defaults.insert(scope, grants.clone()),
+        };
+        self.check_roles_exist(grants.roles().chain([scope.creator]))
+    }
+
+    fn drop_role(&mut self, id: RoleId) -> Result<()> {
+        let role = self.roles.remove(id)?;
+        self.roles.remove_members_of(id);
+        let object = self.accesses().find(|(_, access)| access.roles().any(|named| named == id));
+        let in_defaults =
+            self.defaults().any(|(scope, grants)| scope.creator == id || grants.roles().any(|to| to == id));
+        let dependent = match object {
+            Some((object, access)) if access.owner == id => format!("owner of {}", self.describe(object)),
+            Some((object, _)) => format!("privileges for {}", self.describe(object)),
+            None if in_defaults => "default privileges".to_owned(),
+            None => return Ok(()),
+        };
+        let message = format!("role \"{}\" cannot be dropped because some objects depend on it", role.name);
+        Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+            .detail(dependent)
+            .hint("Use REASSIGN OWNED or DROP OWNED first."))
+    }
+
+    fn insert(&mut self, relation: &Relation) -> Result<()> {
+        let name = relation.name();
+        if !self.has_schema(&name.schema) {
+            return Err(no_such_schema(&name.schema));
+        }
+        if self.names.insert(name.clone(), relation.id()).is_some() {
+            return Err(SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists", name.name)));
+        }
+        if relation.references().any(|id| self.get(id).is_none()) {
+            return Err(changed_meanwhile());
+        }
+        self.relations.insert(relation.id(), relation.clone());
+        Ok(())
+    }
+
+    fn remove(&mut self, id: ObjectId) -> Result<Relation> {
+        let relation = self.relations.remove(&id).ok_or_else(changed_meanwhile)?;
+        self.names.remove(relation.name());
+        Ok(relation)
+    }
+}
+
+pub fn no_such_schema(name: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
+}
+
+pub fn changed_meanwhile() -> SqlError {
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, "a relation was altered or dropped by another transaction")
+        .hint("Run the transaction again.")
+}
+
+fn access_changed_meanwhile() -> SqlError {
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, "a role or a grant was changed by another transaction")
+        .hint("Run the transaction again.")
+}
+
+fn still_needed(object: &str, by: &Relation) -> SqlError {
+    let message = format!("cannot drop {object} because other objects depend on it");
+    SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+        .detail(format!("{} depends on {object}", by.name().name))
+        .hint("Use DROP ... CASCADE to drop the dependent objects too.")
+}

@@ -1,0 +1,30 @@
+//! The text of a query string as it may be shown or logged.
+//!
+//! It does not parse the text. A statement with a typing mistake holds the same password as one without.
+
+const KEYWORD: &[u8] = b"password";
+const NOUNS: [&[u8]; 3] = [b"role", b"user", b"group"];
+
+/// Cuts the text short after the word PASSWORD, if ROLE, USER or GROUP comes before that.
+pub fn without_passwords(sql: &str) -> &str {
+    let end_of = |words: &[&[u8]], from: usize| {
+        let (bytes, is_letter) = (sql.as_bytes(), |byte: &u8| byte.is_ascii_alphabetic() || *byte == b'_');
+        let mut end = from;
+        bytes[from..].chunk_by(|a, b| is_letter(a) == is_letter(b)).find_map(|run| {
+            end += run.len();
+            words.iter().any(|word| run.eq_ignore_ascii_case(word)).then_some(end)
+        })
+    };
+    end_of(&NOUNS, 0).and_then(|noun| end_of(&[KEYWORD], noun)).map_or(sql, |end| &sql[..end])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_after_a_roles_password_is_shown_even_if_the_statement_is_misspelt() {
+        assert_eq!(without_passwords("SELECT 1; ALTR User é Password'x'; SELECT 2"), "SELECT 1; ALTR User é Password");
+        assert_eq!(without_passwords("SELECT password FROM users"), "SELECT password FROM users");
+    }
+}
