@@ -114,3 +114,16 @@ now all agree. The cost is that groups are slower, which was not measured, and q
 
 `FUZZ_SEED=20000 FUZZ_ROUNDS=226 FUZZ_CLIENTS=8 cargo test --workspace --test fuzz -- --nocapture`, the same seeds after the last changes
 to the planner and executor: 101,645 queries and 9,032 writes agreed and none differed. The same 27 errors 21000 were tolerated.
+
+## The list of known differences, read again
+
+Each entry under "Answered differently" was asked one question: can it give other rows, rather than an error? Two could, and looking at them found two more.
+
+| Gave other rows | Cause |
+| --- | --- |
+| `chr(8490) ~* 'k'` | The engine ignores case by Unicode's rules. Both cases of each ASCII letter are now written out, and it is never asked to. |
+| `'Ab' ~ '\x41b'` | The engine reads two hexadecimal digits, and PostgreSQL all of them. |
+| A query of WITH RECURSIVE that names a later one | If a table had that name, it was read instead. Now 0A000. |
+| `RANGE BETWEEN 'infinity' PRECEDING` over an infinite key | The two cancelled to NaN, which sorts last. |
+
+A `bigint` key under a RANGE offset is now compared as a decimal, so that no edge overflows. That is slower, and was not measured.

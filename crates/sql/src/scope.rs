@@ -197,6 +197,15 @@ impl Binder<'_> {
         Ok(column)
     }
 
+    /// The fields of `name.*`.
+    pub fn whole_row(&mut self, name: &[String]) -> Result<Vec<Expr>> {
+        let (depth, source) = self.source(name)?;
+        let columns: Vec<Column> = source.fields.iter().map(|field| field.column).collect();
+        self.referenced_levels.push(depth);
+        self.usage.columns.extend(columns.iter().map(|column| column.id));
+        Ok(columns.into_iter().map(Expr::Column).collect())
+    }
+
     /// The FROM item of this name, and its level.
     pub fn source(&self, name: &[String]) -> Result<(usize, &Source)> {
         let table = &name[name.len() - 1];

@@ -63,6 +63,7 @@ pub const FUNCTIONS: &[Overload] = with_integer_operators![
     function("+", &[Float8], Float8, |r| ok(r.float(0))).infallible(),
     function("-", &[Float4], Float4, |r| ok(-r.float(0))).infallible(),
     function("-", &[Float8], Float8, |r| ok(-r.float(0))).infallible(),
+    function("(frame_edge)", &[Float8, Float8, Float8], Float8, frame_edge).infallible(),
     function("@ abs", &[Float4], Float4, |r| ok(r.float(0).abs())).infallible(),
     function("@ abs", &[Float8], Float8, |r| ok(r.float(0).abs())).infallible(),
 ];
@@ -90,6 +91,12 @@ pub fn checked_float(result: f64, may_be_infinite: bool, may_be_zero: bool) -> R
 fn float_sum(r: Row) -> Result<Cell> {
     let (a, b) = (r.float(0), r.float(1));
     checked_float(a + b, a.is_infinite() || b.is_infinite(), true)
+}
+
+/// A window's sort key plus a RANGE offset. It may overflow; and where two infinities cancel, it is the third argument.
+fn frame_edge(r: Row) -> Result<Cell> {
+    let edge = r.float(0) + r.float(1);
+    ok(if edge.is_nan() && !r.float(0).is_nan() { r.float(2) } else { edge })
 }
 
 fn float_difference(r: Row) -> Result<Cell> {

@@ -14,6 +14,7 @@ mod formatting;
 mod like;
 mod math;
 mod regex;
+mod regex_dialect;
 mod string;
 mod submatch;
 

@@ -6,14 +6,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use model::Result;
 use model::Type::{Bool, Int4, Text};
-use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use regex_automata::meta::Regex;
 use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
 
-use super::like::{escape_character, subject};
+use super::like::subject;
+use super::regex_dialect::{Dialect, from_similar, invalid, pop};
 use super::string::split;
 use super::submatch::{Part, Subject};
 use super::{Overload, function, ok};
@@ -67,10 +68,6 @@ struct Pattern {
     is_global: bool,
 }
 
-fn invalid(reason: impl std::fmt::Display) -> SqlError {
-    SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {reason}"))
-}
-
 impl Pattern {
     fn new(source: &str, flags: &str) -> Result<Self> {
         const MAX_SOURCE_BYTES: usize = 64 << 10;
@@ -98,24 +95,19 @@ impl Pattern {
                 _ => return fail!(INVALID_PARAMETER_VALUE, "invalid regular expression option: \"{flag}\""),
             }
         }
-        let translated = match is_literal {
-            true => Translation { source: source.chars().map(atom).collect(), ..Translation::default() },
-            false => Translation::of(source, !syntax.get_dot_matches_new_line())?,
-        };
-        if ignores_case && translated.brackets_foreign_letter {
-            return Err(SqlError::unsupported("ignoring case in brackets that hold a letter outside ASCII"));
-        }
+        let dialect = Dialect { ignores_case, stops_at_newline: !syntax.get_dot_matches_new_line() };
+        let translated = if is_literal { dialect.quote(source) } else { dialect.translate(source)? };
         let build = |kind| {
             let limits = Regex::config().nfa_size_limit(Some(MAX_AUTOMATON_BYTES)).hybrid_cache_capacity(CACHE_BYTES);
             let mut builder = Regex::builder();
-            builder.syntax(syntax.case_insensitive(ignores_case)).configure(limits.match_kind(kind));
-            builder.build(&translated.source).map_err(|error| match error.syntax_error() {
+            builder.syntax(syntax).configure(limits.match_kind(kind));
+            builder.build(&translated).map_err(|error| match error.syntax_error() {
                 Some(error) => invalid(error.to_string().rsplit("error: ").next().unwrap_or_default()),
                 None => invalid("regular expression is too complex"),
             })
         };
         let first = build(MatchKind::LeftmostFirst)?;
-        let parts = Part::parse(&translated.source, &syntax.case_insensitive(ignores_case));
+        let parts = Part::parse(&translated, &syntax);
         let parts = parts.ok_or_else(|| invalid("regular expression is too complex"))?;
         let longest = (!parts.prefers_shortest()).then(|| build(MatchKind::All)).transpose()?;
         Ok(Self { first, longest, parts, is_global })
@@ -153,153 +145,6 @@ impl Pattern {
         let Some(whole) = self.matches(text, 0).next().transpose()? else { return Ok(None) };
         Ok(self.group(text, whole, self.first_group())?.map(|span| &text[span]))
     }
-}
-
-#[derive(Default)]
-struct Translation {
-    source: String,
-    brackets_foreign_letter: bool,
-}
-
-fn literal(c: char) -> String {
-    if c.is_alphanumeric() { c.to_string() } else { format!("\\x{{{:x}}}", u32::from(c)) }
-}
-
-/// In the C collation only ASCII letters have a case.
-fn is_foreign_letter(c: char) -> bool {
-    !c.is_ascii() && (c.is_lowercase() || c.is_uppercase())
-}
-
-/// A literal outside brackets.
-fn atom(c: char) -> String {
-    if is_foreign_letter(c) { format!("(?-i:{c})") } else { literal(c) }
-}
-
-impl Translation {
-    fn of(mut rest: &str, stops_at_newline: bool) -> Result<Self> {
-        let mut this = Self::default();
-        let mut after_quantifier = false;
-        while let Some(c) = pop(&mut rest) {
-            let is_bound = c == '{' && rest.starts_with(|c: char| c.is_ascii_digit());
-            match c {
-                '\\' => this.source += &escape(&mut rest)?,
-                '[' => {
-                    let members = bracket(&mut rest, stops_at_newline)?;
-                    this.brackets_foreign_letter |= members.contains(is_foreign_letter);
-                    this.source += &members;
-                }
-                '(' if ["?=", "?!", "?<=", "?<!"].iter().any(|look| rest.starts_with(look)) => {
-                    return Err(SqlError::unsupported("look-around in a regular expression"));
-                }
-                '(' if rest.starts_with('?') => {
-                    rest = rest.strip_prefix("?:").ok_or_else(|| invalid("quantifier operand invalid"))?;
-                    this.source += "(?:";
-                }
-                '*' | '+' if after_quantifier => return Err(invalid("quantifier operand invalid")),
-                '{' if !is_bound => this.source += "\\{",
-                _ if is_foreign_letter(c) => this.source += &atom(c),
-                _ => this.source.push(c),
-            }
-            after_quantifier = matches!(c, '*' | '+' | '?') || c == '}' && rest.starts_with('?');
-        }
-        Ok(this)
-    }
-}
-
-fn pop(rest: &mut &str) -> Option<char> {
-    let first = rest.chars().next()?;
-    *rest = &rest[first.len_utf8()..];
-    Some(first)
-}
-
-/// What follows a backslash. Classes are those of the C locale.
-fn escape(rest: &mut &str) -> Result<String> {
-    let c = pop(rest).ok_or_else(|| invalid("invalid escape \\ sequence"))?;
-    let translated = match c {
-        'd' => "[0-9]",
-        'D' => "[^0-9]",
-        'w' => "[[:word:]]",
-        'W' => "[[:^word:]]",
-        's' => "[[:space:]]",
-        'S' => "[[:^space:]]",
-        'y' => r"(?-u:\b)",
-        'Y' => r"(?-u:\B)",
-        'm' => r"(?-u:\b{start})",
-        'M' => r"(?-u:\b{end})",
-        'Z' => r"\z",
-        'b' => r"\x08",
-        'B' => r"\\",
-        'e' => r"\x1b",
-        'A' | 'a' | 'f' | 'n' | 'r' | 't' | 'v' | 'u' | 'U' | 'x' => return Ok(format!("\\{c}")),
-        '0'..='9' => return Err(SqlError::unsupported("a back-reference or octal escape in a regular expression")),
-        _ if c.is_ascii_alphabetic() => return Err(invalid("invalid escape \\ sequence")),
-        _ => return Ok(literal(c)),
-    };
-    Ok(translated.to_owned())
-}
-
-/// What follows a `[`. The engine has set operators, so all punctuation is escaped.
-fn bracket(rest: &mut &str, stops_at_newline: bool) -> Result<String> {
-    let unbalanced = || invalid("brackets [] not balanced");
-    let is_negated = rest.starts_with('^');
-    *rest = &rest[usize::from(is_negated)..];
-    let mut members = String::new();
-    loop {
-        match pop(rest).ok_or_else(unbalanced)? {
-            ']' if !members.is_empty() => break,
-            '-' if !members.is_empty() && !members.ends_with(['-', ']']) && !rest.starts_with(']') => members.push('-'),
-            '\\' => members += &escape(rest)?,
-            '[' if rest.starts_with(['.', '=']) => return Err(SqlError::unsupported("a collating element")),
-            '[' if rest.starts_with(':') => {
-                const CLASSES: &str =
-                    "alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit";
-                let (class, after) = rest[1..].split_once(":]").ok_or_else(unbalanced)?;
-                if !CLASSES.split(' ').any(|known| known == class) {
-                    return Err(invalid("invalid character class"));
-                }
-                members += &format!("[:{class}:]");
-                *rest = after;
-            }
-            c => members += &literal(c),
-        }
-    }
-    Ok(if is_negated {
-        format!("[^{members}{}]", if stops_at_newline { "\\n" } else { "" })
-    } else {
-        format!("[{members}]")
-    })
-}
-
-/// Spells a SIMILAR TO pattern as a regular expression. What lies between two escaped `"` becomes its one group.
-fn from_similar(mut rest: &str, escape: &str) -> Result<String> {
-    let escape = escape_character(escape)?;
-    let (mut regex, mut separators, mut is_in_brackets) = ("^(?:".to_owned(), 0, false);
-    while let Some(c) = pop(&mut rest) {
-        match c {
-            _ if Some(c) == escape => match pop(&mut rest) {
-                Some('"') if !is_in_brackets => {
-                    let Some(separator) = ["){1,1}?(", "){1,1}(?:"].get(separators) else {
-                        return fail!(INVALID_ESCAPE_SEQUENCE, "SQL regular expression has too many separators");
-                    };
-                    regex += separator;
-                    separators += 1;
-                }
-                Some(escaped) => regex.extend(['\\', escaped]),
-                None => {}
-            },
-            '\\' => regex += "\\\\",
-            _ if is_in_brackets || c == '[' => {
-                is_in_brackets = c != ']' || regex.ends_with(':');
-                regex.push(c);
-            }
-            '%' => regex += ".*",
-            '_' => regex.push('.'),
-            '(' => regex += "(?:",
-            '.' | '^' | '$' => regex.extend(['\\', c]),
-            _ => regex.push(c),
-        }
-    }
-    Ok(regex + ")$")
 }
 
 fn is_match(r: Row, flags: &str) -> Result<bool> {

@@ -19,8 +19,15 @@ use crate::type_name::unconstrained;
 pub(crate) struct Cte {
     name: String,
     id: CteId,
-    /// None while its non-recursive term is being bound, where it may not be used.
-    fields: Option<Vec<Field>>,
+    fields: Result<Vec<Field>, NotYet>,
+}
+
+/// Why a name that is in scope may not be used.
+#[derive(Clone, Copy)]
+enum NotYet {
+    InItsOwnSeed,
+    /// Under RECURSIVE it hides any table of its name, from the start of its list.
+    DefinedLater,
 }
 
 fn invalid_recursion(name: &str, problem: &str) -> SqlError {
@@ -42,6 +49,10 @@ impl Binder<'_> {
             return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
         }
         let in_scope = self.ctes.len();
+        for cte in cte_tables.iter().filter(|_| *recursive) {
+            let (name, id) = (cte.alias.name.value.clone(), self.columns.add_cte());
+            self.ctes.push(Cte { name, id, fields: Err(NotYet::DefinedLater) });
+        }
         let mut definitions = Vec::new();
         for ast::Cte { alias, query, from, materialized, closing_paren_token: _ } in cte_tables {
             refuse(from.is_some(), "FROM after a WITH query")?;
@@ -50,7 +61,7 @@ impl Binder<'_> {
             let (plan, mut fields) = self.materialize(rows)?;
             rename_fields(&mut fields, alias, "WITH query")?;
             let id = self.columns.add_cte();
-            self.ctes.push(Cte { name: alias.name.value.clone(), id, fields: Some(fields) });
+            self.ctes.push(Cte { name: alias.name.value.clone(), id, fields: Ok(fields) });
             definitions.push((id, plan, *materialized == Some(ast::CteAsMaterialized::Materialized)));
         }
         let mut rows = bind(self)?;
@@ -69,7 +80,10 @@ impl Binder<'_> {
     pub(super) fn read_cte(&mut self, name: &str) -> Result<Option<(Logical, Source)>> {
         let Some(cte) = self.ctes.iter().rfind(|cte| cte.name == name) else { return Ok(None) };
         let id = cte.id;
-        let defined = cte.fields.clone().ok_or_else(|| invalid_recursion(name, "within its non-recursive term"))?;
+        let defined = cte.fields.clone().map_err(|reason| match reason {
+            NotYet::InItsOwnSeed => invalid_recursion(name, "within its non-recursive term"),
+            NotYet::DefinedLater => SqlError::unsupported("naming a later query of WITH RECURSIVE"),
+        })?;
         let (mut columns, mut fields) = (Vec::new(), Vec::new());
         for field in defined {
             let column = self.column_for(format!("{name}.{}", field.name), &field.column.into());
@@ -91,7 +105,7 @@ impl Binder<'_> {
             return self.recursive_definition(alias, inner);
         }
         let (name, id, position) = (&alias.name.value, self.columns.add_cte(), self.ctes.len());
-        self.ctes.push(Cte { name: name.clone(), id, fields: None });
+        self.ctes.push(Cte { name: name.clone(), id, fields: Err(NotYet::InItsOwnSeed) });
         let rows = match &*query.body {
             ast::SetExpr::SetOperation { left, op: ast::SetOperator::Union, set_quantifier, right }
                 if is_unordered(query)? =>
@@ -99,7 +113,7 @@ impl Binder<'_> {
                 self.with_ctes(query.with.as_ref(), |binder| {
                     let seed = binder.body(left)?;
                     let fields = binder.working_fields(&seed, alias)?;
-                    binder.ctes[position].fields = Some(fields.clone());
+                    binder.ctes[position].fields = Ok(fields.clone());
                     let (step, distinct) = (binder.body(right)?, !is_all(*set_quantifier)?);
                     match count_scans(&step.plan, id) {
                         0 => binder.union(vec![seed, step], distinct),

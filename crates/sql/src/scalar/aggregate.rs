@@ -113,9 +113,10 @@ impl Request<'_, '_> {
             ("sum", [arg]) if is_summable(arg.ty()) => return Ok(self.sum(arg.clone())),
             ("avg", [arg]) if is_summable(arg.ty()) => return self.average(arg.clone()),
             ("string_agg", [text, delimiter]) => {
-                let args = vec![to(text, Type::Text)?, to(delimiter, Type::Text)?];
+                let ty = if [text.ty(), delimiter.ty()].contains(&Type::Bytea) { Type::Bytea } else { Type::Text };
+                let args = vec![to(text, ty)?, to(delimiter, ty)?];
                 let order_by = order_by.into_iter().map(SortKey::unpadded).collect();
-                return Ok(self.add(StringAgg, args, order_by, Type::Text));
+                return Ok(self.add(StringAgg, args, order_by, ty));
             }
             ("min" | "max", [arg]) if !matches!(arg.ty(), Type::Bool | Type::Uuid | Type::Bytea) => {
                 let arg = if matches!(arg.ty(), Type::Unknown | Type::Varchar(_)) {

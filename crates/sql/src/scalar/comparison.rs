@@ -10,6 +10,7 @@ use sqlparser::ast;
 use super::literal::quoted;
 use super::{is_null, not, not_if, plain_call, resolve_unknown, unnested};
 use crate::binder::Binder;
+use crate::scope::name_parts;
 use crate::syntax::{Marker, syntax_error, too_complex};
 
 /// Each further field of `<` between rows nests the expression, and repeats all before it.
@@ -84,7 +85,10 @@ impl Binder<'_> {
 
     /// A row IS NULL when all its fields are, and IS NOT NULL when none is.
     pub(super) fn null_test(&mut self, operand: &ast::Expr, negated: bool) -> Result<Expr> {
-        let fields = self.scalars(row_fields(operand).unwrap_or_else(|| vec![operand]))?;
+        let fields = match unnested(operand) {
+            ast::Expr::QualifiedWildcard(name, _) => self.whole_row(&name_parts(name)?)?,
+            _ => self.scalars(row_fields(operand).unwrap_or_else(|| vec![operand]))?,
+        };
         let test = |field| resolve_unknown(field).map(|field| not_if(negated, is_null(field)));
         Ok(Expr::all(fields.into_iter().map(test).try_collect()?))
     }

@@ -242,11 +242,19 @@ impl Binder<'_> {
         };
         let mut offset =
             coerce_or(offset, offset_type, Coercion::Implicit, |ty| unsupported(format!(" and offset type {ty}")))?;
+        let (size, is_added, value) =
+            (self.frame_offset(&offset, which)?, is_before == key.descending, widened(key.expr.clone())?);
+        if let Value::Float(size) = size {
+            let limit = if (which == "starting") == key.descending { f64::INFINITY } else { f64::NEG_INFINITY };
+            let [shift, limit] =
+                [if is_added { size } else { -size }, limit].map(|v| Expr::Literal(Value::Float(v), Type::Float8));
+            return expr::call("(frame_edge)", vec![value, shift, limit]);
+        }
         // An offset so large that it stands for "all" must not overflow.
-        if self.frame_offset(&offset, which)?.as_int().is_some_and(|size| size > i32::MAX.into()) {
+        if size.as_int().is_some_and(|size| size > i32::MAX.into()) {
             offset = super::statistics::as_decimal(offset)?;
         }
-        expr::call(if is_before == key.descending { "+" } else { "-" }, vec![widened(key.expr.clone())?, offset])
+        expr::call(if is_added { "+" } else { "-" }, vec![value, offset])
     }
 
     /// The value of an offset, which must be a constant that is not negative.
@@ -258,12 +266,14 @@ impl Binder<'_> {
                 Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, format!("frame {which} offset must not be null")))
             }
             Some(value) => {
-                match self.constant(&expr::compare(CompareOp::Lt, offset.clone(), super::literal::quoted("0"))?)? {
-                    Some(Value::Bool(true)) => Err(SqlError::new(
+                let is_negative = expr::compare(CompareOp::Lt, offset.clone(), super::literal::quoted("0"))?;
+                let is_nan = matches!(value, Value::Float(size) if size.is_nan());
+                match is_nan || self.constant(&is_negative)? == Some(Value::Bool(true)) {
+                    true => Err(SqlError::new(
                         SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE,
                         format!("frame {which} offset must not be negative"),
                     )),
-                    _ => Ok(value),
+                    false => Ok(value),
                 }
             }
         }
@@ -274,6 +284,7 @@ impl Binder<'_> {
 fn widened(key: Expr) -> Result<Expr> {
     match key.ty() {
         Type::Int2 | Type::Int4 => expr::coerce(key, Type::Int8, Coercion::Explicit),
+        Type::Int8 => super::statistics::as_decimal(key),
         Type::Time => expr::coerce(key, Type::Interval, Coercion::Explicit),
         _ => Ok(key),
     }

@@ -119,6 +119,14 @@ impl Respeller {
                 self.make_select(word, ahead(0));
                 None
             }
+            (Token::Mul, _)
+                if *previous == Token::Period && matches!(word_of(ahead(0)), "is" | "isnull" | "notnull") =>
+            {
+                // At the start of a select item, `sqlparser` would take `t.*` for all of it.
+                let qualifiers = (1..).step_by(2).take_while(|&n| *self.before(here, n) == Token::Period).count();
+                self.insertions.push((here.saturating_sub(2 * qualifiers), vec![Token::LParen]));
+                Some((vec![Token::Mul, Token::RParen], 0))
+            }
             (_, "isnull") if ends_operand(previous) => Some((keywords("is null"), 0)),
             (_, "asymmetric") if is_word(previous, "between") => Some((Vec::new(), 0)),
             (_, "symmetric") if is_word(previous, "between") => {

@@ -68,7 +68,20 @@ pub(super) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     while let Some(start) = resume {
         resume = scan(sql, start, &mut tokens)?;
     }
+    if tokens.windows(4).any(begins_search_or_cycle) {
+        return Err(SqlError::unsupported("SEARCH or CYCLE after a WITH query"));
+    }
     Ok(respell(tokens))
+}
+
+/// `sqlparser` knows neither clause, and would call it a syntax error.
+fn begins_search_or_cycle(tokens: &[TokenWithSpan]) -> bool {
+    let is = |position: usize, word| is_word(&tokens[position].token, word);
+    let is_name =
+        matches!(&tokens[2].token, Token::Word(name) if name.quote_style.is_some() || !is_reserved(&name.value));
+    tokens[0].token == Token::RParen
+        && (is(1, "search") && (is(2, "depth") || is(2, "breadth")) && is(3, "first")
+            || is(1, "cycle") && is_name && (is(3, "set") || tokens[3].token == Token::Comma))
 }
 
 /// Appends the tokens from `start` on. `sqlparser` takes whatever follows `COPY ... FROM STDIN;` for rows, as psql

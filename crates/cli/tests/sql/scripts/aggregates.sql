@@ -61,3 +61,7 @@ SELECT DISTINCT ON (g) g, id FROM t ORDER BY g, d DESC, id;
 -- A deviation has its variance's places, which decide the digits of what is computed from it (TPC-DS 39).
 SELECT stddev_samp(x)::text, (stddev_samp(x) / avg(x))::text, var_pop(x)::text FROM (VALUES (1::bigint), (700), (22), (576)) v (x);
 SELECT stddev_samp(x)::text, stddev_pop(x)::text, variance(x)::text FROM (VALUES (1.50), (1.50)) v (x);
+
+SELECT g, string_agg(b, '\x00' ORDER BY b), string_agg(DISTINCT b, NULL), string_agg('\xff', b ORDER BY b)
+FROM (VALUES (1, '\xc3'::bytea), (1, '\x28'), (1, NULL), (2, NULL)) v(g, b) GROUP BY g ORDER BY g;
+SELECT string_agg(b, '\xff') OVER (ORDER BY b) FROM (VALUES ('\xc3'::bytea), ('\x28')) v(b) ORDER BY 1;

@@ -128,3 +128,17 @@ SELECT coalesce(v, 0), coalesce(v, 0) + 0.25 FROM a GROUP BY coalesce(v, 0) HAVI
 SELECT (SELECT name FROM r WHERE r.k = a.k), count(*) FROM a GROUP BY (SELECT name FROM r WHERE r.k = a.k);
 SELECT true = key ~ 'x' FROM a t(id, k, v, key);
 INSERT INTO nothing TABLE nothing;
+
+-- A whole row IS NULL if all its fields are, and IS NOT NULL if none is.
+CREATE TABLE pairs_with_nulls (a int, b text) DISTRIBUTED BY (a);
+INSERT INTO pairs_with_nulls VALUES (1, 'x'), (2, NULL), (NULL, NULL);
+SELECT t.* IS NULL, t.* IS NOT NULL, a FROM pairs_with_nulls t ORDER BY a;
+SELECT i FROM generate_series(1, 3) g(i) LEFT JOIN pairs_with_nulls t ON t.a = i WHERE t.* IS NULL;
+SELECT a, (SELECT script_query_clauses.pairs_with_nulls.* NOTNULL) FROM pairs_with_nulls ORDER BY a;
+-- expect: 0A000
+WITH RECURSIVE early AS (SELECT * FROM pairs_with_nulls), pairs_with_nulls AS (SELECT 7) SELECT * FROM early;
+-- expect: 0A000
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n % 3 + 1 FROM r) CYCLE n SET is_cycle USING path SELECT n FROM r;
+-- expect: 0A000
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 3) SEARCH DEPTH FIRST BY n SET place SELECT n FROM r;
+SELECT * FROM (SELECT 1) cycle, (SELECT 2) search;

@@ -10,3 +10,18 @@ INSERT INTO pattern VALUES
 SELECT w, p, regexp_replace(w, p, '<\&|\1|\2|\3>', 'g'), substring(w FROM p), regexp_count(w, p), regexp_substr(w, p, 1, 2, '', 1)
 FROM word, pattern;
 SELECT w, substring(w FROM '%#"a+#"%' FOR '#'), substring(w FROM 'a*#"%#"b*' FOR '#'), substring(w FROM '_#"%' FOR '#') FROM word;
+
+-- Only ASCII letters have a case: not the Kelvin sign, the long s or an accented letter.
+CREATE TABLE letters (c text) DISTRIBUTED RANDOMLY;
+INSERT INTO letters VALUES ('k'), ('K'), (chr(8490)), ('s'), ('S'), (chr(383)), ('é'), ('É'), ('-'), (']'), ('_'), ('A'), ('Ab'), (chr(1051)), ('7');
+SELECT c, p, c ~ p, c ~* p, regexp_replace(c, p, '*', 'gi'), substring(c FROM '(?i)(' || p || ')') FROM letters,
+    (VALUES ('k'), ('S'), (chr(8490)), (chr(383)), ('[k]'), ('[^k]'), ('[a-z]'), ('[^R-T]'), ('[J-l]'), ('\w'), ('\W'), ('[\W]'), ('[[:upper:]]'),
+        ('[^[:lower:]]'), ('[[:alpha:]]'), ('[é]'), ('[à-ÿ]'), ('É'), ('\x4b'), ('\u006b'), ('[\U0000004b]'), ('\x41b'), ('\x7'), ('[]k]'),
+        ('[k-]'), ('[-k]'), ('[--/]'), ('[\x41-\x4b]')) v(p)
+ORDER BY 1, 2;
+SELECT c, regexp_like(c, 'k', 'iq'), regexp_like(c, 'k # kelvin', 'ix'), c ILIKE 'k', lower(c), upper(c), initcap(c) FROM letters ORDER BY 1;
+SELECT 'a' ~ '[z-a]';
+SELECT 'a' ~ '[\d-z]';
+SELECT 'a' ~ '[\y]';
+SELECT 'a' ~ '\u41';
+SELECT 'a' ~ '\x{61}';
