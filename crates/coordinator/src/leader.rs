@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
+use model::catalog::Numbering;
 use model::{CoordinatorId, Epoch, Site, SqlError, Term};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -45,6 +46,7 @@ pub struct Leader {
     has_majority: watch::Sender<bool>,
     deposed: CancellationToken,
     ids_given: AtomicU64,
+    pub numbering: Numbering,
 }
 
 impl Leader {
@@ -67,6 +69,7 @@ impl Leader {
             has_majority: watch::Sender::new(true),
             deposed: CancellationToken::new(),
             ids_given: AtomicU64::new(0),
+            numbering: Numbering::default(),
         });
         let _depose_when_dropped = leader.deposed.clone().drop_guard();
         announce(&leader, true);

@@ -220,17 +220,17 @@ mod tests {
         TxnId { term: Term(1), sequence }
     }
 
-    fn holds(locks: &LockManager, sequence: u64, object: u64, mode: LockMode) {
+    fn holds(locks: &LockManager, sequence: u64, object: u32, mode: LockMode) {
         assert_eq!(locks.acquire(txn(sequence), ObjectId(object), mode).now_or_never(), Some(Ok(())));
     }
 
-    fn waits(locks: &LockManager, sequence: u64, object: u64, mode: LockMode) -> Request<'_> {
+    fn waits(locks: &LockManager, sequence: u64, object: u32, mode: LockMode) -> Request<'_> {
         let mut request = locks.acquire(txn(sequence), ObjectId(object), mode).boxed();
         assert_eq!((&mut request).now_or_never(), None);
         request
     }
 
-    fn deadlocks(locks: &LockManager, sequence: u64, object: u64, mode: LockMode) {
+    fn deadlocks(locks: &LockManager, sequence: u64, object: u32, mode: LockMode) {
         let refusal = locks.acquire(txn(sequence), ObjectId(object), mode).now_or_never().unwrap().unwrap_err();
         assert_eq!(refusal.state, SqlState::DEADLOCK_DETECTED);
     }
@@ -275,7 +275,7 @@ mod tests {
     #[test]
     fn the_wait_that_closes_a_cycle_is_refused_and_the_others_go_on() {
         let locks = LockManager::default();
-        (1..=3).for_each(|n| holds(&locks, n, n, Modify));
+        (1..=3).for_each(|n| holds(&locks, n, n as u32, Modify));
         let _first = waits(&locks, 1, 2, Modify);
         let mut second = waits(&locks, 2, 3, Modify);
         deadlocks(&locks, 3, 1, Modify);

@@ -8,8 +8,10 @@
 use std::sync::Arc;
 
 use columnar::ScanRequest;
+use expr::system::Request;
 use futures::StreamExt;
-use model::{Result, Site, SqlError};
+use model::{Result, Site, SqlError, Value};
+use plan::logical::SystemScan;
 use plan::physical::{Gang, Node, Operator, Scan};
 
 use crate::coalesce::coalesce;
@@ -43,6 +45,7 @@ impl Run {
         match &node.operator {
             Operator::Scan(scan) => self.open_scan(node, scan, width),
             Operator::Values { columns, rows } => Ok(vec![rowwise::values(node, columns, rows, context)?]),
+            Operator::SystemScan { scan, fixed } => self.open_system_scan(node, scan, fixed),
             Operator::ClientData => self.open_client_data(),
             Operator::SplitFiles { files, options } => Ok(vec![load::split_files(self, files, options)?]),
             Operator::ParseCopy(copy) => {
@@ -156,6 +159,19 @@ impl Run {
         let scan = self.scan(node, plan)?;
         let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));
         Ok((0..workers).map(|_| scan.cursor()).map(|mut cursor| stream::pull(move || cursor.next())).collect())
+    }
+
+    fn open_system_scan(&self, node: &Node, scan: &SystemScan, fixed: &[(usize, Value)]) -> Result<Vec<Rows>> {
+        let system = self.context.system.clone().ok_or_else(|| SqlError::internal("no system relations to read"))?;
+        let scanned: Vec<_> = scan.columns.iter().map(|(column, _)| column.id).collect();
+        let columns = positions(&node.columns, &scanned)?.into_iter().map(|i| scan.columns[i].1).collect();
+        let (relation, request) = (scan.relation, Request { columns, fixed: fixed.to_vec() });
+        Ok(vec![stream::generate(move |output| async move {
+            for batch in system.scan(relation, &request).await? {
+                output.emit(batch).await;
+            }
+            Ok(())
+        })])
     }
 
     fn open_client_data(&self) -> Result<Vec<Rows>> {

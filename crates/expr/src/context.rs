@@ -1,18 +1,24 @@
 //! What an expression may depend on besides its row.
 
+use std::sync::Arc;
+
 use model::Result;
 use serde::{Deserialize, Serialize};
 
+use crate::system::System;
 use crate::time::zone::Zone;
 
 /// It is the same on every site of a query.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Context {
     /// The session's `TimeZone`; empty means UTC.
     pub time_zone: String,
     /// Microseconds since 1970 UTC.
     pub transaction_start: i64,
     pub statement_start: i64,
+    /// Except for this, which only the coordinator has.
+    #[serde(skip)]
+    pub system: Option<Arc<dyn System>>,
 }
 
 /// A [`Context`] whose time zone has been looked up.
@@ -21,12 +27,14 @@ pub(crate) struct Clock {
     pub zone: Zone,
     pub transaction_start: i64,
     pub statement_start: i64,
+    pub system: Option<Arc<dyn System>>,
 }
 
 impl Clock {
     pub fn new(context: &Context) -> Result<Self> {
         let zone = if context.time_zone.is_empty() { Zone::default() } else { Zone::named(&context.time_zone)? };
-        Ok(Self { zone, transaction_start: context.transaction_start, statement_start: context.statement_start })
+        let &Context { transaction_start, statement_start, ref system, .. } = context;
+        Ok(Self { zone, transaction_start, statement_start, system: system.clone() })
     }
 
     /// What a clock on the session's wall showed when the transaction began.

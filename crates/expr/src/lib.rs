@@ -30,6 +30,7 @@ pub mod numeric;
 mod properties;
 mod simplify;
 mod spelling;
+pub mod system;
 mod template;
 mod time;
 mod tree;
@@ -46,6 +47,6 @@ pub use time::zone::check_time_zone;
 pub use time::{DATES, TIMESTAMPS};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use typing::{
-    Coercion, call, coerce, common_type, compare, fixed_scale, in_list, is_lossless_cast, number_literal, unify,
-    unpadded,
+    Coercion, call, coerce, common_type, compare, fixed_scale, in_list, inquire, is_lossless_cast, number_literal,
+    unify, unpadded,
 };

@@ -40,7 +40,15 @@ impl Expr {
 
     /// Whether two evaluations on one row may differ, as `random()` does.
     pub fn is_volatile(&self) -> bool {
-        self.any_node(|node| matches!(node, Expr::Call { name, .. } if overloads(name).iter().any(|f| f.is_volatile)))
+        self.any_node(|node| match node {
+            Expr::Call { name, .. } => overloads(name).iter().any(|f| f.is_volatile),
+            Expr::Inquiry { function, .. } => function.is_volatile,
+            _ => false,
+        })
+    }
+
+    pub fn needs_coordinator(&self) -> bool {
+        self.any_node(|node| matches!(node, Expr::Inquiry { .. }))
     }
 
     /// Whether some row could make it fail. If not, it may be run on rows that a filter or join would have removed.
@@ -69,6 +77,7 @@ impl Expr {
                 ) => false,
                 _ => resolved(name, args).is_none_or(|overload| overload.can_fail),
             },
+            Expr::Inquiry { .. } => true,
             _ => false,
         })
     }
@@ -79,7 +88,10 @@ impl Expr {
         match self {
             Expr::Column(column) => is_null(column.id),
             Expr::Literal(value, _) => value.is_null(),
-            Expr::Parameter(..) | Expr::IsNull(_) | Expr::Compare(CompareOp::NotDistinct, ..) => false,
+            Expr::Parameter(..)
+            | Expr::Inquiry { .. }
+            | Expr::IsNull(_)
+            | Expr::Compare(CompareOp::NotDistinct, ..) => false,
             Expr::Cast { input, .. } | Expr::Not(input) => null(input),
             Expr::InList(sought, items) => !items.is_empty() && null(sought),
             Expr::Call { name, args, .. } if name == "nullif" => null(&args[0]),

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use model::{Type, Value};
 use serde::{Deserialize, Serialize};
 
+use crate::system::SystemFunction;
+
 /// Names a column throughout one statement, so that moving an expression around a plan never renumbers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ColumnId(pub u32);
@@ -45,6 +47,12 @@ pub enum Expr {
         args: Vec<Expr>,
         ty: Type,
     },
+    /// A call that only the coordinator can answer: see [`crate::system`].
+    Inquiry {
+        function: Box<SystemFunction>,
+        args: Vec<Expr>,
+        ty: Type,
+    },
     /// Both sides have one type, but for the length of a text type.
     Compare(CompareOp, Box<Expr>, Box<Expr>),
     And(Vec<Expr>),
@@ -72,6 +80,9 @@ impl Clone for Expr {
             Expr::Parameter(number, ty) => Expr::Parameter(*number, *ty),
             Expr::Cast { input, to, explicit } => Expr::Cast { input: input.clone(), to: *to, explicit: *explicit },
             Expr::Call { name, args, ty } => Expr::Call { name: name.clone(), args: args.clone(), ty: *ty },
+            Expr::Inquiry { function, args, ty } => {
+                Expr::Inquiry { function: function.clone(), args: args.clone(), ty: *ty }
+            }
             Expr::Compare(op, left, right) => Expr::Compare(*op, left.clone(), right.clone()),
             Expr::And(parts) => Expr::And(parts.clone()),
             Expr::Or(parts) => Expr::Or(parts.clone()),
@@ -120,7 +131,11 @@ impl Expr {
     pub fn ty(&self) -> Type {
         match self {
             Expr::Column(column) => column.ty,
-            Expr::Literal(_, ty) | Expr::Parameter(_, ty) | Expr::Cast { to: ty, .. } | Expr::Call { ty, .. } => *ty,
+            Expr::Literal(_, ty)
+            | Expr::Parameter(_, ty)
+            | Expr::Cast { to: ty, .. }
+            | Expr::Call { ty, .. }
+            | Expr::Inquiry { ty, .. } => *ty,
             Expr::Case { otherwise, .. } => otherwise.ty(),
             Expr::Coalesce(args) => args[0].ty(),
             Expr::Compare(..) | Expr::And(_) | Expr::Or(_) | Expr::Not(_) | Expr::IsNull(_) | Expr::InList(..) => {
@@ -137,7 +152,11 @@ impl Expr {
         match self {
             Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..) => Vec::new(),
             Expr::Cast { input, .. } | Expr::Not(input) | Expr::IsNull(input) => vec![input],
-            Expr::Call { args, .. } | Expr::And(args) | Expr::Or(args) | Expr::Coalesce(args) => args.iter().collect(),
+            Expr::Call { args, .. }
+            | Expr::Inquiry { args, .. }
+            | Expr::And(args)
+            | Expr::Or(args)
+            | Expr::Coalesce(args) => args.iter().collect(),
             Expr::Compare(_, left, right) => vec![left, right],
             Expr::InList(sought, items) => [&**sought].into_iter().chain(items).collect(),
             Expr::Case { branches, otherwise } => {
@@ -150,9 +169,11 @@ impl Expr {
         match self {
             Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..) => Vec::new(),
             Expr::Cast { input, .. } | Expr::Not(input) | Expr::IsNull(input) => vec![input],
-            Expr::Call { args, .. } | Expr::And(args) | Expr::Or(args) | Expr::Coalesce(args) => {
-                args.iter_mut().collect()
-            }
+            Expr::Call { args, .. }
+            | Expr::Inquiry { args, .. }
+            | Expr::And(args)
+            | Expr::Or(args)
+            | Expr::Coalesce(args) => args.iter_mut().collect(),
             Expr::Compare(_, left, right) => vec![left, right],
             Expr::InList(sought, items) => [&mut **sought].into_iter().chain(items).collect(),
             Expr::Case { branches, otherwise } => {

@@ -20,7 +20,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use crate::inbox::{Answer, Notice};
 
 /// Changes whenever the encoding of any frame or call does.
-pub const WIRE_VERSION: u32 = 3;
+pub const WIRE_VERSION: u32 = 4;
 pub const MAX_FRAME_BYTES: usize = 65 << 20;
 const PREFIX_BYTES: usize = 8;
 /// The kernel gives up on a peer that has acknowledged nothing for this long.

@@ -62,12 +62,12 @@ id! {
     StatementNumber(u32)
 }
 id! {
-    /// A schema, table or view, whatever its name is at the moment.
-    ObjectId(u64)
+    /// A schema, table, view or constraint, whatever its name is at the moment. Clients know it as an `oid`.
+    ObjectId(u32)
 }
 id! {
     /// A user or group, whatever its name is at the moment. Never reused, so a new role inherits nothing from an old one.
-    RoleId(u64)
+    RoleId(u32)
 }
 id! {
     /// A table's rows. TRUNCATE gives the table new storage, so older snapshots keep reading the old one.

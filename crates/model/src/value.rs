@@ -118,6 +118,15 @@ impl Value {
         if let Value::Int(value) = self { Some(*value) } else { None }
     }
 
+    /// The memory that it takes besides its own size.
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Value::Text(text) => text.len(),
+            Value::Bytes(bytes) => bytes.len(),
+            _ => 0,
+        }
+    }
+
     /// SQL's order between two values of one type; `None` if either is NULL.
     pub fn compare(&self, other: &Value) -> Option<Ordering> {
         Some(match (self, other) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::catalog::{Table, TableColumn};
-use model::{SqlError, Value};
+use model::{ObjectId, SqlError};
 use serde::{Deserialize, Serialize};
 
 use crate::{Columns, CopyOptions, CopyOrigin, RejectPolicy, Window};
@@ -26,6 +26,7 @@ pub struct Query {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Logical {
     Scan(Scan),
+    SystemScan(SystemScan),
     /// `SELECT` without `FROM` reads one row of no columns.
     Values {
         columns: Vec<Column>,
@@ -136,6 +137,15 @@ pub struct Scan {
     pub columns: Vec<(Column, ScanColumn)>,
 }
 
+/// Reads a relation such as `pg_class`, whose rows the coordinator computes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SystemScan {
+    pub relation: ObjectId,
+    pub name: String,
+    /// With their positions in the relation.
+    pub columns: Vec<(Column, usize)>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ScanColumn {
     Stored(TableColumn),
@@ -201,13 +211,6 @@ impl Logical {
         Logical::Values { columns: Vec::new(), rows: vec![Vec::new()] }
     }
 
-    /// Rows that the coordinator already has, such as those of a system view.
-    pub fn constant(columns: Vec<Column>, rows: Vec<Vec<Value>>) -> Logical {
-        let literals = |row: Vec<Value>| row.into_iter().zip(&columns).map(|(v, c)| Expr::Literal(v, c.ty)).collect();
-        let rows = rows.into_iter().map(literals).collect();
-        Logical::Values { columns, rows }
-    }
-
     #[must_use]
     pub fn filter(self, predicate: Expr) -> Logical {
         if predicate == Expr::TRUE { self } else { Logical::Filter { input: Box::new(self), predicate } }
@@ -245,6 +248,7 @@ impl Logical {
         use Logical::*;
         match self {
             Scan(scan) => firsts(&scan.columns),
+            SystemScan(scan) => firsts(&scan.columns),
             CopyIn(copy) => firsts(&copy.columns),
             CteScan { columns, .. } => firsts(columns),
             Project { exprs, .. } => firsts(exprs),
@@ -274,7 +278,7 @@ macro_rules! inputs {
         pub fn $name(&$($mut)? self) -> Vec<&$($mut)? Logical> {
             use Logical::*;
             match self {
-                Scan(_) | Values { .. } | CopyIn(_) | CteScan { .. } => Vec::new(),
+                Scan(_) | SystemScan(_) | Values { .. } | CopyIn(_) | CteScan { .. } => Vec::new(),
                 Join { left, right, .. } => vec![left, right],
                 With { definition, body, .. } => vec![definition, body],
                 Recursive { seed: (seed, _), step: (step, _), .. } => vec![seed, step],
@@ -307,6 +311,7 @@ macro_rules! exprs {
                 Sort { keys, .. } => keys.$iter().map(|key| &$($mut)? key.expr).collect(),
                 Insert { checks, .. } => checks.$iter().map(|check| &$($mut)? check.violated).collect(),
                 Scan(_)
+                | SystemScan(_)
                 | CopyIn(_)
                 | Limit { .. }
                 | UnionAll { .. }

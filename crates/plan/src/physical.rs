@@ -7,10 +7,10 @@
 use std::collections::BTreeSet;
 
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
-use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId};
+use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series};
+use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::{CopyOptions, LoadFile, Window};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +41,11 @@ pub struct Node {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operator {
     Scan(Scan),
+    /// On the coordinator. It may leave out rows that lack the `fixed` values, which go by position in the relation.
+    SystemScan {
+        scan: SystemScan,
+        fixed: Vec<(usize, Value)>,
+    },
     /// Every site that runs it outputs all the rows, in order.
     Values {
         columns: Vec<Column>,

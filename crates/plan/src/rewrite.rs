@@ -110,7 +110,7 @@ impl Logical {
     pub fn new_columns(&self) -> Vec<Column> {
         use Logical::*;
         match self {
-            Scan(_) | Values { .. } | CopyIn(_) | CteScan { .. } => self.outputs(),
+            Scan(_) | SystemScan(_) | Values { .. } | CopyIn(_) | CteScan { .. } => self.outputs(),
             UnionAll { .. } | Recursive { .. } | GroupingSets { .. } => self.outputs(),
             Project { exprs, .. } => {
                 exprs.iter().filter(|(column, expr)| expr.as_column() != Some(*column)).map(|pair| pair.0).collect()
@@ -133,6 +133,7 @@ impl Logical {
         let columns: Vec<&mut Column> = match self {
             Scan(scan) => firsts(&mut scan.columns).collect(),
             Values { columns, .. } | Insert { values: columns, .. } => columns.iter_mut().collect(),
+            SystemScan(scan) => firsts(&mut scan.columns).collect(),
             CopyIn(copy) => firsts(&mut copy.columns).collect(),
             Series { series, .. } => vec![&mut series.column],
             Project { exprs, .. } => firsts(exprs).collect(),

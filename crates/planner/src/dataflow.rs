@@ -13,6 +13,7 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
     let extended = |added: Vec<Column>| [inputs[0], &added].concat();
     match operator {
         Operator::Scan(scan) => firsts(&scan.columns),
+        Operator::SystemScan { scan, .. } => firsts(&scan.columns),
         Operator::ClientData | Operator::SplitFiles { .. } => Vec::new(),
         Operator::ParseCopy(copy) | Operator::ReadParquet { copy, .. } => firsts(&copy.columns),
         Operator::CteScan { columns, .. } => firsts(columns),
@@ -67,6 +68,7 @@ pub fn read(operator: &Operator) -> ColumnSet {
             values.iter().map(|(_, column)| column.id).chain(checked).collect()
         }
         Operator::Scan(_)
+        | Operator::SystemScan { .. }
         | Operator::Values { .. }
         | Operator::ClientData
         | Operator::SplitFiles { .. }

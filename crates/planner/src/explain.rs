@@ -68,6 +68,7 @@ impl Writer<'_> {
         let number = |number: Option<u64>| number.map(|number| number.to_string()).unwrap_or_default();
         match &node.operator {
             Operator::Scan(scan) => self.scan(scan),
+            Operator::SystemScan { scan, .. } => plain(&format!("System Scan on {}", scan.name)),
             Operator::Values { rows, .. } => {
                 plain(&format!("Values ({} {})", rows.len(), if rows.len() == 1 { "row" } else { "rows" }))
             }

@@ -45,6 +45,7 @@ impl Validator {
                 require(gang != Gang::Coordinator, "tables are on segments")
             }
             Operator::ClientData => require(gang == Gang::Coordinator, "the client is at the coordinator"),
+            Operator::SystemScan { .. } => require(gang == Gang::Coordinator, "the catalog is at the coordinator"),
             Operator::OnlyOn(_) | Operator::Series { split: true, .. } => {
                 require(gang == Gang::All, "all segments run it")
             }

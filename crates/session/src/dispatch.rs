@@ -6,11 +6,12 @@
 //! Invariant: an attempt succeeds only if the root of its plan ran to its end, which takes the counted end of every
 //! stream beneath it. Whatever else happens is an error, so a result is never short.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use executor::{Job, JobReport, MemoryNeed, Role, RunJob, Tuning};
+use expr::Expr;
 use futures::future::{select_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, TryStreamExt};
@@ -114,6 +115,7 @@ impl Dispatch {
     }
 
     pub(crate) async fn plan(&self) -> Result<(Planned, Reservation)> {
+        self.prepare_system_functions().await?;
         let mut tables = HashMap::new();
         scanned_tables(&self.query.root, &mut tables);
         let describe =
@@ -133,6 +135,21 @@ impl Dispatch {
         };
         let query = crate::copy_files::look_up(&self.query, &self.warehouse, leader).await?;
         self.memory.reservation().weigh(|| planner::plan(query.into_owned(), &environment))
+    }
+
+    async fn prepare_system_functions(&self) -> Result<()> {
+        let Some(system) = &self.context.system else { return Ok(()) };
+        let mut functions = HashSet::new();
+        let mut note = |part: &Expr| {
+            if let Expr::Inquiry { function, .. } = part {
+                functions.insert(function.id);
+            }
+        };
+        self.query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+        for function in functions {
+            system.prepare(function).await?;
+        }
+        Ok(())
     }
 
     async fn admit(

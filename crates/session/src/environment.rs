@@ -1,6 +1,6 @@
 //! What the binder may ask of a session.
 
-use model::catalog::{Catalog, QualifiedName};
+use model::catalog::{Catalog, Numbering};
 use model::{Result, RoleId, Type, Value};
 
 use crate::settings::SERVER_VERSION;
@@ -11,6 +11,7 @@ pub(crate) struct Environment<'a> {
     pub session: &'a Session,
     pub transaction: &'a Transaction,
     pub view: &'a View,
+    pub context: expr::Context,
 }
 
 impl sql::Environment for Environment<'_> {
@@ -19,7 +20,7 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn context(&self) -> &expr::Context {
-        self.session.context()
+        &self.context
     }
 
     fn current_role(&self) -> RoleId {
@@ -40,6 +41,10 @@ impl sql::Environment for Environment<'_> {
 
     fn fresh_id(&self) -> u64 {
         self.transaction.leader.fresh_id()
+    }
+
+    fn numbering(&self) -> &Numbering {
+        &self.transaction.leader.numbering
     }
 
     fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
@@ -73,9 +78,5 @@ impl sql::Environment for Environment<'_> {
             }
             _ => return None,
         }))
-    }
-
-    fn system_relation(&self, _name: &QualifiedName) -> Option<sql::SystemRelation> {
-        None
     }
 }

@@ -10,6 +10,7 @@ mod dispatch;
 mod environment;
 mod identity;
 mod interrupt;
+mod live;
 mod login;
 mod parsing;
 mod rows;

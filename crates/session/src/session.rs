@@ -123,7 +123,12 @@ impl Session {
     pub fn next_context(&self) -> expr::Context {
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
         let transaction_start = self.transaction.as_ref().map_or(now, |transaction| transaction.started);
-        expr::Context { time_zone: self.settings.text("timezone").to_owned(), transaction_start, statement_start: now }
+        expr::Context {
+            time_zone: self.settings.text("timezone").to_owned(),
+            transaction_start,
+            statement_start: now,
+            system: None,
+        }
     }
 
     pub fn status(&self) -> Status {
@@ -281,9 +286,13 @@ impl Session {
 
     fn bind(&self, parsed: &Parsed, view: &View, parameters: Parameters) -> Result<(Bound, Reservation)> {
         let transaction = self.transaction.as_ref().expect("a statement has begun");
-        self.memory
-            .reservation()
-            .weigh(|| sql::bind(parsed, &Environment { session: self, transaction, view }, parameters))
+        self.memory.reservation().weigh(|| {
+            sql::bind(
+                parsed,
+                &Environment { session: self, transaction, view, context: self.context_at(view) },
+                parameters,
+            )
+        })
     }
 
     /// Binds a statement and takes its locks. The snapshot that it runs on is taken once it holds them, so an

@@ -74,7 +74,7 @@ impl Session {
 
     fn dispatch(&mut self, query: Query, view: View) -> Dispatch {
         let (options, tuning) = (self.settings.planner_options(), self.settings.tuning());
-        let (warehouse, context, memory) = (self.warehouse.clone(), self.context().clone(), self.memory.clone());
+        let (warehouse, context, memory) = (self.warehouse.clone(), self.context_at(&view), self.memory.clone());
         Dispatch { warehouse, view, query, context, options, tuning, memory, _query_memory: self.bound_memory.take() }
     }
 

@@ -1,6 +1,6 @@
 //! What binding needs from the session.
 
-use model::catalog::{Catalog, QualifiedName};
+use model::catalog::{Catalog, Numbering};
 use model::{Result, RoleId, Type, Value};
 
 pub trait Environment {
@@ -16,16 +16,10 @@ pub trait Environment {
     /// This session's schema for temporary tables, which `pg_temp` also names. It is searched first. It may not
     /// exist yet, and then the statement that needs it creates it.
     fn temp_schema(&self) -> String;
-    /// A number that the cluster has never used, for an `ObjectId` or a `StorageId`.
+    /// A number that the cluster has never used, for a `StorageId`.
     fn fresh_id(&self) -> u64;
+    fn numbering(&self) -> &Numbering;
     /// The value of a function that asks about the session or cluster (`version`, `current_setting`,
     /// `current_user`, `pg_backend_pid`, ...), given its constant arguments; `None` if there is no such function.
     fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>>;
-    /// A relation of `pg_catalog` or `information_schema`.
-    fn system_relation(&self, name: &QualifiedName) -> Option<SystemRelation>;
-}
-
-pub struct SystemRelation {
-    pub columns: Vec<(String, Type)>,
-    pub rows: Vec<Vec<Value>>,
 }

@@ -2,17 +2,18 @@
 
 use std::cell::Cell;
 
-use model::catalog::{Catalog, DEFAULT_SCHEMA, QualifiedName};
+use model::catalog::{Catalog, DEFAULT_SCHEMA, Numbering};
 use model::{Result, RoleId, SqlError, Type, Value};
 use plan::logical::Query;
 
-use crate::{Bound, Environment, Parameters, Statement, SystemRelation, bind, parse};
+use crate::{Bound, Environment, Parameters, Statement, bind, parse};
 
 #[derive(Default)]
 pub struct InMemory {
     pub catalog: Catalog,
     pub context: expr::Context,
     ids_used: Cell<u64>,
+    numbering: Numbering,
 }
 
 impl InMemory {
@@ -74,15 +75,14 @@ impl Environment for InMemory {
     }
 
     fn fresh_id(&self) -> u64 {
-        const FIRST_USER_ID: u64 = 16_384;
-        FIRST_USER_ID + self.ids_used.replace(self.ids_used.get() + 1)
+        self.ids_used.replace(self.ids_used.get() + 1)
+    }
+
+    fn numbering(&self) -> &Numbering {
+        &self.numbering
     }
 
     fn session_function(&self, _: &str, _: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
-        None
-    }
-
-    fn system_relation(&self, _: &QualifiedName) -> Option<SystemRelation> {
         None
     }
 }

@@ -22,7 +22,7 @@ mod type_name;
 mod write;
 
 pub use binder::{Bound, Parameters, bind};
-pub use environment::{Environment, SystemRelation};
+pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use scope::quote_identifier;
 pub use statement::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};

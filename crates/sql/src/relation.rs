@@ -6,10 +6,11 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use expr::system::Heading;
 use expr::{Column, ColumnId};
 use model::catalog::{QualifiedName, Relation, Table, View, ViewReference};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type};
-use plan::logical::{Logical, Scan, ScanColumn};
+use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
 use crate::scope::{Field, Source};
@@ -92,16 +93,27 @@ impl Binder<'_> {
                 }
                 return self.read_as_referenced(&relation, &reference, alias);
             }
-            if let Some(system) = self.environment.system_relation(&candidate) {
-                let fields: Vec<_> = system.columns.into_iter().map(|(name, ty)| self.field(name, ty)).collect();
-                let plan = Logical::constant(fields.iter().map(|field| field.column).collect(), system.rows);
-                return Ok((
-                    plan,
-                    Source { name: vec![candidate.schema, candidate.name], ..Source::anonymous(fields) },
-                ));
+            if let Some(heading) = self.system_relation(&candidate) {
+                return Ok(self.system_scan(heading, alias));
             }
         }
         Err(no_such_relation(name))
+    }
+
+    fn system_relation(&self, name: &QualifiedName) -> Option<&'static Heading> {
+        self.environment.context().system.as_ref()?.relation(name)
+    }
+
+    fn system_scan(&mut self, heading: &Heading, alias: Option<&str>) -> (Logical, Source) {
+        let field = |&(name, ty): &(&str, Type)| {
+            let column = self.columns.add(format!("{}.{name}", alias.unwrap_or(heading.name)), ty);
+            Field { name: name.to_owned(), column }
+        };
+        let fields: Vec<_> = heading.columns.iter().map(field).collect();
+        let columns = fields.iter().map(|field| field.column).zip(0..).collect();
+        let scan = SystemScan { relation: heading.id, name: heading.name.to_owned(), columns };
+        let name = vec![heading.schema.to_owned(), heading.name.to_owned()];
+        (Logical::SystemScan(scan), Source { name, ..Source::anonymous(fields) })
     }
 
     fn read_as_referenced(
@@ -181,10 +193,6 @@ impl Binder<'_> {
     }
 }
 
-/// A view's columns are numbered by position, since it can only gain more at the end.
 pub(crate) fn columns_of(relation: &Relation) -> Vec<(ColumnNumber, String)> {
-    match relation {
-        Relation::Table(table) => table.columns.iter().map(|column| (column.number, column.name.clone())).collect(),
-        Relation::View(view) => (0..).map(ColumnNumber).zip(view.column_names.iter().cloned()).collect(),
-    }
+    relation.columns().iter().map(|column| (column.number, column.name.clone())).collect()
 }

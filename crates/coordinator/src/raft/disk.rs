@@ -18,7 +18,7 @@ use super::store::{Change, Image};
 
 const FILE: &str = "raft.redb";
 const DAMAGED_FILE: &str = "raft.redb.damaged";
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// Reads are served from the [`Image`], so the cache has only to hold the pages being written.
 const CACHE_BYTES: usize = 4 << 20;
 

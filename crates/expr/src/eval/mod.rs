@@ -10,6 +10,7 @@ mod branch;
 pub mod call;
 pub mod comparison;
 mod dictionary;
+mod inquiry;
 mod membership;
 pub mod merge;
 pub mod vector;
@@ -25,6 +26,7 @@ use model::{Batch, Layout, Result, SqlError, Type, Value};
 
 use self::call::Call;
 use self::dictionary::PerValue;
+use self::inquiry::Inquiry;
 use self::membership::Set;
 use crate::cell::check_size;
 use crate::context::Clock;
@@ -176,6 +178,7 @@ enum Kind {
     Column(usize),
     Literal(ArrayRef),
     Call(Call, Vec<Node>),
+    Inquiry(Inquiry, Vec<Node>),
     Compare(CompareOp, Box<[Node; 2]>),
     And(Vec<Node>),
     Or(Vec<Node>),
@@ -199,6 +202,11 @@ impl Node {
                 let mut input = *input;
                 let args = args.iter().map(|arg| input.operand(arg)).collect::<Result<Vec<_>>>()?;
                 call.apply(&args, input.rows)
+            }
+            Kind::Inquiry(inquiry, args) => {
+                let mut input = *input;
+                let args = args.iter().map(|arg| input.operand(arg)).collect::<Result<Vec<_>>>()?;
+                inquiry.apply(&args, input.rows, self.ty)
             }
             Kind::Compare(op, sides) => {
                 let mut input = *input;
@@ -237,7 +245,11 @@ impl Kind {
     fn children(&self) -> Vec<&Node> {
         match self {
             Kind::Column(_) | Kind::Literal(_) => Vec::new(),
-            Kind::Call(_, nodes) | Kind::And(nodes) | Kind::Or(nodes) | Kind::Coalesce(nodes) => nodes.iter().collect(),
+            Kind::Call(_, nodes)
+            | Kind::Inquiry(_, nodes)
+            | Kind::And(nodes)
+            | Kind::Or(nodes)
+            | Kind::Coalesce(nodes) => nodes.iter().collect(),
             Kind::Compare(_, sides) => sides.iter().collect(),
             Kind::Not(node) | Kind::IsNull(node) | Kind::Choice(node, _) => vec![node],
             Kind::InList(sought, _, items) => items.iter().chain([&**sought]).collect(),
@@ -254,7 +266,7 @@ impl Kind {
             Kind::Column(position) => columns.insert(*position),
             Kind::Call(call, _) if call.overload.kernel.is_none() => false,
             Kind::IsNull(operand) => operand.is_cheap,
-            Kind::InList(_, Some(_), _) => false,
+            Kind::InList(_, Some(_), _) | Kind::Inquiry(..) => false,
             _ => children.iter().all(is_plain),
         };
         Node { kind: self, ty, columns, is_cheap }
@@ -292,6 +304,14 @@ impl Compiler<'_> {
                 let overload = functions::resolved(name, args)
                     .ok_or_else(|| SqlError::internal(format!("no overload of {name} takes its arguments")))?;
                 Kind::Call(Call::new(overload, args, *ty, self.clock), self.compile_all(args)?)
+            }
+            Expr::Inquiry { function, args, .. } => {
+                let elsewhere = || {
+                    SqlError::unsupported(format_args!("calling {} on a table's rows, in this place,", function.name))
+                        .hint("Call it in the select list of a subquery that ends with OFFSET 0.")
+                };
+                let system = self.clock.system.clone().ok_or_else(elsewhere)?;
+                Kind::Inquiry(Inquiry { system, function: (**function).clone() }, self.compile_all(args)?)
             }
             Expr::Compare(op, left, right) => {
                 check_alike([&**left, right])?;

@@ -62,12 +62,12 @@ fn awkward(random: &mut StdRng, ty: Type) -> Value {
 
 fn answers_or_refuses(expr: Result<Expr>, context: &Context) {
     let Ok(expr) = expr else { return };
-    let outcome = std::panic::catch_unwind(|| {
+    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
         let array = evaluate_constant(&expr, context)?.repeat(expr.ty().layout(), 1);
         [Format::Text, Format::Binary].into_iter().try_for_each(|format| {
             ValueWriter::new(&array, expr.ty(), format, context).map(|writer| _ = writer.write(0, &mut Vec::new()))
         })
-    });
+    }));
     let is_sound = outcome.is_ok_and(|result| result.err().is_none_or(|error| error.state != SqlState::INTERNAL_ERROR));
     assert!(is_sound, "{expr:?}");
 }

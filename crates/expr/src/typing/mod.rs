@@ -5,11 +5,13 @@
 
 mod coercion;
 mod comparison;
+mod inquiry;
 mod overload;
 mod scale;
 
 pub use coercion::{Coercion, coerce, common_type, is_lossless_cast, unify, unpadded};
 pub(crate) use comparison::bare_operand;
 pub use comparison::{compare, in_list};
+pub use inquiry::inquire;
 pub use overload::call;
 pub use scale::{fixed_scale, number_literal};

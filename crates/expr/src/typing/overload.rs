@@ -128,11 +128,7 @@ fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
         [overload] => Ok(overload),
         [] if is_known_but_absent(name) => Err(SqlError::unsupported(format_args!("function {name}"))),
         [] if is_operator(name) => Err(no_such_operator(name, types)),
-        [] => Err(SqlError::new(
-            SqlState::UNDEFINED_FUNCTION,
-            format!("function {} does not exist", signature(name, types)),
-        )
-        .hint("No function matches the given name and argument types. You might need to add explicit type casts.")),
+        [] => Err(no_such_function(name, types)),
         _ => {
             let message = match is_operator(name) {
                 true => format!("operator is not unique: {}", signature(name, types)),
@@ -149,6 +145,11 @@ fn signature(name: &str, types: &[Type]) -> String {
         [left, right] if is_operator(name) => format!("{left} {name} {right}"),
         _ => format!("{name}({})", types.iter().map(Type::to_string).collect::<Vec<_>>().join(", ")),
     }
+}
+
+pub(super) fn no_such_function(name: &str, types: &[Type]) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("function {} does not exist", signature(name, types)))
+        .hint("No function matches the given name and argument types. You might need to add explicit type casts.")
 }
 
 pub(super) fn no_such_operator(symbol: &str, types: &[Type]) -> SqlError {

@@ -7,16 +7,21 @@
 //! commit, so two transactions cannot break this between them.
 
 mod access;
+mod comments;
+mod numbering;
 mod roles;
 
 use std::sync::Arc;
 
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
+pub use comments::{Part, Subject};
+pub use numbering::Numbering;
 pub use roles::{BOOTSTRAP_ROLE, Membership, Role, Roles, no_such_role};
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use self::numbering::Newest;
 use crate::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 
 pub const DEFAULT_SCHEMA: &str = "public";
@@ -53,6 +58,7 @@ pub struct TableColumn {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CheckConstraint {
+    pub id: ObjectId,
     pub name: String,
     pub sql: String,
 }
@@ -68,7 +74,8 @@ pub enum Distribution {
 pub struct View {
     pub id: ObjectId,
     pub name: QualifiedName,
-    pub column_names: Vec<String>,
+    /// Numbered by position, since a view can only gain more at the end.
+    pub columns: Vec<TableColumn>,
     /// The query, bound again at each use.
     pub sql: String,
     /// The relations that the query names, as it spells them. They keep this meaning through renames.
@@ -108,6 +115,17 @@ impl Relation {
             Relation::Table(table) => &table.name,
             Relation::View(view) => &view.name,
         }
+    }
+
+    pub fn columns(&self) -> &[TableColumn] {
+        match self {
+            Relation::Table(table) => &table.columns,
+            Relation::View(view) => &view.columns,
+        }
+    }
+
+    pub fn checks(&self) -> &[CheckConstraint] {
+        self.as_table().map_or(&[], |table| &table.checks)
     }
 
     pub fn as_table(&self) -> Option<&Arc<Table>> {
@@ -158,6 +176,7 @@ pub enum CatalogChange {
         new: Grants,
     },
     DropRole(RoleId),
+    Comment(Subject, Option<Arc<str>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,6 +187,8 @@ pub struct Catalog {
     roles: Roles,
     access: OrdMap<ObjectId, Access>,
     defaults: OrdMap<DefaultScope, Grants>,
+    comments: OrdMap<Subject, Arc<str>>,
+    newest: Newest,
 }
 
 impl Default for Catalog {
@@ -184,6 +205,8 @@ impl Default for Catalog {
             roles: Roles::default(),
             access: OrdMap::from_iter([(DATABASE, database), (DEFAULT_SCHEMA_ID, schema)]),
             defaults: OrdMap::new(),
+            comments: OrdMap::new(),
+            newest: Newest::default(),
         }
     }
 }
@@ -263,7 +286,10 @@ impl Catalog {
     /// The catalog after all of these changes, or why one of them cannot apply.
     pub fn with(&self, changes: &[CatalogChange]) -> Result<Catalog> {
         let mut next = self.clone();
-        changes.iter().try_for_each(|change| next.apply(change))?;
+        for change in changes {
+            next.apply(change)?;
+            next.newest.note(change);
+        }
         Ok(next)
     }
 
@@ -276,6 +302,7 @@ impl Catalog {
             CatalogChange::DropSchema { name } => {
                 let id = self.schemas.remove(name).ok_or_else(|| no_such_schema(name))?;
                 self.access.remove(&id);
+                self.forget_orphaned_comments(id);
                 self.defaults =
                     self.defaults.clone().into_iter().filter(|(scope, _)| scope.schema != Some(id)).collect();
                 let member = self.relations().find(|relation| relation.name().schema == *name);
@@ -284,11 +311,16 @@ impl Catalog {
             CatalogChange::Create(relation, access) => {
                 self.insert(relation).and(self.set_access(relation.id(), access))
             }
-            CatalogChange::Replace { old, new } if self.remove(old.id())? == *old => self.insert(new),
+            CatalogChange::Replace { old, new } if self.remove(old.id())? == *old => {
+                self.insert(new)?;
+                self.forget_orphaned_comments(new.id());
+                Ok(())
+            }
             CatalogChange::Replace { .. } => Err(changed_meanwhile()),
             CatalogChange::Drop(id) => {
                 let dropped = self.remove(*id)?;
                 self.access.remove(id);
+                self.forget_orphaned_comments(*id);
                 let (dependent, noun) = (self.dependents(*id).next(), dropped.noun());
                 dependent.map_or(Ok(()), |view| Err(still_needed(&format!("{noun} {}", dropped.name().name), view)))
             }
@@ -304,6 +336,7 @@ impl Catalog {
             | CatalogChange::ReplaceAccess { .. }
             | CatalogChange::ReplaceDefaultGrants { .. } => Err(access_changed_meanwhile()),
             CatalogChange::DropRole(id) => self.drop_role(*id),
+            CatalogChange::Comment(subject, text) => self.set_comment(*subject, text.clone()),
         }
     }
 
@@ -330,6 +363,7 @@ impl Catalog {
     fn drop_role(&mut self, id: RoleId) -> Result<()> {
         let role = self.roles.remove(id)?;
         self.roles.remove_members_of(id);
+        self.comments.remove(&Subject::Role(id));
         let object = self.accesses().find(|(_, access)| access.roles().any(|named| named == id));
         let in_defaults =
             self.defaults().any(|(scope, grants)| scope.creator == id || grants.roles().any(|to| to == id));

@@ -183,7 +183,11 @@ impl Decorrelator<'_> {
                 columns.extend(carried.iter().zip(&domain.recursions[cte]).map(|(new, old)| (*new, old.id)));
                 carried
             }
-            Logical::Scan(_) | Logical::CopyIn(_) | Logical::Delete { .. } | Logical::Insert { .. } => {
+            Logical::Scan(_)
+            | Logical::SystemScan(_)
+            | Logical::CopyIn(_)
+            | Logical::Delete { .. }
+            | Logical::Insert { .. } => {
                 return Err(SqlError::internal("a scan or a write depends on an outer query"));
             }
         };

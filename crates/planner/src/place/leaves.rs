@@ -10,7 +10,7 @@ use model::catalog::{Distribution, Table};
 use model::distribution::{hash_values, segment_of};
 use model::{ColumnNumber, Result, SegmentId, Type, Value};
 use plan::CopyOrigin;
-use plan::logical::{CopyIn, Logical, Scan, ScanColumn, Series};
+use plan::logical::{CopyIn, Logical, Scan, ScanColumn, Series, SystemScan};
 use plan::physical::{self, Operator, TableRef};
 
 use super::Planner;
@@ -18,7 +18,7 @@ use crate::cost::{self, Flow};
 use crate::estimate::{ColumnProfile, Origin, Profile, position};
 use crate::locus::{Locus, Sites};
 use crate::path::{Choices, Path};
-use crate::scalar::{as_bound, as_literal, size, uncast, widened_column};
+use crate::scalar::{as_bound, as_literal, equal_means_same, size, uncast, widened_column};
 
 /// Guesses at sizes that cannot be known.
 const UNKNOWN_TABLE_ROWS: f64 = 1000.0;
@@ -127,6 +127,22 @@ impl Planner<'_> {
         Ok(segment_of(hash_values(key)?, self.environment.segments))
     }
 
+    /// The predicate is only a hint, and is still to be applied.
+    pub(super) fn system_scan(&self, scan: SystemScan, predicate: &Expr) -> Choices {
+        let filters = predicate.clone().into_conjuncts();
+        let fixed = |&(column, position): &(Column, usize)| {
+            let (value, ty) = fixed_value(column, &filters)?;
+            (equal_means_same(ty) && !matches!(ty, Type::Decimal { .. } | Type::Char(_))).then_some((position, value))
+        };
+        let fixed = scan.columns.iter().filter_map(fixed).collect();
+        let system = self.environment.context.system.as_ref();
+        let rows = system.map_or(UNKNOWN_TABLE_ROWS, |system| system.expected_rows(scan.relation));
+        let profile = Profile::unknown(&scan.columns.iter().map(|(column, _)| *column).collect_vec(), rows);
+        let cost = cost::evaluate(rows, 20 * scan.columns.len());
+        let path = Path::new(Operator::SystemScan { scan, fixed }, Vec::new(), Sites::Coordinator.into(), rows, cost);
+        Choices::only(profile, path)
+    }
+
     pub(super) fn values(&self, columns: Vec<Column>, rows: Vec<Vec<Expr>>) -> Choices {
         let mut profile = Profile::unknown(&columns, rows.len() as f64);
         for (index, column) in columns.iter().enumerate() {
@@ -136,7 +152,7 @@ impl Planner<'_> {
             profile.columns.insert(column.id, ColumnProfile { distinct, domain: distinct, ..unknown });
         }
         let sites = match rows.iter().flatten().any(Expr::is_volatile) {
-            _ if are_bulk(&rows) => Sites::Coordinator,
+            _ if are_bulk(&rows) || rows.iter().flatten().any(Expr::needs_coordinator) => Sites::Coordinator,
             true => self.cluster.worker,
             false => Sites::Anywhere,
         };
@@ -174,7 +190,7 @@ impl Planner<'_> {
     }
 
     pub(super) fn series(&mut self, input: Logical, series: Series) -> Result<Choices> {
-        let (mut profile, mut input) = self.plan(input)?.into_best();
+        let (mut profile, input) = self.plan(input)?.into_best();
         let at = |expr: &Expr| position(as_literal(expr)?, expr.ty());
         let range = at(&series.start).zip(at(&series.stop));
         let length = range.zip(at(&series.step)).map(|((start, stop), step)| (stop - start) / step + 1.0);
@@ -184,9 +200,7 @@ impl Planner<'_> {
         let range = range.map(|(start, stop)| (start.min(stop), start.max(stop)));
         profile.columns.insert(series.column.id, ColumnProfile { range, ..unknown });
 
-        if [&series.start, &series.stop, &series.step].into_iter().any(Expr::is_volatile) {
-            input = self.pin(input);
-        }
+        let input = self.fit_to_evaluate(input, [&series.start, &series.stop, &series.step]);
         let has_segments = self.cluster.worker != Sites::Coordinator;
         let split = has_segments && input.locus.sites.has_copies() && length >= SPLIT_SERIES_ROWS;
         let locus = if split { Sites::Spread.into() } else { input.locus };

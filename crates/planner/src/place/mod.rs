@@ -85,11 +85,15 @@ impl Planner<'_> {
         }
         Ok(match node {
             Logical::Scan(scan) => self.scan(scan, Expr::TRUE)?,
+            Logical::SystemScan(scan) => self.system_scan(scan, &Expr::TRUE),
             Logical::Filter { input, predicate } => match *input {
-                Logical::Scan(scan) if !predicate.is_volatile() => self.scan(scan, predicate)?,
+                Logical::Scan(scan) if !predicate.is_volatile() && !predicate.needs_coordinator() => {
+                    self.scan(scan, predicate)?
+                }
                 input => {
                     let Choices { mut profile, paths } = match input {
                         Logical::Window { input, window } => self.window(*input, window, &predicate)?,
+                        Logical::SystemScan(scan) => self.system_scan(scan, &predicate),
                         input => self.plan_towards(input, home)?,
                     };
                     profile.filter(&predicate);
@@ -129,23 +133,33 @@ impl Planner<'_> {
         if path.locus.sites.has_copies() { path.at(self.cluster.worker) } else { path }
     }
 
+    /// Takes rows to where these expressions can be computed, and come out the same in every copy.
+    fn fit_to_evaluate<'e>(&self, path: Path, exprs: impl IntoIterator<Item = &'e Expr> + Clone) -> Path {
+        if exprs.clone().into_iter().any(Expr::needs_coordinator) {
+            let width = Profile::unknown(&path.columns, path.rows).width();
+            self.gather(path, Sites::Coordinator, width)
+        } else if exprs.into_iter().any(Expr::is_volatile) {
+            self.pin(path)
+        } else {
+            path
+        }
+    }
+
     pub fn filter(&self, path: Path, predicate: &Expr, kept: f64) -> Path {
-        let path = if predicate.is_volatile() { self.pin(path) } else { path };
+        let path = self.fit_to_evaluate(path, [predicate]);
         let cost = self.rows_per_site(&path) * cost::expression(predicate);
         let rows = path.rows * kept;
         path.then(Operator::Filter(predicate.clone()), rows, cost)
     }
 
     /// Computes those of these columns that the path lacks.
-    pub fn extend(&self, mut path: Path, exprs: &[(Column, Expr)]) -> Path {
+    pub fn extend(&self, path: Path, exprs: &[(Column, Expr)]) -> Path {
         let present = ids(&path.columns);
         let exprs: Vec<_> = exprs.iter().filter(|(column, _)| !present.contains(&column.id)).cloned().collect();
         if exprs.is_empty() {
             return path;
         }
-        if exprs.iter().any(|(_, expr)| expr.is_volatile()) {
-            path = self.pin(path);
-        }
+        let path = self.fit_to_evaluate(path, exprs.iter().map(|(_, expr)| expr));
         let (mut locus, mut resident) = (path.locus, path.resident_row_ids.clone());
         for (column, expr) in &exprs {
             if let Some(term) = self.terms.find(expr) {

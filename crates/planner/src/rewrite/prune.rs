@@ -23,6 +23,7 @@ impl Pruner {
     fn prune(&mut self, node: &mut Logical, mut wanted: ColumnSet) {
         match node {
             Logical::Scan(scan) => scan.columns.retain(|(column, _)| wanted.contains(&column.id)),
+            Logical::SystemScan(scan) => scan.columns.retain(|(column, _)| wanted.contains(&column.id)),
             Logical::CteScan { cte, columns } => {
                 columns.retain(|(column, _)| wanted.contains(&column.id));
                 self.read.entry(*cte).or_default().extend(columns.iter().map(|(_, shared)| *shared));

@@ -42,7 +42,7 @@ impl Binder<'_> {
     }
 
     fn fresh_object(&self) -> ObjectId {
-        ObjectId(self.environment.fresh_id())
+        self.environment.numbering().fresh_object(self.environment.catalog())
     }
 
     /// Where a new relation goes. Creates the session's temporary schema if that is the place.

@@ -104,12 +104,7 @@ impl Binder<'_> {
     ) -> Result<Statement> {
         let (plan, fields) = self.materialize(rows)?;
         let column = |field: &Field| {
-            // PostgreSQL limits the digits only of a number that is copied from a column, or cast.
-            let (ty, second_digits) = match (field.column.ty, self.declared_places.get(&field.column.into())) {
-                (Type::Decimal { .. }, None) => (Type::Numeric, None),
-                (ty @ Type::Decimal { .. }, _) => (ty, None),
-                (ty, places) => (ty, places.copied()),
-            };
+            let (ty, second_digits) = self.declared_type(field.column);
             TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
         };
         let columns: Vec<_> = fields.iter().map(column).collect();
@@ -122,6 +117,16 @@ impl Binder<'_> {
         let (plan, _) = self.store_with_defaults(plan, &table, values.into_iter().enumerate().collect())?;
         let count = self.count_rows(plan);
         self.finish_write(WriteVerb::CreateTableAs, table, count, false)
+    }
+
+    /// The type of a table's or view's column that is made from a query's, and its digits of a second. PostgreSQL limits
+    /// the digits only of a number that is copied from a column, or cast.
+    pub(super) fn declared_type(&self, column: expr::Column) -> (Type, Option<u8>) {
+        match (column.ty, self.declared_places.get(&column.into())) {
+            (Type::Decimal { .. }, None) => (Type::Numeric, None),
+            (ty @ Type::Decimal { .. }, _) => (ty, None),
+            (ty, places) => (ty, places.copied()),
+        }
     }
 
     pub(super) fn table_from_elements(&mut self, name: QualifiedName, elements: &[TableElement]) -> Result<Table> {
@@ -155,7 +160,8 @@ impl Binder<'_> {
                             },
                         )?;
                     }
-                    table.checks.extend(model.checks.iter().filter(|_| *constraints).cloned());
+                    let copy = |check: &CheckConstraint| CheckConstraint { id: self.fresh_object(), ..check.clone() };
+                    table.checks.extend(model.checks.iter().filter(|_| *constraints).map(copy));
                 }
             }
         }
@@ -211,7 +217,7 @@ impl Binder<'_> {
                 numbered.find(|name| !is_taken(name)).expect("numbers do not run out")
             }
         };
-        table.checks.push(CheckConstraint { name, sql: respell_columns(&check.sql, None)? });
+        table.checks.push(CheckConstraint { id: self.fresh_object(), name, sql: respell_columns(&check.sql, None)? });
         Ok(())
     }
 

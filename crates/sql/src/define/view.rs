@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Relation, View};
-use model::{Result, SqlError, SqlState};
+use model::catalog::{Relation, TableColumn, View};
+use model::{ColumnNumber, Result, SqlError, SqlState, Value};
 
 use crate::Statement;
 use crate::binder::Binder;
@@ -24,13 +24,19 @@ impl Binder<'_> {
         fields.iter_mut().zip(column_names).for_each(|(field, name)| field.name.clone_from(name));
         check_distinct_columns(fields.iter().map(|field| &field.name))?;
 
+        let column = |(number, field): (u16, &Field)| {
+            let (number, name, (ty, second_digits)) =
+                (ColumnNumber(number), field.name.clone(), binder.declared_type(field.column));
+            TableColumn { number, name, ty, second_digits, not_null: false, default: None, missing: Value::Null }
+        };
+        let columns = (1..=u16::MAX).zip(&fields).map(column).collect();
+
         // A view of a temporary relation must go when that does.
         let (references, temp_schema) = (binder.usage.relations, self.environment.temp_schema());
         let mut referenced = references.iter().filter_map(|reference| self.catalog.get(reference.relation));
         let is_temporary = *temporary || referenced.any(|relation| relation.name().schema == temp_schema);
         let name = self.place(name, is_temporary)?;
-        let column_names = fields.iter().map(|field| field.name.clone()).collect();
-        let view = |id| Arc::new(View { id, name: name.clone(), column_names, sql: sql.clone(), references });
+        let view = |id| Arc::new(View { id, name: name.clone(), columns, sql: sql.clone(), references });
         match self.catalog.find(&name).filter(|_| *replace).cloned() {
             None => self.create_relation(Relation::View(view(self.fresh_object())))?,
             Some(Relation::Table(_)) => return Err(wrong_kind(&name, "view")),
@@ -52,7 +58,7 @@ impl Binder<'_> {
         if new.len() < fields.len() {
             return invalid("cannot drop columns from view".to_owned());
         }
-        for ((name, old), new) in old.column_names.iter().zip(fields).zip(new) {
+        for ((name, old), new) in old.columns.iter().map(|column| &column.name).zip(fields).zip(new) {
             let (was, is) = (old.column.ty.to_string(), new.column.ty.to_string());
             if *name != new.name {
                 return invalid(format!("cannot change name of view column \"{name}\" to \"{}\"", new.name));

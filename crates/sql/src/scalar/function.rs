@@ -193,7 +193,11 @@ impl Binder<'_> {
         {
             return Ok(value);
         }
-        expr::call(name, args)
+        let system = self.environment.context().system.as_ref().filter(|_| !expr::has_function(name));
+        match system.map(|system| system.overloads(name)).unwrap_or_default().as_slice() {
+            [] => expr::call(name, args),
+            overloads => expr::inquire(name, overloads, args),
+        }
     }
 
     fn session_function(&mut self, name: &str, args: &[Expr]) -> Result<Option<Expr>> {

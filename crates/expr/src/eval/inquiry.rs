@@ -1,0 +1,29 @@
+//! Asks the [`System`] about each row.
+
+use std::sync::Arc;
+
+use model::{Result, Type, Value};
+
+use super::Datum;
+use crate::cell::check_size;
+use crate::system::{System, SystemFunction};
+
+pub(super) struct Inquiry {
+    pub system: Arc<dyn System>,
+    pub function: SystemFunction,
+}
+
+impl Inquiry {
+    pub fn apply(&self, args: &[Datum], rows: usize, ty: Type) -> Result<Datum> {
+        let scalar = !self.function.is_volatile && args.iter().all(|arg| arg.scalar);
+        let (mut answers, mut bytes) = (Vec::new(), 0);
+        for row in 0..if scalar { 1 } else { rows } {
+            let value = |arg: &Datum| Value::from_array(&arg.array, if arg.scalar { 0 } else { row });
+            let answer = self.system.call(self.function.id, &args.iter().map(value).collect::<Vec<_>>())?;
+            bytes += answer.heap_bytes();
+            check_size(bytes)?;
+            answers.push(answer);
+        }
+        Ok(Datum { array: Value::to_array(ty.layout(), &answers), scalar })
+    }
+}

@@ -1,0 +1,72 @@
+//! What only the coordinator knows: the system's relations, such as `pg_class`, and its functions, such as
+//! `pg_get_viewdef`.
+//!
+//! A plan holds only their numbers. Whoever runs it asks the [`System`] in its [`crate::Context`], which stands for the
+//! statement's snapshot. That never travels, so the planner keeps such work on the coordinator.
+
+use std::fmt;
+use std::pin::Pin;
+
+use model::catalog::QualifiedName;
+use model::{Batch, ObjectId, Result, Type, Value};
+use serde::{Deserialize, Serialize};
+
+pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + Send + 'a>>;
+
+/// A batch may have no rows, so that a long search can be stopped.
+pub type Batches<'a> = Box<dyn Iterator<Item = Batch> + Send + 'a>;
+
+pub trait System: Send + Sync {
+    fn relation(&self, name: &QualifiedName) -> Option<&'static Heading>;
+    /// A guess, for the planner.
+    fn expected_rows(&self, relation: ObjectId) -> f64;
+    fn scan<'a>(&'a self, relation: ObjectId, request: &'a Request) -> Pending<'a, Batches<'a>>;
+
+    fn overloads(&self, name: &str) -> Vec<(FunctionId, &'static Signature)>;
+    /// Fetches whatever a function needs from other processes, since a call may not wait.
+    fn prepare(&self, function: FunctionId) -> Pending<'_, ()>;
+    fn call(&self, function: FunctionId, args: &[Value]) -> Result<Value>;
+}
+
+impl fmt::Debug for dyn System {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("System")
+    }
+}
+
+/// A system relation without its rows.
+#[derive(Debug)]
+pub struct Heading {
+    pub id: ObjectId,
+    pub schema: &'static str,
+    pub name: &'static str,
+    pub columns: &'static [(&'static str, Type)],
+}
+
+/// What a scan wants of a relation. Columns go by their positions in its heading.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    pub columns: Vec<usize>,
+    /// Rows that have another value in any of these columns are not worth making.
+    pub fixed: Vec<(usize, Value)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FunctionId(pub u16);
+
+#[derive(Debug)]
+pub struct Signature {
+    pub name: &'static str,
+    pub parameters: &'static [Type],
+    pub returns: Type,
+    /// Whether a call does something, and so must be made once for each row that reaches it.
+    pub is_volatile: bool,
+}
+
+/// The function that an [`crate::Expr::Inquiry`] calls.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SystemFunction {
+    pub id: FunctionId,
+    pub name: String,
+    pub is_volatile: bool,
+}

@@ -1,0 +1,65 @@
+//! What COMMENT ON keeps. Like a grant, a comment lies beside its object, so writing one disturbs no load.
+//!
+//! Invariant: the subject of every comment exists.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, changed_meanwhile};
+use crate::{ColumnNumber, ObjectId, Result, RoleId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    /// The database, a schema or a relation, or a part of one.
+    Object(ObjectId, Part),
+    Role(RoleId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Part {
+    Whole,
+    Column(ColumnNumber),
+    Constraint(ObjectId),
+}
+
+impl Catalog {
+    pub fn comment(&self, subject: Subject) -> Option<&str> {
+        self.comments.get(&subject).map(|text| &**text)
+    }
+
+    pub fn comments(&self) -> impl Iterator<Item = (Subject, &str)> {
+        self.comments.iter().map(|(subject, text)| (*subject, &**text))
+    }
+
+    pub(super) fn set_comment(&mut self, subject: Subject, text: Option<Arc<str>>) -> Result<()> {
+        match text {
+            Some(text) => self.comments.insert(subject, text),
+            None => self.comments.remove(&subject),
+        };
+        if self.has_subject(subject) { Ok(()) } else { Err(changed_meanwhile()) }
+    }
+
+    /// Call when an object has been dropped or altered.
+    pub(super) fn forget_orphaned_comments(&mut self, object: ObjectId) {
+        let from_first = self.comments.range(Subject::Object(object, Part::Whole)..).map(|(subject, _)| *subject);
+        let own = from_first.take_while(|subject| matches!(subject, Subject::Object(id, _) if *id == object));
+        let orphans: Vec<_> = own.filter(|subject| !self.has_subject(*subject)).collect();
+        for subject in orphans {
+            self.comments.remove(&subject);
+        }
+    }
+
+    fn has_subject(&self, subject: Subject) -> bool {
+        match subject {
+            Subject::Role(role) => self.roles.get(role).is_some(),
+            Subject::Object(object, Part::Whole) => self.access(object).is_some(),
+            Subject::Object(object, Part::Column(number)) => {
+                self.get(object).is_some_and(|relation| relation.columns().iter().any(|column| column.number == number))
+            }
+            Subject::Object(object, Part::Constraint(id)) => {
+                self.get(object).is_some_and(|relation| relation.checks().iter().any(|check| check.id == id))
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Gives out the ids of objects and roles, which must fit the 32 bits of an `oid`.
+//!
+//! The leader counts in memory, and the catalog remembers the highest id that was committed. A new leader counts on
+//! from there: whatever its predecessor gave out beyond that belonged to transactions that can never commit.
+//!
+//! Temporary tables can use up 32 bits in some years, so the ids of objects wrap around, as PostgreSQL's do. Those of
+//! roles never do, because a session can outlive its role.
+//!
+//! Invariant: an id is not that of any schema, relation or role in the catalog, or in an open transaction.
+
+use std::sync::Mutex;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Catalog, CatalogChange};
+use crate::{ObjectId, Result, RoleId, SqlError, SqlState};
+
+/// Those below are the system's.
+const FIRST_ID: u32 = 16_384;
+/// Many clients read an `oid` as a signed number.
+const LAST_ID: u32 = i32::MAX as u32;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Newest {
+    object: ObjectId,
+    role: RoleId,
+}
+
+impl Newest {
+    pub fn note(&mut self, change: &CatalogChange) {
+        match change {
+            CatalogChange::CreateSchema { id, .. } => self.object = self.object.max(*id),
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => {
+                self.object = new.checks().iter().map(|check| check.id).fold(self.object.max(new.id()), Ord::max);
+            }
+            CatalogChange::CreateRole(role) => self.role = self.role.max(role.id),
+            _ => {}
+        }
+    }
+}
+
+/// One leader's count. The catalogs that it is shown must be of its own term.
+#[derive(Default)]
+pub struct Numbering(Mutex<Option<Newest>>);
+
+impl Numbering {
+    pub fn fresh_object(&self, catalog: &Catalog) -> ObjectId {
+        self.count(catalog, |given| {
+            loop {
+                given.object =
+                    ObjectId(if given.object.0 < LAST_ID { FIRST_ID.max(given.object.0 + 1) } else { FIRST_ID });
+                if catalog.access(given.object).is_none() {
+                    return given.object;
+                }
+            }
+        })
+    }
+
+    pub fn fresh_role(&self, catalog: &Catalog) -> Result<RoleId> {
+        self.count(catalog, |given| {
+            if given.role.0 >= LAST_ID {
+                return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "too many roles have been created"));
+            }
+            given.role = RoleId(FIRST_ID.max(given.role.0 + 1));
+            Ok(given.role)
+        })
+    }
+
+    fn count<T>(&self, catalog: &Catalog, step: impl FnOnce(&mut Newest) -> T) -> T {
+        step(self.0.lock().expect("counting does not panic").get_or_insert(catalog.newest))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalog::{Access, ObjectClass};
+
+    fn schema(id: ObjectId) -> CatalogChange {
+        let access = Access::new(ObjectClass::Schema, RoleId::BOOTSTRAP);
+        CatalogChange::CreateSchema { name: format!("s{id}"), id, access }
+    }
+
+    #[test]
+    fn a_new_leader_does_not_reuse_the_id_of_a_dropped_object() {
+        let id = Numbering::default().fresh_object(&Catalog::default());
+        let catalog = Catalog::default().with(&[schema(id), CatalogChange::DropSchema { name: format!("s{id}") }]);
+        assert_eq!(Numbering::default().fresh_object(&catalog.unwrap()), id.next());
+    }
+
+    #[test]
+    fn ids_wrap_around_and_pass_over_those_in_use() {
+        let catalog = Catalog::default().with(&[schema(ObjectId(FIRST_ID)), schema(ObjectId(LAST_ID))]).unwrap();
+        assert_eq!(Numbering::default().fresh_object(&catalog), ObjectId(FIRST_ID + 1));
+    }
+}

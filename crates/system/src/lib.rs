@@ -1,0 +1,29 @@
+//! `pg_catalog` and `information_schema`: Ledgerline's catalog, as PostgreSQL 15's relations and functions.
+//!
+//! Nothing is stored. A [`relation!`] says what its rows stand for and gives a formula for each column, and a scan
+//! computes only the columns that it is asked for, a batch at a time. A [`function`] is a formula too. The ordinary
+//! planner and executor do the rest, on the coordinator, so a client may ask whatever it likes.
+//!
+//! Formulas read a [`Snapshot`]. The session adds relations and functions over its own live state, as a [`Module`].
+//!
+//! Invariant: all that one statement reads here is of one catalog: its snapshot's, with its transaction's own changes.
+
+mod function;
+mod pg_catalog;
+mod registry;
+mod relation;
+mod snapshot;
+mod value;
+
+pub use function::{Args, Function, function};
+pub use registry::{Module, Registry};
+pub use relation::{Relation, batches};
+pub use snapshot::Snapshot;
+pub use value::{IntoValue, NULL};
+
+/// For [`relation!`].
+#[doc(hidden)]
+pub mod expansion {
+    pub use expr::system::Heading;
+    pub use model::{ObjectId, Type};
+}

@@ -1,0 +1,84 @@
+//! How a relation is declared, and how its rows become batches.
+
+use expr::system::{Batches, Heading, Pending, Request};
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::{Batch, Value};
+
+/// One whose formulas read a `State`.
+pub struct Relation<State> {
+    pub heading: Heading,
+    pub scan: for<'a> fn(&'a State, &'a Request) -> Pending<'a, Batches<'a>>,
+}
+
+/// Declares a [`Relation`]: its name and oid, the items that its rows stand for, and each column's type and formula.
+///
+/// The items are an iterator, whose making may `.await` and use `?`. A formula gives any [`crate::IntoValue`].
+///
+/// ```
+/// # use ledgerline_system::{Relation, Snapshot, relation};
+/// const SCHEMAS: Relation<Snapshot> = relation!(pg_catalog.schemas(9000), |snapshot|
+///     for (name, id) in snapshot.catalog.schemas() => {
+///         oid: Int8 = id,
+///         name: Text = name,
+///     }
+/// );
+/// ```
+#[macro_export]
+macro_rules! relation {
+    ($schema:ident.$name:ident($oid:literal), |$state:pat_param| for $item:pat in $items:expr => {
+        $($column:ident: $ty:ident$(($of:expr))? = $formula:expr,)+
+    }) => {{
+        #[allow(non_camel_case_types)]
+        #[derive(Clone, Copy)]
+        enum Position {
+            $($column,)+
+        }
+        const POSITIONS: &[Position] = &[$(Position::$column,)+];
+        const COLUMNS: &[(&str, $crate::expansion::Type)] =
+            &[$((stringify!($column), $crate::expansion::Type::$ty$(($of))?),)+];
+        $crate::Relation {
+            heading: $crate::expansion::Heading {
+                id: $crate::expansion::ObjectId($oid),
+                schema: stringify!($schema),
+                name: stringify!($name),
+                columns: COLUMNS,
+            },
+            scan: |$state, request| {
+                Box::pin(async move {
+                    Ok($crate::batches(COLUMNS, request, $items, move |item, position| {
+                        let $item = item;
+                        match POSITIONS[position] {
+                            $(Position::$column => $crate::IntoValue::into_value($formula),)+
+                        }
+                    }))
+                })
+            },
+        }
+    }};
+}
+
+/// The rows that a request wants, given how to compute an item's column at each position.
+pub fn batches<'a, Item>(
+    columns: &'static [(&'static str, model::Type)],
+    request: &'a Request,
+    items: impl IntoIterator<Item = Item, IntoIter: Send + 'a>,
+    formula: impl Fn(&Item, usize) -> Value + Send + 'a,
+) -> Batches<'a> {
+    let layouts: Vec<_> = request.columns.iter().map(|&position| columns[position].1.layout()).collect();
+    let mut items = items.into_iter().fuse();
+    Box::new(std::iter::from_fn(move || {
+        let (mut rows, mut bytes, mut has_seen_any) = (Vec::new(), 0, false);
+        for item in items.by_ref().take(BATCH_ROWS) {
+            has_seen_any = true;
+            if request.fixed.iter().all(|(position, value)| formula(&item, *position) == *value) {
+                let row: Vec<Value> = request.columns.iter().map(|&position| formula(&item, position)).collect();
+                bytes += row.iter().map(|value| size_of::<Value>() + value.heap_bytes()).sum::<usize>();
+                rows.push(row);
+            }
+            if bytes >= BATCH_BYTES {
+                break;
+            }
+        }
+        has_seen_any.then(|| Batch::from_rows(&layouts, &rows))
+    }))
+}

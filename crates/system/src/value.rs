@@ -1,0 +1,37 @@
+//! Lets a formula give whatever Rust value is natural.
+
+use model::{ObjectId, Value};
+
+pub const NULL: Value = Value::Null;
+
+pub trait IntoValue {
+    fn into_value(self) -> Value;
+}
+
+macro_rules! into_value {
+    ($($($source:ty),+ => |$it:ident| $value:expr;)*) => {$($(
+        impl IntoValue for $source {
+            fn into_value(self) -> Value {
+                let $it = self;
+                $value
+            }
+        }
+    )+)*};
+}
+
+into_value! {
+    Value => |value| value;
+    bool => |truth| Value::Bool(truth);
+    u8, i16, u16, i32, u32, i64, u64 => |number| Value::Int(number.into());
+    usize => |count| Value::Int(count as i128);
+    f64 => |number| Value::Float(number);
+    String => |text| Value::Text(text);
+    &str, &String, char => |text| Value::Text(text.to_string());
+    ObjectId => |id| Value::Int(id.0.into());
+}
+
+impl<T: IntoValue> IntoValue for Option<T> {
+    fn into_value(self) -> Value {
+        self.map_or(Value::Null, T::into_value)
+    }
+}
