@@ -197,8 +197,9 @@ impl Parser {
                 return Err(bad_format(format!("row field count is {count}, expected {expected}")).context(place()));
             }
             for column in &mut self.columns {
-                let value = integer(&mut rest, 4)
-                    .and_then(|length| (length != ABSENT.into()).then(|| take(&mut rest, length as usize)).transpose());
+                let value = integer(&mut rest, 4).and_then(|length| {
+                    (length != i32::from(ABSENT)).then(|| take(&mut rest, length as usize)).transpose()
+                });
                 let pushed = value.and_then(|value| column.reader.push(value));
                 pushed.map_err(|error| error.context(format!("{}, column {}", place(), column.name)))?;
             }

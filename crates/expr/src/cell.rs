@@ -81,6 +81,19 @@ impl<'a> Cell<'a> {
         }
     }
 
+    pub fn into_owned(self) -> Cell<'static> {
+        match self {
+            Cell::Null => Cell::Null,
+            Cell::Bool(value) => value.into(),
+            Cell::Int(value) => value.into(),
+            Cell::Float(value) => value.into(),
+            Cell::Numeric(value) => value.into(),
+            Cell::Interval(value) => value.into(),
+            Cell::Text(text) => text.into_owned().into(),
+            Cell::Bytes(bytes) => bytes.into_owned().into(),
+        }
+    }
+
     /// Rounds to the type and checks its range, as [`Builder::push`] does.
     pub fn into_value(self, ty: Type) -> Result<Value> {
         Ok(match (self, ty) {
@@ -233,9 +246,11 @@ impl View {
             Type::Decimal { .. } | Type::Numeric => self.numeric(row).into(),
             Type::Float4 | Type::Float8 => self.float(row).into(),
             Type::Interval => self.interval(row).into(),
-            Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) => self.text(row).into(),
-            Type::Uuid | Type::Bytea => self.bytes(row).into(),
-            _ => self.int(row).into(),
+            _ => match self.source {
+                Source::Text(_) | Source::Dictionary(..) => self.text(row).into(),
+                Source::Bytes(_) => self.bytes(row).into(),
+                _ => self.int(row).into(),
+            },
         }
     }
 

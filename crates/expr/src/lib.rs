@@ -21,6 +21,7 @@ macro_rules! fail {
 }
 
 mod aggregate;
+mod array;
 mod cell;
 mod context;
 mod eval;
@@ -28,6 +29,7 @@ mod explain;
 mod functions;
 pub mod numeric;
 mod properties;
+mod reg;
 mod simplify;
 mod spelling;
 pub mod system;
@@ -37,10 +39,12 @@ mod tree;
 mod typing;
 
 pub use aggregate::{Aggregate, AggregateFunction, SortKey};
+pub use array::{array_elements, array_value};
 pub use context::Context;
 pub use eval::{Evaluator, evaluate_constant};
 pub use functions::has_function;
 pub use numeric::fit as fit_numeric;
+pub use reg::{no_such_object, reg_number, reg_value};
 pub use simplify::simplify;
 pub use spelling::{Format, ValueReader, ValueWriter};
 pub use time::zone::check_time_zone;

@@ -14,8 +14,7 @@ use crate::{Layout, Numeric, Result, SegmentId, Type, Value};
 
 /// Whether equal values of these two types always go to the same segment.
 pub fn hash_alike(a: Type, b: Type) -> bool {
-    let is_text = |ty: Type| matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_));
-    a == b || a.is_exact_number() && b.is_exact_number() || is_text(a) && is_text(b)
+    a == b || a.is_exact_number() && b.is_exact_number() || a.is_string() && b.is_string()
 }
 
 pub fn hash_rows(keys: &[(ArrayRef, Type)], rows: usize) -> Result<Vec<u64>> {

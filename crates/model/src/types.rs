@@ -8,6 +8,8 @@ use std::fmt;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, IntervalUnit};
 use serde::{Deserialize, Serialize};
 
+use crate::Element;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Type {
     /// A quoted literal, NULL or parameter that has not met its context yet. No finished plan holds one.
@@ -42,6 +44,36 @@ pub enum Type {
     Interval,
     Uuid,
     Bytea,
+    /// An unsigned number of 32 bits, by which the system relations know an object.
+    Oid,
+    /// Text of at most 63 bytes.
+    Name,
+    /// `"char"`: text of at most one character.
+    InternalChar,
+    /// Text that has been checked. It has no order and no equality.
+    Json,
+    /// What a function gives that is called only for its effect: empty text.
+    Void,
+    /// An oid that shows as a name, such as `regclass`.
+    Reg(Registry),
+    /// Of one dimension, with subscripts from 1.
+    Array(Element),
+    /// Arrays of `smallint` and of `oid`, with subscripts from 0.
+    Int2Vector,
+    OidVector,
+    /// The only record: an array's element `x` and its place `n`, as `information_schema._pg_expandarray` gives them.
+    Numbered(Element),
+}
+
+/// What an oid may stand for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Registry {
+    Class,
+    Type,
+    Proc,
+    Procedure,
+    Namespace,
+    Role,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -74,7 +106,7 @@ impl Type {
             Type::Bool => Layout::Bool,
             Type::Int2 => Layout::I16,
             Type::Int4 | Type::Date => Layout::I32,
-            Type::Int8 | Type::Time | Type::Timestamp | Type::TimestampTz => Layout::I64,
+            Type::Int8 | Type::Oid | Type::Time | Type::Timestamp | Type::TimestampTz => Layout::I64,
             Type::Decimal { precision, .. } if precision <= Self::NARROW_PRECISION => Layout::I64,
             Type::Decimal { .. } => Layout::I128,
             Type::Float4 => Layout::F32,
@@ -82,8 +114,29 @@ impl Type {
             Type::Numeric => Layout::Numeric,
             Type::Interval => Layout::Interval,
             Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) => Layout::Text,
-            Type::Uuid | Type::Bytea => Layout::Bytes,
+            Type::Name | Type::InternalChar | Type::Json | Type::Void => Layout::Text,
+            Type::Uuid | Type::Bytea | Type::Reg(_) => Layout::Bytes,
+            Type::Array(_) | Type::Int2Vector | Type::OidVector | Type::Numbered(_) => Layout::Bytes,
         }
+    }
+
+    pub fn is_string(self) -> bool {
+        matches!(self, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name | Type::InternalChar)
+    }
+
+    /// The type of the elements, if this is any kind of array.
+    pub fn element(self) -> Option<Type> {
+        match self {
+            Type::Array(element) => Some(element.ty()),
+            Type::Int2Vector => Some(Type::Int2),
+            Type::OidVector => Some(Type::Oid),
+            _ => None,
+        }
+    }
+
+    /// The subscript of an array's first element.
+    pub fn lower_bound(self) -> i64 {
+        if matches!(self, Type::Int2Vector | Type::OidVector) { 0 } else { 1 }
     }
 
     pub fn is_integer(self) -> bool {
@@ -158,6 +211,21 @@ impl fmt::Display for Type {
             Type::Interval => "interval",
             Type::Uuid => "uuid",
             Type::Bytea => "bytea",
+            Type::Oid => "oid",
+            Type::Name => "name",
+            Type::InternalChar => "\"char\"",
+            Type::Json => "json",
+            Type::Void => "void",
+            Type::Reg(Registry::Class) => "regclass",
+            Type::Reg(Registry::Type) => "regtype",
+            Type::Reg(Registry::Proc) => "regproc",
+            Type::Reg(Registry::Procedure) => "regprocedure",
+            Type::Reg(Registry::Namespace) => "regnamespace",
+            Type::Reg(Registry::Role) => "regrole",
+            Type::Array(element) => return write!(f, "{}[]", element.ty()),
+            Type::Int2Vector => "int2vector",
+            Type::OidVector => "oidvector",
+            Type::Numbered(_) => "record",
         })
     }
 }

@@ -240,7 +240,7 @@ impl<'a> Binder<'a> {
             if let Expr::Parameter(number, ty) = part
                 && let inferred @ (Type::Unknown | Type::Text) = &mut self.inferred_types[usize::from(*number) - 1]
             {
-                *inferred = crate::type_name::unconstrained(*ty);
+                *inferred = ty.unconstrained();
             }
         });
     }

@@ -1,16 +1,17 @@
 //! From the names of types to [`Type`]s.
 
+use model::oids::TYPES;
 use model::{Result, SqlError, SqlState, Type};
-use sqlparser::ast::{CharacterLength, DataType, ExactNumberInfo, TimezoneInfo, TypeModifier};
+use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo, TypeModifier};
 
-use crate::scope::name_parts;
+use crate::scope::{name_parts, refuse};
 
 const MAX_TEXT_LENGTH: u64 = 10_485_760;
 
 /// PostgreSQL's types that Ledgerline lacks.
-const MISSING: &str = "bigserial bit box cidr circle daterange inet int4range int8range json jsonb line lseg macaddr \
+const MISSING: &str = "bigserial bit box cidr circle daterange inet int4range int8range jsonb line lseg macaddr \
     money numrange path point polygon serial serial2 serial4 serial8 smallserial timetz tsquery tsrange tstzrange \
-    tsvector varbit xml regclass regnamespace regproc regprocedure regrole regtype";
+    tsvector varbit xml";
 
 /// A type as it was named.
 pub(crate) struct NamedType {
@@ -19,6 +20,18 @@ pub(crate) struct NamedType {
     pub name: String,
     /// For a time: the digits of a second to round to, if fewer than all six.
     pub second_digits: Option<u8>,
+}
+
+impl NamedType {
+    fn into_array(self) -> Result<Self> {
+        refuse(self.second_digits.is_some(), "an array of times with a precision")?;
+        Ok(Self { ty: array_of(self.ty)?, ..self })
+    }
+}
+
+pub(crate) fn array_of(element: Type) -> Result<Type> {
+    refuse(element.element().is_some(), "an array of more than one dimension")?;
+    element.array().ok_or_else(|| SqlError::unsupported(format!("an array of {element}")))
 }
 
 pub(crate) fn resolve(data_type: &DataType) -> Result<NamedType> {
@@ -50,7 +63,14 @@ pub(crate) fn resolve(data_type: &DataType) -> Result<NamedType> {
             by_name(if zoned(zone) { "timestamptz" } else { "timestamp" }, digits.as_slice())
         }
         DataType::Interval { fields: None, precision: None } => by_name("interval", &[]),
-        DataType::Array(_) => Err(SqlError::unsupported("an array")),
+        // As in PostgreSQL, a declared size or number of dimensions means nothing.
+        DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => {
+            let mut element = &**element;
+            while let DataType::Array(ArrayElemTypeDef::SquareBracket(inner, _)) = element {
+                element = inner;
+            }
+            resolve(element)?.into_array()
+        }
         DataType::Custom(name, modifiers) => {
             let number = |modifier: &TypeModifier| match modifier {
                 TypeModifier::Number(digits, _) => digits.parse().map_err(|_| unsupported()),
@@ -76,19 +96,16 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
     let invalid = |message: String| Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
     let mut second_digits = None;
     let ty = match (name, modifiers) {
-        ("bool", []) => Type::Bool,
-        ("int2", []) => Type::Int2,
-        ("int4", []) => Type::Int4,
-        ("int8" | "oid" | "xid8", []) => Type::Int8,
-        ("float4", []) => Type::Float4,
-        ("float8", []) => Type::Float8,
-        ("text" | "name", []) => Type::Text,
-        ("char", []) => Type::Char(Some(1)),
-        ("date", []) => Type::Date,
-        ("interval", []) => Type::Interval,
-        ("uuid", []) => Type::Uuid,
-        ("bytea", []) => Type::Bytea,
-        ("numeric", []) => Type::Numeric,
+        ("xid8", []) => Type::Int8,
+        (_, []) if let Some(known) = TYPES.iter().find(|known| known.name == name) => {
+            refuse(matches!(known.ty, Type::Unknown | Type::Numbered(_)), &format!("type {name}"))?;
+            known.ty
+        }
+        _ if let Some(element) =
+            name.strip_prefix('_').filter(|rest| TYPES.iter().any(|known| known.name == *rest)) =>
+        {
+            by_name(element, modifiers)?.into_array()?.ty
+        }
         ("numeric", [0, ..]) => return invalid("NUMERIC precision 0 must be between 1 and 1000".to_owned()),
         ("numeric", &[precision] | &[precision, _]) => {
             let scale = modifiers.get(1).copied().unwrap_or(0);
@@ -101,9 +118,9 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
         ("varchar" | "bpchar", [length]) if !(1..=MAX_TEXT_LENGTH).contains(length) => {
             return invalid(format!("length for type {name} must be between 1 and {MAX_TEXT_LENGTH}"));
         }
-        ("varchar", [] | [_]) => Type::Varchar(modifiers.first().map(|length| *length as u32)),
-        ("bpchar", [] | [_]) => Type::Char(modifiers.first().map(|length| *length as u32)),
-        ("time" | "timestamp" | "timestamptz", [] | [_]) => {
+        ("varchar", &[length]) => Type::Varchar(Some(length as u32)),
+        ("bpchar", &[length]) => Type::Char(Some(length as u32)),
+        ("time" | "timestamp" | "timestamptz", [_]) => {
             second_digits = modifiers.first().filter(|digits| **digits < 6).map(|digits| *digits as u8);
             match name {
                 "time" => Type::Time,
@@ -127,15 +144,5 @@ pub(crate) fn check_collation(name: &[String]) -> Result<()> {
     match name.last().map(String::as_str) {
         Some("C" | "POSIX" | "default" | "ucs_basic") => Ok(()),
         _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join(".")))),
-    }
-}
-
-/// The same type without its length or precision.
-pub(crate) fn unconstrained(ty: Type) -> Type {
-    match ty {
-        Type::Decimal { .. } => Type::Numeric,
-        Type::Varchar(_) => Type::Varchar(None),
-        Type::Char(_) => Type::Char(None),
-        other => other,
     }
 }

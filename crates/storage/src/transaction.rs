@@ -124,7 +124,9 @@ impl Transaction {
     /// begun, as one may once `by` is cancelled, since that may delete from the files as they were.
     pub fn bundle(&mut self, by: StatementNumber, crowd: Crowd, files: Vec<Arc<FileRecord>>) -> Result<()> {
         let statements: Vec<_> = crowd.files.iter().map(|(statement, file)| (*statement, file.summary.rows)).collect();
-        if statements.iter().map(|(_, rows)| rows).sum::<u32>() != files.iter().map(|file| file.summary.rows).sum() {
+        if statements.iter().map(|(_, rows)| rows).sum::<u32>()
+            != files.iter().map(|file| file.summary.rows).sum::<u32>()
+        {
             return Err(SqlError::internal("bundling changed the number of rows"));
         }
         if by.0 == self.latest && statements.iter().all(|(statement, _)| self.unbundled.contains_key(statement)) {

@@ -5,16 +5,17 @@ use model::{Interval, Layout, Numeric, Result, Type};
 
 use super::string::build_text;
 use super::{ANY, Overload, function, ok};
+use crate::array::{self, Elements};
 use crate::cell::{Cell, View, out_of_range};
 use crate::context::Clock;
 use crate::eval::Datum;
 use crate::eval::call::Call;
 use crate::eval::vector::map;
-use crate::is_lossless_cast;
 use crate::numeric::digits::{self, EXACT_FLOAT_INTEGER, EXACT_FLOAT_SCALE};
 use crate::numeric::{self, Rounding, divide_rounding, pow10, product};
 use crate::spelling::{fit_text, text, without_padding};
 use crate::time::{self, DAY};
+use crate::{is_lossless_cast, reg};
 
 pub const EXPLICIT: Overload =
     function("", &[ANY], ANY, |r| convert(r.cell(0), r.ty(0), r.call.ty, true, &r.call.clock)).kernel(kernel);
@@ -31,6 +32,9 @@ pub fn fixed_scale_of(ty: Type) -> Option<u8> {
 
 /// Whether the cast leaves every value held as it was.
 pub fn keeps_bits(from: Type, to: Type) -> bool {
+    if let (Some(from), Some(to)) = (from.element(), to.element()) {
+        return keeps_bits(from, to);
+    }
     from.layout() == to.layout() && fixed_scale_of(from) == fixed_scale_of(to) && is_lossless_cast(from, to)
 }
 
@@ -46,7 +50,15 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
     };
     match (value, to) {
         (Cell::Null, _) => Ok(Cell::Null),
-        (value, Unknown | Text | Varchar(_) | Char(_)) => {
+        (Cell::Int(code), InternalChar) => match u8::try_from(code) {
+            Ok(0) => ok(""),
+            Ok(code @ 1..128) => ok(char::from(code).to_string()),
+            _ => Err(out_of_range(to)),
+        },
+        (Cell::Text(text), Int4) if from == InternalChar => {
+            ok(text.bytes().next().map_or(0, |code| i32::from(code as i8)))
+        }
+        (value, _) if to.layout() == Layout::Text => {
             let spelled = match value {
                 Cell::Text(text) => text,
                 Cell::Bool(value) => value.to_string().into(),
@@ -54,15 +66,22 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
             };
             ok(fit_text(spelled, to, explicit)?)
         }
-        (Cell::Text(spelled), _) => Ok(match text::read(&spelled, to, clock)? {
-            Cell::Bool(value) => value.into(),
-            Cell::Int(value) => value.into(),
-            Cell::Float(value) => value.into(),
-            Cell::Numeric(value) => value.into(),
-            Cell::Interval(value) => value.into(),
-            Cell::Bytes(bytes) => bytes.into_owned().into(),
-            Cell::Null | Cell::Text(_) => unreachable!("only text types are read as text"),
-        }),
+        (Cell::Text(spelled), _) if explicit && let Some(element) = to.element().filter(|ty| ty.is_string()) => {
+            // Such a cast cuts each element that is too long, which reading would refuse.
+            let texts = text::read(&spelled, Type::TEXT_ARRAY, clock)?;
+            let from = if element == Char(None) { to } else { Type::TEXT_ARRAY };
+            Ok(convert(texts, from, to, explicit, clock)?.into_owned())
+        }
+        (Cell::Text(spelled), _) => Ok(text::read(&spelled, to, clock)?.into_owned()),
+        (Cell::Bytes(bytes), _) if let Some(element) = to.element() => {
+            let elements = Elements::of(&bytes, from);
+            let from = elements.ty;
+            array::collect(elements.cells().map(|cell| convert(cell, from, element, explicit, clock)), element)
+        }
+        (Cell::Bytes(bytes), Oid | Int4 | Int8) => convert(reg::parts(&bytes).0.into(), Oid, to, explicit, clock),
+        (Cell::Int(value), Oid) => ok(to_oid(value, from)?),
+        (Cell::Int(value), Reg(_)) => ok(reg::nameless(to_oid(value, from)?)),
+        (Cell::Int(value), Int4) if from == Oid => ok(value as i32),
         (Cell::Bool(value), Int4) => ok(i64::from(value)),
         (Cell::Int(value), Bool) => ok(value != 0),
         (Cell::Int(value), Float4) => ok(f64::from(value as f32)),
@@ -85,6 +104,13 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
         (Cell::Numeric(value), Float4 | Float8) => ok(digits::to_float(value)),
         (Cell::Interval(interval), Time) => ok(interval.micros.rem_euclid(model::Interval::MICROS_PER_DAY)),
         (value, _) => Ok(value),
+    }
+}
+
+fn to_oid(value: i64, from: Type) -> Result<u32> {
+    match from {
+        Type::Int8 => u32::try_from(value).or_else(|_| fail!(NUMERIC_VALUE_OUT_OF_RANGE, "OID out of range")),
+        _ => Ok(value as u32),
     }
 }
 

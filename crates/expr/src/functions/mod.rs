@@ -163,7 +163,7 @@ pub(crate) fn is_known_but_absent(name: &str) -> bool {
 pub(crate) fn family(ty: Type) -> Type {
     match ty {
         Type::Decimal { .. } => Type::Numeric,
-        Type::Varchar(_) | Type::Char(_) => Type::Text,
+        _ if ty.is_string() => Type::Text,
         other => other,
     }
 }

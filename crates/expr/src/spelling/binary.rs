@@ -2,9 +2,10 @@
 
 use model::{Interval, Numeric, Result, SqlError, SqlState, Type};
 
-use super::{ValueReader, fit_text, text};
+use super::{ValueReader, array, fit_text, text};
 use crate::cell::Cell;
 use crate::numeric::{Rounding, digits, round};
+use crate::reg;
 use crate::time::calendar::days_from_civil;
 use crate::time::zone::Zone;
 use crate::time::{self, DAY};
@@ -12,7 +13,7 @@ use crate::time::{self, DAY};
 const DAYS_TO_2000: i64 = days_from_civil(2000, 1, 1);
 const NEGATIVE: u16 = 0x4000;
 
-fn malformed(ty: Type) -> SqlError {
+pub fn malformed(ty: Type) -> SqlError {
     SqlError::new(SqlState::INVALID_BINARY_REPRESENTATION, format!("incorrect binary data format for type {ty}"))
 }
 
@@ -22,9 +23,19 @@ fn exactly<const N: usize>(bytes: &[u8], ty: Type) -> Result<[u8; N]> {
 
 pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
     Ok(match ty {
-        Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) => {
-            fit_text(ValueReader::check_encoding(bytes)?.into(), ty, false)?.into()
-        }
+        Type::InternalChar if bytes == [0] => "".into(),
+        Type::Unknown
+        | Type::Text
+        | Type::Varchar(_)
+        | Type::Char(_)
+        | Type::Name
+        | Type::InternalChar
+        | Type::Json => fit_text(ValueReader::check_encoding(bytes)?.into(), ty, false)?.into(),
+        Type::Void => "".into(),
+        Type::Oid => u32::from_be_bytes(exactly(bytes, ty)?).into(),
+        Type::Reg(_) => reg::nameless(u32::from_be_bytes(exactly(bytes, ty)?)).into(),
+        Type::Array(_) | Type::Int2Vector | Type::OidVector => array::read_binary(bytes, ty)?,
+        Type::Numbered(_) => return Err(SqlError::unsupported("input of a record")),
         Type::Bool => (exactly(bytes, ty)? != [0]).into(),
         Type::Int2 => Cell::Int(i16::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Int4 => i32::from_be_bytes(exactly(bytes, ty)?).into(),
@@ -73,13 +84,14 @@ fn read_numeric(bytes: &[u8], max_scale: Option<u8>) -> Result<Numeric> {
 
 pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
     match (cell, ty) {
+        (Cell::Text(text), Type::InternalChar) => out.push(text.bytes().next().unwrap_or(0)),
         (Cell::Null | Cell::Text(_), _) => text::write(cell, ty, &Zone::Utc, out),
         (&Cell::Bool(value), _) => out.push(value.into()),
         (&Cell::Int(value), Type::Int2) => out.extend((value as i16).to_be_bytes()),
         (&Cell::Int(days), Type::Date) if time::is_finite_date(days) => {
             out.extend(((days - DAYS_TO_2000) as i32).to_be_bytes());
         }
-        (&Cell::Int(value), Type::Int4 | Type::Date) => out.extend((value as i32).to_be_bytes()),
+        (&Cell::Int(value), Type::Int4 | Type::Oid | Type::Date) => out.extend((value as i32).to_be_bytes()),
         (&Cell::Int(micros), Type::Timestamp | Type::TimestampTz) if time::is_finite(micros) => {
             out.extend((micros - DAYS_TO_2000 * DAY).to_be_bytes());
         }
@@ -92,6 +104,9 @@ pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
             out.extend(interval.days.to_be_bytes());
             out.extend(interval.months.to_be_bytes());
         }
+        (Cell::Bytes(bytes), Type::Reg(_)) => out.extend(reg::parts(bytes).0.to_be_bytes()),
+        (Cell::Bytes(bytes), Type::Numbered(_)) => array::write_numbered_binary(bytes, ty, out),
+        (Cell::Bytes(bytes), _) if ty.element().is_some() => array::write_binary(bytes, ty, out),
         (Cell::Bytes(bytes), _) => out.extend_from_slice(bytes),
     }
 }

@@ -1,5 +1,6 @@
 //! Values as clients spell them, in PostgreSQL's text and binary formats. Casts to and from text use the same rules.
 
+pub mod array;
 pub mod binary;
 mod plain;
 pub mod text;
@@ -12,6 +13,8 @@ use model::{Layout, Result, SqlError, Type};
 use crate::Context;
 use crate::cell::{Builder, View};
 use crate::context::Clock;
+
+const MAX_NAME_BYTES: usize = 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -31,7 +34,11 @@ impl ValueWriter {
         if Layout::of(array) != ty.layout() {
             return Err(SqlError::internal(format!("a column of {ty:?} is held as {}", array.data_type())));
         }
-        let clock = if ty == Type::TimestampTz { Clock::new(context)? } else { Clock::default() };
+        let clock = if ty.element().unwrap_or(ty) == Type::TimestampTz || matches!(ty, Type::Numbered(_)) {
+            Clock::new(context)?
+        } else {
+            Clock::default()
+        };
         Ok(Self { values: View::new(array, ty, false), format, clock })
     }
 
@@ -104,7 +111,13 @@ impl ValueReader {
 
 /// Fits text to a type's length. Only an explicit cast may cut off anything but blanks.
 pub(crate) fn fit_text(text: Cow<str>, ty: Type, explicit: bool) -> Result<Cow<str>> {
-    let mut kept = &*text;
+    let mut kept = match ty {
+        Type::Name => &text[..text.floor_char_boundary(MAX_NAME_BYTES)],
+        Type::InternalChar => &text[..text.ceil_char_boundary(1)],
+        Type::Void => "",
+        Type::Json => check_json(&text)?,
+        _ => &text,
+    };
     if let Type::Varchar(Some(limit)) | Type::Char(Some(limit)) = ty
         && kept.len() > limit as usize
         && let Some((end, _)) = kept.char_indices().nth(limit as usize)
@@ -116,6 +129,13 @@ pub(crate) fn fit_text(text: Cow<str>, ty: Type, explicit: bool) -> Result<Cow<s
     }
     let length = if let Type::Char(Some(_)) = ty { kept.trim_end_matches(' ').len() } else { kept.len() };
     Ok(prefix(text, length))
+}
+
+fn check_json(text: &str) -> Result<&str> {
+    match serde_json::from_str::<serde::de::IgnoredAny>(text) {
+        Ok(_) => Ok(text),
+        Err(_) => fail!(INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json"),
+    }
 }
 
 pub(crate) fn without_padding(text: Cow<str>) -> Cow<str> {

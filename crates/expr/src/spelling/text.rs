@@ -4,10 +4,11 @@ use std::num::IntErrorKind;
 
 use model::{Interval, Result, SqlError, SqlState, Type};
 
-use super::fit_text;
+use super::{array, fit_text};
 use crate::cell::Cell;
 use crate::context::Clock;
 use crate::numeric::digits;
+use crate::reg;
 use crate::time::calendar::{Civil, historical_year};
 use crate::time::zone::{Zone, spell_offset};
 use crate::time::{self, DAY, SECOND, parse_interval, parse_moment};
@@ -20,6 +21,14 @@ pub fn invalid_syntax(ty: Type, text: &str) -> SqlError {
 pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
     Ok(match ty {
         Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) => fit_text(text.into(), ty, false)?.into(),
+        Type::Name | Type::InternalChar | Type::Json | Type::Void => fit_text(text.into(), ty, false)?.into(),
+        Type::Oid => read_oid(text)?.into(),
+        Type::Reg(_) => match reg::reg_number(text) {
+            Some(oid) => reg::nameless(oid).into(),
+            None => return Err(SqlError::unsupported(format_args!("giving a {ty} by its name here"))),
+        },
+        Type::Array(_) | Type::Int2Vector | Type::OidVector => array::read_text(text, ty, clock)?,
+        Type::Numbered(_) => return Err(SqlError::unsupported("input of a record")),
         Type::Bool => read_bool(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
         Type::Int2 | Type::Int4 | Type::Int8 => read_integer(text, ty)?.into(),
         Type::Float4 | Type::Float8 => read_float(text, ty)?.into(),
@@ -60,6 +69,14 @@ fn read_integer(text: &str, ty: Type) -> Result<i64> {
         }
         _ => Err(invalid_syntax(ty, text)),
     })
+}
+
+/// A negative number stands for the oid with the same 32 bits.
+fn read_oid(text: &str) -> Result<u32> {
+    match read_integer(text, Type::Oid)? {
+        value if (i32::MIN.into()..=u32::MAX.into()).contains(&value) => Ok(value as u32),
+        _ => fail!(NUMERIC_VALUE_OUT_OF_RANGE, "value \"{text}\" is out of range for type oid"),
+    }
 }
 
 fn read_float(text: &str, ty: Type) -> Result<f64> {
@@ -141,6 +158,9 @@ pub fn write(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
                 write_hex(&[*byte], out);
             }
         }
+        (Cell::Bytes(bytes), Type::Reg(_)) => out.extend_from_slice(reg::parts(bytes).1),
+        (Cell::Bytes(bytes), Type::Numbered(_)) => array::write_numbered_text(bytes, ty, zone, out),
+        (Cell::Bytes(bytes), _) if ty.element().is_some() => array::write_text(bytes, ty, zone, out),
         (Cell::Bytes(bytes), _) => {
             out.extend_from_slice(b"\\x");
             write_hex(bytes, out);

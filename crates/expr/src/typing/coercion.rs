@@ -1,6 +1,6 @@
 //! Which casts are allowed where, and the type on which several expressions meet.
 
-use model::{Layout, Result, SqlError, SqlState, Type, Value};
+use model::{Layout, Registry, Result, SqlError, SqlState, Type, Value};
 
 use super::scale::{self, digits, fixed_scale};
 use crate::Expr;
@@ -21,6 +21,7 @@ pub(super) enum Category {
     Number,
     String,
     Moment,
+    Identifier,
     Other(Type),
 }
 
@@ -33,7 +34,10 @@ pub(super) fn classify(ty: Type) -> (Category, u8) {
         Type::Decimal { .. } | Type::Numeric => (Category::Number, 3),
         Type::Float4 => (Category::Number, 4),
         Type::Float8 => (Category::Number, 5),
-        Type::Text | Type::Varchar(_) | Type::Char(_) => (Category::String, 0),
+        Type::InternalChar => (Category::String, 0),
+        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => (Category::String, 1),
+        Type::Reg(_) => (Category::Identifier, 0),
+        Type::Oid => (Category::Identifier, 1),
         Type::Date => (Category::Moment, 0),
         Type::Timestamp => (Category::Moment, 1),
         Type::TimestampTz => (Category::Moment, 2),
@@ -46,6 +50,13 @@ pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
     let ((from_category, from_rank), (to_category, to_rank)) = (classify(from), classify(to));
     match (from, to) {
         (Type::Unknown, _) | (Type::Time, Type::Interval) => Some(Coercion::Implicit),
+        _ if let (Some(from), Type::Array(to)) = (from.element(), to) => required(from, to.ty()),
+        (Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid, Type::Oid | Type::Reg(_)) => Some(Coercion::Implicit),
+        (Type::Text | Type::Varchar(_), Type::Reg(Registry::Class)) => Some(Coercion::Implicit),
+        (Type::Oid | Type::Reg(_), Type::Int4 | Type::Int8) => Some(Coercion::Assignment),
+        (Type::Reg(a), Type::Reg(b)) if a != b => None,
+        (Type::Int4, Type::InternalChar) | (Type::InternalChar, Type::Int4) => Some(Coercion::Explicit),
+        (Type::Int2 | Type::Int8, Type::InternalChar) => None,
         _ if from_category == to_category && from_rank <= to_rank => Some(Coercion::Implicit),
         _ if from_category == to_category || to_category == Category::String => Some(Coercion::Assignment),
         (Type::Timestamp | Type::TimestampTz | Type::Interval, Type::Time) => Some(Coercion::Assignment),
@@ -111,20 +122,11 @@ pub fn unpadded(expr: Expr) -> Expr {
 }
 
 fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {
+    let (from, to) = (from.element().unwrap_or(from), to.element().unwrap_or(to));
     let is_moment = matches!(to, Type::Date | Type::Time | Type::Timestamp);
-    from == Type::TimestampTz
-        || to == Type::TimestampTz
+    matches!(from, Type::TimestampTz | Type::Numbered(_))
+        || matches!(to, Type::TimestampTz | Type::Reg(_))
         || is_moment && matches!(value, Value::Text(text) if mentions_present(text))
-}
-
-/// The type without its length, precision or scale.
-pub(super) fn unconstrained(ty: Type) -> Type {
-    match ty {
-        Type::Decimal { .. } => Type::Numeric,
-        Type::Varchar(_) => Type::Varchar(None),
-        Type::Char(_) => Type::Char(None),
-        other => other,
-    }
 }
 
 pub(super) fn meet(a: Type, b: Type) -> Option<Type> {
@@ -132,9 +134,12 @@ pub(super) fn meet(a: Type, b: Type) -> Option<Type> {
     let higher = if b_rank > a_rank { b } else { a };
     match (digits(a), digits(b)) {
         _ if a == b => Some(a),
-        _ if category != b_category => None,
+        _ if let (Some(a), Some(b)) = (a.element(), b.element()) => meet(a, b)?.array(),
+        _ if category == Category::Identifier && b.is_integer() => Some(a),
+        _ if b_category == Category::Identifier && a.is_integer() => Some(b),
+        _ if category != b_category || matches!((a, b), (Type::Reg(_), Type::Reg(_))) => None,
         (Some(a), Some(b)) if a.1 == b.1 && !higher.is_integer() => scale::decimal(a.0.max(b.0), a.1),
-        _ => Some(unconstrained(higher)),
+        _ => Some(higher.unconstrained()),
     }
 }
 
@@ -151,12 +156,12 @@ fn meet_all(construct: &str, types: impl IntoIterator<Item = Type>) -> Result<Ty
 /// An `Unknown` might be text of any length or a number of any scale. [`unify`] can see which, and so does better.
 pub fn common_type(construct: &str, types: &[Type]) -> Result<Type> {
     let ty = meet_all(construct, types.iter().copied())?;
-    Ok(if types.contains(&Type::Unknown) { unconstrained(ty) } else { ty })
+    Ok(if types.contains(&Type::Unknown) { ty.unconstrained() } else { ty })
 }
 
 /// Coerces the inputs of CASE, COALESCE and the like to their common type.
 pub fn unify(construct: &str, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
-    let open = unconstrained(meet_all(construct, exprs.iter().map(Expr::ty))?);
+    let open = meet_all(construct, exprs.iter().map(Expr::ty))?.unconstrained();
     let is_null = |expr: &Expr| matches!(expr, Expr::Literal(Value::Null, _));
     let settle = |expr: Expr| {
         Ok(fixed_scale(if expr.ty() == Type::Unknown { coerce(expr, open, Coercion::Implicit)? } else { expr }))
@@ -166,6 +171,6 @@ pub fn unify(construct: &str, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
     let are_all_null = exprs.iter().all(is_null);
     let deciding = exprs.iter().filter(|expr| !is_null(expr) || are_all_null && expr.ty() != open);
     let narrowest = meet_all(construct, deciding.map(Expr::ty))?;
-    let ty = if unconstrained(narrowest) == open { narrowest } else { open };
+    let ty = if narrowest.unconstrained() == open { narrowest } else { open };
     exprs.into_iter().map(|expr| coerce(expr, ty, Coercion::Implicit)).collect()
 }

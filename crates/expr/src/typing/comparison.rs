@@ -5,7 +5,7 @@
 
 use model::{Result, Type, Value};
 
-use super::coercion::{Category, classify, meet, unconstrained, unpadded};
+use super::coercion::{Category, classify, meet, unpadded};
 use super::overload::no_such_operator;
 use super::scale::{self, covering};
 use super::{Coercion, coerce, is_lossless_cast};
@@ -31,12 +31,15 @@ pub fn in_list(sought: Expr, mut items: Vec<Expr>) -> Result<Expr> {
 fn comparison_type(a: Type, b: Type) -> Option<Type> {
     use Type::*;
     match (a, b) {
+        (Json | Void, _) | (_, Json | Void) => None,
+        _ if [a, b].iter().any(|ty| ty.element() == Some(Json)) => None,
         _ if a == b => Some(a),
-        (Unknown, known) | (known, Unknown) => Some(unconstrained(known)),
+        (Unknown, known) | (known, Unknown) => Some(known.unconstrained()),
         (Char(_), Char(_) | Varchar(_)) | (Varchar(_), Char(_)) => Some(Char(None)),
         (Time, Interval) | (Interval, Time) => Some(Interval),
         _ => match meet(a, b)? {
             Float4 => Some(Float8),
+            Reg(_) => Some(Oid),
             Numeric => covering([a, b]).or(Some(Numeric)),
             ty if classify(ty).0 == Category::String => Some(Text),
             ty => Some(ty),
@@ -50,7 +53,7 @@ pub(super) fn alike(op: CompareOp, operands: Vec<Expr>) -> Result<Vec<Expr>> {
             comparison_type(a, b).ok_or_else(|| no_such_operator(op.symbol(), &[a, b]))
         })
     };
-    let open = match unconstrained(shared_type(&operands)?) {
+    let open = match shared_type(&operands)?.unconstrained() {
         Type::Unknown => Type::Text,
         ty => ty,
     };

@@ -1,6 +1,6 @@
 //! Chooses among the overloads of a function or operator.
 
-use model::{Layout, Result, SqlError, SqlState, Type};
+use model::{Result, SqlError, SqlState, Type};
 
 use super::coercion::{Category, classify, required};
 use super::{Coercion, coerce, comparison, fixed_scale, scale, unify, unpadded};
@@ -37,7 +37,7 @@ pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
 }
 
 fn is_text_with_other(text: Type, other: Type) -> bool {
-    text.layout() == Layout::Text && (text, other) != (Type::Unknown, Type::Bytea)
+    (text.is_string() || text == Type::Unknown) && (text, other) != (Type::Unknown, Type::Bytea)
 }
 
 /// The arguments are compared in one type, but the result keeps the scale or width of the first.
@@ -79,7 +79,7 @@ fn is_operator(name: &str) -> bool {
 }
 
 fn is_preferred(ty: Type) -> bool {
-    matches!(ty, Type::Float8 | Type::Text | Type::TimestampTz | Type::Interval | Type::Bool)
+    matches!(ty, Type::Float8 | Type::Oid | Type::Text | Type::TimestampTz | Type::Interval | Type::Bool)
 }
 
 /// Keeps the candidates that satisfy the test at the most positions.

@@ -14,7 +14,6 @@ use super::{Rows, columns_of, is_unordered};
 use crate::binder::Binder;
 use crate::scope::{Field, Source, refuse, rename_fields};
 use crate::syntax::syntax_error;
-use crate::type_name::unconstrained;
 
 pub(crate) struct Cte {
     name: String,
@@ -134,7 +133,7 @@ impl Binder<'_> {
         for (name, output) in &seed.outputs {
             let ty = match crate::scalar::resolve_unknown(output.clone())?.ty() {
                 padded @ Type::Char(_) => padded,
-                other => unconstrained(other),
+                other => other.unconstrained(),
             };
             fields.push(self.field(name.clone(), ty));
         }
@@ -157,7 +156,7 @@ impl Binder<'_> {
         for (((_, output), field), number) in step.outputs.iter().zip(&fields).zip(1..) {
             let (ty, overall) = (field.column.ty, expr::common_type("UNION", &[field.column.ty, output.ty()])?);
             refuse(distinct && ty == Type::Char(None), "a recursive UNION of character values of several lengths")?;
-            if overall != ty && unconstrained(overall) != ty {
+            if overall != ty && overall.unconstrained() != ty {
                 let message = format!(
                     "recursive query \"{name}\" column {number} has type {ty} in non-recursive term but type {overall} overall"
                 );

@@ -18,7 +18,7 @@ async fn a_prepared_transaction_survives_a_restart_and_can_then_commit() {
     // Only what is in the file by now, not what a clean stop would add.
     let log = fs::read(folder.dir.path().join("log")).unwrap();
     let folder = folder.restart_after(|dir| fs::write(dir.join("log"), log).unwrap());
-    assert_eq!(folder.rows(), []);
+    assert!(folder.rows().is_empty());
     assert!((&*folder.store).commit(CommitNumber(1), txn.own.txn));
     assert_eq!(folder.rows(), [1, 2]);
 }

@@ -1,0 +1,265 @@
+//! Arrays, each held as one string of bytes, so that no operator, file or message needs to know of them.
+//!
+//! An array is its elements end to end, with no header. So two arrays are joined by joining their bytes, and
+//! `array_agg` is `string_agg`. An element is a tag, and then its value in a form that sorts as the value does.
+//!
+//! Invariant: arrays of one type compare, as bytes, as PostgreSQL compares them. The exception is elements that can be
+//! equal and look different, like `1.0` and `1.00`. Arrays of those are compared by their [`key`].
+
+use std::borrow::Cow;
+
+use model::{Interval, Layout, Numeric, Result, SqlError, Type, Value};
+
+use crate::cell::{Cell, check_size};
+use crate::spelling::without_padding;
+
+/// The tags rise so that a prefix sorts before a longer array, and a NULL after any value.
+const END: u8 = 0;
+const PRESENT: u8 = 1;
+const ABSENT: u8 = 2;
+/// A zero ends a string, unless this follows it.
+const ESCAPE: u8 = 0xff;
+
+/// An array of this type, or an `int2vector` or `oidvector`.
+pub fn array_value(ty: Type, elements: &[Value]) -> Value {
+    let (element, mut bytes) = (element_of(ty), Vec::new());
+    elements.iter().for_each(|value| push_value(value, element.layout(), &mut bytes));
+    Value::Bytes(bytes)
+}
+
+/// The elements of an array of this type.
+pub fn array_elements(array: &[u8], ty: Type) -> impl Iterator<Item = Value> {
+    Elements::of(array, ty).values()
+}
+
+pub(crate) fn element_of(ty: Type) -> Type {
+    ty.element().unwrap_or(Type::Unknown)
+}
+
+pub(crate) fn too_many_dimensions() -> SqlError {
+    SqlError::unsupported("an array of more than one dimension")
+}
+
+pub(crate) fn other_lower_bound() -> SqlError {
+    SqlError::unsupported("an array whose subscripts do not start at 1")
+}
+
+/// Adds an element, rounding it to its type and checking its range.
+pub(crate) fn push(cell: Cell, element: Type, array: &mut Vec<u8>) -> Result<()> {
+    push_value(&cell.into_value(element)?, element.layout(), array);
+    check_size(array.len())
+}
+
+pub(crate) fn collect<'a>(cells: impl IntoIterator<Item = Result<Cell<'a>>>, element: Type) -> Result<Cell<'static>> {
+    let mut array = Vec::new();
+    cells.into_iter().try_for_each(|cell| push(cell?, element, &mut array))?;
+    Ok(array.into())
+}
+
+fn push_value(value: &Value, layout: Layout, out: &mut Vec<u8>) {
+    out.push(if value.is_null() { ABSENT } else { PRESENT });
+    match value {
+        Value::Null => {}
+        &Value::Bool(value) => out.push(value.into()),
+        &Value::Int(value) => push_integer(value, integer_width(layout), out),
+        &Value::Float(value) => {
+            let bits = if value.is_nan() { f64::NAN } else { value }.to_bits() as i64;
+            push_integer(in_float_order(bits).into(), 8, out);
+        }
+        Value::Numeric(value) => {
+            push_integer(value.mantissa, 16, out);
+            out.push(value.header());
+        }
+        Value::Interval(value) => {
+            push_integer(value.months.into(), 4, out);
+            push_integer(value.days.into(), 4, out);
+            push_integer(value.micros.into(), 8, out);
+        }
+        Value::Text(text) => push_string(text.as_bytes(), out),
+        Value::Bytes(bytes) => push_string(bytes, out),
+    }
+}
+
+fn integer_width(layout: Layout) -> usize {
+    match layout {
+        Layout::I16 => 2,
+        Layout::I32 => 4,
+        Layout::I64 => 8,
+        _ => 16,
+    }
+}
+
+/// Big-endian, with the sign turned over.
+fn push_integer(value: i128, width: usize, out: &mut Vec<u8>) {
+    out.extend_from_slice(&(value ^ 1 << (8 * width - 1)).to_be_bytes()[16 - width..]);
+}
+
+/// Turns a float's bits into an integer of the same order, and back.
+fn in_float_order(bits: i64) -> i64 {
+    if bits < 0 { bits ^ i64::MAX } else { bits }
+}
+
+fn push_string(bytes: &[u8], out: &mut Vec<u8>) {
+    for part in bytes.split_inclusive(|&byte| byte == 0) {
+        out.extend_from_slice(part);
+        out.extend(part.ends_with(&[0]).then_some(ESCAPE));
+    }
+    out.push(0);
+}
+
+/// Walks an array, giving the bytes of each element. Each is itself an array, of that one element.
+#[derive(Clone)]
+pub(crate) struct Elements<'a> {
+    rest: &'a [u8],
+    pub ty: Type,
+    /// That of a value, if all have the same.
+    width: Option<usize>,
+}
+
+impl<'a> Elements<'a> {
+    pub fn of(array: &'a [u8], array_type: Type) -> Self {
+        let ty = element_of(array_type);
+        let width = match ty.layout() {
+            Layout::Bool => Some(1),
+            Layout::F32 | Layout::F64 => Some(8),
+            Layout::Numeric => Some(17),
+            Layout::Text | Layout::Bytes => None,
+            layout => Some(integer_width(layout)),
+        };
+        Self { rest: array, ty, width }
+    }
+
+    pub fn cells(self) -> impl Iterator<Item = Cell<'a>> {
+        let ty = self.ty;
+        self.map(move |element| cell(element, ty))
+    }
+
+    fn values(self) -> impl Iterator<Item = Value> {
+        let ty = self.ty;
+        self.cells().map(move |cell| cell.into_value(ty).expect("an element was fitted to its type when it was added"))
+    }
+
+    /// For each element, bytes that are equal and in order as the elements are.
+    pub fn keys(self) -> impl Iterator<Item = Cow<'a, [u8]>> {
+        let (ty, is_loose) = (self.ty, is_loose(self.ty));
+        self.map(move |element| if is_loose { loose_key(cell(element, ty)).into() } else { element.into() })
+    }
+}
+
+impl<'a> Iterator for Elements<'a> {
+    type Item = &'a [u8];
+
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let length = match (*self.rest.first()?, self.width) {
+            (END, _) => return None,
+            (ABSENT, _) => 1,
+            (_, Some(width)) => 1 + width,
+            (_, None) => 1 + memchr::memchr_iter(0, self.rest).find(|&at| self.rest.get(at + 1) != Some(&ESCAPE))?,
+        };
+        self.rest.split_off(..length)
+    }
+}
+
+pub(crate) fn is_null(element: &[u8]) -> bool {
+    element == [ABSENT]
+}
+
+/// The value of one of [`Elements`].
+pub(crate) fn cell(element: &[u8], ty: Type) -> Cell<'_> {
+    let bytes = &element[1..];
+    match ty.layout() {
+        _ if is_null(element) => Cell::Null,
+        Layout::Bool => Cell::Bool(bytes != [0]),
+        _ if let Type::Decimal { scale, .. } = ty => Numeric::new(integer(bytes), scale).into(),
+        Layout::I16 | Layout::I32 | Layout::I64 | Layout::I128 => Cell::Int(integer(bytes) as i64),
+        Layout::F32 | Layout::F64 => f64::from_bits(in_float_order(integer(bytes) as i64) as u64).into(),
+        Layout::Numeric => Numeric::with_header(integer(&bytes[..16]), bytes[16]).into(),
+        Layout::Interval => {
+            let (months, days) = (integer(&bytes[..4]) as i32, integer(&bytes[4..8]) as i32);
+            Interval { months, days, micros: integer(&bytes[8..]) as i64 }.into()
+        }
+        Layout::Text => String::from_utf8_lossy(&bytes[..bytes.len() - 1]).into(),
+        Layout::Bytes => {
+            let is_escape = |at: usize| at > 0 && bytes[at - 1] == 0;
+            (0..bytes.len() - 1).filter(|&at| !is_escape(at)).map(|at| bytes[at]).collect::<Vec<u8>>().into()
+        }
+    }
+}
+
+fn integer(bytes: &[u8]) -> i128 {
+    let first = i128::from((bytes[0] ^ 0x80) as i8);
+    bytes[1..].iter().fold(first, |value, &byte| value << 8 | i128::from(byte))
+}
+
+/// Whether two elements of this type may be equal though their bytes differ.
+pub(crate) fn is_loose(element: Type) -> bool {
+    matches!(element, Type::Float4 | Type::Float8 | Type::Numeric | Type::Interval | Type::Char(None))
+}
+
+fn loose_key(cell: Cell) -> Vec<u8> {
+    let mut key = Vec::new();
+    match cell {
+        // Adding zero turns -0 into 0.
+        Cell::Float(value) => push_value(&Value::Float(value + 0.0), Layout::F64, &mut key),
+        Cell::Numeric(value) => {
+            let (low, high) = value.comparable().to_parts();
+            push_value(&Value::Int(high), Layout::I128, &mut key);
+            key.extend(low.to_be_bytes());
+        }
+        Cell::Interval(value) => push_value(&Value::Int(value.comparable()), Layout::I128, &mut key),
+        Cell::Text(text) => push_value(&Value::Text(without_padding(text).into_owned()), Layout::Text, &mut key),
+        _ => key.push(ABSENT),
+    }
+    key
+}
+
+/// Bytes that are equal and in order as the arrays are, whatever follows them.
+pub(crate) fn key(elements: Elements) -> Result<Vec<u8>> {
+    let mut key = Vec::new();
+    for part in elements.keys() {
+        key.extend_from_slice(&part);
+        check_size(key.len())?;
+    }
+    key.push(END);
+    Ok(key)
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    /// Each list is in ascending order.
+    fn samples() -> Vec<(Type, Vec<Value>)> {
+        let bytes = [&[][..], &[0], &[0, 0], &[0, 255], &[1], &[255], &[255, 0]];
+        vec![
+            (Type::Int2, [-32768, -1, 0, 1, 32767].map(Value::Int).to_vec()),
+            (Type::Int8, [i64::MIN, -256, 0, 255, i64::MAX].map(|value| Value::Int(value.into())).to_vec()),
+            (Type::Decimal { precision: 38, scale: 2 }, [-(10_i128.pow(37)), 0, 5].map(Value::Int).to_vec()),
+            (Type::Float8, [f64::NEG_INFINITY, -2.0, -1.0, 0.0, 1.5, f64::NAN].map(Value::Float).to_vec()),
+            (
+                Type::Numeric,
+                [(-3, 0), (-25, 1), (1, 38), (2, 0)].map(|(m, s)| Value::Numeric(Numeric::new(m, s))).to_vec(),
+            ),
+            (Type::Text, ["", "\u{1}", "a", "ab", "é"].map(|text| Value::Text(text.into())).to_vec()),
+            (Type::Bytea, bytes.map(|bytes| Value::Bytes(bytes.into())).to_vec()),
+        ]
+    }
+
+    #[test]
+    fn arrays_give_back_their_elements_and_sort_by_them() {
+        for (element, mut values) in samples() {
+            values.push(Value::Null);
+            let ty = element.array().unwrap();
+            let picks = (0..=2).flat_map(|length| vec![0..values.len(); length].into_iter().multi_cartesian_product());
+            let sortable = |picks: Vec<usize>| {
+                let elements: Vec<Value> = picks.iter().map(|&pick| values[pick].clone()).collect();
+                let Value::Bytes(bytes) = array_value(ty, &elements) else { unreachable!() };
+                assert_eq!(array_elements(&bytes, ty).collect::<Vec<_>>(), elements);
+                if is_loose(element) { key(Elements::of(&bytes, ty)).unwrap() } else { bytes }
+            };
+            assert!(picks.sorted().map(sortable).tuple_windows().all(|(a, b)| a < b), "{ty}");
+        }
+    }
+}

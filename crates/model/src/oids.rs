@@ -1,0 +1,154 @@
+//! PostgreSQL's numbers for types, and the one integer, the modifier, in which it gives a length or a precision.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Registry, Type};
+
+/// A row of `pg_type`, for a type that is not an array.
+pub struct KnownType {
+    pub oid: u32,
+    /// Zero if there are no arrays of it.
+    pub array_oid: u32,
+    pub name: &'static str,
+    pub ty: Type,
+}
+
+const fn known(oid: u32, array_oid: u32, name: &'static str, ty: Type) -> KnownType {
+    KnownType { oid, array_oid, name, ty }
+}
+
+pub const TYPES: &[KnownType] = &[
+    known(16, 1000, "bool", Type::Bool),
+    known(17, 1001, "bytea", Type::Bytea),
+    known(18, 1002, "char", Type::InternalChar),
+    known(19, 1003, "name", Type::Name),
+    known(20, 1016, "int8", Type::Int8),
+    known(21, 1005, "int2", Type::Int2),
+    known(22, 0, "int2vector", Type::Int2Vector),
+    known(23, 1007, "int4", Type::Int4),
+    known(24, 1008, "regproc", Type::Reg(Registry::Proc)),
+    known(25, 1009, "text", Type::Text),
+    known(26, 1028, "oid", Type::Oid),
+    known(30, 0, "oidvector", Type::OidVector),
+    known(114, 199, "json", Type::Json),
+    known(700, 1021, "float4", Type::Float4),
+    known(701, 1022, "float8", Type::Float8),
+    known(705, 0, "unknown", Type::Unknown),
+    known(1042, 1014, "bpchar", Type::Char(None)),
+    known(1043, 1015, "varchar", Type::Varchar(None)),
+    known(1082, 1182, "date", Type::Date),
+    known(1083, 1183, "time", Type::Time),
+    known(1114, 1115, "timestamp", Type::Timestamp),
+    known(1184, 1185, "timestamptz", Type::TimestampTz),
+    known(1186, 1187, "interval", Type::Interval),
+    known(1700, 1231, "numeric", Type::Numeric),
+    known(2202, 2207, "regprocedure", Type::Reg(Registry::Procedure)),
+    known(2205, 2210, "regclass", Type::Reg(Registry::Class)),
+    known(2206, 2211, "regtype", Type::Reg(Registry::Type)),
+    known(2249, 0, "record", Type::Numbered(Element::ANY)),
+    known(2278, 0, "void", Type::Void),
+    known(2950, 2951, "uuid", Type::Uuid),
+    known(4089, 4090, "regnamespace", Type::Reg(Registry::Namespace)),
+    known(4096, 4097, "regrole", Type::Reg(Registry::Role)),
+];
+
+/// A modifier counts the four bytes with which PostgreSQL's own values begin.
+const MODIFIER_BASE: i32 = 4;
+const NO_MODIFIER: i32 = -1;
+
+/// The type of an array's elements. It goes by its numbers so that a [`Type`] can hold it and still be `Copy`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Element {
+    oid: u16,
+    modifier: i32,
+}
+
+impl Element {
+    /// For a function's parameter.
+    pub const ANY: Element = Element::plain(705);
+
+    const fn plain(oid: u16) -> Self {
+        Self { oid, modifier: NO_MODIFIER }
+    }
+
+    pub fn ty(self) -> Type {
+        Type::from_oid(self.oid.into()).unwrap_or(Type::Unknown).with_modifier(self.modifier)
+    }
+}
+
+impl Type {
+    pub const CHAR_ARRAY: Type = Type::Array(Element::plain(18));
+    pub const NAME_ARRAY: Type = Type::Array(Element::plain(19));
+    pub const INT2_ARRAY: Type = Type::Array(Element::plain(21));
+    pub const INT4_ARRAY: Type = Type::Array(Element::plain(23));
+    pub const TEXT_ARRAY: Type = Type::Array(Element::plain(25));
+    pub const OID_ARRAY: Type = Type::Array(Element::plain(26));
+
+    /// The type of arrays of this, if there is one.
+    pub fn array(self) -> Option<Type> {
+        let known = self.known().filter(|known| known.array_oid != 0)?;
+        Some(Type::Array(Element { oid: known.oid as u16, modifier: self.modifier() }))
+    }
+
+    fn known(self) -> Option<&'static KnownType> {
+        let bare = if let Type::Numbered(_) = self { Type::Numbered(Element::ANY) } else { self.unconstrained() };
+        TYPES.iter().find(|known| known.ty == bare)
+    }
+
+    pub fn oid(self) -> u32 {
+        match self {
+            Type::Array(element) => element.ty().known().map_or(0, |known| known.array_oid),
+            _ => self.known().map_or(0, |known| known.oid),
+        }
+    }
+
+    pub fn from_oid(oid: u32) -> Option<Type> {
+        TYPES.iter().find_map(|known| match oid {
+            _ if oid == known.oid => Some(known.ty),
+            1.. if oid == known.array_oid => Some(Type::Array(Element::plain(known.oid as u16))),
+            _ => None,
+        })
+    }
+
+    pub fn modifier(self) -> i32 {
+        match self {
+            Type::Decimal { precision, scale } => (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_BASE,
+            Type::Char(Some(length)) | Type::Varchar(Some(length)) => length as i32 + MODIFIER_BASE,
+            Type::Array(element) => element.modifier,
+            _ => NO_MODIFIER,
+        }
+    }
+
+    #[must_use]
+    pub fn with_modifier(self, modifier: i32) -> Type {
+        let bits = (modifier >= MODIFIER_BASE).then(|| (modifier - MODIFIER_BASE) as u32);
+        match (self, bits) {
+            (Type::Decimal { .. } | Type::Numeric, Some(bits)) => {
+                Type::Decimal { precision: (bits >> 16) as u8, scale: bits as u8 }
+            }
+            (Type::Decimal { .. }, None) => Type::Numeric,
+            (Type::Varchar(_), length) => Type::Varchar(length),
+            (Type::Char(_), length) => Type::Char(length),
+            (Type::Array(element), _) => element.ty().with_modifier(modifier).array().unwrap_or(self),
+            _ => self,
+        }
+    }
+
+    /// The same type without its length, precision or scale.
+    #[must_use]
+    pub fn unconstrained(self) -> Type {
+        self.with_modifier(NO_MODIFIER)
+    }
+
+    /// The bytes that PostgreSQL holds a value in, or -1 if that varies.
+    pub fn size(self) -> i16 {
+        match self {
+            Type::Bool | Type::InternalChar => 1,
+            Type::Oid | Type::Reg(_) | Type::Void => 4,
+            Type::Uuid => 16,
+            Type::Name => 64,
+            Type::Decimal { .. } | Type::Numeric => -1,
+            _ => self.layout().width().map_or(-1, |width| width as i16),
+        }
+    }
+}
