@@ -17,8 +17,7 @@ use crate::syntax::syntax_error;
 
 pub(crate) struct Cte {
     name: String,
-    id: CteId,
-    fields: Result<Vec<Field>, NotYet>,
+    rows: Result<(CteId, Vec<Field>), NotYet>,
 }
 
 /// Why a name that is in scope may not be used.
@@ -49,8 +48,7 @@ impl Binder<'_> {
         }
         let in_scope = self.ctes.len();
         for cte in cte_tables.iter().filter(|_| *recursive) {
-            let (name, id) = (cte.alias.name.value.clone(), self.columns.add_cte());
-            self.ctes.push(Cte { name, id, fields: Err(NotYet::DefinedLater) });
+            self.ctes.push(Cte { name: cte.alias.name.value.clone(), rows: Err(NotYet::DefinedLater) });
         }
         let mut definitions = Vec::new();
         for ast::Cte { alias, query, from, materialized, closing_paren_token: _ } in cte_tables {
@@ -60,7 +58,7 @@ impl Binder<'_> {
             let (plan, mut fields) = self.materialize(rows)?;
             rename_fields(&mut fields, alias, "WITH query")?;
             let id = self.columns.add_cte();
-            self.ctes.push(Cte { name: alias.name.value.clone(), id, fields: Ok(fields) });
+            self.ctes.push(Cte { name: alias.name.value.clone(), rows: Ok((id, fields)) });
             definitions.push((id, plan, *materialized == Some(ast::CteAsMaterialized::Materialized)));
         }
         let mut rows = bind(self)?;
@@ -78,8 +76,7 @@ impl Binder<'_> {
 
     pub(super) fn read_cte(&mut self, name: &str) -> Result<Option<(Logical, Source)>> {
         let Some(cte) = self.ctes.iter().rfind(|cte| cte.name == name) else { return Ok(None) };
-        let id = cte.id;
-        let defined = cte.fields.clone().map_err(|reason| match reason {
+        let (id, defined) = cte.rows.clone().map_err(|reason| match reason {
             NotYet::InItsOwnSeed => invalid_recursion(name, "within its non-recursive term"),
             NotYet::DefinedLater => SqlError::unsupported("naming a later query of WITH RECURSIVE"),
         })?;
@@ -104,7 +101,7 @@ impl Binder<'_> {
             return self.recursive_definition(alias, inner);
         }
         let (name, id, position) = (&alias.name.value, self.columns.add_cte(), self.ctes.len());
-        self.ctes.push(Cte { name: name.clone(), id, fields: Err(NotYet::InItsOwnSeed) });
+        self.ctes.push(Cte { name: name.clone(), rows: Err(NotYet::InItsOwnSeed) });
         let rows = match &*query.body {
             ast::SetExpr::SetOperation { left, op: ast::SetOperator::Union, set_quantifier, right }
                 if is_unordered(query)? =>
@@ -112,7 +109,7 @@ impl Binder<'_> {
                 self.with_ctes(query.with.as_ref(), |binder| {
                     let seed = binder.body(left)?;
                     let fields = binder.working_fields(&seed, alias)?;
-                    binder.ctes[position].fields = Ok(fields.clone());
+                    binder.ctes[position].rows = Ok((id, fields.clone()));
                     let (step, distinct) = (binder.body(right)?, !is_all(*set_quantifier)?);
                     match count_scans(&step.plan, id) {
                         0 => binder.union(vec![seed, step], distinct),
