@@ -149,6 +149,10 @@ impl Leader {
 
     /// Returns when the term is over.
     pub(crate) async fn act_on_reports(&self) {
+        // An entry with no commands puts the election in the history, even if the cluster is idle.
+        if self.log.propose(self.term(), Vec::new()).await.is_none() {
+            return;
+        }
         loop {
             sleep(DECISION_INTERVAL).await;
             let applied = self.applied();

@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::History;
 use crate::heartbeats::Heartbeats;
 use crate::locks::LockManager;
 use crate::raft::{Applied, ReplicatedLog, Verdict};
@@ -105,6 +106,10 @@ impl Leader {
     /// Asks another coordinator for a sign of life, and waits a second for it.
     pub async fn hears_from(&self, standby: CoordinatorId) -> bool {
         self.log.peers.others().any(|peer| peer == standby) && self.log.term_of(standby).await.is_some()
+    }
+
+    pub fn history(&self) -> History {
+        self.applied().history.clone()
     }
 
     pub(crate) fn applied(&self) -> Arc<Applied> {

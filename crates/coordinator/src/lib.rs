@@ -11,12 +11,14 @@
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
 //! | `survey` | answers host processes and `ledgerline status` |
+//! | `history` | remembers elections and failovers, for operators |
 //!
 //! The decisions are the `protocol` crate's. This one owns the sockets, clocks and tasks, and runs them all on the
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
 mod compaction;
 mod heartbeats;
+mod history;
 mod leader;
 mod locks;
 mod office;
@@ -26,6 +28,7 @@ mod snapshot;
 mod survey;
 mod transaction;
 
+pub use history::{Change, Event, Fate, History};
 pub use leader::Leader;
 pub use locks::HeldLocks;
 pub use office::{Coordinator, Leadership};

@@ -8,7 +8,7 @@ use plan::physical::{NodeMetrics, Plan};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::Tables;
+use crate::{LoadTally, Tables};
 
 /// What every site of a query is told.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,8 +46,7 @@ pub struct JobReport {
     pub metrics: Vec<NodeMetrics>,
     /// Whether the statement added or deleted any row on this segment.
     pub wrote: bool,
-    /// How many rows of a COPY it could not read, and left out.
-    pub rejected: u64,
+    pub load: LoadTally,
 }
 
 impl Call for RunJob {

@@ -23,6 +23,7 @@ pub mod operator;
 mod oversize;
 mod phases;
 mod pipeline;
+mod progress;
 mod recursive;
 mod rejects;
 mod rowset;
@@ -40,5 +41,6 @@ mod write;
 
 pub use job::{Job, JobReport, Role, RunJob, Tuning};
 pub use need::{MemoryNeed, memory_need};
+pub use progress::{JobProgress, ListJobs, LoadTally, SLOW_QUERY};
 pub use run::Executor;
 pub use tables::{NewFile, Tables};

@@ -1,5 +1,7 @@
 //! The operators that bring a COPY's rows into a plan. The formats themselves are the `copy` crate's.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use copy::{FileSplitter, LoadFolder, ParquetReader, Parser, Piece};
 use futures::TryStreamExt;
 use model::Result;
@@ -14,10 +16,12 @@ use crate::stream::{self, Rows};
 
 pub fn split_files(run: &Run, files: &[LoadFile], options: &CopyOptions) -> Result<Rows> {
     let ((folder, files), options) = (share_of(run, files)?, options.clone());
+    let bytes_read = run.odometer.file_bytes.clone();
     Ok(stream::generate(|output| async move {
         for (file, _) in files {
             let mut splitter = FileSplitter::open(&folder, &file, &options)?;
             while let Some(piece) = splitter.next_piece()? {
+                bytes_read.fetch_add(Piece::unpack(&piece, 0).bytes.len() as u64, Relaxed);
                 output.emit(piece).await;
             }
             output.still_working().await;
@@ -49,6 +53,7 @@ pub fn parse(run: &Run, node: &Node, copy: &CopyIn, mut input: Rows) -> Result<R
 pub fn read_parquet(run: &Run, node: &Node, files: &[LoadFile], copy: &CopyIn) -> Result<Rows> {
     let ((folder, files), outputs, copy) = (share_of(run, files)?, outputs(node, copy)?, copy.clone());
     let (setup, mut rejects) = (run.setup(node, 1), Rejects::new(run, node, &copy)?);
+    let bytes_read = run.odometer.file_bytes.clone();
     Ok(stream::generate(|output| async move {
         for (file, turn) in files {
             let mut reader = ParquetReader::open(&folder, &file, turn, &copy, &setup.context, &setup.memory)?;
@@ -58,6 +63,7 @@ pub fn read_parquet(run: &Run, node: &Node, files: &[LoadFile], copy: &CopyIn) -
             })? {
                 output.emit(batch.project(&outputs)).await;
             }
+            bytes_read.fetch_add(file.version.bytes / file.readers.len() as u64, Relaxed);
             output.still_working().await;
         }
         rejects.map_or(Ok(()), Rejects::finish)

@@ -157,6 +157,7 @@ impl Run {
 
     fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
         let scan = self.scan(node, plan)?;
+        self.odometer.follow(node.id, &scan);
         let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));
         Ok((0..workers).map(|_| scan.cursor()).map(|mut cursor| stream::pull(move || cursor.next())).collect())
     }

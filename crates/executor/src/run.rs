@@ -14,7 +14,7 @@ use memory::{Account, Broker};
 use model::{Batch, Result, SegmentId, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::logical::CteId;
-use plan::physical::{Gang, Node, NodeId, Operator, RuntimeFilterId};
+use plan::physical::{Gang, Node, NodeId, NodeMetrics, Operator, Plan, RuntimeFilterId};
 use tokio::sync::mpsc;
 
 use crate::coalesce::coalesce;
@@ -22,21 +22,27 @@ use crate::meter::Meter;
 use crate::need::PLAN_COPIES;
 use crate::operator::{Breaker, Setup, Writer};
 use crate::phases::{self, Phase, Sink};
+use crate::progress::{Jobs, Odometer};
 use crate::scheduler::{Scheduler, Spawner};
 use crate::spool::{Spool, SpoolWriter};
 use crate::stream::Rows;
-use crate::{Job, JobReport, Role, Tables, Tuning, aggregate, join, motion, sort, window};
+use crate::{Job, JobProgress, JobReport, ListJobs, Role, Tables, Tuning, aggregate, join, motion, sort, window};
 
 /// One for each process: the worker threads, and the order in which queries get them.
 pub struct Executor {
     scheduler: Scheduler,
     broker: Arc<Broker>,
     network: Arc<Network>,
+    jobs: Jobs,
 }
 
 impl Executor {
     pub fn new(threads: usize, broker: Arc<Broker>, network: Arc<Network>) -> Arc<Executor> {
-        Arc::new(Executor { scheduler: Scheduler::new(threads), broker, network })
+        Arc::new(Executor { scheduler: Scheduler::new(threads), broker, network, jobs: Jobs::default() })
+    }
+
+    pub fn jobs(&self, question: ListJobs) -> Vec<JobProgress> {
+        self.jobs.list(question)
     }
 
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
@@ -69,23 +75,26 @@ impl Executor {
             wrote: Arc::default(),
             load_folder,
             rejected: Arc::default(),
+            odometer: Odometer::default(),
         });
-        let driver = run.clone();
-        let work = run.tasks.spawn(async move { driver.run_phases(phases::of_plan(&plan.root)).await });
+        let mut listed = self.jobs.add(query, run.clone(), plan.clone());
+        let work = run.tasks.spawn(run.clone().run_plan(plan.clone()));
         let unwanted = async {
             match results {
                 Some(results) => results.closed().await,
                 None => std::future::pending().await,
             }
         };
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
-            outcome = work => outcome?,
+            outcome = work => outcome,
             () = unwanted => return Err(results_closed()),
-            error = run.memory.cancelled() => return Err(error),
-        }
-        let metrics = run.meters.lock().iter().map(|(node, meter)| meter.report(*node)).collect();
-        Ok(JobReport { metrics, wrote: run.wrote.load(Relaxed), rejected: run.rejected.load(Relaxed) })
+            error = run.memory.cancelled() => Err(error),
+        };
+        listed.outcome = Some(outcome.clone());
+        outcome?;
+        let metrics = run.metrics();
+        Ok(JobReport { load: run.load_tally(&plan, &metrics), metrics, wrote: run.wrote.load(Relaxed) })
     }
 }
 
@@ -119,7 +128,8 @@ pub struct Run {
     pub wrote: Arc<AtomicBool>,
     pub load_folder: Option<copy::LoadFolder>,
     pub rejected: Arc<AtomicU64>,
-    memory: Account,
+    pub odometer: Odometer,
+    pub memory: Account,
     most_workers: usize,
     tables: Option<Arc<dyn Tables>>,
     results: Option<mpsc::Sender<Batch>>,
@@ -129,6 +139,11 @@ pub struct Run {
 impl Run {
     pub fn meter(&self, node: &Node) -> Arc<Meter> {
         self.meters.lock().entry(node.id).or_insert_with(|| Arc::new(Meter::new(&self.memory))).clone()
+    }
+
+    /// In the order of the nodes' ids.
+    pub fn metrics(&self) -> Vec<NodeMetrics> {
+        self.meters.lock().iter().map(|(node, meter)| meter.report(*node)).collect()
     }
 
     pub fn setup(&self, node: &Node, workers: usize) -> Setup {
@@ -150,6 +165,14 @@ impl Run {
                 prepared.insert(node.id, Prepared::Spool(spool.clone()));
             }
         });
+    }
+
+    async fn run_plan(self: Arc<Self>, plan: Arc<Plan>) -> Result<()> {
+        for phase in phases::of_plan(&plan.root) {
+            self.run_phases(vec![phase]).await?;
+            self.odometer.phases_done.fetch_add(1, Relaxed);
+        }
+        Ok(())
     }
 
     /// Boxed, because a recursion runs phases inside a phase.

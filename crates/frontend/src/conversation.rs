@@ -19,7 +19,7 @@ use session::{ENTRY_BYTES, Fields, Outcome, Prepared, Rows, Session, Status, Tag
 
 use crate::oids;
 use crate::results::{copy_out, description, formats, send_rows};
-use crate::wire::{Wire, protocol_violation};
+use crate::wire::{Received, Wire, protocol_violation};
 
 pub struct Conversation {
     session: Session,
@@ -47,7 +47,8 @@ enum Progress {
 }
 
 impl Conversation {
-    pub fn new(session: Session, wire: Wire) -> Self {
+    pub fn new(session: Session, mut wire: Wire) -> Self {
+        wire.outgoing.session = Some(session.handle().clone());
         Self { session, wire, portals: HashMap::new(), reported: HashMap::new(), is_skipping_to_sync: false }
     }
 
@@ -63,7 +64,7 @@ impl Conversation {
     /// Returns an error only if it ends the session.
     async fn converse(&mut self) -> Result<()> {
         self.ready().await?;
-        while let Some(received) = self.wire.incoming.next().await {
+        while let Some(received) = self.next_message().await? {
             let ends_exchange = matches!(received.kind, b'Q' | b'S' | b'F');
             if self.is_skipping_to_sync && received.kind != b'S' {
                 continue;
@@ -89,6 +90,14 @@ impl Conversation {
             self.wire.outgoing.flush_if_full().await?;
         }
         Ok(())
+    }
+
+    async fn next_message(&mut self) -> Result<Option<Received>> {
+        tokio::select! {
+            biased;
+            received = self.wire.incoming.next() => Ok(received),
+            error = self.session.handle().terminated() => Err(error),
+        }
     }
 
     async fn answer(&mut self, request: Request) -> Result<()> {
@@ -221,6 +230,7 @@ impl Conversation {
             self.wire.outgoing.send(EmptyQueryResponse::new());
             return Ok(());
         };
+        self.session.show_executing(&portal.prepared);
         let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
             Progress::NotStarted => self.session.execute(statement, &portal.parameters, &mut self.wire).await?,
             Progress::Reading(rows, tag) if self.session.status() != Status::Failed => {
@@ -263,6 +273,7 @@ impl Conversation {
     }
 
     async fn ready(&mut self) -> Result<()> {
+        self.session.show_idle();
         for (name, value) in self.session.reported_settings() {
             if self.reported.get(name).is_none_or(|reported| reported != value) {
                 self.reported.insert(name, value.to_owned());

@@ -85,7 +85,12 @@ pub async fn copy_out(session: &Session, rows: &mut Rows, options: &CopyOptions,
     writer.header().inspect(|header| emit(out, header));
     let mut sent = 0;
     while let Some(batch) = session.fetch(rows, usize::MAX).await? {
-        writer.write(&batch, &mut |row| emit(out, row))?;
+        let mut bytes = 0;
+        writer.write(&batch, &mut |row| {
+            bytes += row.len() as u64;
+            emit(out, row);
+        })?;
+        session.show_copied(batch.rows() as u64, bytes);
         sent += batch.rows() as u64;
         out.flush_if_full().await?;
     }

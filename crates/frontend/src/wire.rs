@@ -136,11 +136,13 @@ fn decode(mut frame: BytesMut) -> Result<Request> {
 pub struct Outgoing {
     socket: OwnedWriteHalf,
     pub buffer: Vec<u8>,
+    /// Once there is one, terminating it ends a wait for a client that does not read.
+    pub session: Option<Arc<Handle>>,
 }
 
 impl Outgoing {
     pub fn new(socket: OwnedWriteHalf) -> Self {
-        Self { socket, buffer: Vec::new() }
+        Self { socket, buffer: Vec::new(), session: None }
     }
 
     pub fn send(&mut self, message: impl Message) {
@@ -171,8 +173,14 @@ impl Outgoing {
     }
 
     pub async fn flush(&mut self) -> Result<()> {
-        self.socket.write_all(&self.buffer).await.map_err(|_| connection_lost())?;
-        self.buffer.clear();
+        let mut unsent = &self.buffer[..];
+        let outcome = tokio::select! {
+            biased;
+            written = self.socket.write_all_buf(&mut unsent) => written.map_err(|_| connection_lost()),
+            Some(error) = async { Some(self.session.as_ref()?.terminated().await) } => Err(error),
+        };
+        self.buffer.drain(..self.buffer.len() - unsent.len());
+        outcome?;
         self.buffer.shrink_to(4 * FLUSH_BYTES);
         Ok(())
     }

@@ -22,7 +22,7 @@ async fn query(segments: u16, budget: usize) -> (Vec<Site>, Vec<Streams>) {
     let sites: Vec<_> = (0..segments).map(|segment| Site::Segment(SegmentId(segment))).collect();
     let peers = join_all(sites.iter().map(|_| peer(1))).await;
     let routes: Vec<_> = sites.iter().zip(&peers).map(|(&site, (_, address))| (site, address.clone())).collect();
-    let id = QueryId { term: Term(1), sequence: 1 };
+    let id = QueryId { term: Term(1), sequence: 1, attempt: 0 };
     let open = |(&site, (network, _)): (&Site, &(Arc<Network>, _))| {
         network.streams(id, site, routes.clone(), budget, Account::standalone(1 << 30))
     };

@@ -233,6 +233,11 @@ impl Account {
         Account { holder: self.holder.clone(), meter: Arc::default() }
     }
 
+    /// What the whole query holds now.
+    pub fn held_bytes(&self) -> usize {
+        self.holder.position().0.held()
+    }
+
     pub fn peak_bytes(&self) -> usize {
         self.meter.peak.load(Relaxed)
     }

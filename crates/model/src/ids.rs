@@ -89,11 +89,19 @@ pub struct TxnId {
     pub sequence: u64,
 }
 
-/// One attempt at running a plan. A query that is run again gets a new id, so rows of two attempts never meet.
+/// One attempt at running a query. Rows of two attempts never meet, but people know both by one [`QueryId::number`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct QueryId {
     pub term: Term,
     pub sequence: u64,
+    pub attempt: u32,
+}
+
+impl QueryId {
+    /// The id in views, logs and metrics: the term, and then ten digits of the sequence.
+    pub fn number(self) -> u64 {
+        self.term.0 * 10_000_000_000 + self.sequence
+    }
 }
 
 /// Where a part of a plan runs.
@@ -111,7 +119,7 @@ impl fmt::Display for TxnId {
 
 impl fmt::Display for QueryId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}", self.term, self.sequence)
+        self.number().fmt(f)
     }
 }
 

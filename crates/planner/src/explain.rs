@@ -34,12 +34,13 @@ struct Writer<'a> {
     lines: Vec<String>,
 }
 
-/// A node's heading, and the labelled lines beneath it. An empty one is left out.
-type Description = (String, Vec<(&'static str, String)>);
+/// The labelled lines beneath a node's heading. An empty one is left out.
+type Details = Vec<(&'static str, String)>;
 
 impl Writer<'_> {
     fn node(&mut self, node: &Node, gang: Gang, depth: usize) {
-        let (mut heading, mut details) = self.describe(node, gang);
+        let mut heading = heading(&node.operator, gang, self.planned.plan.segments);
+        let mut details = self.details(&node.operator);
         if self.costs {
             heading += &format!("  (rows={:.0})", node.estimated_rows);
         }
@@ -62,55 +63,32 @@ impl Writer<'_> {
         }
     }
 
-    fn describe(&self, node: &Node, gang: Gang) -> Description {
-        let plain = |heading: &str| (heading.to_owned(), Vec::new());
-        let with = |heading: &str, label, text| (heading.to_owned(), vec![(label, text)]);
+    fn details(&self, operator: &Operator) -> Details {
         let number = |number: Option<u64>| number.map(|number| number.to_string()).unwrap_or_default();
-        match &node.operator {
+        match operator {
             Operator::Scan(scan) => self.scan(scan),
-            Operator::SystemScan { scan, .. } => plain(&format!("System Scan on {}", scan.name)),
-            Operator::Values { rows, .. } => {
-                plain(&format!("Values ({} {})", rows.len(), if rows.len() == 1 { "row" } else { "rows" }))
+            Operator::SplitFiles { files, .. } | Operator::ReadParquet { files, .. } => {
+                vec![("Files", files.len().to_string())]
             }
-            Operator::ClientData => plain("Client Data"),
-            Operator::SplitFiles { files, .. } => with("Split Files", "Files", files.len().to_string()),
-            Operator::ParseCopy(_) => plain("Parse Copy"),
-            Operator::ReadParquet { files, .. } => with("Read Parquet", "Files", files.len().to_string()),
-            Operator::Series { series, split } => {
-                let heading = if *split { "Split Series" } else { "Series" };
-                with(heading, "Range", self.list([&series.start, &series.stop, &series.step]))
-            }
-            Operator::Filter(predicate) => with("Filter", "Condition", self.sql(predicate)),
-            Operator::Project(exprs) => with("Project", "Computes", self.list(exprs.iter().map(|(_, expr)| expr))),
+            Operator::Series { series, .. } => vec![("Range", self.list([&series.start, &series.stop, &series.step]))],
+            Operator::Filter(predicate) => vec![("Condition", self.sql(predicate))],
+            Operator::Project(exprs) => vec![("Computes", self.list(exprs.iter().map(|(_, expr)| expr)))],
             Operator::Join(join) => self.join(join),
-            Operator::Aggregate { keys, aggregates, partial } => {
+            Operator::Aggregate { keys, aggregates, .. } => {
                 let calls = aggregates.iter().map(|(_, aggregate)| self.aggregate(aggregate)).join(", ");
-                let heading = if *partial { "Partial Aggregate" } else { "Aggregate" };
-                (heading.to_owned(), vec![("Group Key", self.names(keys)), ("Computes", calls)])
+                vec![("Group Key", self.names(keys)), ("Computes", calls)]
             }
             Operator::Window(window) => self.window(window),
-            Operator::Sort { keys, limit } => {
-                ("Sort".to_owned(), vec![("Sort Key", self.order(keys)), ("Top", number(*limit))])
-            }
+            Operator::Sort { keys, limit } => vec![("Sort Key", self.order(keys)), ("Top", number(*limit))],
             Operator::Limit { offset, limit } => {
-                let offset = number(Some(*offset).filter(|offset| *offset > 0));
-                ("Limit".to_owned(), vec![("Offset", offset), ("Rows", number(*limit))])
+                vec![("Offset", number(Some(*offset).filter(|offset| *offset > 0))), ("Rows", number(*limit))]
             }
-            Operator::UnionAll { .. } => plain("Append"),
-            Operator::With { cte, sites } => plain(&format!("With cte{} kept on {}", cte.0, place(*sites))),
-            Operator::CteScan { cte, .. } => plain(&format!("CTE Scan on cte{}", cte.0)),
-            Operator::Recursive { cte, distinct, .. } => {
-                plain(&format!("Recursive Union{} cte{}", if *distinct { "" } else { " All" }, cte.0))
-            }
-            Operator::Motion(motion) => self.motion(motion, gang),
-            Operator::OnlyOn(segment) => plain(&format!("Only on segment {segment}")),
-            Operator::Delete { table, .. } => plain(&format!("Delete on {}", table.name)),
-            Operator::Insert { table, .. } => plain(&format!("Insert on {}", table.name)),
+            Operator::Motion(motion) => self.motion(motion),
+            _ => Vec::new(),
         }
     }
 
-    fn scan(&self, scan: &Scan) -> Description {
-        let alias = if scan.alias == scan.table.name { String::new() } else { format!(" {}", scan.alias) };
+    fn scan(&self, scan: &Scan) -> Details {
         let conjunct = |filter: &Expr| match filter {
             Expr::Or(_) if scan.filters.len() > 1 => format!("({})", self.sql(filter)),
             _ => self.sql(filter),
@@ -119,22 +97,10 @@ impl Writer<'_> {
         let name = |id| self.planned.columns.name(id);
         let runtime =
             scan.runtime_filters.iter().map(|(id, column)| format!("{} in rf{}", name(*column), id.0)).join(", ");
-        (format!("Scan on {}{alias}", scan.table.name), vec![("Filter", filters), ("Runtime Filter", runtime)])
+        vec![("Filter", filters), ("Runtime Filter", runtime)]
     }
 
-    fn join(&self, join: &Join) -> Description {
-        let kind = match join.kind {
-            JoinKind::Inner => "",
-            JoinKind::Left => " Left",
-            JoinKind::Right => " Right",
-            JoinKind::Full => " Full",
-            JoinKind::LeftSemi => " Semi",
-            JoinKind::LeftAnti => " Anti",
-            JoinKind::RightSemi => " Right Semi",
-            JoinKind::RightAnti => " Right Anti",
-            JoinKind::Single => " Single",
-            JoinKind::Mark(_) => " Mark",
-        };
+    fn join(&self, join: &Join) -> Details {
         let mut keys = join.keys.iter().map(|key| {
             let operator = if key.nulls_equal { "IS NOT DISTINCT FROM" } else { "=" };
             format!("{} {operator} {}", self.sql(&key.probe), self.sql(&key.build))
@@ -143,41 +109,36 @@ impl Writer<'_> {
             let exchanged = if filter.exchange.is_some() { " (exchanged)" } else { "" };
             format!("rf{} from {}{exchanged}", filter.id.0, self.sql(&join.keys[filter.key].build))
         });
-        let method = if join.keys.is_empty() { "Nested Loop" } else { "Hash" };
-        let details = vec![
+        vec![
             ("Hash Cond", keys.join(" AND ")),
             ("Join Filter", self.list(&join.residual)),
             ("Builds", filters.join(", ")),
-        ];
-        (format!("{method}{kind} Join"), details)
+        ]
     }
 
-    fn window(&self, window: &Window) -> Description {
+    fn window(&self, window: &Window) -> Details {
         let mut calls = window.calls.iter().map(|(column, call)| match &call.function {
             WindowFunction::Aggregate(aggregate) => self.aggregate(aggregate),
             _ => self.names(&[*column]),
         });
         let (partition, order) = (self.list(&window.partition_by), self.order(&window.order_by));
-        ("Window".to_owned(), vec![("Partition By", partition), ("Order By", order), ("Computes", calls.join(", "))])
+        vec![("Partition By", partition), ("Order By", order), ("Computes", calls.join(", "))]
     }
 
-    fn motion(&self, motion: &Motion, receivers: Gang) -> Description {
-        let (name, details) = match &motion.routing {
-            Routing::Gather { merge } => ("Gather", vec![("Merge Key", self.order(merge))]),
-            Routing::Broadcast => ("Broadcast", Vec::new()),
+    fn motion(&self, motion: &Motion) -> Details {
+        match &motion.routing {
+            Routing::Gather { merge } => vec![("Merge Key", self.order(merge))],
             Routing::Redistribute { keys, hot } => {
                 let hot = match hot {
                     HotKeys::None => String::new(),
                     HotKeys::Stay(hashes) => format!("{} left in place", hashes.len()),
                     HotKeys::Broadcast(hashes) => format!("{} broadcast", hashes.len()),
                 };
-                ("Redistribute", vec![("Hash Key", self.list(keys)), ("Hot Keys", hot)])
+                vec![("Hash Key", self.list(keys)), ("Hot Keys", hot)]
             }
-            Routing::Deal => ("Redistribute", vec![("Hash Key", "none, dealt evenly".to_owned())]),
-            Routing::Explicit(_) => ("Explicit Redistribute", Vec::new()),
-        };
-        let (senders, receivers) = (self.sites(motion.senders), self.sites(receivers));
-        (format!("{name} Motion {senders}:{receivers}  (stage {} on {})", motion.id, place(motion.senders)), details)
+            Routing::Deal => vec![("Hash Key", "none, dealt evenly".to_owned())],
+            Routing::Broadcast | Routing::Explicit(_) => Vec::new(),
+        }
     }
 
     fn aggregate(&self, aggregate: &Aggregate) -> String {
@@ -228,6 +189,65 @@ impl Writer<'_> {
             (true, false) => " DESC NULLS LAST",
         };
         keys.iter().map(|key| format!("{}{}", self.sql(&key.expr), direction(key))).join(", ")
+    }
+}
+
+/// What an operator is called, when `gang` runs it.
+pub(crate) fn heading(operator: &Operator, gang: Gang, segments: u16) -> String {
+    match operator {
+        Operator::Scan(scan) if scan.alias == scan.table.name => format!("Scan on {}", scan.alias),
+        Operator::Scan(scan) => format!("Scan on {} {}", scan.table.name, scan.alias),
+        Operator::SystemScan { scan, .. } => format!("System Scan on {}", scan.name),
+        Operator::Values { rows, .. } if rows.len() == 1 => "Values (1 row)".to_owned(),
+        Operator::Values { rows, .. } => format!("Values ({} rows)", rows.len()),
+        Operator::ClientData => "Client Data".to_owned(),
+        Operator::SplitFiles { .. } => "Split Files".to_owned(),
+        Operator::ParseCopy(_) => "Parse Copy".to_owned(),
+        Operator::ReadParquet { .. } => "Read Parquet".to_owned(),
+        Operator::Series { split, .. } => if *split { "Split Series" } else { "Series" }.to_owned(),
+        Operator::Filter(_) => "Filter".to_owned(),
+        Operator::Project(_) => "Project".to_owned(),
+        Operator::Join(join) => {
+            format!("{}{} Join", if join.keys.is_empty() { "Nested Loop" } else { "Hash" }, join_kind(&join.kind))
+        }
+        Operator::Aggregate { partial, .. } => if *partial { "Partial Aggregate" } else { "Aggregate" }.to_owned(),
+        Operator::Window(_) => "Window".to_owned(),
+        Operator::Sort { .. } => "Sort".to_owned(),
+        Operator::Limit { .. } => "Limit".to_owned(),
+        Operator::UnionAll { .. } => "Append".to_owned(),
+        Operator::With { cte, sites } => format!("With cte{} kept on {}", cte.0, place(*sites)),
+        Operator::CteScan { cte, .. } => format!("CTE Scan on cte{}", cte.0),
+        Operator::Recursive { cte, distinct, .. } => {
+            format!("Recursive Union{} cte{}", if *distinct { "" } else { " All" }, cte.0)
+        }
+        Operator::Motion(motion) => {
+            let name = match motion.routing {
+                Routing::Gather { .. } => "Gather",
+                Routing::Broadcast => "Broadcast",
+                Routing::Redistribute { .. } | Routing::Deal => "Redistribute",
+                Routing::Explicit(_) => "Explicit Redistribute",
+            };
+            let [senders, receivers] = [motion.senders, gang].map(|gang| if gang == Gang::All { segments } else { 1 });
+            format!("{name} Motion {senders}:{receivers}  (stage {} on {})", motion.id, place(motion.senders))
+        }
+        Operator::OnlyOn(segment) => format!("Only on segment {segment}"),
+        Operator::Delete { table, .. } => format!("Delete on {}", table.name),
+        Operator::Insert { table, .. } => format!("Insert on {}", table.name),
+    }
+}
+
+fn join_kind(kind: &JoinKind) -> &'static str {
+    match kind {
+        JoinKind::Inner => "",
+        JoinKind::Left => " Left",
+        JoinKind::Right => " Right",
+        JoinKind::Full => " Full",
+        JoinKind::LeftSemi => " Semi",
+        JoinKind::LeftAnti => " Anti",
+        JoinKind::RightSemi => " Right Semi",
+        JoinKind::RightAnti => " Right Anti",
+        JoinKind::Single => " Single",
+        JoinKind::Mark(_) => " Mark",
     }
 }
 

@@ -17,6 +17,7 @@ mod explain;
 mod finish;
 mod join;
 mod locus;
+mod outline;
 mod path;
 mod place;
 mod rewrite;
@@ -34,6 +35,7 @@ use plan::logical::Query;
 use plan::physical::Plan;
 
 pub use explain::explain;
+pub use outline::{OutlineNode, outline};
 
 pub struct Environment<'a> {
     pub segments: u16,

@@ -52,3 +52,26 @@ impl Call for ListFiles {
     const NAME: &'static str = "list_files";
     const LANE: Lane = Lane::Queries;
 }
+
+/// The sizes of one segment's slices of these tables, in the same order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Measure {
+    pub storages: Vec<StorageId>,
+    pub stamp: SegmentStamp,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SliceSize {
+    pub rows: u64,
+    /// Rows that compaction has yet to remove.
+    pub deleted_rows: u64,
+    pub bytes: u64,
+    pub files: u64,
+}
+
+impl Call for Measure {
+    type Reply = Vec<SliceSize>;
+    const NAME: &'static str = "measure";
+    const LANE: Lane = Lane::Queries;
+    const CANCELLABLE: bool = true;
+}

@@ -13,6 +13,7 @@
 //! | `peers`, `fetch` | moves files between copies |
 //! | `probes` | checks that this host can reach the others |
 //! | `upkeep` | catches up, repairs, scrubs and removes garbage |
+//! | `vitals` | tells an operator of its memory and backfill |
 
 mod calls;
 mod compaction;
@@ -23,12 +24,13 @@ mod probes;
 mod server;
 mod statements;
 mod upkeep;
+mod vitals;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use executor::{Executor, RunJob};
+use executor::{Executor, ListJobs, RunJob};
 use futures::TryFutureExt;
 use interconnect::Network;
 use memory::Broker;
@@ -37,7 +39,8 @@ use model::config::ClusterConfig;
 use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
 use protocol::{Directive, Place, Prepare};
 
-pub use calls::{Compact, Describe, ListFiles};
+pub use calls::{Compact, Describe, ListFiles, Measure, SliceSize};
+pub use vitals::{Backfill, TakeVitals, Vitals};
 
 use crate::mirroring::{Mirror, Offer};
 use crate::peers::{ReadFile, ReadLog};
@@ -69,6 +72,11 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
     answer(&network, &server, |server, call: ReadLog| peers::read_log(server.store.clone(), call));
     answer(&network, &server, |server, call: Describe| statements::describe(server, call));
+    answer(&network, &server, |server, call: Measure| statements::measure(server, call));
+    let (watched, store) = (broker.clone(), server.store.clone());
+    network.handle(move |TakeVitals| std::future::ready(Ok(Vitals::of_copy(&watched, &store))));
+    let watched = executor.clone();
+    network.handle(move |call: ListJobs| std::future::ready(Ok(watched.jobs(call))));
     network.handle(|Probe| std::future::ready(Ok(())));
     answer(&network, &server, |server, call: ListFiles| blocking(move || server.load_folder.list(&call.pattern)));
     let lender = broker.clone();

@@ -15,7 +15,7 @@ use storage::{FileBuilder, Statement};
 use tokio::runtime::Handle;
 
 use crate::server::Server;
-use crate::{Describe, blocking, compaction, mirroring};
+use crate::{Describe, Measure, SliceSize, blocking, compaction, mirroring};
 
 pub async fn run_job(
     server: Arc<Server>,
@@ -36,6 +36,18 @@ pub async fn run_job(
 pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Sketch> {
     let files = SegmentTables::at(&server, call.stamp).await?.files(call.storage)?;
     blocking(move || Sketch::of_files(&files)).await
+}
+
+pub async fn measure(server: Arc<Server>, call: Measure) -> Result<Vec<SliceSize>> {
+    let tables = SegmentTables::at(&server, call.stamp).await?;
+    let add = |size: SliceSize, file: &VisibleFile| SliceSize {
+        rows: size.rows + file.live_rows(),
+        deleted_rows: size.deleted_rows + u64::from(file.summary.rows) - file.live_rows(),
+        bytes: size.bytes + file.summary.bytes,
+        files: size.files + 1,
+    };
+    let size_of = move |storage| Ok(tables.files(storage)?.iter().fold(SliceSize::default(), add));
+    blocking(move || call.storages.into_iter().map(size_of).collect()).await
 }
 
 /// A [`Statement`] whose files start on their way to the mirror as soon as each is written.

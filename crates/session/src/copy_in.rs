@@ -6,6 +6,7 @@ use model::{Batch, Result};
 use plan::CopyOptions;
 use tokio::sync::mpsc;
 
+use crate::Handle;
 use crate::dispatch::{Delivery, Dispatch, Finished};
 
 /// One that is being cut, in a buffer that doubles; one that waits for the channel; and one in it.
@@ -24,6 +25,7 @@ pub(crate) async fn load(
     options: &CopyOptions,
     columns: usize,
     client: &mut impl CopySource,
+    session: &Handle,
 ) -> Result<Finished> {
     client.begin(options, columns).await?;
     let (mut splitter, mut memory) = (copy::Splitter::new(options), dispatch.memory.reservation());
@@ -31,7 +33,7 @@ pub(crate) async fn load(
     let mut first = None;
     while first.is_none() {
         match client.next().await? {
-            Some(bytes) => first = split(&mut splitter, &bytes, &mut memory)?,
+            Some(bytes) => first = split(&mut splitter, &bytes, &mut memory, session)?,
             None => break,
         }
     }
@@ -48,7 +50,7 @@ pub(crate) async fn load(
         if first.is_some() {
             send(first).await;
             while let Some(bytes) = client.next().await? {
-                send(split(&mut splitter, &bytes, &mut memory)?).await;
+                send(split(&mut splitter, &bytes, &mut memory, session)?).await;
             }
         }
         send(splitter.finish()?).await;
@@ -58,7 +60,13 @@ pub(crate) async fn load(
     Ok(tokio::try_join!(dispatch.run(&Delivery::Keep, Some(receiver)), feed)?.0)
 }
 
-fn split(splitter: &mut copy::Splitter, bytes: &[u8], memory: &mut Reservation) -> Result<Option<Batch>> {
+fn split(
+    splitter: &mut copy::Splitter,
+    bytes: &[u8],
+    memory: &mut Reservation,
+    session: &Handle,
+) -> Result<Option<Batch>> {
+    session.activity().add_copied(0, bytes.len() as u64);
     let needed = (PIECES_HELD * (splitter.pending_bytes() + bytes.len())).next_multiple_of(copy::PIECE_BYTES);
     memory.require(memory.size().max(needed))?;
     splitter.push(bytes)

@@ -14,7 +14,7 @@ use executor::{Job, JobReport, MemoryNeed, Role, RunJob, Tuning};
 use expr::Expr;
 use futures::future::{select_all, try_join_all};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use memory::{Account, Reservation};
 use model::catalog::Table;
 use model::{Batch, Result, SegmentId, Site, SqlError, StatementNumber};
@@ -26,6 +26,7 @@ use tokio::time::Instant;
 
 use crate::Warehouse;
 use crate::admission::{Demand, Ticket};
+use crate::queries::QueryRecord;
 use crate::rows::{Fields, Outlet, Rows, Spool, deliver};
 use crate::transaction::View;
 
@@ -35,6 +36,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A query that holds more than this on a segment does not keep it for the sake of a slow client.
 const SMALL_HOLDING_BYTES: usize = 16 << 20;
+/// A streamed query's record waits for the segments' reports, behind the client's back, for this part of its time.
+const GRACE_DIVISOR: u32 = 20;
+const LONGEST_GRACE: Duration = Duration::from_millis(100);
 /// A shorter plan fits in a socket's buffer.
 const LONG_PLAN_BYTES: usize = 256 << 10;
 
@@ -48,6 +52,7 @@ pub(crate) struct Dispatch {
     pub tuning: Tuning,
     /// The session's.
     pub memory: Account,
+    pub record: Arc<QueryRecord>,
     pub _query_memory: Option<Reservation>,
 }
 
@@ -87,6 +92,17 @@ impl Dispatch {
     pub(crate) async fn run(
         &self,
         delivery: &Delivery<'_>,
+        client_data: Option<mpsc::Receiver<Result<Batch>>>,
+    ) -> Result<Finished> {
+        let mut open = self.warehouse.queries.open(&self.record);
+        let outcome = self.keep_trying(delivery, client_data).await;
+        open.outcome = Some(outcome.as_ref().map(drop).map_err(|error| error.state));
+        outcome
+    }
+
+    async fn keep_trying(
+        &self,
+        delivery: &Delivery<'_>,
         mut client_data: Option<mpsc::Receiver<Result<Batch>>>,
     ) -> Result<Finished> {
         // A client's data cannot be asked for twice, and a lost primary takes a transaction's earlier writes with it.
@@ -105,7 +121,7 @@ impl Dispatch {
             if !is_repeatable || !is_unseen || Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR) {
                 return Err(error);
             }
-            tracing::info!(%error, "running a statement again");
+            self.record.retry(&error);
             if memory::is_refusal(&error) {
                 second_chance = Some(self.warehouse.second_chance.lock().await);
             }
@@ -183,6 +199,7 @@ impl Dispatch {
             need.wanted = need.wanted.max(need.minimum);
         }
         let find_routes = || try_join_all(segments.iter().map(|&segment| view.leader.route(segment)));
+        self.record.queue(&planned, segments.len());
         // A query waits out a failover before it queues, so as not to keep the others from the segments that are up.
         find_routes().await?;
         let _ticket = self.admit(&planned, need, segments.len(), client_data.is_some()).await?;
@@ -190,8 +207,9 @@ impl Dispatch {
 
         let addresses =
             segments.iter().zip(&routes).map(|(&segment, route)| (Site::Segment(segment), route.address.clone()));
+        let (query, began) = (self.record.start(), Instant::now());
         let job = Job {
-            query: warehouse.next_query(view.leader.term()),
+            query,
             plan: sent_plan,
             plan_bytes: sent_memory.size(),
             minimum: need.minimum,
@@ -208,8 +226,10 @@ impl Dispatch {
         let (mut calls, mut losses) = (FuturesUnordered::new(), vec![std::future::pending().boxed()]);
         for (&segment, route) in segments.iter().zip(&routes) {
             let call = RunJob { job: job.clone(), stamp: view.stamp(segment, route, statement) };
+            let (network, address, record) = (warehouse.network.clone(), route.address.clone(), self.record.clone());
             calls.push(async move {
-                let report = warehouse.network.call(&route.address, &call).await?;
+                let report = network.call(&address, &call).await?;
+                record.hear(query, Site::Segment(segment), &report);
                 Ok::<_, SqlError>((Site::Segment(segment), report))
             });
             losses.push(view.leader.route_lost(segment, route).map(move |()| segment).boxed());
@@ -227,7 +247,9 @@ impl Dispatch {
                 biased;
                 report = calls.try_next(), if !calls.is_empty() => reports.extend(report?),
                 report = &mut here => {
-                    reports.push((Site::Coordinator, report?));
+                    let report = report?;
+                    self.record.hear(query, Site::Coordinator, &report);
+                    reports.push((Site::Coordinator, report));
                     is_root_done = true;
                 }
                 (segment, ..) = &mut lost, if !calls.is_empty() => {
@@ -236,6 +258,11 @@ impl Dispatch {
             }
         }
         drop(here);
+        if !calls.is_empty() {
+            // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
+            let grace = LONGEST_GRACE.min(began.elapsed() / GRACE_DIVISOR);
+            tokio::spawn(tokio::time::timeout(grace, calls.count()));
+        }
         Ok(Finished { planned, statement, reports, spool })
     }
 

@@ -7,8 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use model::{Result, SqlError, SqlState};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::Instant;
+
+use crate::activity::Activity;
 
 /// A session, as other tasks can reach it.
 pub struct Handle {
@@ -17,11 +20,22 @@ pub struct Handle {
     pub secret: i32,
     interruption: watch::Sender<Option<SqlError>>,
     is_writing: AtomicBool,
+    activity: Mutex<Activity>,
 }
 
 impl Handle {
     pub(crate) fn new(pid: i32) -> Self {
-        Self { pid, secret: rand::random(), interruption: watch::Sender::new(None), is_writing: false.into() }
+        Self {
+            pid,
+            secret: rand::random(),
+            interruption: watch::Sender::new(None),
+            is_writing: false.into(),
+            activity: Mutex::new(Activity::new()),
+        }
+    }
+
+    pub(crate) fn activity(&self) -> MutexGuard<'_, Activity> {
+        self.activity.lock()
     }
 
     /// Whether its open transaction may hold locks.
@@ -42,6 +56,14 @@ impl Handle {
     /// Fails the statement that is running, and every later one.
     pub fn terminate(&self, reason: &str) {
         self.interruption.send_replace(Some(SqlError::new(SqlState::ADMIN_SHUTDOWN, reason)));
+    }
+
+    /// Resolves once the session has been terminated: for the waits on its client, which no [`Guard`] covers.
+    pub async fn terminated(&self) -> SqlError {
+        let mut interruption = self.interruption.subscribe();
+        let is_final = |error: &Option<SqlError>| error.as_ref().is_some_and(|it| it.state == SqlState::ADMIN_SHUTDOWN);
+        let error = interruption.wait_for(is_final).await.ok().and_then(|error| error.clone());
+        error.expect("the sender is this handle's own")
     }
 
     /// Begins a statement. A cancel that came between statements was meant for the last one.

@@ -3,16 +3,20 @@
 //! A statement reads top to bottom through `session` (parse, bind, lock), `statements` (what each kind does),
 //! `dispatch` (plan, admit, send to the segments, run again if one is lost) and `rows` (reply).
 
+mod activity;
 mod admission;
 mod copy_files;
 mod copy_in;
 mod dispatch;
 mod environment;
+mod figures;
+mod glance;
 mod identity;
 mod interrupt;
 mod live;
 mod login;
 mod parsing;
+mod queries;
 mod rows;
 mod session;
 mod settings;
@@ -24,6 +28,8 @@ mod warehouse;
 mod xact_id;
 
 pub use copy_in::CopySource;
+pub use figures::{Post, Process};
+pub use glance::{Glance, TakeGlance};
 pub use interrupt::Handle;
 pub use login::Entry;
 pub use parsing::Script;

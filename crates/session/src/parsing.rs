@@ -54,6 +54,7 @@ impl Session {
         let marks = sql.bytes().filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).count();
         let bytes = |each_mark: usize| TEXT_COPIES * sql.len() + marks * each_mark;
         self.arm();
+        self.show_active(crate::activity::shown_text(sql));
         let turn = self.guard().run(async { Ok(self.warehouse.parse_queue.turn(bytes(TREE_BYTES)).await) }).await?;
         let parse = || self.memory.require(bytes(TOKEN_BYTES))?.weigh(|| sql::parse(sql));
         // A long statement takes seconds, and other sessions' tasks may be queued on this thread.

@@ -64,6 +64,8 @@ pub struct Prepared {
     pub parameter_types: Vec<Type>,
     /// `None` if it returns no rows.
     pub fields: Option<Fields>,
+    /// As `pg_stat_activity` shows it.
+    pub(crate) text: Arc<str>,
     _memory: (Option<Arc<Reservation>>, Reservation),
 }
 
@@ -84,6 +86,7 @@ impl Session {
         let (settings, leader) = (Settings::at_startup(settings)?, warehouse.leader().await?);
         warehouse.tidy_once_a_term(&leader);
         let handle = warehouse.register()?;
+        handle.activity().database.clone_from(&database);
         Ok(Session {
             temp_schema: crate::temporary::schema_name(handle.pid),
             guard: handle.arm(None),
@@ -183,10 +186,12 @@ impl Session {
             }
         };
         let names = fields.iter().flatten().map(|(name, _)| name.len() + size_of::<(String, Type)>());
-        let description =
-            self.memory.require(ENTRY_BYTES + name.len() + size_of_val(&*parameter_types) + names.sum::<usize>())?;
+        let text = self.handle.activity().text.clone();
+        let description = self
+            .memory
+            .require(ENTRY_BYTES + name.len() + text.len() + size_of_val(&*parameter_types) + names.sum::<usize>())?;
         let _memory = (self.script_memory.upgrade(), description);
-        self.prepared.insert(name.to_owned(), Arc::new(Prepared { statement, parameter_types, fields, _memory }));
+        self.prepared.insert(name.to_owned(), Arc::new(Prepared { statement, parameter_types, fields, text, _memory }));
         Ok(())
     }
 
@@ -222,6 +227,7 @@ impl Session {
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         self.arm();
+        self.handle.activity().copy = None;
         let outcome = match parsed.as_session_statement() {
             Some(Statement::Commit) => self.commit_block().await,
             _ => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
@@ -259,6 +265,7 @@ impl Session {
         if self.transaction.is_none() {
             let leader = self.warehouse.leader().await?;
             self.transaction = Some(Transaction::begin(leader, &self.settings, self.context.transaction_start));
+            self.handle.activity().transaction_start = Some(self.context.transaction_start);
         }
         if self.open_transaction().has_failed
             && !matches!(statement, Some(Statement::Rollback | Statement::RollbackTo(_)))
@@ -307,7 +314,9 @@ impl Session {
         loop {
             let (bound, memory) = self.bind(parsed, &view, Parameters::Values(parameters))?;
             if self.check_writable(&bound.statement)? || !bound.locks.is_empty() {
+                self.handle.activity().waits_for_lock = true;
                 self.lock(&bound.locks, &view).await?;
+                self.handle.activity().waits_for_lock = false;
                 let bound_in = std::mem::replace(&mut view, self.view_for(parsed).await?).catalog;
                 if bound_in != view.catalog {
                     continue;
@@ -424,6 +433,7 @@ impl Session {
         }
         self.settings.end_transaction();
         self.handle.set_writing(false);
+        self.handle.activity().transaction_start = None;
         let this = self.transactions_ended;
         self.cursors.retain(|_, cursor| cursor.held_since.is_some_and(|since| committed || since < this));
         self.transactions_ended += 1;

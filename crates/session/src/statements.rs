@@ -7,7 +7,9 @@ use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
 use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 
+use crate::activity::CopyKind;
 use crate::dispatch::{Delivery, Dispatch, Finished, fields};
+use crate::queries::QueryRecord;
 use crate::rows::{Fields, Rows, Spool};
 use crate::session::Cursor;
 use crate::settings::Settings;
@@ -75,7 +77,18 @@ impl Session {
     fn dispatch(&mut self, query: Query, view: View) -> Dispatch {
         let (options, tuning) = (self.settings.planner_options(), self.settings.tuning());
         let (warehouse, context, memory) = (self.warehouse.clone(), self.context_at(&view), self.memory.clone());
-        Dispatch { warehouse, view, query, context, options, tuning, memory, _query_memory: self.bound_memory.take() }
+        let record = QueryRecord::new(warehouse.next_query(view.leader.term()), self.handle(), &self.user);
+        Dispatch {
+            warehouse,
+            view,
+            query,
+            context,
+            options,
+            tuning,
+            memory,
+            record,
+            _query_memory: self.bound_memory.take(),
+        }
     }
 
     pub(crate) async fn run_on_tables(
@@ -87,6 +100,7 @@ impl Session {
         match statement {
             Statement::Query(query) => Ok(Outcome::Rows(self.dispatch(query, view).stream()?, Tag::Counted("SELECT"))),
             Statement::CopyOut { query, options } => {
+                self.handle().activity().begin_copy(CopyKind::ToClient, None);
                 Ok(Outcome::CopyOut(self.dispatch(query, view).stream()?, options))
             }
             Statement::Write(write) => Ok(self.write(write, view, client).await?.0),
@@ -123,7 +137,12 @@ impl Session {
         let dispatch = self.dispatch(query, view);
         let mut finished = match &verb {
             WriteVerb::CopyIn(copy) if copy.origin == CopyOrigin::Client => {
-                crate::copy_in::load(&dispatch, &copy.options, copy.columns.len(), client).await?
+                self.handle().activity().begin_copy(CopyKind::FromClient, Some(table.id));
+                crate::copy_in::load(&dispatch, &copy.options, copy.columns.len(), client, self.handle()).await?
+            }
+            WriteVerb::CopyIn(_) => {
+                self.handle().activity().begin_copy(CopyKind::FromFiles, Some(table.id));
+                dispatch.run(&Delivery::Keep, None).await?
             }
             _ => dispatch.run(&Delivery::Keep, None).await?,
         };
@@ -158,7 +177,7 @@ impl Session {
         writers: &[SegmentId],
         loaded: u64,
     ) -> Result<()> {
-        let rejected = load.reports.iter().map(|(_, report)| report.rejected).sum();
+        let rejected = load.reports.iter().map(|(_, report)| report.load.rejected).sum();
         let tally = || format!("Rejected {rejected} of {} rows.", rejected + loaded);
         policy.limit.check(rejected, Some(loaded)).map_err(|reached| reached.detail(tally()))?;
         if rejected > 0 {

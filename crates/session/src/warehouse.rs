@@ -19,6 +19,7 @@ use crate::admission::Admission;
 use crate::interrupt::Handle;
 use crate::login::Entry;
 use crate::parsing::ParseQueue;
+use crate::queries::Queries;
 use crate::statistics::Statistics;
 use crate::temporary;
 
@@ -42,6 +43,7 @@ pub struct Warehouse {
     pub(crate) second_chance: tokio::sync::Mutex<()>,
     pub(crate) parse_queue: ParseQueue,
     pub(crate) statistics: Statistics,
+    pub(crate) queries: Queries,
     sessions: Mutex<HashMap<i32, Arc<Handle>>>,
     sequence: AtomicU64,
     tidied_term: AtomicU64,
@@ -57,7 +59,7 @@ impl Warehouse {
         entry: Entry,
     ) -> Arc<Warehouse> {
         let threads = std::thread::available_parallelism().map_or(2, usize::from).min(MAX_WORKER_THREADS);
-        Arc::new(Warehouse {
+        let warehouse = Arc::new(Warehouse {
             coordinator,
             executor: Executor::new(threads, broker.clone(), network.clone()),
             admission: Admission::new(memory::lendable_bytes(config.segment_memory.bytes())),
@@ -69,10 +71,13 @@ impl Warehouse {
             network,
             broker,
             address,
+            queries: Queries::default(),
             sessions: Mutex::default(),
             sequence: AtomicU64::new(1),
             tidied_term: AtomicU64::new(0),
-        })
+        });
+        crate::glance::serve(&warehouse);
+        warehouse
     }
 
     pub fn coordinator(&self) -> &Coordinator {
@@ -119,7 +124,7 @@ impl Warehouse {
 
     /// A term has one leader, so a counter of its own makes the id unique in the cluster.
     pub(crate) fn next_query(&self, term: Term) -> QueryId {
-        QueryId { term, sequence: self.sequence.fetch_add(1, Relaxed) }
+        QueryId { term, sequence: self.sequence.fetch_add(1, Relaxed), attempt: 0 }
     }
 
     pub(crate) fn register(&self) -> Result<Arc<Handle>> {
@@ -135,6 +140,10 @@ impl Warehouse {
 
     pub(crate) fn unregister(&self, pid: i32) {
         self.sessions.lock().remove(&pid);
+    }
+
+    pub(crate) fn sessions(&self) -> Vec<Arc<Handle>> {
+        self.sessions.lock().values().cloned().collect()
     }
 
     pub fn session(&self, pid: i32) -> Option<Arc<Handle>> {

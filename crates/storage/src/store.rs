@@ -133,6 +133,11 @@ impl Store {
         unsound
     }
 
+    /// The length of all the files that the manifest names, whether or not they are here.
+    pub fn stored_bytes(&self) -> u64 {
+        self.state.lock().logged.manifest.files().map(|file| file.length).sum()
+    }
+
     pub fn files_that_are(&self, wanted: Condition) -> Vec<Arc<FileRecord>> {
         self.unsound_files().into_iter().filter(|(_, condition)| *condition == wanted).map(|(file, _)| file).collect()
     }

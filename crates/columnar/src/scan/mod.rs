@@ -14,6 +14,7 @@ mod selection;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use expr::{Column, ColumnId, Context};
 use memory::Account;
@@ -56,6 +57,8 @@ pub struct Scan {
     filters: Vec<Filter>,
     memory: Account,
     queue: Mutex<Queue>,
+    /// Follows the queue, whose lock may be held while a disk is read.
+    rows_left: AtomicU64,
 }
 
 enum Source {
@@ -112,13 +115,15 @@ impl Scan {
             filters: Filter::compile(&request.plan.filters, request.key_filters, &columns, request.context)?,
             memory: request.memory.clone(),
             queue: Mutex::default(),
+            rows_left: AtomicU64::new(0),
         };
         scan.start()
     }
 
     fn unfiltered(files: Arc<[VisibleFile]>, columns: Vec<(Type, Source)>, memory: &Account) -> Result<Arc<Scan>> {
         let output = (0..columns.len()).collect();
-        Scan { files, columns, output, filters: Vec::new(), memory: memory.clone(), queue: Mutex::default() }.start()
+        let (filters, queue, rows_left) = Default::default();
+        Scan { files, columns, output, filters, memory: memory.clone(), queue, rows_left }.start()
     }
 
     fn start(mut self) -> Result<Arc<Scan>> {
@@ -136,13 +141,13 @@ impl Scan {
                 queue.files.push_back(queued);
             }
         }
-        self.queue = Mutex::new(queue);
+        (self.rows_left, self.queue) = (queue.rows.into(), Mutex::new(queue));
         Ok(Arc::new(self))
     }
 
     /// About how many rows, before filters, no cursor has taken yet.
     pub fn rows_left(&self) -> u64 {
-        self.queue.lock().rows
+        self.rows_left.load(Relaxed)
     }
 
     /// About how many more cursors could find work.
@@ -168,6 +173,7 @@ impl Scan {
         let blocks: Vec<u32> = left.drain(..left.len().min(MORSEL_BLOCKS)).collect();
         queued.rows -= rows_of(&footer, &blocks);
         queue.rows += queued.rows;
+        self.rows_left.store(queue.rows, Relaxed);
         let morsel = Morsel { file: queued.position, footer, stored, blocks };
         if queued.rows == 0 {
             queue.files.pop_front();

@@ -14,13 +14,14 @@ use model::Term;
 use openraft::alias::SnapshotOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, StoredMembership, alias};
-use protocol::{ClusterState, Layout};
+use protocol::{ClusterState, Command, Layout};
 use tokio::sync::watch;
 
 use super::bounds::encoded_size;
 use super::disk::{decode, encode};
 use super::store::{Change, Store, StoredSnapshot};
-use super::{LogId, SnapshotMeta, Types};
+use super::{LogId, Outcome, Proposal, SnapshotMeta, Types};
+use crate::History;
 
 /// The state as of one entry. Cloning is cheap.
 #[derive(Clone)]
@@ -28,8 +29,27 @@ pub struct Applied {
     /// That entry's term.
     pub term: Term,
     pub state: ClusterState,
+    pub history: History,
     /// The size of the entries that this process has applied since it started.
     pub(super) log_bytes: usize,
+}
+
+impl Applied {
+    fn apply(&mut self, Proposal { commands, by, at }: &Proposal) -> Vec<Outcome> {
+        self.history.note_leader(*at, self.term, *by);
+        let apply = |command: &Command| match *command {
+            Command::Commit(_) | Command::Tidy { .. } => self.state.apply(self.term, command),
+            Command::Reconfigure { segment, .. }
+            | Command::AddCopy { segment, .. }
+            | Command::DropCopy { segment, .. } => {
+                let before = self.state.membership(segment).clone();
+                let outcome = self.state.apply(self.term, command);
+                self.history.note_membership(*at, segment, &before, self.state.membership(segment));
+                outcome
+            }
+        };
+        commands.iter().map(apply).collect()
+    }
 }
 
 pub struct Machine {
@@ -40,8 +60,8 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(layout: Layout, store: Store) -> io::Result<(Machine, watch::Receiver<Arc<Applied>>)> {
-        let (applied, subscription) =
-            watch::channel(Arc::new(Applied { term: Term(0), state: ClusterState::new(layout), log_bytes: 0 }));
+        let (state, history) = (ClusterState::new(layout), History::default());
+        let (applied, subscription) = watch::channel(Arc::new(Applied { term: Term(0), state, history, log_bytes: 0 }));
         let snapshot = store.image().snapshot.clone();
         let mut machine = Machine { store, meta: SnapshotMeta::default(), applied };
         snapshot.iter().try_for_each(|snapshot| machine.restore(snapshot))?;
@@ -51,7 +71,8 @@ impl Machine {
     fn restore(&mut self, snapshot: &StoredSnapshot) -> io::Result<()> {
         let term = snapshot.meta.last_log_id.map_or(Term(0), term_of);
         let log_bytes = self.applied.borrow().log_bytes;
-        self.applied.send_replace(Arc::new(Applied { term, state: decode(&snapshot.state)?, log_bytes }));
+        let (state, history) = decode(&snapshot.state)?;
+        self.applied.send_replace(Arc::new(Applied { term, state, history, log_bytes }));
         self.meta = snapshot.meta.clone();
         Ok(())
     }
@@ -88,9 +109,7 @@ impl RaftStateMachine<Types> for Machine {
             let mut outcomes = Vec::new();
             match entry.payload {
                 EntryPayload::Blank => {}
-                EntryPayload::Normal(proposal) => {
-                    outcomes.extend(proposal.0.iter().map(|command| next.state.apply(next.term, command)))
-                }
+                EntryPayload::Normal(proposal) => outcomes = next.apply(&proposal),
                 EntryPayload::Membership(members) => {
                     self.meta.last_membership = StoredMembership::new(Some(entry.log_id), members);
                 }
@@ -128,7 +147,8 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
         let applied = self.applied.clone();
-        let state = Bytes::from(tokio::task::spawn_blocking(move || encode(&applied.state)).await??);
+        let state =
+            Bytes::from(tokio::task::spawn_blocking(move || encode(&(&applied.state, &applied.history))).await??);
         // The entries that it covers are purged as soon as this returns.
         keep(&self.store, StoredSnapshot { meta: self.meta.clone(), state: state.clone() }).await?;
         Ok(Snapshot { meta: self.meta.clone(), snapshot: state })

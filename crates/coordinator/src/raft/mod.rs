@@ -16,7 +16,7 @@ mod transport;
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fmt, io};
 
 use interconnect::{CallError, Network};
@@ -63,11 +63,16 @@ pub type Outcome = Result<CommitNumber, Rejection>;
 
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Proposal(Vec<Command>);
+pub struct Proposal {
+    commands: Vec<Command>,
+    /// Who proposed it and when, for the [`History`](crate::History) alone.
+    by: CoordinatorId,
+    at: SystemTime,
+}
 
 impl fmt::Display for Proposal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} commands", self.0.len())
+        write!(f, "{} commands", self.commands.len())
     }
 }
 
@@ -173,7 +178,7 @@ impl ReplicatedLog {
     /// Appends one entry, and returns what each of its commands did. `None` means that `term` ended first, and that the
     /// entry may or may not be applied.
     pub async fn propose(&self, term: Term, commands: Vec<Command>) -> Option<Vec<Outcome>> {
-        let proposal = Proposal(commands);
+        let proposal = Proposal { commands, by: self.peers.me, at: SystemTime::now().max(SystemTime::UNIX_EPOCH) };
         while self.store.image().term() == term {
             match self.raft.client_write(proposal.clone()).await {
                 Ok(response) => return Some(response.data),

@@ -69,7 +69,7 @@ impl Cluster {
             plan_bytes: 0,
             minimum: ledgerline_executor::memory_need(&plan, 0, &tuning).minimum,
             most_workers: usize::MAX,
-            query: QueryId { term: Term(1), sequence: fresh_id().into() },
+            query: QueryId { term: Term(1), sequence: fresh_id().into(), attempt: 0 },
             plan,
             routes: self.routes.clone(),
             context: expr::Context::default(),

@@ -1,0 +1,144 @@
+//! The record of failovers: who led, and how each segment's copies changed.
+//!
+//! It is worked out from the log as each entry is applied, and kept in the log's snapshots, so every coordinator has
+//! the same. The times are those of the leader that proposed each entry. Nothing is decided by it.
+//!
+//! Invariant: it holds the latest [`MOST_EVENTS`] and no more.
+
+use std::fmt;
+use std::time::SystemTime;
+
+use imbl::Vector;
+use model::config::ClusterConfig;
+use model::{CoordinatorId, Epoch, HostId, SegmentId, Term};
+use protocol::{Member, Membership};
+use serde::{Deserialize, Serialize};
+
+/// Losing a host of four segments, and having it back, takes about fifty.
+const MOST_EVENTS: usize = 2000;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct History {
+    events: Vector<Event>,
+    /// The last term whose leader was noted.
+    term: Term,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Event {
+    pub at: SystemTime,
+    pub term: Term,
+    pub change: Change,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    Elected(CoordinatorId),
+    Copy { segment: SegmentId, host: HostId, fate: Fate },
+}
+
+/// What became of one copy of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It stopped being the primary, and did not stay on as the mirror.
+    PrimaryLost,
+    Promoted,
+    MirrorLost,
+    Mirroring,
+    Added,
+    Dropped,
+}
+
+impl fmt::Display for Fate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Fate::PrimaryLost => "primary lost",
+            Fate::Promoted => "became primary",
+            Fate::MirrorLost => "mirror relieved",
+            Fate::Mirroring => "became mirror",
+            Fate::Added => "copy added",
+            Fate::Dropped => "copy dropped",
+        })
+    }
+}
+
+impl Change {
+    pub fn segment(self) -> Option<SegmentId> {
+        if let Change::Copy { segment, .. } = self { Some(segment) } else { None }
+    }
+
+    pub fn host(self, config: &ClusterConfig) -> HostId {
+        match self {
+            Change::Elected(coordinator) => config.coordinator_host(coordinator),
+            Change::Copy { host, .. } => host,
+        }
+    }
+
+    pub fn kind(self) -> String {
+        if let Change::Copy { fate, .. } = self { fate.to_string() } else { "elected".to_owned() }
+    }
+
+    pub fn describe(self, config: &ClusterConfig) -> String {
+        let (host, kind) = (&config.host(self.host(config)).name, self.kind());
+        match self {
+            Change::Elected(coordinator) => format!("coordinator {coordinator} on {host}: {kind}"),
+            Change::Copy { segment, .. } => format!("segment {segment} on {host}: {kind}"),
+        }
+    }
+}
+
+impl History {
+    /// Oldest first.
+    pub fn events(&self) -> impl DoubleEndedIterator<Item = &Event> {
+        self.events.iter()
+    }
+
+    /// Is told of every entry, before its commands.
+    pub(crate) fn note_leader(&mut self, at: SystemTime, term: Term, leader: CoordinatorId) {
+        if std::mem::replace(&mut self.term, term) != term {
+            self.add(at, Change::Elected(leader));
+        }
+    }
+
+    pub(crate) fn note_membership(&mut self, at: SystemTime, segment: SegmentId, old: &Membership, new: &Membership) {
+        // A new cluster's first appointments are no news.
+        if old.epoch == Epoch(0) {
+            return;
+        }
+        let (has_left, has_joined) = (|member: &Member| !new.has(*member), |was| move |is: &Member| was != Some(*is));
+        let members = [
+            (old.primary.filter(has_left), Fate::PrimaryLost),
+            (old.mirror.filter(has_left), Fate::MirrorLost),
+            (new.primary.filter(has_joined(old.primary)), Fate::Promoted),
+            (new.mirror.filter(has_joined(old.mirror)), Fate::Mirroring),
+        ];
+        let members = members.into_iter().filter_map(|(member, fate)| Some((member?.place, fate)));
+        let added = new.copies.iter().filter(|place| !old.copies.contains(place)).map(|place| (*place, Fate::Added));
+        let dropped =
+            old.copies.iter().filter(|place| !new.copies.contains(place)).map(|place| (*place, Fate::Dropped));
+        for (place, fate) in members.chain(added).chain(dropped) {
+            self.add(at, Change::Copy { segment, host: place.host, fate });
+        }
+    }
+
+    fn add(&mut self, at: SystemTime, change: Change) {
+        self.events.push_back(Event { at, term: self.term, change });
+        if self.events.len() > MOST_EVENTS {
+            self.events.pop_front();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_latest_events_are_kept_and_a_term_is_noted_once() {
+        let mut history = History::default();
+        for entry in 2..2 * (MOST_EVENTS as u64 + 11) {
+            history.note_leader(SystemTime::UNIX_EPOCH, Term(entry / 2), CoordinatorId(0));
+        }
+        assert!(history.events().map(|event| event.term.0).eq(11..MOST_EVENTS as u64 + 11));
+    }
+}

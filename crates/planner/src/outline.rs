@@ -1,0 +1,36 @@
+//! A plan's shape without its expressions: small enough to keep for every query, and to draw.
+
+use plan::physical::{Gang, Node, NodeId, Operator};
+
+use crate::Planned;
+use crate::explain::heading;
+
+/// The rest of a larger plan is left out.
+const MOST_NODES: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct OutlineNode {
+    pub id: NodeId,
+    pub parent: Option<NodeId>,
+    /// As EXPLAIN numbers them. A motion is in the stage that sends through it, and stage 0 is the coordinator's.
+    pub stage: u16,
+    /// How many sites output its rows.
+    pub sites: u16,
+    pub heading: String,
+    pub estimated_rows: f64,
+}
+
+/// Parents come first.
+pub fn outline(planned: &Planned) -> Vec<OutlineNode> {
+    let segments = planned.plan.segments;
+    let (mut nodes, mut pending) = (Vec::new(), vec![(&planned.plan.root, None, 0, Gang::Coordinator)]);
+    while let Some((node, parent, stage, gang)) = pending.pop().filter(|_| nodes.len() < MOST_NODES) {
+        let Node { id, ref operator, ref inputs, estimated_rows, .. } = *node;
+        let stage = if let Operator::Motion(motion) = operator { motion.id.0 } else { stage };
+        let (sites, heading) = (if gang == Gang::All { segments } else { 1 }, heading(operator, gang, segments));
+        nodes.push(OutlineNode { id, parent, stage, sites, heading, estimated_rows });
+        let inputs = inputs.iter().enumerate().rev();
+        pending.extend(inputs.map(|(position, input)| (input, Some(id), stage, operator.input_gang(position, gang))));
+    }
+    nodes
+}

@@ -1,0 +1,62 @@
+//! What a process says of itself when an operator looks. It is no part of a heartbeat, and nothing is decided by it.
+
+use memory::Broker;
+use model::call::{Call, Lane};
+use serde::{Deserialize, Serialize};
+use storage::{Condition, Store};
+
+/// Any copy of a segment answers this, and so does any coordinator.
+#[derive(Serialize, Deserialize)]
+pub struct TakeVitals;
+
+impl Call for TakeVitals {
+    type Reply = Vitals;
+    const NAME: &'static str = "vitals";
+    const LANE: Lane = Lane::Queries;
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vitals {
+    pub resident_bytes: u64,
+    /// What the cap is on.
+    pub peak_resident_bytes: u64,
+    /// What spill files take on disk now.
+    pub spill_bytes: u64,
+    /// `None` unless it lacks files.
+    pub backfill: Option<Backfill>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Backfill {
+    pub missing_bytes: u64,
+    pub total_bytes: u64,
+}
+
+impl Backfill {
+    /// From 0 to 1.
+    pub fn done(self) -> f64 {
+        self.total_bytes.saturating_sub(self.missing_bytes) as f64 / self.total_bytes.max(1) as f64
+    }
+}
+
+impl Vitals {
+    pub fn of_this_process(broker: &Broker) -> Vitals {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        let kibibytes = |field: &str| {
+            let line = status.lines().find_map(|line| line.strip_prefix(field))?;
+            line.trim().strip_suffix(" kB")?.parse::<u64>().ok()
+        };
+        Vitals {
+            resident_bytes: kibibytes("VmRSS:").unwrap_or(0) << 10,
+            peak_resident_bytes: kibibytes("VmHWM:").unwrap_or(0) << 10,
+            spill_bytes: broker.spill_bytes(),
+            backfill: None,
+        }
+    }
+
+    pub(crate) fn of_copy(broker: &Broker, store: &Store) -> Vitals {
+        let missing_bytes = store.files_that_are(Condition::Missing).iter().map(|file| file.length).sum();
+        let backfill = (missing_bytes > 0).then(|| Backfill { missing_bytes, total_bytes: store.stored_bytes() });
+        Vitals { backfill, ..Vitals::of_this_process(broker) }
+    }
+}
