@@ -108,9 +108,11 @@ class Rig:
                 sh(f"mount -t tmpfs -o size={DISK_SIZE} tmpfs {self.disk(host)}")
             config += f'[[hosts]]\nname = "{host}"\naddress = "{address(host)}"\nport = {PORT}\n'
         (self.folder / "cluster.toml").write_text(config)
+        subprocess.run([program, "secrets", "--config", self.folder / "cluster.toml"], check=True, stdout=subprocess.DEVNULL)
+        password = (self.folder / "secrets/password").read_text().strip()
         threading.Thread(target=self.watch_memory, daemon=True).start()
         self.start(*HOSTS)
-        self.dsn = self.await_health()["dsn"]
+        self.dsn = self.await_health()["dsn"].replace("@", f":{password}@")
 
     def disk(self, host):
         return self.folder / "disks" / host

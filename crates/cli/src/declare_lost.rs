@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use coordinator::DeclareLost;
-use interconnect::Network;
 use model::CoordinatorId;
 
 use crate::folder::ClusterFolder;
@@ -16,13 +15,14 @@ use crate::folder::ClusterFolder;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn declare_lost(dir: &Path, name: &str) -> Result<()> {
-    let config = ClusterFolder::open(dir)?.config;
+    let cluster = ClusterFolder::open(dir)?;
+    let config = &cluster.config;
     let lost = match config.coordinators_on(config.host_named(name)?).collect::<Vec<_>>()[..] {
         [] => bail!("{name} runs no coordinator, so nothing waits for it"),
         [lost] => lost,
         _ => bail!("{name} runs a majority of the coordinators, and the cluster cannot go on without it"),
     };
-    let network = Network::new(config.cluster_id);
+    let network = cluster.network()?;
     let tell = async |peer: CoordinatorId| {
         let (address, call) = (config.coordinator_address(peer), DeclareLost(lost));
         tokio::time::timeout(CALL_TIMEOUT, network.call(&address, &call)).await

@@ -2,8 +2,10 @@
 //!
 //! ```text
 //! DIR/cluster.toml                 made by `up`; `ledgerline host` is given one of the folders below instead
+//! DIR/secrets/                     made by `up` too
 //! DIR/h0/host-h0-of-cluster-42     whose folder this is; the name says it all, so damaged contents cannot lie
 //!        cluster.toml              the configuration with which the host last started
+//!        secrets/member.toml       and the secrets
 //!        coordinator-0/  segment-3/
 //!        logs/segment-3.log
 //!        run/segment-3.lock
@@ -16,14 +18,17 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fmt, io};
 
 use anyhow::{Context, Result, bail};
+use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{CoordinatorId, HostId, SegmentId};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use serde::{Deserialize, Serialize};
+use trust::{Secrets, SecretsFolder};
 
 pub const CONFIG_FILE: &str = "cluster.toml";
 const TRASH: &str = "trash";
@@ -61,6 +66,7 @@ impl fmt::Display for Process {
 /// The folder given to `up`, which holds every host, or to `host`, which holds one.
 pub struct ClusterFolder {
     pub config: ClusterConfig,
+    pub secrets: SecretsFolder,
     pub hosts: Vec<(HostId, HostFolder)>,
 }
 
@@ -73,14 +79,23 @@ impl ClusterFolder {
         let config = read_config(&dir.join(CONFIG_FILE))?;
         let itself = HostFolder(dir.clone());
         Ok(match config.host_ids().find(|host| itself.belongs_to(&config, *host)) {
-            Some(host) => ClusterFolder { config, hosts: vec![(host, itself)] },
+            Some(host) => ClusterFolder { config, secrets: secrets_in(&dir), hosts: vec![(host, itself)] },
             None => ClusterFolder::with_every_host(&dir, config),
         })
     }
 
     pub fn with_every_host(dir: &Path, config: ClusterConfig) -> ClusterFolder {
         let hosts = config.host_ids().map(|host| (host, HostFolder(dir.join(&config.host(host).name)))).collect();
-        ClusterFolder { config, hosts }
+        ClusterFolder { config, secrets: secrets_in(dir), hosts }
+    }
+
+    pub fn read_secrets(&self) -> io::Result<Secrets> {
+        Secrets::read(&self.secrets.member_file())
+    }
+
+    /// Whoever can read the folder can call the cluster's processes as one of them.
+    pub fn network(&self) -> Result<Arc<Network>> {
+        Ok(Network::new(self.read_secrets()?.credentials(&self.config)?))
     }
 
     pub fn host(&self, wanted: HostId) -> Option<&HostFolder> {
@@ -197,6 +212,10 @@ impl HostFolder {
     fn lock_path(&self, process: Process) -> PathBuf {
         self.0.join(format!("run/{process}.lock"))
     }
+}
+
+pub fn secrets_in(dir: &Path) -> SecretsFolder {
+    SecretsFolder::beside(&dir.join(CONFIG_FILE))
 }
 
 fn marker(config: &ClusterConfig, host: HostId) -> String {

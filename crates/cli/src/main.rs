@@ -6,6 +6,7 @@ mod down;
 mod folder;
 mod host;
 mod leader;
+mod secrets;
 mod server;
 mod status;
 mod up;
@@ -49,19 +50,15 @@ enum Command {
         dir: PathBuf,
     },
     /// Run one machine of a real cluster
-    Host {
+    Host(host::Options),
+    /// Make a real cluster's secrets, certificates and first password, in a folder beside its file
+    Secrets {
         /// The file that all the cluster's machines share
         #[arg(long)]
         config: PathBuf,
-        /// This machine's name in that file
-        #[arg(long)]
-        name: String,
-        /// Where this machine keeps all of its state
-        #[arg(long)]
-        dir: PathBuf,
-        /// Start even if the memory caps add up to more than the machine has
-        #[arg(long, hide = true)]
-        overcommit: bool,
+        /// A further DNS name or address by which clients reach a coordinator; may be repeated
+        #[arg(long, value_name = "NAME")]
+        also_named: Vec<String>,
     },
     /// Run a month-end close on a throwaway cluster, and kill a host in the middle of it
     Demo(demo::Options),
@@ -113,7 +110,8 @@ fn run(command: Command) -> Result<()> {
         Command::Up { options, detach: false } => block_on(up::in_foreground(&options)),
         Command::Status { dir, json } => block_on(status::print(&dir, json)),
         Command::Down { dir } => block_on(down::down(&dir)),
-        Command::Host { config, name, dir, overcommit } => block_on(host::run(&config, &name, &dir, overcommit)),
+        Command::Host(options) => block_on(host::run(options)),
+        Command::Secrets { config, also_named } => secrets::make(&config, &also_named),
         Command::Demo(options) => block_on(demo::run(&options)),
         Command::DeclareLost { dir, host } => block_on(declare_lost::declare_lost(&dir, &host)),
         Command::Coordinator { parent, id } => server::run_coordinator(&parent, CoordinatorId(id)),

@@ -16,6 +16,7 @@ use nix::sys::signal::Signal;
 use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
+use trust::Secrets;
 
 use crate::folder::{ClusterFolder, HostFolder, Process};
 
@@ -41,17 +42,17 @@ pub struct Parent {
 
 impl Parent {
     /// Ties this process's life to its host's, and takes its place in the host's folder.
-    fn enrol(&self, process: Process) -> Result<(Arc<ClusterConfig>, HostId, HostFolder)> {
+    fn enrol(&self, process: Process) -> Result<(Arc<ClusterConfig>, Secrets, HostId, HostFolder)> {
         nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
         ensure!(std::os::unix::process::parent_id() == self.parent, "the host process has already gone");
         nix::sys::prctl::set_name(c"ledgerline")?;
-        let ClusterFolder { config, mut hosts } = ClusterFolder::open(&self.dir)?;
+        let ClusterFolder { config, secrets, mut hosts } = ClusterFolder::open(&self.dir)?;
         let (Some((host, folder)), None) = (hosts.pop(), hosts.pop()) else {
             bail!("{} is not a host's folder", self.dir.display());
         };
         folder.occupy(process)?;
         log_to(folder.open_log(process)?);
-        Ok((Arc::new(config), host, folder))
+        Ok((Arc::new(config), Secrets::read(&secrets.member_file())?, host, folder))
     }
 }
 
@@ -64,18 +65,20 @@ pub fn log_to(file: File) {
 
 pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()> {
     let process = Process::Segment(segment);
-    let (config, host, folder) = parent.enrol(process)?;
+    let (config, secrets, host, folder) = parent.enrol(process)?;
+    let (credentials, dir) = (secrets.credentials(&config)?, folder.dir_of(process));
     let runtime = runtime("io", SEGMENT_IO_THREADS).build()?;
     let Err(error) =
-        runtime.block_on(segment::run(segment::Settings { config, segment, host, slot, dir: folder.dir_of(process) }));
+        runtime.block_on(segment::run(segment::Settings { config, credentials, segment, host, slot, dir }));
     abandon(runtime);
     Err(error.into())
 }
 
 pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     let process = Process::Coordinator(id);
-    let (config, _, folder) = parent.enrol(process)?;
-    let dir = folder.dir_of(process);
+    let (config, secrets, _, folder) = parent.enrol(process)?;
+    let (credentials, dir) = (secrets.credentials(&config)?, folder.dir_of(process));
+    let door = frontend::Door::new(&config, id, &secrets)?;
     // Two runtimes, so that no number of busy sessions can hold up a heartbeat.
     let control = runtime("control", CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
@@ -84,14 +87,15 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     let outcome = sessions.block_on(async {
         let (sql, motions) = (config.sql_address(id), config.motion_address(id));
         let listener = listen_for_clients(&sql).await.with_context(|| format!("cannot listen on {sql}"))?;
-        let network = Network::new(config.cluster_id);
+        let network = Network::new(credentials.clone());
         network.listen(&motions).await.with_context(|| format!("cannot listen on {motions}"))?;
         let broker = Broker::new(config.coordinator_memory.bytes(), dir.join("spill"))?;
         let shared = config.clone();
-        let coordinator = control.spawn(async move { Coordinator::start(shared, id, &dir).await }).await??;
+        let coordinator =
+            control.spawn(async move { Coordinator::start(shared, credentials, id, &dir).await }).await??;
         let warehouse =
             session::Warehouse::new(coordinator.clone(), network, broker, config, motions, session::Entry::default());
-        tokio::spawn(frontend::serve(listener, warehouse));
+        tokio::spawn(frontend::serve(listener, door, warehouse));
         bail!("the coordinator cannot go on: {}", coordinator.failure().await)
     });
     [control, sessions].into_iter().for_each(abandon);

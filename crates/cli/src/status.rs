@@ -152,7 +152,7 @@ fn state_of(copy: &CopyStatus) -> State {
 
 pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
     let cluster = ClusterFolder::open(dir)?;
-    let status = Status::of(&cluster, &Network::new(cluster.config.cluster_id)).await;
+    let status = Status::of(&cluster, &cluster.network()?).await;
     let text = if as_json { serde_json::to_string_pretty(&status)? + "\n" } else { as_table(&status) };
     Ok(std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes())?)
 }

@@ -13,7 +13,6 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use interconnect::Network;
 use model::config::{ByteSize, ClusterConfig};
 use model::{ClusterId, HostId};
 use tokio::time::{Instant, sleep};
@@ -21,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use crate::down::down;
 use crate::folder::{CONFIG_FILE, ClusterFolder, HostFolder, Process, names_in, write_config};
 use crate::host::{machine, told_to_stop};
+use crate::secrets;
 use crate::status::{State, Status};
 
 const TIME_LIMIT: Duration = Duration::from_secs(120);
@@ -49,6 +49,12 @@ pub struct Options {
     /// The one folder that `COPY ... FROM 'file'` may read [default: none]
     #[arg(long)]
     pub load_folder: Option<PathBuf>,
+    /// Ask every client for a password, as a real cluster does; the first is in DIR/secrets/password
+    #[arg(long)]
+    pub authentication: bool,
+    /// Encrypt every connection, as a real cluster does; clients can verify it by DIR/secrets/ca.crt
+    #[arg(long)]
+    pub tls: bool,
 }
 
 fn parse_size(text: &str) -> Result<ByteSize, String> {
@@ -107,6 +113,10 @@ pub async fn up(options: &Options) -> Result<Status> {
     if is_new {
         write_config(&dir, &cluster.config)?;
     }
+    // New secrets would shut out any host that is running with the old.
+    if cluster.hosts.iter().all(|(_, host)| host.running().is_empty()) {
+        secrets::make_if_missing(&dir.join(CONFIG_FILE), &cluster.config)?;
+    }
     let mut started = BTreeMap::new();
     let outcome = start_and_wait(&dir, &cluster, &mut started).await;
     if outcome.is_err() && is_new {
@@ -124,6 +134,8 @@ fn plan_new(dir: &Path, options: &Options) -> Result<ClusterFolder> {
     let mut config = ClusterConfig::loopback(id, hosts, segments_per_host, options.port.unwrap_or(5432))?;
     config.segment_memory = options.segment_memory.unwrap_or(config.segment_memory);
     config.load_folder = options.load_folder.as_deref().map(std::path::absolute).transpose()?;
+    config.authentication = options.authentication.then_some(true);
+    (config.client_tls, config.internal_tls) = (options.tls.then_some(true), options.tls.then_some(true));
     config.validate()?;
     if !names_in(dir)?.is_empty() {
         bail!("{} is not empty, and holds no Ledgerline cluster", dir.display());
@@ -144,11 +156,17 @@ fn open_existing(dir: &Path, options: &Options) -> Result<ClusterFolder> {
     agree(dir, "--segments-per-host", options.segments_per_host, config.segments_per_host)?;
     agree(dir, "--segment-memory", options.segment_memory, config.segment_memory)?;
     agree(dir, "--port", options.port, config.hosts[0].port)?;
-    if let Some(folder) = &options.load_folder
-        && config.load_folder != Some(std::path::absolute(folder)?)
-    {
-        let file = dir.join(CONFIG_FILE);
-        bail!("to change a cluster's load folder, stop it and set load_folder at the top of {}", file.display());
+    let load_folder = options.load_folder.as_deref().map(std::path::absolute).transpose()?;
+    for (setting, differs) in [
+        ("load_folder", load_folder.is_some() && config.load_folder != load_folder),
+        ("authentication", options.authentication && !config.requires_authentication()),
+        ("client_tls", options.tls && !config.encrypts_clients()),
+        ("internal_tls", options.tls && !config.encrypts_internally()),
+    ] {
+        if differs {
+            let file = dir.join(CONFIG_FILE);
+            bail!("to change that, stop the cluster and set {setting} at the top of {}", file.display());
+        }
     }
     Ok(cluster)
 }
@@ -161,7 +179,7 @@ fn agree<T: PartialEq + std::fmt::Display>(dir: &Path, flag: &str, given: Option
 }
 
 async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTreeMap<HostId, Child>) -> Result<Status> {
-    let network = Network::new(cluster.config.cluster_id);
+    let network = cluster.network()?;
     let (began, mut writable_since) = (Instant::now(), None);
     loop {
         // Looked at every time round, since a host that was killed a moment ago may have still seemed alive.

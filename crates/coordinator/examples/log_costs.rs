@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use interconnect::Credentials;
 use ledgerline_coordinator::{Changes, Coordinator, Leader, Leadership};
 use model::ClusterId;
 use model::config::ClusterConfig;
@@ -21,7 +22,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut coordinators = Vec::new();
     for id in config.coordinator_ids() {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let coordinator = runtime.block_on(Coordinator::start(config.clone(), id, &dir.path().join(id.to_string())))?;
+        let (credentials, dir) = (Credentials::new(config.cluster_id, b"key", None), dir.path().join(id.to_string()));
+        let coordinator = runtime.block_on(Coordinator::start(config.clone(), credentials, id, &dir))?;
         coordinators.push((coordinator, runtime));
     }
     Builder::new_current_thread().enable_all().build()?.block_on(async {

@@ -8,7 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use interconnect::Network;
+use interconnect::{Credentials, Network};
 use model::call::Address;
 use model::config::ClusterConfig;
 use model::{CoordinatorId, Term};
@@ -35,8 +35,13 @@ pub enum Leadership {
 
 impl Coordinator {
     /// Opens the log in `dir`, listens, and joins the others in the background. All of its work stays on this runtime.
-    pub async fn start(config: Arc<ClusterConfig>, me: CoordinatorId, dir: &Path) -> io::Result<Arc<Coordinator>> {
-        let peers = Arc::new(Peers { me, network: Network::new(config.cluster_id), config });
+    pub async fn start(
+        config: Arc<ClusterConfig>,
+        credentials: Credentials,
+        me: CoordinatorId,
+        dir: &Path,
+    ) -> io::Result<Arc<Coordinator>> {
+        let peers = Arc::new(Peers { me, network: Network::new(credentials), config });
         let joining = Joining::open(peers.clone(), dir)?;
         let leadership = watch::Sender::new(Leadership::Unknown);
         let coordinator = Arc::new(Coordinator { peers: peers.clone(), leadership, failure: SetOnce::new() });

@@ -1,21 +1,27 @@
 //! A standby passes its clients' bytes to the leader, so any coordinator's address will do.
 //!
-//! The leader cannot tell a standby that hangs from a client that is thinking, so the standby first says who it is.
+//! The leader cannot tell a standby that hangs from a client that is thinking, so the standby first says who it is,
+//! and proves that it is a member. It does not look at what follows, so a client's TLS runs unbroken to the leader.
 //!
 //! Invariant: no lock is held for long on behalf of a client whose standby has gone silent.
 
 use std::io;
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::{Buf, BufMut, BytesMut};
 use coordinator::{Coordinator, Leadership};
-use model::{CoordinatorId, Site, SqlError};
+use model::CoordinatorId;
+use model::call::Address;
 use session::{Handle, Warehouse};
 use socket2::Socket;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncWriteExt, BufReader, copy_buf};
 use tokio::net::TcpStream;
 
+use crate::Door;
+
+const BUFFER_BYTES: usize = 64 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The code of the packet in which a standby names itself, spelt as the protocol's own requests are.
 pub const FORWARDED_BY: u32 = 1234 << 16 | 9000;
@@ -23,26 +29,74 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// This many in a row take about as long as it takes to give up on a primary.
 const MISSED_CHECKS: u32 = 3;
 
-pub async fn to_leader(mut client: TcpStream, address: &str, coordinator: &Coordinator) -> io::Result<()> {
-    let Ok(Ok(mut leader)) = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await else {
-        return crate::startup::greet(client, Err(SqlError::unavailable(Site::Coordinator))).await;
-    };
+/// What that packet says.
+pub struct Forwarded {
+    pub standby: CoordinatorId,
+    pub client: SocketAddr,
+}
+
+impl Forwarded {
+    fn encode(&self) -> Vec<u8> {
+        let (client, mut packet) = (self.client.to_string(), Vec::new());
+        packet.put_u32(9 + client.len() as u32);
+        packet.put_u32(FORWARDED_BY);
+        packet.put_u8(self.standby.0);
+        packet.put_slice(client.as_bytes());
+        packet
+    }
+
+    pub fn decode(mut packet: BytesMut) -> Option<Forwarded> {
+        let standby = CoordinatorId(packet.try_get_u8().ok()?);
+        Some(Forwarded { standby, client: std::str::from_utf8(&packet).ok()?.parse().ok()? })
+    }
+}
+
+/// Each proves itself to the other, so no client is handed to a stranger who has taken a dead leader's port.
+pub async fn dial_leader(address: &str, client: SocketAddr, door: &Door, me: &Coordinator) -> io::Result<TcpStream> {
+    let mut leader = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     leader.set_nodelay(true)?;
-    leader.write_all([12, FORWARDED_BY, coordinator.id().0.into()].map(u32::to_be_bytes).as_flattened()).await?;
-    // A leader that is paused or cut off never closes the connection, so the client is freed once it has a successor.
-    let succeeded = async {
-        loop {
-            match coordinator.leadership() {
-                Leadership::Elsewhere(current) if current == address => {}
-                Leadership::Unknown => {}
-                _ => return,
-            }
-            let _ = tokio::time::timeout(Duration::from_secs(1), coordinator.leadership_changed()).await;
-        }
-    };
+    leader.write_all(&Forwarded { standby: me.id(), client }.encode()).await?;
     tokio::select! {
-        copied = tokio::io::copy_bidirectional_with_sizes(&mut client, &mut leader, 64 << 10, 64 << 10) => copied.map(drop),
-        () = succeeded => Ok(()),
+        answered = door.credentials.answer(&mut leader, address) => answered?,
+        () = succeeded(address, me) => return Err(io::Error::other("another coordinator took over")),
+    }
+    Ok(leader)
+}
+
+pub struct Passage {
+    pub client: TcpStream,
+    pub leader: TcpStream,
+    pub address: Address,
+}
+
+impl Passage {
+    /// Ends when the leader hangs up, whether or not the client does.
+    pub async fn run(mut self, me: &Coordinator) -> io::Result<()> {
+        let ((from_client, mut to_client), (from_leader, mut to_leader)) = (self.client.split(), self.leader.split());
+        let [mut from_client, mut from_leader] =
+            [from_client, from_leader].map(|socket| BufReader::with_capacity(BUFFER_BYTES, socket));
+        let requests = async {
+            let _ = copy_buf(&mut from_client, &mut to_leader).await;
+            let _ = to_leader.shutdown().await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            replies = copy_buf(&mut from_leader, &mut to_client) => replies.map(drop),
+            () = succeeded(&self.address, me) => Ok(()),
+            never = requests => never,
+        }
+    }
+}
+
+/// A leader that is paused or cut off never closes the connection, so the client is freed once it has a successor.
+async fn succeeded(leader: &str, me: &Coordinator) {
+    loop {
+        match me.leadership() {
+            Leadership::Elsewhere(current) if current == leader => {}
+            Leadership::Unknown => {}
+            _ => return,
+        }
+        let _ = tokio::time::timeout(Duration::from_secs(1), me.leadership_changed()).await;
     }
 }
 

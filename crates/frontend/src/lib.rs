@@ -4,24 +4,32 @@
 //! the session.
 
 mod conversation;
+mod door;
 mod forward;
 mod oids;
 mod results;
 mod startup;
 mod wire;
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use coordinator::Leadership;
+use model::{Site, SqlError};
 use session::Warehouse;
 use tokio::net::{TcpListener, TcpStream};
 
+pub use crate::door::Door;
+use crate::forward::Passage;
+use crate::startup::Greeted;
+
 /// Serves clients for ever: itself while this coordinator leads, and otherwise by passing them to the one that does.
-pub async fn serve(listener: TcpListener, warehouse: Arc<Warehouse>) {
+pub async fn serve(listener: TcpListener, door: Door, warehouse: Arc<Warehouse>) {
+    let door = Arc::new(door);
     loop {
         match listener.accept().await {
-            Ok((client, _)) => drop(tokio::spawn(welcome(client, warehouse.clone()))),
+            Ok((client, _)) => drop(tokio::spawn(welcome(client, door.clone(), warehouse.clone()))),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -30,14 +38,39 @@ pub async fn serve(listener: TcpListener, warehouse: Arc<Warehouse>) {
     }
 }
 
-async fn welcome(client: TcpStream, warehouse: Arc<Warehouse>) -> std::io::Result<()> {
+async fn welcome(client: TcpStream, door: Arc<Door>, warehouse: Arc<Warehouse>) -> io::Result<()> {
     client.set_nodelay(true)?;
     // A client whose machine has vanished must not hold its locks for ever.
     let keepalive =
         socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
     socket2::SockRef::from(&client).set_tcp_keepalive(&keepalive)?;
-    match warehouse.settled_leadership().await {
-        Ok(Leadership::Elsewhere(leader)) => forward::to_leader(client, &leader, warehouse.coordinator()).await,
-        leadership => startup::greet(client, leadership.map(|_| warehouse)).await,
+    match door.lobby.hold(let_in(client, &door, &warehouse)).await? {
+        // Boxed, so that a connection in the lobby does not pay for a conversation's state.
+        Entered::Session(greeted) => Box::pin(greeted.converse(warehouse)).await,
+        Entered::Passage(passage) => passage.run(warehouse.coordinator()).await?,
+        Entered::Nothing => {}
     }
+    Ok(())
+}
+
+enum Entered {
+    Session(Box<Greeted>),
+    /// It waits in the leader's lobby now, which bounds what it costs here too.
+    Passage(Passage),
+    /// It was refused, or only came to cancel a query.
+    Nothing,
+}
+
+async fn let_in(client: TcpStream, door: &Door, warehouse: &Arc<Warehouse>) -> io::Result<Entered> {
+    let here = match warehouse.settled_leadership().await {
+        Ok(Leadership::Elsewhere(address)) => {
+            match forward::dial_leader(&address, client.peer_addr()?, door, warehouse.coordinator()).await {
+                Ok(leader) => return Ok(Entered::Passage(Passage { client, leader, address })),
+                Err(_) => Err(SqlError::unavailable(Site::Coordinator)),
+            }
+        }
+        leadership => leadership.map(|_| warehouse.clone()),
+    };
+    let greeted = startup::greet(door.receive(client).await?, door, here).await?;
+    Ok(greeted.map_or(Entered::Nothing, |greeted| Entered::Session(Box::new(greeted))))
 }

@@ -1,76 +1,62 @@
-//! The first messages of a connection: encryption, cancel requests, and the parameters that open a session.
+//! The first messages of a connection: cancel requests, and the parameters that open a session.
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::Buf;
 use model::{CoordinatorId, Result, SqlError, SqlState};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
 use session::{Session, Warehouse};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncWriteExt, ReadHalf};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::conversation::Conversation;
-use crate::forward::{FORWARDED_BY, cut_if_stranded};
+use crate::door::{Arrival, Channel, Door};
+use crate::forward::cut_if_stranded;
 use crate::wire::{Incoming, Outgoing, Wire, protocol_violation};
 
 const CANCEL_REQUEST: u32 = 80877102;
-const SSL_REQUEST: u32 = 80877103;
-const GSS_REQUEST: u32 = 80877104;
-const MAX_PACKET_BYTES: usize = 10_000;
-const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A client that has logged in.
+pub struct Greeted {
+    session: Session,
+    reader: ReadHalf<Channel>,
+    outgoing: Outgoing,
+    standby: Option<(CoordinatorId, socket2::Socket)>,
+}
 
 /// Without a warehouse, the client is told why not.
-pub async fn greet(mut client: TcpStream, warehouse: Result<Arc<Warehouse>>) -> io::Result<()> {
-    let (code, mut packet, standby) = tokio::time::timeout(TIMEOUT, first_packet(&mut client)).await??;
+pub async fn greet(arrival: Arrival, door: &Door, warehouse: Result<Arc<Warehouse>>) -> io::Result<Option<Greeted>> {
+    let Arrival { mut channel, code, mut packet, address, standby } = arrival;
     if code == CANCEL_REQUEST {
         let (pid, secret) = (packet.try_get_i32()?, packet.try_get_i32()?);
         let session = warehouse.ok().and_then(|warehouse| warehouse.session(pid));
         session.filter(|session| session.secret == secret).inspect(|session| session.cancel());
-        return Ok(());
+        channel.shutdown().await?;
+        return Ok(None);
     }
-    let socket = standby.map(|_| socket2::SockRef::from(&client).try_clone()).transpose()?;
-    let (reader, writer) = client.into_split();
+    let warehouse = door.check_encryption(&channel).and(warehouse);
+    let (reader, writer) = tokio::io::split(channel);
     let mut outgoing = Outgoing::new(writer);
     match open(code, &packet, &warehouse, &mut outgoing).await {
-        Ok(session) => {
-            let _watch = socket.zip(standby).zip(warehouse.ok()).map(|((socket, standby), warehouse)| {
-                AbortOnDropHandle::new(tokio::spawn(cut_if_stranded(
-                    socket,
-                    standby,
-                    session.handle().clone(),
-                    warehouse,
-                )))
-            });
-            let incoming = Incoming::start(reader, session.handle().clone(), session.memory().clone());
-            Conversation::new(session, Wire { incoming, outgoing }).run().await;
-        }
+        Ok(session) => Ok(Some(Greeted { session, reader, outgoing, standby })),
         Err(error) => {
+            tracing::debug!(client = %address, state = error.state.as_str(), "refused a client");
             outgoing.error("FATAL", &error);
             let _ = outgoing.flush().await;
+            Ok(None)
         }
     }
-    Ok(())
 }
 
-/// With the standby through which it came, if any.
-async fn first_packet(client: &mut TcpStream) -> io::Result<(u32, BytesMut, Option<CoordinatorId>)> {
-    let mut standby = None;
-    loop {
-        let length = client.read_u32().await? as usize;
-        if !(8..=MAX_PACKET_BYTES).contains(&length) {
-            return Err(io::ErrorKind::InvalidData.into());
-        }
-        let mut packet = BytesMut::new();
-        packet.put_bytes(0, length - 4);
-        client.read_exact(&mut packet).await?;
-        match packet.get_u32() {
-            SSL_REQUEST | GSS_REQUEST => client.write_all(b"N").await?,
-            FORWARDED_BY => standby = u8::try_from(packet.try_get_u32()?).ok().map(CoordinatorId),
-            code => return Ok((code, packet, standby)),
-        }
+impl Greeted {
+    pub async fn converse(self, warehouse: Arc<Warehouse>) {
+        let Greeted { session, reader, outgoing, standby } = self;
+        let _watch = standby.map(|(standby, socket)| {
+            AbortOnDropHandle::new(tokio::spawn(cut_if_stranded(socket, standby, session.handle().clone(), warehouse)))
+        });
+        let incoming = Incoming::start(reader, session.handle().clone(), session.memory().clone());
+        Conversation::new(session, Wire { incoming, outgoing }).run().await;
     }
 }
 

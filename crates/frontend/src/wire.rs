@@ -10,10 +10,11 @@ use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion};
 use plan::{CopyFormat, CopyOptions};
 use session::{CopySource, Handle};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::door::Channel;
 
 /// Longer messages are skipped and refused. COPY data has no such limit, because it is passed on in pieces.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -39,7 +40,7 @@ pub struct Incoming {
 }
 
 impl Incoming {
-    pub fn start(socket: OwnedReadHalf, session: Arc<Handle>, account: Account) -> Self {
+    pub fn start(socket: ReadHalf<Channel>, session: Arc<Handle>, account: Account) -> Self {
         let (sender, messages) = mpsc::channel(4);
         let reader = tokio::spawn(async move {
             if read_messages(BufReader::new(socket), &sender, &account).await.is_err() {
@@ -56,7 +57,7 @@ impl Incoming {
 }
 
 async fn read_messages(
-    mut socket: BufReader<OwnedReadHalf>,
+    mut socket: BufReader<ReadHalf<Channel>>,
     out: &mpsc::Sender<Received>,
     account: &Account,
 ) -> Result<()> {
@@ -81,7 +82,7 @@ async fn read_messages(
 }
 
 async fn read_body(
-    socket: &mut BufReader<OwnedReadHalf>,
+    socket: &mut BufReader<ReadHalf<Channel>>,
     kind: u8,
     length: usize,
     account: &Account,
@@ -134,14 +135,14 @@ fn decode(mut frame: BytesMut) -> Result<Request> {
 }
 
 pub struct Outgoing {
-    socket: OwnedWriteHalf,
+    socket: WriteHalf<Channel>,
     pub buffer: Vec<u8>,
     /// Once there is one, terminating it ends a wait for a client that does not read.
     pub session: Option<Arc<Handle>>,
 }
 
 impl Outgoing {
-    pub fn new(socket: OwnedWriteHalf) -> Self {
+    pub fn new(socket: WriteHalf<Channel>) -> Self {
         Self { socket, buffer: Vec::new(), session: None }
     }
 
@@ -174,9 +175,13 @@ impl Outgoing {
 
     pub async fn flush(&mut self) -> Result<()> {
         let mut unsent = &self.buffer[..];
+        let write = async {
+            self.socket.write_all_buf(&mut unsent).await?;
+            self.socket.flush().await
+        };
         let outcome = tokio::select! {
             biased;
-            written = self.socket.write_all_buf(&mut unsent) => written.map_err(|_| connection_lost()),
+            written = write => written.map_err(|_| connection_lost()),
             Some(error) = async { Some(self.session.as_ref()?.terminated().await) } => Err(error),
         };
         self.buffer.drain(..self.buffer.len() - unsent.len());

@@ -5,6 +5,7 @@
 //! with the cluster and never with the load.
 
 mod calls;
+mod cipher;
 mod inbox;
 mod link;
 mod mailbox;
@@ -15,3 +16,4 @@ mod watchdog;
 pub use calls::{CallError, encoded_bytes};
 pub use network::Network;
 pub use streams::{MotionReceiver, MotionSender, Streams};
+pub use trust::Credentials;

@@ -2,6 +2,9 @@
 //!
 //! A frame is a length, a CRC-32, a [`Header`] and a payload. Whoever reads a link never waits for anything but
 //! the socket, so one slow query cannot hold up the others on it: credit bounds what may be sent instead.
+//! The one exception is a long frame, which may wait for other sockets' long frames to finish arriving.
+//!
+//! Invariant: however many peers are in the middle of long frames, those take no more memory than the longest may.
 
 use std::collections::VecDeque;
 use std::io;
@@ -9,40 +12,31 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use model::{ClusterId, MotionId, QueryId, Site};
+use model::{MotionId, QueryId, Site};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::net::tcp::OwnedWriteHalf;
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
+use crate::cipher::Cipher;
 use crate::inbox::{Answer, Notice};
 
-/// Changes whenever the encoding of any frame or call does.
-pub const WIRE_VERSION: u32 = 4;
-pub const MAX_FRAME_BYTES: usize = 65 << 20;
+const MAX_FRAME_BYTES: usize = 65 << 20;
+/// Heartbeats, votes and most batches of rows are no longer than this.
+const SHORT_FRAME_BYTES: usize = 64 << 10;
+/// A peer that stops for this long in the middle of a long frame is hung up on, if others are waiting for its room.
+const STALL: Duration = Duration::from_secs(2);
 const PREFIX_BYTES: usize = 8;
 /// The kernel gives up on a peer that has acknowledged nothing for this long.
 const SILENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Header {
-    /// The first frame each way. The dialler speaks first, and is told the cluster only if it knew it.
-    Hello {
-        version: u32,
-        cluster: Option<ClusterId>,
-    },
-    Call {
-        id: u64,
-        name: String,
-    },
-    Cancel {
-        id: u64,
-    },
-    Reply {
-        id: u64,
-    },
+    Call { id: u64, name: String },
+    Cancel { id: u64 },
+    Reply { id: u64 },
     Notice(StreamId, Notice),
     Answer(StreamId, Answer),
 }
@@ -67,21 +61,28 @@ pub fn frame(header: &Header, payload: &[u8]) -> Bytes {
     bytes.into()
 }
 
-pub struct FrameReader(BufReader<OwnedReadHalf>);
+/// The room for long frames that have begun to arrive, in bytes. All of a network's links share it.
+#[derive(Clone)]
+pub struct Arrivals(Arc<Semaphore>);
+
+impl Default for Arrivals {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_FRAME_BYTES)))
+    }
+}
+
+pub struct FrameReader {
+    source: Box<dyn AsyncRead + Send + Unpin>,
+    arrivals: Arrivals,
+}
 
 impl FrameReader {
-    pub async fn next(&mut self, max_bytes: usize) -> io::Result<(Header, Bytes)> {
-        let (length, checksum) = (self.0.read_u32_le().await? as usize, self.0.read_u32_le().await?);
-        if length > max_bytes {
+    pub async fn next(&mut self) -> io::Result<(Header, Bytes)> {
+        let (length, checksum) = (self.source.read_u32_le().await? as usize, self.source.read_u32_le().await?);
+        if length > MAX_FRAME_BYTES {
             return Err(io::Error::other(format!("a frame of {length} bytes is too long")));
         }
-        let mut body = Vec::with_capacity(length);
-        let mut rest = (&mut self.0).take(length as u64);
-        while body.len() < length {
-            if rest.read_buf(&mut body).await? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-        }
+        let body = self.read_body(length).await?;
         if crc32fast::hash(&body) != checksum {
             return Err(io::Error::other("a frame failed its checksum"));
         }
@@ -89,11 +90,35 @@ impl FrameReader {
         let payload_start = length - payload.len();
         Ok((header, Bytes::from(body).slice(payload_start..)))
     }
+
+    async fn read_body(&mut self, length: usize) -> io::Result<Vec<u8>> {
+        let room = match length > SHORT_FRAME_BYTES {
+            true => Some(self.arrivals.0.acquire_many(length as u32).await.map_err(io::Error::other)?),
+            false => None,
+        };
+        let (mut body, mut rest) = (Vec::with_capacity(length), (&mut self.source).take(length as u64));
+        while body.len() < length {
+            tokio::select! {
+                biased;
+                read = rest.read_buf(&mut body) => if read? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                },
+                // Whoever is first in the queue takes all the room that there is, while it waits for the rest.
+                () = async { tokio::time::sleep(STALL).await }, if room.is_some() => {
+                    if self.arrivals.0.available_permits() == 0 {
+                        return Err(io::Error::other("the peer has stalled in the middle of a long frame"));
+                    }
+                }
+            }
+        }
+        Ok(body)
+    }
 }
 
 /// The writing half. Any thread may send on it.
 pub struct Link {
     socket: OwnedWriteHalf,
+    cipher: Option<Cipher>,
     /// What the socket had no room for, each frame with whoever waits for it to be written.
     backlog: Mutex<VecDeque<(Bytes, oneshot::Sender<()>)>>,
     has_backlog: Notify,
@@ -101,17 +126,20 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(stream: TcpStream) -> io::Result<(Arc<Link>, FrameReader)> {
-        stream.set_nodelay(true)?;
+    pub fn new(stream: TcpStream, cipher: Option<Cipher>, arrivals: Arrivals) -> io::Result<(Arc<Link>, FrameReader)> {
         let options = socket2::SockRef::from(&stream);
         options.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(3 * SILENCE).with_interval(SILENCE / 5))?;
         #[cfg(target_os = "linux")]
         options.set_tcp_user_timeout(Some(SILENCE))?;
         let (reader, socket) = stream.into_split();
+        let source: Box<dyn AsyncRead + Send + Unpin> = match &cipher {
+            Some(cipher) => Box::new(cipher.reader(reader)),
+            None => Box::new(BufReader::with_capacity(4096, reader)),
+        };
         let closed = watch::Sender::new(false);
-        let link = Arc::new(Link { socket, backlog: Mutex::default(), has_backlog: Notify::new(), closed });
+        let link = Arc::new(Link { socket, cipher, backlog: Mutex::default(), has_backlog: Notify::new(), closed });
         tokio::spawn(link.clone().write_backlog());
-        Ok((link, FrameReader(BufReader::with_capacity(4096, reader))))
+        Ok((link, FrameReader { source, arrivals }))
     }
 
     /// Writes on the caller's thread if the socket has room, which saves waking another. If it has not, the frame
@@ -129,17 +157,22 @@ impl Link {
 
     /// Returns whether there is no more to do for this frame.
     fn write_some(&self, frame: &mut Bytes) -> bool {
-        while !frame.is_empty() {
-            match self.socket.try_write(frame) {
-                Ok(written) => frame.advance(written),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
-                Err(_) => {
-                    self.close();
-                    break;
-                }
-            }
+        match self.write_without_waiting(frame) {
+            Ok(()) => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
+            Err(_) => self.close(),
         }
         true
+    }
+
+    fn write_without_waiting(&self, frame: &mut Bytes) -> io::Result<()> {
+        if let Some(cipher) = &self.cipher {
+            return cipher.write(self.socket.as_ref(), frame);
+        }
+        while !frame.is_empty() {
+            frame.advance(self.socket.try_write(frame)?);
+        }
+        Ok(())
     }
 
     async fn write_backlog(self: Arc<Self>) {

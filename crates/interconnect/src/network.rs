@@ -1,6 +1,8 @@
 //! A process's listening socket and its connections to peers.
+//!
+//! Invariant: no frame is read from a connection, or written to it, until both ends have proved that they are members.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
@@ -8,17 +10,21 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use model::ClusterId;
 use model::call::{Address, Lane};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::time::timeout;
+use trust::{Credentials, Lobby};
 
 use crate::calls::{Handlers, Pending, Running};
-use crate::link::{FrameReader, Header, Link, MAX_FRAME_BYTES, WIRE_VERSION, frame};
+use crate::cipher::Cipher;
+use crate::link::{Arrivals, FrameReader, Header, Link};
 use crate::mailbox::{Mailboxes, Path};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Every segment of a large cluster may dial at once.
+const MOST_ARRIVING: usize = 4096;
 
 /// A connection that this process dialled.
 #[derive(Clone)]
@@ -31,34 +37,40 @@ pub(crate) struct Connection {
 type Dial = Shared<BoxFuture<'static, Result<Connection, String>>>;
 
 pub struct Network {
-    cluster: ClusterId,
+    credentials: Credentials,
+    lobby: Lobby,
+    arrivals: Arrivals,
     /// For dials from threads that belong to no runtime, as the executor's do.
     runtime: OnceLock<Handle>,
     dials: Mutex<HashMap<Lane, HashMap<Address, Dial>>>,
+    /// The peers that would not have us when last dialled, so that the log says so only once.
+    estranged: Mutex<HashSet<Address>>,
     pub(crate) handlers: Handlers,
     pub(crate) mailboxes: Arc<Mailboxes>,
 }
 
 impl Network {
-    pub fn new(cluster: ClusterId) -> Arc<Network> {
+    pub fn new(credentials: Credentials) -> Arc<Network> {
         let runtime = Handle::try_current().map_or_else(|_| OnceLock::new(), OnceLock::from);
-        let (dials, handlers, mailboxes) = Default::default();
-        Arc::new(Network { cluster, runtime, dials, handlers, mailboxes })
+        let lobby = Lobby::new(MOST_ARRIVING, HANDSHAKE_TIMEOUT);
+        let (arrivals, dials, estranged, handlers, mailboxes) = Default::default();
+        Arc::new(Network { credentials, lobby, arrivals, runtime, dials, estranged, handlers, mailboxes })
     }
 
-    /// Binds, and then serves in the background on the caller's runtime.
+    /// Binds, and then serves in the background on the caller's runtime. Peers must spell `address` as it is given
+    /// here or, if its port is 0, as it is returned.
     pub async fn listen(self: &Arc<Self>, address: &str) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind(address).await?;
-        // Every segment of a large cluster may dial at once.
-        socket2::SockRef::from(&listener).listen(4096)?;
+        socket2::SockRef::from(&listener).listen(MOST_ARRIVING as i32)?;
         let bound = listener.local_addr()?;
+        let address: Arc<str> = if address.ends_with(":0") { bound.to_string().into() } else { address.into() };
         self.runtime.get_or_init(Handle::current);
         crate::watchdog::start(self);
         let network = self.clone();
         tokio::spawn(async move {
             loop {
                 match listener.accept().await {
-                    Ok((stream, _)) => drop(tokio::spawn(network.clone().serve(stream))),
+                    Ok((stream, _)) => drop(tokio::spawn(network.clone().serve(stream, address.clone()))),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
                         tokio::time::sleep(Duration::from_millis(100)).await;
@@ -69,24 +81,42 @@ impl Network {
         Ok(bound)
     }
 
-    async fn hear_greeting(&self, reader: &mut FrameReader) -> io::Result<()> {
-        match tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.next(64)).await??.0 {
-            Header::Hello { version: WIRE_VERSION, cluster } if cluster == Some(self.cluster) => Ok(()),
-            Header::Hello { version: WIRE_VERSION, .. } => Err(io::Error::other("it belongs to another cluster")),
-            _ => Err(io::Error::other("it speaks another version of the protocol")),
+    /// Membership comes before TLS, so a stranger cannot make this process sign anything or parse a certificate.
+    async fn admit(&self, mut stream: TcpStream, address: &str) -> io::Result<(CloseOnDrop, FrameReader)> {
+        stream.set_nodelay(true)?;
+        self.lobby.hold(self.credentials.challenge(&mut stream, address)).await?;
+        let Some(tls) = self.credentials.tls() else { return self.open_link(stream, None) };
+        let (stream, session) = timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(stream))).await??;
+        self.open_link(stream, Some(Cipher::new(session)))
+    }
+
+    async fn introduce_to(&self, to: &str) -> io::Result<(CloseOnDrop, FrameReader)> {
+        let mut stream = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(to)).await??;
+        stream.set_nodelay(true)?;
+        match timeout(HANDSHAKE_TIMEOUT, self.credentials.answer(&mut stream, to)).await? {
+            Ok(()) => drop(self.estranged.lock().remove(to)),
+            Err(error) => {
+                if error.kind() == io::ErrorKind::PermissionDenied && self.estranged.lock().insert(to.to_owned()) {
+                    tracing::warn!("cannot join {to}: {error}");
+                }
+                return Err(error);
+            }
         }
+        let Some(tls) = self.credentials.tls() else { return self.open_link(stream, None) };
+        let (stream, session) = timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.connect(stream))).await??;
+        self.open_link(stream, Some(Cipher::new(session)))
+    }
+
+    fn open_link(&self, stream: TcpStream, cipher: Option<Cipher>) -> io::Result<(CloseOnDrop, FrameReader)> {
+        Link::new(stream, cipher, self.arrivals.clone()).map(|(link, reader)| (CloseOnDrop(link), reader))
     }
 
     /// Reads a connection that a peer dialled: its calls, and its rows.
-    async fn serve(self: Arc<Self>, stream: TcpStream) -> io::Result<()> {
-        let (link, mut reader) = CloseOnDrop::open(stream)?;
-        // A peer is trusted with calls and with large frames, so a stranger must not pass for one by echoing us.
-        let greeting = self.hear_greeting(&mut reader).await;
-        link.greet(greeting.is_ok().then_some(self.cluster));
-        greeting?;
+    async fn serve(self: Arc<Self>, stream: TcpStream, address: Arc<str>) -> io::Result<()> {
+        let (link, mut reader) = self.admit(stream, &address).await?;
         let running = Running::default();
         loop {
-            match reader.next(MAX_FRAME_BYTES).await? {
+            match reader.next().await? {
                 (Header::Call { id, name }, payload) => self.handlers.start(&running, &link.0, id, &name, payload),
                 (Header::Cancel { id }, _) => running.cancel(id),
                 (Header::Notice(stream, notice), payload) => {
@@ -118,15 +148,12 @@ impl Network {
     }
 
     async fn dial(self: Arc<Self>, to: Address) -> io::Result<Connection> {
-        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(&to)).await??;
-        let (link, mut reader) = CloseOnDrop::open(stream)?;
-        link.greet(Some(self.cluster));
-        self.hear_greeting(&mut reader).await?;
+        let (link, mut reader) = self.introduce_to(&to).await?;
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {
             loop {
-                match reader.next(MAX_FRAME_BYTES).await {
+                match reader.next().await {
                     Ok((Header::Reply { id }, payload)) => pending.resolve(id, payload),
                     Ok((Header::Answer(stream, answer), _)) => self.mailboxes.answer(stream, answer),
                     _ => break,
@@ -142,16 +169,6 @@ impl Network {
 
 /// A link lives as long as its reader.
 struct CloseOnDrop(Arc<Link>);
-
-impl CloseOnDrop {
-    fn open(stream: TcpStream) -> io::Result<(Self, FrameReader)> {
-        Link::new(stream).map(|(link, reader)| (Self(link), reader))
-    }
-
-    fn greet(&self, cluster: Option<ClusterId>) {
-        self.0.send(frame(&Header::Hello { version: WIRE_VERSION, cluster }, &[]));
-    }
-}
 
 impl Drop for CloseOnDrop {
     fn drop(&mut self) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use ledgerline_interconnect::{CallError, Network, Streams};
+use ledgerline_interconnect::{CallError, Credentials, Network, Streams};
 use memory::Account;
 use model::call::{Call, Lane};
 use model::*;
@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 const MOTION: MotionId = MotionId(1);
 
 async fn peer(cluster: u64) -> (Arc<Network>, String) {
-    let network = Network::new(ClusterId(cluster));
+    let network = Network::new(Credentials::new(ClusterId(cluster), b"key", None));
     let address = network.listen("127.0.0.1:0").await.unwrap().to_string();
     (network, address)
 }

@@ -26,6 +26,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -60,6 +61,15 @@ pub struct ClusterConfig {
     /// The folder that COPY may read from, if every host sees the same files there.
     #[serde(default)]
     pub load_folder: Option<PathBuf>,
+    /// See [`ClusterConfig::requires_authentication`].
+    #[serde(default)]
+    pub authentication: Option<bool>,
+    /// See [`ClusterConfig::encrypts_clients`].
+    #[serde(default)]
+    pub client_tls: Option<bool>,
+    /// See [`ClusterConfig::encrypts_internally`].
+    #[serde(default)]
+    pub internal_tls: Option<bool>,
     /// The names of the hosts that run them.
     pub coordinators: Vec<String>,
     pub hosts: Vec<HostConfig>,
@@ -93,6 +103,9 @@ impl ClusterConfig {
             coordinator_memory: ByteSize::default_for_coordinator(),
             threads_per_segment: None,
             load_folder: None,
+            authentication: None,
+            client_tls: None,
+            internal_tls: None,
             coordinators: (0..COORDINATORS).map(|index| format!("h{}", index % usize::from(hosts.max(1)))).collect(),
             hosts: Vec::new(),
         };
@@ -138,6 +151,10 @@ impl ClusterConfig {
             return Err(invalid("threads_per_segment must be at least 1"));
         }
         self.validate_hosts()?;
+        if !self.is_on_loopback() && !self.requires_authentication() {
+            return Err(invalid("a cluster that listens beyond loopback needs authentication")
+                .hint("Remove `authentication = false`. `ledgerline secrets` makes the first password."));
+        }
         self.validate_load_folders()?;
         self.validate_coordinators()
     }
@@ -205,6 +222,27 @@ impl ClusterConfig {
         let hosts: Vec<_> = self.hosts.iter().map(|host| host.name.as_str()).collect();
         let text = format!("{} {} {}", self.segments_per_host, self.coordinators.join(","), hosts.join(","));
         Shape(xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
+    }
+
+    /// Whether only this machine can connect. A DNS name may come to mean anything, so it does not count.
+    pub fn is_on_loopback(&self) -> bool {
+        let is_loopback = |address: &str| address.parse().map_or(address == "localhost", |ip: IpAddr| ip.is_loopback());
+        self.hosts.iter().all(|host| is_loopback(&host.address))
+    }
+
+    /// Whether every client must give a password. Beyond loopback it always must.
+    pub fn requires_authentication(&self) -> bool {
+        self.authentication.unwrap_or(!self.is_on_loopback())
+    }
+
+    /// Whether clients must use TLS. Otherwise they are not offered it.
+    pub fn encrypts_clients(&self) -> bool {
+        self.client_tls.unwrap_or(!self.is_on_loopback())
+    }
+
+    /// Whether the cluster's processes use TLS between them. They prove their membership either way.
+    pub fn encrypts_internally(&self) -> bool {
+        self.internal_tls.unwrap_or(!self.is_on_loopback())
     }
 
     pub fn segments(&self) -> u16 {
@@ -431,6 +469,23 @@ mod tests {
             let error = ClusterConfig::from_toml(&text.replace(right, wrong)).unwrap_err();
             assert!(error.message.contains(complaint), "{wrong}: {error}");
         }
+    }
+
+    #[test]
+    fn one_address_beyond_loopback_turns_every_protection_on_and_authentication_cannot_be_turned_off() {
+        let protections =
+            |c: &ClusterConfig| [c.requires_authentication(), c.encrypts_clients(), c.encrypts_internally()];
+        let mut config = loopback(4, 1).unwrap();
+        for (address, is_beyond) in
+            [("::1", false), ("127.0.0.2", false), ("localhost", false), ("0.0.0.0", true), ("db3", true)]
+        {
+            config.hosts[3].address = address.to_owned();
+            assert_eq!(protections(&config), [is_beyond; 3], "{address}");
+        }
+        config.internal_tls = Some(false);
+        assert_eq!((config.validate().is_ok(), protections(&config)), (true, [true, true, false]));
+        config.authentication = Some(false);
+        assert!(config.validate().unwrap_err().message.contains("needs authentication"));
     }
 
     #[test]

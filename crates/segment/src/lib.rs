@@ -32,7 +32,7 @@ use std::sync::Arc;
 
 use executor::{Executor, ListJobs, RunJob};
 use futures::TryFutureExt;
-use interconnect::Network;
+use interconnect::{Credentials, Network};
 use memory::Broker;
 use model::call::Call;
 use model::config::ClusterConfig;
@@ -49,6 +49,7 @@ use crate::server::Server;
 
 pub struct Settings {
     pub config: Arc<ClusterConfig>,
+    pub credentials: Credentials,
     pub segment: SegmentId,
     pub host: HostId,
     pub slot: Slot,
@@ -58,8 +59,8 @@ pub struct Settings {
 
 /// Serves until the disk fails. The process should then exit, so that its host starts it afresh.
 pub async fn run(settings: Settings) -> Result<Infallible> {
-    let Settings { config, segment, host, slot, dir } = settings;
-    let network = Network::new(config.cluster_id);
+    let Settings { config, credentials, segment, host, slot, dir } = settings;
+    let network = Network::new(credentials);
     let server = Server::open(&config, segment, Place { host, slot }, &dir, &network)?;
     let broker = Broker::new(config.segment_memory.0 as usize, dir.join("spill"))?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -10,7 +10,7 @@ mod child;
 pub mod machine;
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,12 +21,13 @@ use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::ClusterConfig;
 use model::{HostId, SegmentId, Slot};
+use nix::sys::stat::{Mode, umask};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::child::Child;
-use crate::folder::{HostFolder, Process, read_config, write_config};
-use crate::{leader, server};
+use crate::folder::{HostFolder, Process, read_config, secrets_in, write_config};
+use crate::{leader, secrets, server};
 
 /// A question to the leader is put afresh this often, in case its connection has silently died.
 const ASSIGNMENT_PATIENCE: Duration = Duration::from_secs(5);
@@ -41,10 +42,30 @@ impl Call for ListProcesses {
     const LANE: Lane = Lane::Control;
 }
 
+#[derive(clap::Args)]
+pub struct Options {
+    /// The file that all the cluster's machines share
+    #[arg(long)]
+    config: PathBuf,
+    /// This machine's name in that file
+    #[arg(long)]
+    name: String,
+    /// Where this machine keeps all of its state
+    #[arg(long)]
+    dir: PathBuf,
+    /// The file that `ledgerline secrets` made for hosts [default: secrets/member.toml, beside the other file]
+    #[arg(long, value_name = "FILE")]
+    secrets: Option<PathBuf>,
+    /// Start even if the memory caps add up to more than the machine has
+    #[arg(long, hide = true)]
+    overcommit: bool,
+}
+
 /// Runs until it is told to stop.
-pub async fn run(config_file: &Path, name: &str, dir: &Path, overcommit: bool) -> Result<()> {
-    let config = read_config(config_file)?;
-    let host = config.host_named(name)?;
+pub async fn run(options: Options) -> Result<()> {
+    let Options { config: config_file, name, dir, secrets, overcommit } = options;
+    let config = read_config(&config_file)?;
+    let host = config.host_named(&name)?;
     let folder = HostFolder(std::path::absolute(dir)?);
     folder.check(&config, host)?;
     if let Some(pid) = folder.pid_of(Process::Host) {
@@ -53,16 +74,20 @@ pub async fn run(config_file: &Path, name: &str, dir: &Path, overcommit: bool) -
     if let Some(shortage) = machine::memory_shortage(&config, [host].into_iter()).filter(|_| !overcommit) {
         bail!("{shortage}; lower segment_memory or segments_per_host");
     }
+    let secrets = secrets::for_host(secrets, &config_file, &config, &folder)?;
     machine::check_ports(&config, host).await?;
     machine::raise_open_file_limit()?;
 
+    // Rows, logs and the catalog, with its password verifiers, are for this user alone. Children inherit this.
+    umask(Mode::S_IRWXG | Mode::S_IRWXO);
     folder.claim(&config, host)?;
     folder.occupy(Process::Host)?;
+    secrets.write(&secrets_in(&folder.0).member_file()).context("cannot keep a copy of the secrets")?;
     write_config(&folder.0, &config)?;
     server::log_to(folder.open_log(Process::Host)?);
     tracing::info!("host {name} of cluster {} is starting", config.cluster_id);
 
-    let network = Network::new(config.cluster_id);
+    let network = Network::new(secrets.credentials(&config)?);
     let listed = folder.clone();
     network.handle(move |ListProcesses| {
         let processes = [(Process::Host, std::process::id())].into_iter().chain(listed.children()).collect();

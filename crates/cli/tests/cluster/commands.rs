@@ -183,8 +183,9 @@ async fn a_new_machine_whose_file_has_another_shape_is_turned_away() {
     cluster.status().await.on_host("h3").kill();
     let shared = ClusterConfig::from_toml(&fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap()).unwrap();
     let config = write_config(&cluster, &ClusterConfig { segments_per_host: 1, ..shared });
+    let secrets = format!("--secrets={}", cluster.dir().join("secrets/member.toml").display());
     for dir in [cluster.scratch("new"), cluster.dir().join("h3")] {
-        let outcome = cluster.ledgerline_in(&dir, &["host", &config, "--name=h3"]).await;
+        let outcome = cluster.ledgerline_in(&dir, &["host", &config, &secrets, "--name=h3"]).await;
         assert_refused(outcome, "other hosts, coordinators or segments_per_host");
     }
 }

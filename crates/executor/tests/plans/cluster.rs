@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use columnar::{FileBytes, FileSummary, VisibleFile};
 use futures::future::try_join_all;
-use interconnect::Network;
+use interconnect::{Credentials, Network};
 use ledgerline_executor::{Executor, Job, JobReport, NewFile, Role, Tables, Tuning};
 use memory::Broker;
 use model::{Batch, ClusterId, QueryId, Result, SegmentId, Site, StorageId, Term};
@@ -55,7 +55,7 @@ impl Cluster {
         let spill_dir = tempfile::tempdir().unwrap();
         let (mut processes, mut routes) = (Vec::new(), Vec::new());
         for site in (0..SEGMENTS).map(|segment| Site::Segment(SegmentId(segment))).chain([Site::Coordinator]) {
-            let network = Network::new(ClusterId(1));
+            let network = Network::new(Credentials::new(ClusterId(1), b"key", None));
             routes.push((site, network.listen("127.0.0.1:0").await.unwrap().to_string()));
             let broker = Broker::unguarded(bytes, spill_dir.path().to_owned());
             processes.push((Executor::new(3, broker.clone(), network), broker));

@@ -1,0 +1,109 @@
+//! What may come before a client's first real packet: the request for TLS, and a standby's proof that it is one.
+//!
+//! Nothing is read ahead here, so bytes that were sent in the clear are never taken for part of an encrypted session.
+//!
+//! Invariant: where the cluster encrypts its clients, no session is opened in the clear.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use model::call::Address;
+use model::config::ClusterConfig;
+use model::{CoordinatorId, Result, SqlError, SqlState};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_util::either::Either;
+use trust::{Credentials, Lobby, Secrets};
+
+use crate::forward::{FORWARDED_BY, Forwarded};
+
+const SSL_REQUEST: u32 = 80877103;
+const GSS_REQUEST: u32 = 80877104;
+const MAX_PACKET_BYTES: usize = 10_000;
+/// A standby's, a request for each kind of encryption, and the real one.
+const MOST_PACKETS: usize = 4;
+/// Three times the sessions that a cluster is meant for, which may all come back at once after a failover.
+const MOST_LOGGING_IN: usize = 1024;
+/// PostgreSQL's `authentication_timeout`.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub type Channel = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// One coordinator's SQL port.
+pub struct Door {
+    address: Address,
+    tls: Option<TlsAcceptor>,
+    pub(crate) credentials: Credentials,
+    pub(crate) lobby: Lobby,
+}
+
+/// A client that has sent a startup packet or a cancel request.
+pub struct Arrival {
+    pub channel: Channel,
+    pub code: u32,
+    pub packet: BytesMut,
+    /// The client's own, even if it came through a standby.
+    pub address: SocketAddr,
+    /// With another handle on the socket, by which to cut it.
+    pub standby: Option<(CoordinatorId, socket2::Socket)>,
+}
+
+impl Door {
+    pub fn new(config: &ClusterConfig, me: CoordinatorId, secrets: &Secrets) -> io::Result<Door> {
+        Ok(Door {
+            address: config.sql_address(me),
+            tls: config.encrypts_clients().then(|| secrets.acceptor_for_clients()).transpose()?,
+            credentials: secrets.credentials(config)?,
+            lobby: Lobby::new(MOST_LOGGING_IN, LOGIN_TIMEOUT),
+        })
+    }
+
+    pub(crate) async fn receive(&self, mut client: TcpStream) -> io::Result<Arrival> {
+        let (mut address, mut standby) = (client.peer_addr()?, None);
+        for _ in 0..MOST_PACKETS {
+            match (read_packet(&mut client).await?, &self.tls) {
+                ((SSL_REQUEST, _), Some(tls)) => {
+                    client.write_all(b"S").await?;
+                    let mut encrypted = Box::new(tls.accept(client).await?);
+                    let (code, packet) = read_packet(&mut encrypted).await?;
+                    return Ok(Arrival { channel: Either::Right(encrypted), code, packet, address, standby });
+                }
+                ((SSL_REQUEST | GSS_REQUEST, _), _) => client.write_all(b"N").await?,
+                // A second one would be the client's own, passed on.
+                ((FORWARDED_BY, packet), _) if standby.is_none() => {
+                    self.credentials.challenge(&mut client, &self.address).await?;
+                    let forwarded = Forwarded::decode(packet).ok_or(io::ErrorKind::InvalidData)?;
+                    address = forwarded.client;
+                    standby = Some((forwarded.standby, socket2::SockRef::from(&client).try_clone()?));
+                }
+                ((code, packet), _) => {
+                    return Ok(Arrival { channel: Either::Left(client), code, packet, address, standby });
+                }
+            }
+        }
+        Err(io::ErrorKind::InvalidData.into())
+    }
+
+    /// Not for cancel requests, which most clients can only send in the clear.
+    pub(crate) fn check_encryption(&self, channel: &Channel) -> Result<()> {
+        if self.tls.is_some() && matches!(channel, Either::Left(_)) {
+            let refusal = SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, "this cluster requires SSL");
+            return Err(refusal.hint("Connect with sslmode=verify-full, and the cluster's ca.crt as sslrootcert."));
+        }
+        Ok(())
+    }
+}
+
+async fn read_packet(client: &mut (impl AsyncRead + Unpin)) -> io::Result<(u32, BytesMut)> {
+    let length = client.read_u32().await? as usize;
+    if !(8..=MAX_PACKET_BYTES).contains(&length) {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut packet = BytesMut::zeroed(length - 4);
+    client.read_exact(&mut packet).await?;
+    Ok((packet.get_u32(), packet))
+}

@@ -1,0 +1,30 @@
+//! Who may connect, and who can listen in.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | `secrets` | the one private file that every host has |
+//! | `mint` | makes that file, and what the operator and the clients need beside it |
+//! | `handshake` | two processes prove to each other that they are members of the cluster |
+//! | `lobby` | bounds what connections can cost before they have proved anything |
+//! | `tls` | certificates, between members and towards clients |
+//!
+//! Invariant: no type that holds a secret can be printed, and no error quotes one.
+
+mod handshake;
+mod lobby;
+mod mint;
+mod secrets;
+mod tls;
+
+pub use handshake::{Credentials, WIRE_VERSION};
+pub use lobby::Lobby;
+pub use mint::SecretsFolder;
+pub use secrets::Secrets;
+pub use tls::MemberTls;
+
+fn random_bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    let filled = ring::rand::SecureRandom::fill(&ring::rand::SystemRandom::new(), &mut bytes);
+    filled.expect("the kernel has random numbers");
+    bytes
+}
