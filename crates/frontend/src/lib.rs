@@ -3,6 +3,7 @@
 //! pgwire spells the messages. The conversation is ours, because transactions, portals and COPY all reach into
 //! the session.
 
+mod authenticate;
 mod conversation;
 mod door;
 mod forward;

@@ -7,9 +7,10 @@ use bytes::Buf;
 use model::{CoordinatorId, Result, SqlError, SqlState};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
 use session::{Session, Warehouse};
-use tokio::io::{AsyncWriteExt, ReadHalf};
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadHalf};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::authenticate::authenticate;
 use crate::conversation::Conversation;
 use crate::door::{Arrival, Channel, Door};
 use crate::forward::cut_if_stranded;
@@ -36,9 +37,9 @@ pub async fn greet(arrival: Arrival, door: &Door, warehouse: Result<Arc<Warehous
         return Ok(None);
     }
     let warehouse = door.check_encryption(&channel).and(warehouse);
-    let (reader, writer) = tokio::io::split(channel);
+    let (mut reader, writer) = tokio::io::split(channel);
     let mut outgoing = Outgoing::new(writer);
-    match open(code, &packet, &warehouse, &mut outgoing).await {
+    match open(code, &packet, &warehouse, &mut reader, &mut outgoing).await {
         Ok(session) => Ok(Some(Greeted { session, reader, outgoing, standby })),
         Err(error) => {
             tracing::debug!(client = %address, state = error.state.as_str(), "refused a client");
@@ -64,6 +65,7 @@ async fn open(
     version: u32,
     packet: &[u8],
     warehouse: &Result<Arc<Warehouse>>,
+    incoming: &mut (impl AsyncRead + Unpin),
     outgoing: &mut Outgoing,
 ) -> Result<Session> {
     let (major, minor) = (version >> 16, version & 0xffff);
@@ -88,7 +90,8 @@ async fn open(
     }
     let user = user.ok_or_else(|| protocol_violation("no PostgreSQL user name specified in startup packet"))?;
     let warehouse = warehouse.clone()?;
-    let session = Session::open(warehouse, user.clone(), database.unwrap_or(user), &settings).await?;
+    let login = authenticate(&user, &warehouse, incoming, outgoing).await?;
+    let session = Session::open(warehouse, &login, database.unwrap_or(user), &settings).await?;
     outgoing.send(Authentication::Ok);
     outgoing.send(BackendKeyData::new(session.handle().pid, SecretKey::I32(session.handle().secret)));
     Ok(session)

@@ -17,6 +17,7 @@ use subtle::ConstantTimeEq;
 use crate::{Result, SqlError, SqlState};
 
 pub const MECHANISM: &str = "SCRAM-SHA-256";
+pub const MOST_PASSWORD_BYTES: usize = 1024;
 /// PostgreSQL's.
 const ITERATIONS: u32 = 4096;
 /// A role chooses its own verifier, and the coordinator does this much work to check a password given in the clear.

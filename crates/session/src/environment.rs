@@ -1,9 +1,10 @@
 //! What the binder may ask of a session.
 
-use model::catalog::{Catalog, Numbering};
+use model::catalog::{Catalog, Numbering, Privileges};
+use model::scram::Salt;
 use model::{Result, RoleId, Type, Value};
 
-use crate::settings::SERVER_VERSION;
+use crate::settings::{self, SERVER_VERSION};
 use crate::transaction::{Transaction, View};
 use crate::{Session, xact_id};
 
@@ -32,7 +33,12 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn search_path(&self) -> Vec<String> {
-        self.session.settings.search_path(&self.session.user)
+        let (catalog, user) = (self.catalog(), self.current_role());
+        let mut schemas = self.session.settings.search_path(&catalog.roles().name_of(user));
+        schemas.retain(|name| {
+            catalog.schema_id(name).is_none_or(|id| catalog.privileges(user, id).contains(Privileges::USAGE))
+        });
+        schemas
     }
 
     fn temp_schema(&self) -> String {
@@ -47,6 +53,15 @@ impl sql::Environment for Environment<'_> {
         &self.transaction.leader.numbering
     }
 
+    fn fresh_salt(&self) -> Salt {
+        rand::random()
+    }
+
+    fn check_setting(&self, name: &str, value: Option<&str>) -> Result<Option<String>> {
+        settings::check_allowed(name, self.catalog().roles().is_superuser(self.current_role()))?;
+        value.map(|value| settings::canonical(name, value)).transpose()
+    }
+
     fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
         let text = |text: Option<String>| (text.map_or(Value::Null, Value::Text), Type::Text);
         let session = self.session;
@@ -54,7 +69,8 @@ impl sql::Environment for Environment<'_> {
             ("version", []) => {
                 text(Some(format!("PostgreSQL {SERVER_VERSION} (Ledgerline {})", env!("CARGO_PKG_VERSION"))))
             }
-            ("current_user" | "session_user" | "current_role" | "user", []) => text(Some(session.user.clone())),
+            ("current_user", []) => text(Some(self.catalog().roles().name_of(self.current_role()))),
+            ("session_user", []) => text(Some(self.catalog().roles().name_of(self.session_role()))),
             ("current_database" | "current_catalog", []) => text(Some(session.database.clone())),
             ("current_schema", []) => {
                 text(self.search_path().into_iter().find(|schema| self.catalog().has_schema(schema)))

@@ -1,17 +1,93 @@
 //! Whose rights a session has.
+//!
+//! There are three roles, which are usually the same. The one that logged in never changes. If it is a superuser, SET
+//! SESSION AUTHORIZATION can make any role the *session user*. SET ROLE makes the *current user* any role of which the
+//! session user is a member. They are kept among the settings, so that a rollback undoes them.
+//!
+//! Invariant: a session keeps only which roles these are. What they may do is looked up afresh for each statement.
 
-use model::RoleId;
+use model::catalog::{Role, Roles};
+use model::{Result, RoleId, SqlError, SqlState};
 
 use crate::Session;
+
+#[derive(Clone, Default)]
+pub(crate) struct Identity {
+    session: Named,
+    /// Set by SET ROLE.
+    role: Option<Named>,
+}
+
+/// A role, with what SHOW says about it. Like PostgreSQL's, that is as of when it was set.
+#[derive(Clone, Default)]
+struct Named {
+    id: RoleId,
+    name: String,
+    is_superuser: bool,
+}
+
+impl Named {
+    fn of(role: &Role) -> Self {
+        Self { id: role.id, name: role.name.clone(), is_superuser: role.is_superuser }
+    }
+}
+
+impl Identity {
+    pub(crate) fn of(role: &Role) -> Self {
+        Self { session: Named::of(role), role: None }
+    }
+
+    pub(crate) fn user_name(&self) -> &str {
+        &self.session.name
+    }
+
+    fn current(&self) -> &Named {
+        self.role.as_ref().unwrap_or(&self.session)
+    }
+
+    /// The value of a setting, if it is one of these.
+    pub(crate) fn show(&self, name: &str) -> Option<&str> {
+        match name {
+            "session_authorization" => Some(&self.session.name),
+            "role" => Some(self.role.as_ref().map_or("none", |role| &role.name)),
+            "is_superuser" => Some(if self.current().is_superuser { "on" } else { "off" }),
+            _ => None,
+        }
+    }
+
+    /// After SET ROLE.
+    pub(crate) fn with_role(&self, name: Option<&str>, roles: &Roles) -> Result<Self> {
+        let role = name.filter(|name| *name != "none").map(|name| to_become(name, roles)).transpose()?;
+        if let Some(role) = role.as_ref().filter(|role| !roles.is_member_of(self.session.id, role.id)) {
+            return Err(SqlError::denied(format!("permission denied to set role \"{}\"", role.name)));
+        }
+        Ok(Self { role, session: self.session.clone() })
+    }
+
+    /// After SET SESSION AUTHORIZATION, for a session that began as this.
+    pub(crate) fn with_session_user(&self, name: Option<&str>, roles: &Roles) -> Result<Self> {
+        let Some(name) = name else { return Ok(self.clone()) };
+        let session = to_become(name, roles)?;
+        if session.id != self.session.id && !roles.is_superuser(self.session.id) {
+            return Err(SqlError::denied(format!("permission denied to set session authorization \"{name}\"")));
+        }
+        Ok(Self { session, role: None })
+    }
+}
+
+fn to_become(name: &str, roles: &Roles) -> Result<Named> {
+    let role = roles.named(name).map_err(|error| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, &error.message))?;
+    Ok(Named::of(role))
+}
 
 impl Session {
     /// `current_user`: the role whose rights its statements have.
     pub fn current_role(&self) -> RoleId {
-        RoleId::BOOTSTRAP
+        self.settings.identity().current().id
     }
 
-    /// `session_user`: the role that it is a session of.
+    /// `session_user`.
     pub fn session_role(&self) -> RoleId {
-        RoleId::BOOTSTRAP
+        self.settings.identity().session.id
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use model::{Result, SqlError, SqlState};
+use model::{Result, RoleId, SqlError, SqlState};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -16,6 +16,8 @@ use crate::activity::Activity;
 /// A session, as other tasks can reach it.
 pub struct Handle {
     pub pid: i32,
+    /// The role that logged in.
+    pub role: RoleId,
     /// What a cancel request must show.
     pub secret: i32,
     interruption: watch::Sender<Option<SqlError>>,
@@ -24,9 +26,9 @@ pub struct Handle {
 }
 
 impl Handle {
-    pub(crate) fn new(pid: i32) -> Self {
+    pub(crate) fn new(pid: i32, role: RoleId) -> Self {
         Self {
-            pid,
+pid, role,
             secret: rand::random(),
             interruption: watch::Sender::new(None),
             is_writing: false.into(),

@@ -31,7 +31,7 @@ pub use copy_in::CopySource;
 pub use figures::{Post, Process};
 pub use glance::{Glance, TakeGlance};
 pub use interrupt::Handle;
-pub use login::Entry;
+pub use login::{Challenge, Demand, Entry, Login};
 pub use parsing::Script;
 pub use rows::{Fields, Rows};
 pub use session::{ENTRY_BYTES, Prepared, Session, Status};

@@ -1,10 +1,15 @@
 //! Who may open a session.
 //!
+//! A [`Login`] can be had only from here, and a session only for a `Login`.
+//!
 //! Invariant: until a client has proved that it knows a role's password, it learns nothing about that role, not even
 //! whether there is one. A name without a usable password is challenged like any other, and fails in the same words.
 
-use model::catalog::Role;
-use model::scram::Verifier;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use model::catalog::{Catalog, DATABASE, Privileges, Role};
+use model::scram::{Key, MOST_PASSWORD_BYTES, Verifier};
 use model::{Result, RoleId, SqlError, SqlState};
 
 use crate::Warehouse;
@@ -16,24 +21,103 @@ pub struct Entry {
     pub requires_password: bool,
     /// The first superuser's password, for as long as the catalog has none for it.
     pub bootstrap_password: Option<Verifier>,
+    /// Any that all the coordinators share and no client knows, to make [`Verifier::decoy`]s from.
+    pub decoy_secret: Option<Verifier>,
 }
 
-impl Entry {
-    fn password_of<'a>(&'a self, role: &'a Role) -> Option<&'a Verifier> {
-        role.password.as_ref().or(self.bootstrap_password.as_ref().filter(|_| role.id == RoleId::BOOTSTRAP))
-    }
+/// What a client that names a role must show.
+pub enum Demand {
+    Open(Login),
+    Locked(Challenge),
+}
+
+/// A client has shown that it is this role.
+pub struct Login(Arc<Role>);
+
+pub struct Challenge {
+    name: String,
+    /// `None` if the verifier is a decoy.
+    role: Option<Arc<Role>>,
+    verifier: Verifier,
 }
 
 impl Warehouse {
-    /// Logs in by a password given in the clear, as a browser must.
-    pub async fn check_password(&self, name: &str, password: &str) -> Result<RoleId> {
-        let snapshot = self.leader().await?.snapshot().await?;
-        let role = snapshot.catalog().roles().find(name).filter(|role| role.can_log_in);
-        let is_right = |role: &Role| {
-            self.entry.password_of(role).map_or(!self.entry.requires_password, |verifier| verifier.matches(password))
-        };
-        role.filter(|role| is_right(role)).map(|role| role.id).ok_or_else(|| {
-            SqlError::new(SqlState::INVALID_PASSWORD, format!("password authentication failed for user \"{name}\""))
+    pub async fn knock(&self, name: &str) -> Result<Demand> {
+        let (snapshot, entry) = (self.leader().await?.snapshot().await?, &self.entry);
+        // Made for every name, so that the time taken tells nothing.
+        let verifier = Verifier::decoy(name, entry.decoy_secret.as_ref());
+        let decoy = Challenge { name: name.to_owned(), role: None, verifier };
+        let Some(role) = snapshot.catalog().roles().find(name) else { return Ok(Demand::Password(decoy)) };
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
+        let bootstrap_password = entry.bootstrap_password.as_ref().filter(|_| role.id == RoleId::BOOTSTRAP);
+        Ok(match role.password.as_ref().or(bootstrap_password) {
+            None if !entry.requires_password => Demand::Nothing(Login(role.clone())),
+            Some(verifier) if role.valid_until.is_none_or(|until| now <= until) => {
+                Demand::Password(Challenge { role: Some(role.clone()), verifier: verifier.clone(), ..decoy })
+            }
+            _ => Demand::Password(decoy),
         })
     }
+
+    /// Logs in by a password given in the clear, as a browser must.
+    pub async fn log_in(&self, name: &str, password: &str) -> Result<Login> {
+        match self.knock(name).await? {
+            Demand::Nothing(login) => Ok(login),
+            Demand::Password(challenge) => {
+                let password = Some(password).filter(|text| text.len() <= MOST_PASSWORD_BYTES).map(str::to_owned);
+                let check = move || challenge.login(password.is_some_and(|text| challenge.verifier.matches(&text)));
+                tokio::task::spawn_blocking(check).await.map_err(|error| SqlError::internal(error.to_string()))?
+            }
+        }
+    }
+
+    /// The same, for a client that will have no session.
+    pub async fn check_password(&self, name: &str, password: &str) -> Result<RoleId> {
+        let login = self.log_in(name, password).await?;
+        Ok(login.role_in(self.leader().await?.snapshot().await?.catalog())?.id)
+    }
+}
+
+impl Challenge {
+    /// Of the verifier, only the salt and the count of iterations may be told.
+    pub fn verifier(&self) -> &Verifier {
+        &self.verifier
+    }
+
+    /// Checks the client's proof. Returns the server's own, too.
+    pub fn answer(self, transcript: &str, proof: &Key) -> Result<(Login, Key)> {
+        let signature = self.verifier.countersign(transcript, proof);
+        Ok((self.login(signature.is_some())?, signature.unwrap_or_default()))
+    }
+
+    fn login(&self, is_proved: bool) -> Result<Login> {
+        self.role.clone().filter(|_| is_proved).map(Login).ok_or_else(|| {
+            // A name that is no role's may be a password, typed in the wrong place.
+            let role = self.role.as_ref().map_or("unknown, or without a valid password", |role| &role.name);
+            tracing::info!(role, "a login failed");
+            wrong_password(&self.name)
+        })
+    }
+}
+
+impl Login {
+    /// The role as it is now, if it may connect. A client can take its time over a challenge.
+    pub(crate) fn role_in<'c>(&self, catalog: &'c Catalog) -> Result<&'c Arc<Role>> {
+        let role = catalog.roles().get(self.0.id).filter(|now| now.password == self.0.password);
+        let role = role.ok_or_else(|| wrong_password(&self.0.name))?;
+        if !role.can_log_in {
+            let message = format!("role \"{}\" is not permitted to log in", role.name);
+            return Err(SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message));
+        }
+        if !catalog.privileges(role.id, DATABASE).contains(Privileges::CONNECT) {
+            return Err(
+                SqlError::denied("permission denied for database").detail("User does not have CONNECT privilege.")
+            );
+        }
+        Ok(role)
+    }
+}
+
+fn wrong_password(name: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_PASSWORD, format!("password authentication failed for user \"{name}\""))
 }

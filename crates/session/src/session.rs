@@ -14,7 +14,7 @@ use crate::interrupt::{Guard, Handle};
 use crate::rows::{Fields, Rows};
 use crate::settings::Settings;
 use crate::transaction::{Transaction, View};
-use crate::{CopySource, Outcome, Warehouse};
+use crate::{CopySource, Login, Outcome, Warehouse};
 
 /// What anything that a session keeps by name takes, however small it is.
 pub const ENTRY_BYTES: usize = 1 << 10;
@@ -30,7 +30,6 @@ pub struct Session {
     pub(crate) script_memory: Weak<Reservation>,
     /// For the statement that was just bound, until whatever runs it takes this along.
     pub(crate) bound_memory: Option<Reservation>,
-    pub(crate) user: String,
     pub(crate) database: String,
     pub(crate) temp_schema: String,
     pub(crate) settings: Settings,
@@ -79,13 +78,15 @@ pub enum Status {
 impl Session {
     pub async fn open(
         warehouse: Arc<Warehouse>,
-        user: String,
+        login: &Login,
         database: String,
         settings: &[(String, String)],
     ) -> Result<Self> {
-        let (settings, leader) = (Settings::at_startup(settings)?, warehouse.leader().await?);
+        let leader = warehouse.leader().await?;
+        let role = login.role_in(leader.snapshot().await?.catalog())?.clone();
+        let settings = Settings::at_startup(&role, settings)?;
         warehouse.tidy_once_a_term(&leader);
-        let handle = warehouse.register()?;
+        let handle = warehouse.register(&role)?;
         handle.activity().database.clone_from(&database);
         Ok(Session {
             temp_schema: crate::temporary::schema_name(handle.pid),
@@ -94,7 +95,6 @@ impl Session {
             script_memory: Weak::new(),
             bound_memory: None,
             warehouse,
-            user,
             database,
             settings,
             handle,
@@ -153,7 +153,7 @@ impl Session {
 
     /// The settings of which the client is told unasked.
     pub fn reported_settings(&self) -> impl Iterator<Item = (&'static str, &str)> {
-        self.settings.reported().chain([("session_authorization", self.user.as_str())])
+        self.settings.reported()
     }
 
     /// The protocol's Parse. The unnamed statement is replaced without complaint.

@@ -2,11 +2,16 @@
 //!
 //! A setting that would change an answer is either obeyed or refused. Only hints to PostgreSQL's own planner and
 //! memory management, which tools set out of habit, are accepted and ignored.
+//!
+//! The `ledgerline.*` switches can make a query cost the others far more than it need, so only a superuser sets them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use model::catalog::Role;
 use model::{Result, SqlError, SqlState};
+
+use crate::identity::Identity;
 
 pub(crate) const SERVER_VERSION: &str = "15.0";
 
@@ -51,15 +56,17 @@ const DEFINITIONS: &[Definition] = &[
     reported("in_hot_standby", "off", Kind::ReadOnly),
     reported("integer_datetimes", "on", Kind::ReadOnly),
     reported("IntervalStyle", "postgres", Kind::Only(&["postgres"])),
-    reported("is_superuser", "on", Kind::ReadOnly),
+    reported("is_superuser", "", Kind::ReadOnly),
     setting("lc_collate", "C", Kind::ReadOnly),
     setting("lc_ctype", "C", Kind::ReadOnly),
     setting("lock_timeout", "0", Kind::Milliseconds),
     setting("max_identifier_length", "63", Kind::ReadOnly),
+    setting("password_encryption", "scram-sha-256", Kind::Only(&["scramsha256"])),
     setting("search_path", "\"$user\", public", Kind::Text),
     reported("server_encoding", "UTF8", Kind::ReadOnly),
     reported("server_version", SERVER_VERSION, Kind::ReadOnly),
     setting("server_version_num", "150000", Kind::ReadOnly),
+    reported("session_authorization", "", Kind::ReadOnly),
     reported("standard_conforming_strings", "on", Kind::Only(&["on", "true"])),
     setting("statement_timeout", "0", Kind::Milliseconds),
     reported("TimeZone", "UTC", Kind::TimeZone),
@@ -101,13 +108,37 @@ pub(crate) struct Settings {
     session: BTreeMap<String, String>,
     /// SET LOCAL, until the transaction ends.
     local: BTreeMap<String, String>,
+    /// The same three layers, of who the session is.
+    login: Identity,
+    identity: Identity,
+    local_identity: Option<Identity>,
 }
 
 impl Settings {
-    pub(crate) fn at_startup(given: &[(String, String)]) -> Result<Self> {
-        let check =
-            |(name, value): &(String, String)| Ok((name.to_lowercase(), canonical(&name.to_lowercase(), value)?));
-        Ok(Self { startup: given.iter().map(check).collect::<Result<_>>()?, ..Self::default() })
+    /// What the client gives takes the place of what the role has.
+    pub(crate) fn at_startup(role: &Role, given: &[(String, String)]) -> Result<Self> {
+        let mut startup: BTreeMap<_, _> = role.settings.iter().cloned().collect();
+        for (name, value) in given {
+            let name = name.to_lowercase();
+            check_allowed(&name, role.is_superuser)?;
+            startup.insert(name.clone(), canonical(&name, value)?);
+        }
+        Ok(Self { startup, login: Identity::of(role), identity: Identity::of(role), ..Self::default() })
+    }
+
+    pub(crate) fn identity(&self) -> &Identity {
+        self.local_identity.as_ref().unwrap_or(&self.identity)
+    }
+
+    pub(crate) fn login(&self) -> &Identity {
+        &self.login
+    }
+
+    pub(crate) fn set_identity(&mut self, identity: Identity, local: bool) {
+        match local {
+            true => self.local_identity = Some(identity),
+            false => (self.identity, self.local_identity) = (identity, None),
+        }
     }
 
     pub(crate) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
@@ -135,11 +166,13 @@ impl Settings {
 
     pub(crate) fn end_transaction(&mut self) {
         self.local.clear();
+        self.local_identity = None;
     }
 
     pub(crate) fn get(&self, name: &str) -> Result<&str> {
         let set = [&self.local, &self.session, &self.startup].into_iter().find_map(|layer| layer.get(name));
-        set.map(String::as_str).or_else(|| Some(definition(name)?.default)).ok_or_else(|| unrecognized(name))
+        let set = self.identity().show(name).or(set.map(String::as_str));
+        set.or_else(|| Some(definition(name)?.default)).ok_or_else(|| unrecognized(name))
     }
 
     pub(crate) fn proper_name(name: &str) -> &str {
@@ -196,8 +229,19 @@ impl Settings {
     }
 }
 
+pub(crate) fn is_for_superusers(name: &str) -> bool {
+    definition(name).is_some_and(|definition| definition.name.starts_with("ledgerline."))
+}
+
+pub(crate) fn check_allowed(name: &str, is_superuser: bool) -> Result<()> {
+    match is_for_superusers(name) && !is_superuser {
+        true => Err(SqlError::denied(format!("permission denied to set parameter \"{name}\""))),
+        false => Ok(()),
+    }
+}
+
 /// Checks a value, and spells it as SHOW will.
-fn canonical(name: &str, value: &str) -> Result<String> {
+pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
     let Some(definition) = definition(name) else {
         let is_users_own = name.contains('.') && !name.starts_with("ledgerline.");
         return if is_users_own || is_ignored_hint(name) { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
@@ -271,7 +315,8 @@ mod tests {
 
     #[test]
     fn reset_goes_back_to_the_value_given_at_startup() {
-        let mut settings = Settings::at_startup(&[("statement_timeout".into(), "5s".into())]).unwrap();
+        let role = Role::new(model::RoleId::BOOTSTRAP, "anyone");
+        let mut settings = Settings::at_startup(&role, &[("statement_timeout".into(), "5s".into())]).unwrap();
         settings.set("statement_timeout", Some("1s"), false).unwrap();
         settings.set("statement_timeout", None, false).unwrap();
         assert_eq!(settings.timeout("statement_timeout"), Some(Duration::from_secs(5)));

@@ -12,7 +12,7 @@ use crate::dispatch::{Delivery, Dispatch, Finished, fields};
 use crate::queries::QueryRecord;
 use crate::rows::{Fields, Rows, Spool};
 use crate::session::Cursor;
-use crate::settings::Settings;
+use crate::settings::{self, Settings};
 use crate::transaction::{Savepoint, View};
 use crate::{CopySource, ENTRY_BYTES, Session, Status};
 
@@ -77,7 +77,7 @@ impl Session {
     fn dispatch(&mut self, query: Query, view: View) -> Dispatch {
         let (options, tuning) = (self.settings.planner_options(), self.settings.tuning());
         let (warehouse, context, memory) = (self.warehouse.clone(), self.context_at(&view), self.memory.clone());
-        let record = QueryRecord::new(warehouse.next_query(view.leader.term()), self.handle(), &self.user);
+        let record = QueryRecord::new(warehouse.next_query(view.leader.term()), self.handle(), self.settings.login().user_name());
         Dispatch {
             warehouse,
             view,
@@ -272,8 +272,8 @@ impl Session {
                 self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
                 done("ROLLBACK")
             }
-            Statement::Set { name, value, local } => self.set(&name, value.as_deref(), local).and(done("SET")),
-            Statement::Reset(name) => self.set(&name, None, false).and(done("RESET")),
+            Statement::Set { name, value, local } => self.set(&name, value.as_deref(), local).await.and(done("SET")),
+            Statement::Reset(name) => self.set(&name, None, false).await.and(done("RESET")),
             Statement::ResetAll => {
                 self.settings_to_change().reset_all();
                 done("RESET")
@@ -288,6 +288,7 @@ impl Session {
             Statement::DiscardAll => {
                 self.refuse_in_block("DISCARD ALL")?;
                 self.settings.reset_all();
+                self.settings.set_identity(self.settings.login().clone(), false);
                 self.prepared.clear();
                 self.cursors.clear();
                 self.drop_temp_tables().await.and(done("DISCARD ALL"))
@@ -333,11 +334,31 @@ impl Session {
         })
     }
 
-    fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
-        if !matches!(name, "transaction_isolation" | "transaction_read_only") {
-            return self.settings_to_change().set(name, value, local);
+    async fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        match name {
+            "transaction_isolation" | "transaction_read_only" => return self.set_transaction_mode(name, value),
+            "role" | "session_authorization" => return self.set_identity(name, value, local).await,
+            _ if settings::is_for_superusers(name) => {
+                let view = self.open_transaction().view().await?;
+                settings::check_allowed(name, view.catalog.roles().is_superuser(self.current_role()))?;
+            }
+            _ => {}
         }
-        // These two are the transaction's mode, and take the same values as their defaults do.
+        self.settings_to_change().set(name, value, local)
+    }
+
+    async fn set_identity(&mut self, setting: &str, name: Option<&str>, local: bool) -> Result<()> {
+        let view = self.open_transaction().view().await?;
+        let identity = match setting {
+            "role" => self.settings.identity().with_role(name, view.catalog.roles())?,
+            _ => self.settings.login().with_session_user(name, view.catalog.roles())?,
+        };
+        self.settings_to_change().set_identity(identity, local);
+        Ok(())
+    }
+
+    fn set_transaction_mode(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        // These take the same values as their defaults do.
         let (mut scratch, default_name) = (self.settings.clone(), format!("default_{name}"));
         scratch.set(&default_name, value, false)?;
         let mode = match scratch.text(&default_name) {
@@ -356,7 +377,6 @@ impl Session {
             },
             ("transaction_read_only", Some(transaction)) if transaction.read_only => "on",
             ("transaction_read_only", _) => "off",
-            ("session_authorization", _) => &self.user,
             _ => self.settings.get(name)?,
         };
         Ok(value.to_owned())

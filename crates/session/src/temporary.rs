@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use coordinator::{Changes, Leader};
-use model::catalog::{Catalog, CatalogChange};
+use model::catalog::{Catalog, CatalogChange, TEMP_SCHEMA_PREFIX};
 use model::{ObjectId, Result};
 
 /// Drops the chosen schemas with all that is in them.
@@ -29,10 +29,10 @@ pub(crate) fn drop_with_dependents(catalog: &Catalog, id: ObjectId, changes: &mu
 }
 
 pub(crate) fn schema_name(pid: i32) -> String {
-    format!("pg_temp_{pid}")
+    format!("{TEMP_SCHEMA_PREFIX}{pid}")
 }
 
 /// The session that owns a temporary schema, by its pid.
 pub(crate) fn owner(schema: &str) -> Option<i32> {
-    schema.strip_prefix("pg_temp_")?.parse().ok()
+    schema.strip_prefix(TEMP_SCHEMA_PREFIX)?.parse().ok()
 }

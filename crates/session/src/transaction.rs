@@ -118,14 +118,16 @@ impl Transaction {
         Ok(view)
     }
 
-    async fn view(&self) -> Result<View> {
-        let is_fresh = self.snapshot.is_none();
-        let snapshot = match &self.snapshot {
-            Some(snapshot) => snapshot.clone(),
-            None => self.leader.snapshot().await?,
+    pub(crate) async fn view(&self) -> Result<View> {
+        let (is_fresh, latest) = (self.snapshot.is_none(), self.leader.snapshot().await?);
+        // Rights are always the latest. Otherwise a transaction that was kept open would never notice a REVOKE.
+        let committed = match &self.snapshot {
+            Some(fixed) => fixed.catalog().with_rights_of(latest.catalog()),
+            None => latest.catalog().clone(),
         };
+        let snapshot = self.snapshot.clone().unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
-        let catalog = snapshot.catalog().with(&self.work.catalog)?;
+        let catalog = committed.with(&self.work.catalog)?;
         let txn = self.writer.get().map(coordinator::Transaction::id);
         let (leader, work, statements) = (self.leader.clone(), self.work.clone(), self.statements.clone());
         Ok(View { leader, snapshot, is_fresh, catalog, work, txn, statements })

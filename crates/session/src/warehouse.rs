@@ -10,7 +10,7 @@ use executor::Executor;
 use interconnect::Network;
 use memory::Broker;
 use model::call::Address;
-use model::catalog::Catalog;
+use model::catalog::{Catalog, Role};
 use model::config::ClusterConfig;
 use model::{QueryId, Result, Site, SqlError, SqlState, Term};
 use parking_lot::Mutex;
@@ -24,6 +24,8 @@ use crate::statistics::Statistics;
 use crate::temporary;
 
 const MAX_SESSIONS: usize = 2000;
+/// Of those, so that somebody can always come in and end the others.
+const KEPT_FOR_SUPERUSERS: usize = 10;
 /// The coordinator only merges, so it needs few workers.
 const MAX_WORKER_THREADS: usize = 4;
 /// Longer than an election takes.
@@ -127,15 +129,20 @@ impl Warehouse {
         QueryId { term, sequence: self.sequence.fetch_add(1, Relaxed), attempt: 0 }
     }
 
-    pub(crate) fn register(&self) -> Result<Arc<Handle>> {
+    pub(crate) fn register(&self, role: &Role) -> Result<Arc<Handle>> {
         let mut sessions = self.sessions.lock();
-        if sessions.len() >= MAX_SESSIONS {
+        if sessions.len() >= MAX_SESSIONS - if role.is_superuser { 0 } else { KEPT_FOR_SUPERUSERS } {
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already"));
+        }
+        let is_reached = |limit| sessions.values().filter(|session| session.role == role.id).count() >= limit as usize;
+        if !role.is_superuser && role.connection_limit.is_some_and(is_reached) {
+            let message = format!("too many connections for role \"{}\"", role.name);
+            return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message));
         }
         // At random, so that a late cancel, or a temporary schema of another coordinator's session, matches nobody.
         let mut pids = std::iter::repeat_with(|| rand::random_range(1..i32::MAX));
         let pid = pids.find(|pid| !sessions.contains_key(pid)).expect("the pids never run out");
-        Ok(sessions.entry(pid).or_insert(Arc::new(Handle::new(pid))).clone())
+        Ok(sessions.entry(pid).or_insert(Arc::new(Handle::new(pid, role.id))).clone())
     }
 
     pub(crate) fn unregister(&self, pid: i32) {

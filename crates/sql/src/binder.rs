@@ -73,6 +73,8 @@ pub(crate) struct Binder<'a> {
     /// only happen to have so many. CREATE TABLE AS gives its columns the former.
     pub declared_places: HashMap<Expr, u8>,
     pub dropped_at_commit: Option<ObjectId>,
+    /// The first right to a relation's rows that the plan needs and lacks.
+    pub denial: Option<SqlError>,
     parameters: Parameters<'a>,
     inferred_types: Vec<Type>,
     locks: Vec<(ObjectId, LockMode)>,
@@ -97,6 +99,7 @@ impl<'a> Binder<'a> {
             usage: Usage::default(),
             declared_places: HashMap::new(),
             dropped_at_commit: None,
+            denial: None,
             parameters,
             inferred_types: Vec::new(),
             locks: Vec::new(),
@@ -114,6 +117,9 @@ impl<'a> Binder<'a> {
 
     fn bind(mut self, command: &Command) -> Result<Bound> {
         let statement = self.command(command)?;
+        if let Some(denial) = self.denial.take().filter(|_| !self.is_describing()) {
+            return Err(denial);
+        }
         if let Some(query) = statement.query() {
             check_depth(&query.root, 0)?;
             if self.is_describing() {
@@ -166,16 +172,28 @@ impl<'a> Binder<'a> {
                 }
             }
             Command::Copy(copy) => self.copy(copy)?,
-            Command::Analyze(names) => Statement::Analyze(self.tables_or_all(names)?),
-            Command::Vacuum(names) => Statement::Vacuum(self.tables_or_all(names)?),
-            Command::Lock(names, mode) => {
+            Command::CopyOnServer if self.is_superuser() => {
+                let refusal = SqlError::unsupported("COPY to a file, or with a program,");
+                return Err(refusal.hint("Use psql's \\copy instead."));
+            }
+            Command::CopyOnServer => {
+                let refusal = SqlError::denied("permission denied to COPY to a file, or with a program");
+                return Err(refusal.hint("Use psql's \\copy instead."));
+            }
+            Command::Analyze(names) => Statement::Analyze(self.tables_to_maintain(names, "analyze")?),
+            Command::Vacuum(names) => Statement::Vacuum(self.tables_to_maintain(names, "vacuum")?),
+            Command::Lock(names, mode, privileges) => {
                 for name in names {
                     let table = self.table(name)?;
+                    self.require_on_rows(table.id, *privileges);
                     self.locks.extend(mode.map(|mode| (table.id, mode)));
                 }
                 Statement::Lock
             }
-            Command::CreateSchema { name, if_not_exists } => self.create_schema(name, *if_not_exists)?,
+            Command::CreateSchema { name, owner, if_not_exists } => {
+                self.create_schema(name.as_deref(), owner, *if_not_exists)?
+            }
+            Command::GiveSchema { name, owner } => self.give_schema(name, owner)?,
             Command::CreateTable(create) => self.create_table(create)?,
             Command::CreateView(create) => self.create_view(create)?,
             Command::Alter { kind, name, if_exists, actions } => self.alter(*kind, name, *if_exists, actions)?,
@@ -183,14 +201,23 @@ impl<'a> Binder<'a> {
                 self.drop_objects(*kind, names, *if_exists, *cascade)?
             }
             Command::Truncate(names) => self.truncate(names)?,
+            Command::Role(command) => self.role_command(command)?,
+            Command::Grant(command) => self.grant_command(command)?,
         })
     }
 
-    fn tables_or_all(&mut self, names: &[Name]) -> Result<Vec<Arc<Table>>> {
-        match names {
-            [] => Ok(self.catalog.tables().cloned().collect()),
-            _ => names.iter().map(|name| self.table(name)).collect(),
+    /// As in PostgreSQL, a table that is another's is passed over, with a warning if it was named.
+    fn tables_to_maintain(&mut self, names: &[Name], verb: &str) -> Result<Vec<Arc<Table>>> {
+        let tables: Vec<_> = match names {
+            [] => self.catalog.tables().cloned().collect(),
+            _ => names.iter().map(|name| self.table(name)).collect::<Result<_>>()?,
+        };
+        let (own, others): (Vec<_>, _) = tables.into_iter().partition(|table| self.catalog.owns(self.user(), table.id));
+        for table in others.iter().filter(|_| !names.is_empty()) {
+            let message = format!("skipping \"{}\" --- only table or database owner can {verb} it", table.name.name);
+            self.notice(SqlState::WARNING, message);
         }
+        Ok(own)
     }
 
     pub fn lock(&mut self, object: ObjectId, mode: LockMode) {

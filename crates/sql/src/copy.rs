@@ -2,6 +2,7 @@
 
 use expr::Column;
 use itertools::Itertools;
+use model::catalog::Privileges;
 use model::{LockMode, Result, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical};
 use plan::{CopyFormat, CopyOptions, CopyOrigin, RejectPolicy};
@@ -29,7 +30,11 @@ impl Binder<'_> {
     }
 
     fn copy_in(&mut self, name: &[String], names: &[String], copy: &Copy) -> Result<Statement> {
+        if copy.path.is_some() {
+            self.require_may_load_files()?;
+        }
         let table = self.table(name)?;
+        self.require_on_rows(table.id, Privileges::INSERT);
         self.lock(table.id, LockMode::Append);
         let positions = column_positions(&table, names)?;
         let stored = positions.iter().map(|position| &table.columns[*position]);

@@ -1,6 +1,7 @@
 //! What binding needs from the session.
 
 use model::catalog::{Catalog, Numbering};
+use model::scram::Salt;
 use model::{Result, RoleId, Type, Value};
 
 pub trait Environment {
@@ -11,7 +12,7 @@ pub trait Environment {
     fn current_role(&self) -> RoleId;
     /// The role that the session is of: `session_user`.
     fn session_role(&self) -> RoleId;
-    /// Schema names in order, `$user` resolved. They need not exist.
+    /// Schema names in order, `$user` resolved, less those that the current user may not use. They need not exist.
     fn search_path(&self) -> Vec<String>;
     /// This session's schema for temporary tables, which `pg_temp` also names. It is searched first. It may not
     /// exist yet, and then the statement that needs it creates it.
@@ -19,6 +20,10 @@ pub trait Environment {
     /// A number that the cluster has never used, for a `StorageId`.
     fn fresh_id(&self) -> u64;
     fn numbering(&self) -> &Numbering;
+    /// Random bytes, to hash a password with.
+    fn fresh_salt(&self) -> Salt;
+    /// The value as SHOW would spell it, if there is such a setting and the current user may change it.
+    fn check_setting(&self, name: &str, value: Option<&str>) -> Result<Option<String>>;
     /// The value of a function that asks about the session or cluster (`version`, `current_setting`,
     /// `current_user`, `pg_backend_pid`, ...), given its constant arguments; `None` if there is no such function.
     fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>>;

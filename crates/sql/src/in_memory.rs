@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use model::catalog::{Catalog, DEFAULT_SCHEMA, Numbering};
+use model::scram::Salt;
 use model::{Result, RoleId, SqlError, Type, Value};
 use plan::logical::Query;
 
@@ -80,6 +81,14 @@ impl Environment for InMemory {
 
     fn numbering(&self) -> &Numbering {
         &self.numbering
+    }
+
+    fn fresh_salt(&self) -> Salt {
+        Salt::default()
+    }
+
+    fn check_setting(&self, _: &str, value: Option<&str>) -> Result<Option<String>> {
+        Ok(value.map(str::to_owned))
     }
 
     fn session_function(&self, _: &str, _: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {

@@ -14,6 +14,7 @@ mod environment;
 mod in_memory;
 mod query;
 mod relation;
+mod rights;
 mod scalar;
 mod scope;
 mod statement;

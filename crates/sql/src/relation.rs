@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use expr::system::Heading;
 use expr::{Column, ColumnId};
-use model::catalog::{QualifiedName, Relation, Table, View, ViewReference};
+use model::catalog::{Privileges, QualifiedName, Relation, Table, View, ViewReference};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
@@ -47,19 +47,22 @@ impl Binder<'_> {
             [name] => Ok((None, name.clone())),
             [schema, name] if schema == "pg_temp" => Ok((Some(self.environment.temp_schema()), name.clone())),
             [schema, name] => Ok((Some(schema.clone()), name.clone())),
-            [database, rest @ ..] if rest.len() == 2 && self.is_current_database(database) => self.split_name(rest),
+            [database, rest @ ..] if rest.len() == 2 && *database == self.current_database() => self.split_name(rest),
             _ => Err(SqlError::unsupported(format!("the cross-database reference \"{}\"", name.join(".")))),
         }
     }
 
-    fn is_current_database(&self, name: &str) -> bool {
-        let current = self.environment.session_function("current_database", &[]);
-        matches!(current, Some(Ok((model::Value::Text(current), _))) if current == name)
+    pub fn current_database(&self) -> String {
+        match self.environment.session_function("current_database", &[]) {
+            Some(Ok((model::Value::Text(name), _))) => name,
+            _ => String::new(),
+        }
     }
 
     /// What a name could mean, in the order in which to try.
     fn candidates(&self, name: &[String]) -> Result<impl Iterator<Item = QualifiedName> + use<>> {
         let (schema, name) = self.split_name(name)?;
+        schema.iter().try_for_each(|schema| self.require_on_schema(self.user(), schema, Privileges::USAGE))?;
         let schemas = schema.map(|schema| vec![schema]).unwrap_or_else(|| {
             [vec![self.environment.temp_schema(), "pg_catalog".to_owned()], self.environment.search_path()].concat()
         });
@@ -122,6 +125,7 @@ impl Binder<'_> {
         reference: &ViewReference,
         alias: Option<&str>,
     ) -> Result<(Logical, Source)> {
+        self.require_on_rows(relation.id(), Privileges::SELECT);
         let (plan, mut source) = match relation {
             Relation::Table(table) => {
                 let (scan, source) = self.scan(table, &reference.columns, alias);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use expr::{Aggregate, Coercion, Column, Expr};
 use itertools::Itertools;
-use model::catalog::{Relation, Table, TableColumn};
+use model::catalog::{Privileges, Relation, Table, TableColumn};
 use model::{LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::{Check, Logical, ScanColumn};
 use sqlparser::ast;
@@ -108,7 +108,13 @@ impl Binder<'_> {
         let Relation::Table(table) = self.find_relation(&name)?.ok_or_else(|| no_such_relation(&name))? else {
             return Err(SqlError::unsupported("writing to a view"));
         };
-        self.lock(table.id, if matches!(verb, WriteVerb::Insert) { LockMode::Append } else { LockMode::Modify });
+        let (mode, privilege) = match verb {
+            WriteVerb::Insert => (LockMode::Append, Privileges::INSERT),
+            WriteVerb::Update => (LockMode::Modify, Privileges::UPDATE),
+            _ => (LockMode::Modify, Privileges::DELETE),
+        };
+        self.lock(table.id, mode);
+        self.require_on_rows(table.id, privilege);
         let rows = self.with_ctes(query.with.as_ref(), |binder| {
             binder.in_level(Level::default(), |binder| {
                 let plan = match &*query.body {
@@ -122,13 +128,12 @@ impl Binder<'_> {
                     }
                     _ => unreachable!("only writes come this far"),
                 };
-                match returning {
-                    Some(items) => Ok(Rows {
-                        plan,
-                        outputs: binder.in_clause(Clause::Returning, |binder| binder.select_list(items))?,
-                    }),
-                    None => Ok(binder.count_rows(plan)),
-                }
+                let Some(items) = returning else { return Ok(binder.count_rows(plan)) };
+                // The table's own constraints have read the new row.
+                binder.usage.columns.clear();
+                let outputs = binder.in_clause(Clause::Returning, |binder| binder.select_list(items))?;
+                binder.require_select_if_target_is_read(&table);
+                Ok(Rows { plan, outputs })
             })
         })?;
         self.finish_write(verb, table, rows, returning.is_some())
@@ -266,7 +271,9 @@ impl Binder<'_> {
         scan.columns.push((row_id, ScanColumn::RowId));
         self.level().sources.push(source.aliased(alias)?);
         let plan = self.cross_join_items(Some(Logical::Scan(scan)), others)?;
-        Ok(Found { plan: self.where_clause(plan, condition)?, segment_id, row_id })
+        let plan = self.where_clause(plan, condition)?;
+        self.require_select_if_target_is_read(table);
+        Ok(Found { plan, segment_id, row_id })
     }
 
     fn update(&mut self, table: &Arc<Table>, update: &ast::Update) -> Result<Logical> {
@@ -290,6 +297,7 @@ impl Binder<'_> {
                 computed.push((values[position], value));
             }
         }
+        self.require_select_if_target_is_read(table);
         found.plan = self.attach(found.plan, computed.iter().map(|(_, value)| value))?;
         let (plan, row) = self.store(found.delete(table).extend(computed), table, values)?;
         let target = &mut self.level().sources[0];

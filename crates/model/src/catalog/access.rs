@@ -59,6 +59,14 @@ pub enum ObjectClass {
 }
 
 impl ObjectClass {
+    pub fn noun(self) -> &'static str {
+        match self {
+            ObjectClass::Database => "database",
+            ObjectClass::Schema => "schema",
+            ObjectClass::Relation => "relation",
+        }
+    }
+
     /// What ALL PRIVILEGES means.
     pub fn privileges(self) -> Privileges {
         let of_database = Privileges::CREATE | Privileges::TEMPORARY | Privileges::CONNECT;

@@ -25,6 +25,8 @@ use self::numbering::Newest;
 use crate::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 
 pub const DEFAULT_SCHEMA: &str = "public";
+/// The schema of a session's temporary tables is named this, and then its process id.
+pub const TEMP_SCHEMA_PREFIX: &str = "pg_temp_";
 /// The one database, by whatever name a client asks for it.
 pub const DATABASE: ObjectId = ObjectId(5);
 /// PostgreSQL's own id for it.
@@ -94,6 +96,12 @@ pub struct ViewReference {
 pub struct QualifiedName {
     pub schema: String,
     pub name: String,
+}
+
+impl QualifiedName {
+    pub fn is_temporary(&self) -> bool {
+        self.schema.starts_with(TEMP_SCHEMA_PREFIX)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

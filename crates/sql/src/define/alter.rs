@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Distribution, QualifiedName, Relation, Table, View};
-use model::{Result, SqlError, SqlState, Value};
+use model::catalog::{Distribution, Privileges, QualifiedName, Relation, Table, View};
+use model::{ObjectId, Result, SqlError, SqlState, Value};
 
 use super::table::{check_column_name, respell_columns};
 use crate::Statement;
@@ -33,6 +33,7 @@ impl Binder<'_> {
             self.skip_or_fail(if_exists, no_such_relation(name))?;
             return Ok(self.defined(tag));
         };
+        self.require_owner(old.id())?;
         let new = match &old {
             Relation::Table(table) if kind == ObjectKind::View => return Err(wrong_kind(&table.name, "view")),
             Relation::Table(table) => {
@@ -42,7 +43,7 @@ impl Binder<'_> {
             }
             Relation::View(view) => {
                 let mut view = View::clone(view);
-                actions.iter().try_for_each(|action| self.rename(&mut view.name, action))?;
+                actions.iter().try_for_each(|action| self.alter_relation(view.id, &mut view.name, action))?;
                 Relation::View(Arc::new(view))
             }
         };
@@ -50,7 +51,7 @@ impl Binder<'_> {
         Ok(self.defined(tag))
     }
 
-    fn skip_or_fail(&mut self, skip: bool, error: SqlError) -> Result<()> {
+    pub(super) fn skip_or_fail(&mut self, skip: bool, error: SqlError) -> Result<()> {
         if !skip {
             return Err(error);
         }
@@ -58,17 +59,23 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn rename(&mut self, name: &mut QualifiedName, action: &Alteration) -> Result<()> {
+    /// What tables and views have in common.
+    fn alter_relation(&mut self, id: ObjectId, name: &mut QualifiedName, action: &Alteration) -> Result<()> {
         match action {
             Alteration::Rename(new) if *new == name.name => {
                 return Err(SqlError::new(SqlState::DUPLICATE_TABLE, format!("relation \"{new}\" already exists")));
             }
-            Alteration::Rename(new) => name.name.clone_from(new),
+            Alteration::Rename(new) => {
+                self.require_on_schema(self.user(), &name.schema, Privileges::CREATE)?;
+                name.name.clone_from(new);
+            }
+            Alteration::Owner(owner) => self.give_relation(id, &name.schema, owner)?,
             Alteration::SetSchema(schema) => {
                 refuse(
                     super::is_reserved(schema) || super::is_reserved(&name.schema),
                     "moving into or out of a temporary or system schema",
                 )?;
+                self.require_on_schema(self.user(), schema, Privileges::CREATE)?;
                 name.schema.clone_from(schema);
             }
             _ => return Err(SqlError::unsupported("altering the columns of a view")),
@@ -79,7 +86,9 @@ impl Binder<'_> {
     fn alter_table(&mut self, table: &mut Table, action: &Alteration) -> Result<()> {
         let has = |name: &str| table.columns.iter().any(|column| column.name == name);
         match action {
-            Alteration::Rename(_) | Alteration::SetSchema(_) => self.rename(&mut table.name, action)?,
+            Alteration::Rename(_) | Alteration::SetSchema(_) | Alteration::Owner(_) => {
+                self.alter_relation(table.id, &mut table.name, action)?
+            }
             Alteration::AddColumn { column, if_not_exists } if has(&column.name) => {
                 self.skip_or_fail(*if_not_exists, column_exists(table, &column.name))?;
             }

@@ -23,6 +23,7 @@ impl Binder<'_> {
             let spelling = name.join(".");
             match kind {
                 ObjectKind::Schema if self.catalog.has_schema(&spelling) => {
+                    self.require_owner(self.schema(&spelling)?)?;
                     let members =
                         self.catalog.relations().filter(|relation| cascade && relation.name().schema == spelling);
                     relations.extend(members.map(|relation| relation.id()));
@@ -32,6 +33,7 @@ impl Binder<'_> {
                     if relation.as_table().is_some() != (kind == ObjectKind::Table) {
                         return Err(wrong_kind(relation.name(), kind.noun()));
                     }
+                    self.require_may_drop(&relation)?;
                     relations.push(relation.id());
                 }
                 _ => {

@@ -5,15 +5,21 @@
 
 mod alter;
 mod drop;
+mod grants;
+mod ownership;
 mod reject_log;
+mod roles;
 mod table;
 mod view;
 
-use model::catalog::{Access, CatalogChange, ObjectClass, QualifiedName, Relation, no_such_schema};
-use model::{LockMode, ObjectId, Result, SqlError, SqlState};
+use model::catalog::{
+    Access, CatalogChange, DATABASE, ObjectClass, Privileges, QualifiedName, Relation, no_such_schema,
+};
+use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use crate::Statement;
 use crate::binder::Binder;
+use crate::syntax::RoleName;
 
 impl Binder<'_> {
     fn change(&mut self, change: CatalogChange) -> Result<()> {
@@ -22,6 +28,7 @@ impl Binder<'_> {
             CatalogChange::Drop(id) => self.lock(*id, LockMode::Exclusive),
             _ => {}
         }
+        memory::checkpoint();
         self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
         self.changes.push(change);
         Ok(())
@@ -29,7 +36,7 @@ impl Binder<'_> {
 
     fn create_relation(&mut self, relation: Relation) -> Result<()> {
         let schema = self.catalog.schema_id(&relation.name().schema);
-        let access = self.catalog.access_of_new(ObjectClass::Relation, self.environment.current_role(), schema);
+        let access = self.catalog.access_of_new(ObjectClass::Relation, self.user(), schema);
         self.change(CatalogChange::Create(relation, access))
     }
 
@@ -68,17 +75,25 @@ impl Binder<'_> {
                 format!("permission denied to create \"{schema}.{name}\""),
             ));
         }
+        if schema == temp_schema {
+            self.require(DATABASE, Privileges::TEMPORARY)?;
+        }
+        self.require_on_schema(self.user(), &schema, Privileges::CREATE)?;
         if !self.catalog.has_schema(&schema) {
             if schema != temp_schema {
                 return Err(no_such_schema(&schema));
             }
-            let access = Access::new(ObjectClass::Schema, model::RoleId::BOOTSTRAP);
+            let access = Access::new(ObjectClass::Schema, RoleId::BOOTSTRAP);
             self.change(CatalogChange::CreateSchema { name: temp_schema, id: self.fresh_object(), access })?;
         }
         Ok(QualifiedName { schema, name })
     }
 
-    pub fn create_schema(&mut self, name: &str, if_not_exists: bool) -> Result<Statement> {
+    pub fn create_schema(&mut self, name: Option<&str>, owner: &RoleName, if_not_exists: bool) -> Result<Statement> {
+        let owner = self.role(owner)?;
+        let name = &name.map_or_else(|| self.catalog.roles().name_of(owner), str::to_owned);
+        self.require(DATABASE, Privileges::CREATE)?;
+        self.require_member_of(owner)?;
         if is_reserved(name) {
             return Err(SqlError::new(SqlState::RESERVED_NAME, format!("unacceptable schema name \"{name}\""))
                 .detail("The name is reserved for system schemas."));
@@ -86,7 +101,7 @@ impl Binder<'_> {
         if if_not_exists && self.catalog.has_schema(name) {
             self.notice(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists, skipping"));
         } else {
-            let access = self.catalog.access_of_new(ObjectClass::Schema, self.environment.current_role(), None);
+            let access = self.catalog.access_of_new(ObjectClass::Schema, owner, None);
             self.change(CatalogChange::CreateSchema { name: name.to_owned(), id: self.fresh_object(), access })?;
         }
         Ok(self.defined("CREATE SCHEMA"))

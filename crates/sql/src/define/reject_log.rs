@@ -3,7 +3,7 @@
 //! It is an ordinary table, so it commits with the load, is mirrored, and can be queried, emptied and dropped. The
 //! segments append to it without a plan, so it must be one that takes any row on any segment.
 
-use model::catalog::{Distribution, Table};
+use model::catalog::{Distribution, Privileges, Table};
 use model::{LockMode, Result, SqlError, SqlState};
 use plan::RejectLog;
 
@@ -18,6 +18,10 @@ impl Binder<'_> {
         let name = named.unwrap_or(&default);
         let log = if self.find_relation(name)?.is_some() {
             let log = self.table(name)?;
+            if named.is_none() {
+                self.check_not_planted(&log, loaded)?;
+            }
+            self.require_on_rows(log.id, Privileges::INSERT);
             self.lock(log.id, LockMode::Append);
             log
         } else {
@@ -35,5 +39,18 @@ impl Binder<'_> {
                 .hint("Name a table that does not exist yet with LOG ERRORS INTO, and COPY will create it."));
         }
         Ok(RejectLog { storage: log.storage, columns: log.columns.iter().map(|column| column.number).collect() })
+    }
+
+    /// Whoever can create in the schema could make a table of the usual name first, and be sent the rows of a load.
+    fn check_not_planted(&self, log: &Table, loaded: &Table) -> Result<()> {
+        let Some(owner) = self.catalog.access(log.id).map(|access| access.owner) else { return Ok(()) };
+        let may_know_the_rows =
+            self.catalog.privileges(owner, loaded.id).intersects(Privileges::SELECT | Privileges::INSERT);
+        if may_know_the_rows {
+            return Ok(());
+        }
+        let message =
+            format!("table \"{}\" belongs to a role that may not use \"{}\"", log.name.name, loaded.name.name);
+        Err(SqlError::denied(message).hint("Name the log with LOG ERRORS INTO."))
     }
 }

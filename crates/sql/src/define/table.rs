@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use model::catalog::{CheckConstraint, Distribution, QualifiedName, Relation, Table, TableColumn};
+use model::catalog::{CheckConstraint, Distribution, Privileges, QualifiedName, Relation, Table, TableColumn};
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 use sqlparser::ast;
 
@@ -149,6 +149,7 @@ impl Binder<'_> {
                 TableElement::Check(check) => checks.push(check),
                 TableElement::Like { table: model, defaults, constraints } => {
                     let model = self.table(model)?;
+                    self.require_on_rows(model.id, Privileges::SELECT);
                     for column in &model.columns {
                         let (not_null, default) = (column.not_null, column.default.clone().filter(|_| *defaults));
                         self.add_column(
@@ -249,6 +250,7 @@ impl Binder<'_> {
     pub fn truncate(&mut self, names: &[Name]) -> Result<Statement> {
         for name in names {
             let old = self.table(name)?;
+            self.require_on_rows(old.id, Privileges::TRUNCATE);
             let new = Table { storage: StorageId(self.environment.fresh_id()), ..Table::clone(&old) };
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }

@@ -41,6 +41,7 @@ impl Binder<'_> {
             None => self.create_relation(Relation::View(view(self.fresh_object())))?,
             Some(Relation::Table(_)) => return Err(wrong_kind(&name, "view")),
             Some(Relation::View(old)) => {
+                self.require_owner(old.id)?;
                 self.check_replacement(&old, &fields)?;
                 let new = view(old.id);
                 // This fails if the view would now read itself.

@@ -1,8 +1,10 @@
 //! Statements as they were written, before their names are looked up.
 
+use model::catalog::Privileges;
 use model::{LockMode, Type};
 use sqlparser::ast;
 
+use super::{GrantCommand, RoleCommand, RoleName};
 use crate::Statement;
 
 /// The dotted parts of a name.
@@ -28,13 +30,22 @@ pub(crate) enum Command {
         arguments: Vec<ast::Expr>,
     },
     Copy(Copy),
+    /// To a file, or to or from a program. It is refused, but how depends on who asks.
+    CopyOnServer,
     /// No names means every table.
     Analyze(Vec<Name>),
     Vacuum(Vec<Name>),
-    Lock(Vec<Name>, Option<LockMode>),
+    /// Any one of the privileges allows it.
+    Lock(Vec<Name>, Option<LockMode>, Privileges),
     CreateSchema {
-        name: String,
+        /// Without one, it is named after its owner.
+        name: Option<String>,
+        owner: RoleName,
         if_not_exists: bool,
+    },
+    GiveSchema {
+        name: String,
+        owner: RoleName,
     },
     CreateTable(CreateTable),
     CreateView(CreateView),
@@ -51,6 +62,8 @@ pub(crate) enum Command {
         cascade: bool,
     },
     Truncate(Vec<Name>),
+    Role(RoleCommand),
+    Grant(GrantCommand),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -149,6 +162,7 @@ pub(crate) struct CreateView {
 pub(crate) enum Alteration {
     Rename(String),
     SetSchema(String),
+    Owner(RoleName),
     AddColumn { column: ColumnDefinition, if_not_exists: bool },
     DropColumn { name: String, if_exists: bool, cascade: bool },
     RenameColumn { old: String, new: String },

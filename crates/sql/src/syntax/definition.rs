@@ -5,7 +5,7 @@ use sqlparser::tokenizer::Token;
 
 use super::{
     Alteration, CheckDefinition, ColumnDefinition, Command, CreateTable, CreateView, Cursor, DistributedBy, ObjectKind,
-    TableContent, TableElement, syntax_error,
+    RoleName, TableContent, TableElement, syntax_error,
 };
 use crate::type_name::NamedType;
 
@@ -17,25 +17,21 @@ const MISSING_KINDS: &[&str] = &[
     "collation",
     "conversion",
     "database",
-    "default privileges",
     "domain",
     "event trigger",
     "extension",
     "external table",
     "foreign",
     "function",
-    "group",
     "index",
     "language",
     "materialized view",
     "operator",
-    "owned",
     "policy",
     "procedure",
     "publication",
     "recursive view",
     "resource",
-    "role",
     "routine",
     "rule",
     "sequence",
@@ -49,7 +45,6 @@ const MISSING_KINDS: &[&str] = &[
     "trigger",
     "type",
     "unique index",
-    "user",
 ];
 const UNENFORCED_CONSTRAINTS: &[&str] = &["primary key", "unique", "references", "foreign key"];
 /// These ask for a way of storing rows. Ledgerline has one way, and none of them changes an answer.
@@ -73,7 +68,7 @@ impl Cursor<'_> {
         kinds.into_iter().find(|kind| self.eat(kind.noun())).ok_or_else(|| self.unexpected())
     }
 
-    fn cascade(&mut self) -> bool {
+    pub fn cascade(&mut self) -> bool {
         self.eat_any(&["cascade", "restrict"]) == Some("cascade")
     }
 
@@ -100,10 +95,10 @@ impl Cursor<'_> {
             ObjectKind::Table if !replace => self.create_table(temporary).map(Command::CreateTable),
             ObjectKind::Schema if !replace && !temporary => {
                 let if_not_exists = self.eat("if not exists");
-                self.refuse("CREATE SCHEMA ", &["authorization"])?;
-                let name = self.identifier()?;
-                self.refuse("CREATE SCHEMA ... ", &["authorization", "create", "grant"])?;
-                Ok(Command::CreateSchema { name, if_not_exists })
+                let name = if self.at("authorization") { None } else { Some(self.identifier()?) };
+                let owner = if self.eat("authorization") { self.role_name()? } else { RoleName::CurrentUser };
+                self.refuse("CREATE SCHEMA ... ", &["create", "grant"])?;
+                Ok(Command::CreateSchema { name, owner, if_not_exists })
             }
             kind => Err(syntax_error(format!("syntax error at or near \"{}\"", kind.noun()))),
         }
@@ -245,7 +240,12 @@ impl Cursor<'_> {
     }
 
     pub fn alter(&mut self) -> Result<Command> {
-        self.refuse("ALTER ", &["schema"])?;
+        if self.eat("schema") {
+            let name = self.identifier()?;
+            self.refuse("ALTER SCHEMA ... ", &["rename"])?;
+            self.expect("owner to")?;
+            return Ok(Command::GiveSchema { name, owner: self.role_name()? });
+        }
         let (kind, if_exists, name) = (self.object_kind("ALTER ")?, self.eat("if exists"), self.table_name()?);
         let actions = if self.eat("rename to") {
             vec![Alteration::Rename(self.identifier()?)]
@@ -266,6 +266,8 @@ impl Cursor<'_> {
         self.refuse(PREFIX, &["add constraint", "add check", "add primary key", "add unique", "add foreign key"])?;
         if self.eat_any(&["add column", "add"]).is_some() {
             Ok(Alteration::AddColumn { if_not_exists: self.eat("if not exists"), column: self.column_definition()? })
+        } else if self.eat("owner to") {
+            self.role_name().map(Alteration::Owner)
         } else if self.eat("drop constraint") {
             let (if_exists, name) = (self.eat("if exists"), self.identifier()?);
             self.cascade();

@@ -112,20 +112,21 @@ impl Cursor<'_> {
         if self.eat("session characteristics as transaction") {
             return self.session_characteristics();
         }
-        self.refuse("SET ", &["session authorization", "role", "constraints", "transaction snapshot"])?;
-        let local = self.eat_any(&["local", "session"]) == Some("local");
+        self.refuse("SET ", &["constraints", "transaction snapshot"])?;
+        let local = !self.at("session authorization") && self.eat_any(&["local", "session"]) == Some("local");
         if self.eat("transaction") {
             return Ok(Statement::SetTransaction(self.transaction_mode()?));
         }
-        let name = match self.eat_any(&["time zone", "schema", "names"]) {
+        let name = match self.eat_any(&["time zone", "schema", "names", "session authorization"]) {
+            Some("session authorization") => "session_authorization".to_owned(),
             Some("time zone") if self.at("interval") => return Err(SqlError::unsupported("SET TIME ZONE INTERVAL")),
             Some("time zone") => "timezone".to_owned(),
             Some("schema") => "search_path".to_owned(),
             Some(_) => "client_encoding".to_owned(),
             None => {
                 let name = self.setting_name()?;
-                if !self.eat("to") {
-                    self.expect_token(Token::Eq)?;
+                if !self.eat("to") && !self.eat_token(Token::Eq) && name != "role" {
+                    return Err(self.unexpected());
                 }
                 name
             }

@@ -1,5 +1,6 @@
 //! The first word of a statement, and the statements that work on tables without defining them.
 
+use model::catalog::Privileges;
 use model::{LockMode, Result, SqlError};
 use plan::RejectLimit;
 use sqlparser::tokenizer::Token;
@@ -13,16 +14,13 @@ const MISSING: &[&str] = &[
     "cluster",
     "comment",
     "do",
-    "grant",
     "import",
     "listen",
     "load",
     "merge",
     "notify",
-    "reassign",
     "refresh",
     "reindex",
-    "revoke",
     "security",
     "unlisten",
 ];
@@ -34,6 +32,12 @@ impl Cursor<'_> {
         }
         if let Some(statement) = self.session_statement()? {
             return Ok(Command::Session(Box::new(statement)));
+        }
+        if let Some(command) = self.role_command()? {
+            return Ok(Command::Role(command));
+        }
+        if let Some(command) = self.grant_command()? {
+            return Ok(Command::Grant(command));
         }
         self.refuse("", MISSING)?;
         let unexpected = self.unexpected();
@@ -121,20 +125,21 @@ impl Cursor<'_> {
     fn lock(&mut self) -> Result<Command> {
         self.eat("table");
         let tables = self.list(Self::table_name)?;
-        let mode = match self.eat("in") {
-            false => Some(LockMode::Exclusive),
-            true if self.eat_any(&["access share mode", "row share mode"]).is_some() => None,
-            true if self.eat_any(&["row exclusive mode", "share update exclusive mode"]).is_some() => {
-                Some(LockMode::Append)
-            }
+        let changing = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
+        let (mode, privileges) = match self.eat("in") {
+            false => (Some(LockMode::Exclusive), changing),
+            true if self.eat("access share mode") => (None, Privileges::SELECT),
+            true if self.eat("row share mode") => (None, changing),
+            true if self.eat("row exclusive mode") => (Some(LockMode::Append), changing | Privileges::INSERT),
+            true if self.eat("share update exclusive mode") => (Some(LockMode::Append), changing),
             true => {
                 let modes = ["share mode", "share row exclusive mode", "exclusive mode", "access exclusive mode"];
                 self.eat_any(&modes).ok_or_else(|| self.unexpected())?;
-                Some(LockMode::Exclusive)
+                (Some(LockMode::Exclusive), changing)
             }
         };
         self.refuse("LOCK ... ", &["nowait"])?;
-        Ok(Command::Lock(tables, mode))
+        Ok(Command::Lock(tables, mode, privileges))
     }
 
     /// What follows ANALYZE or VACUUM. Their options and column lists change no answer.
@@ -180,9 +185,8 @@ impl Cursor<'_> {
         let path = match self.eat_any(&["stdin", "stdout"]) {
             Some(_) => None,
             None if !is_in || self.at("program") => {
-                return Err(
-                    SqlError::unsupported("COPY to a file, or with a program,").hint("Use psql's \\copy instead.")
-                );
+                self.split_before(&[]);
+                return Ok(Command::CopyOnServer);
             }
             None if matches!(self.peek(0), Token::Word(_)) => return Err(self.unexpected()),
             None => Some(self.option_value()?),

@@ -1,0 +1,140 @@
+//! GRANT and REVOKE, on objects that exist and on those that are yet to be made.
+//!
+//! These take no lock, so nobody can put off a REVOKE by holding one. Of two transactions that change the grants of
+//! one object, the second to commit fails with 40001.
+
+use model::catalog::{Access, CatalogChange, DATABASE, DefaultScope, Grants, ObjectClass, Privileges, no_such_schema};
+use model::{ObjectId, Result, RoleId, SqlError, SqlState};
+
+use crate::Statement;
+use crate::binder::Binder;
+use crate::relation::no_such_relation;
+use crate::syntax::{Grant, GrantCommand, GrantVerb, Granted, RoleName};
+
+/// A [`Grant`] whose roles have been looked up.
+pub(super) struct Edit {
+    pub verb: GrantVerb,
+    pub privileges: Privileges,
+    pub grantees: Vec<RoleId>,
+}
+
+impl Edit {
+    fn applied_to(&self, mut grants: Grants) -> Grants {
+        for &grantee in &self.grantees {
+            match self.verb {
+                GrantVerb::Grant => grants.grant(grantee, self.privileges),
+                GrantVerb::Revoke => grants.revoke(grantee, self.privileges),
+            }
+        }
+        grants
+    }
+}
+
+impl Binder<'_> {
+    pub fn grant_command(&mut self, command: &GrantCommand) -> Result<Statement> {
+        let tag = match command {
+            GrantCommand::OnObjects(granted, grant) => {
+                let (objects, edit) = (self.granted_objects(granted)?, self.edit(grant)?);
+                objects.into_iter().try_for_each(|object| self.edit_grants(object, &edit))?;
+                if grant.verb == GrantVerb::Grant { "GRANT" } else { "REVOKE" }
+            }
+            GrantCommand::ByDefault { creators, schemas, class, grant } => {
+                self.alter_default_privileges(creators, schemas, *class, &self.edit(grant)?)?;
+                "ALTER DEFAULT PRIVILEGES"
+            }
+            GrantCommand::Membership { verb, groups, members, admin_option } => {
+                let members = self.roles(members)?;
+                for group in groups {
+                    let group = self.catalog.roles().named(group)?.id;
+                    members.iter().try_for_each(|&member| match verb {
+                        GrantVerb::Grant => self.add_member(group, member, *admin_option),
+                        GrantVerb::Revoke => self.remove_member(group, member, *admin_option),
+                    })?;
+                }
+                if *verb == GrantVerb::Grant { "GRANT ROLE" } else { "REVOKE ROLE" }
+            }
+            GrantCommand::ReassignOwned { from, to } => self.reassign_owned(from, to).map(|()| "REASSIGN OWNED")?,
+            GrantCommand::DropOwned { roles, cascade } => self.drop_owned(roles, *cascade).map(|()| "DROP OWNED")?,
+        };
+        Ok(self.defined(tag))
+    }
+
+    fn edit(&self, grant: &Grant) -> Result<Edit> {
+        let grantee = |name: &RoleName| if let RoleName::Public = name { Ok(RoleId::PUBLIC) } else { self.role(name) };
+        let grantees = grant.grantees.iter().map(grantee).collect::<Result<_>>()?;
+        Ok(Edit { verb: grant.verb, privileges: grant.privileges, grantees })
+    }
+
+    pub(super) fn schema(&self, name: &str) -> Result<ObjectId> {
+        self.catalog.schema_id(name).ok_or_else(|| no_such_schema(name))
+    }
+
+    fn granted_objects(&self, granted: &Granted) -> Result<Vec<ObjectId>> {
+        match granted {
+            Granted::Relations(names) => {
+                let id = |name: &Vec<String>| Ok(self.find_relation(name)?.ok_or_else(|| no_such_relation(name))?.id());
+                names.iter().map(id).collect()
+            }
+            Granted::AllRelationsIn(schemas) => {
+                schemas.iter().try_for_each(|schema| self.require(self.schema(schema)?, Privileges::USAGE))?;
+                let members = self.catalog.relations().filter(|relation| schemas.contains(&relation.name().schema));
+                Ok(members.map(|relation| relation.id()).collect())
+            }
+            Granted::Schemas(names) => names.iter().map(|name| self.schema(name)).collect(),
+            Granted::Database(name) if *name == self.current_database() => Ok(vec![DATABASE]),
+            Granted::Database(name) => {
+                Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist")))
+            }
+        }
+    }
+
+    /// As in PostgreSQL, one who may use the object but does not own it is only warned that nothing was done.
+    pub(super) fn edit_grants(&mut self, object: ObjectId, edit: &Edit) -> Result<()> {
+        if !self.catalog.owns(self.user(), object) {
+            self.require(object, Privileges::all())?;
+            let (state, outcome) = match edit.verb {
+                GrantVerb::Grant => (SqlState::PRIVILEGE_NOT_GRANTED, "were granted"),
+                GrantVerb::Revoke => (SqlState::PRIVILEGE_NOT_REVOKED, "could be revoked"),
+            };
+            self.notice(state, format!("no privileges {outcome} for {}", self.describe(object)));
+            return Ok(());
+        }
+        self.replace_access(object, |old| Access { grants: Some(edit.applied_to(old.effective_grants())), ..*old })
+    }
+
+    pub(super) fn replace_access(&mut self, object: ObjectId, edit: impl FnOnce(&Access) -> Access) -> Result<()> {
+        let old = self.catalog.access(object).cloned().ok_or_else(|| SqlError::internal("an object has no owner"))?;
+        let new = edit(&old);
+        if new == old { Ok(()) } else { self.change(CatalogChange::ReplaceAccess { object, old, new }) }
+    }
+
+    fn alter_default_privileges(
+        &mut self,
+        creators: &[RoleName],
+        schemas: &[String],
+        class: ObjectClass,
+        edit: &Edit,
+    ) -> Result<()> {
+        let creators = if creators.is_empty() { vec![self.user()] } else { self.roles(creators)? };
+        let schemas: Vec<_> = match schemas {
+            [] => vec![None],
+            _ => schemas.iter().map(|name| self.schema(name).map(Some)).collect::<Result<_>>()?,
+        };
+        for creator in creators {
+            self.require_member_of(creator)?;
+            for &schema in &schemas {
+                self.edit_default_grants(DefaultScope { creator, class, schema }, edit)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn edit_default_grants(&mut self, scope: DefaultScope, edit: &Edit) -> Result<()> {
+        self.replace_default_grants(scope, edit.applied_to(self.catalog.default_grants(scope)))
+    }
+
+    pub(super) fn replace_default_grants(&mut self, scope: DefaultScope, new: Grants) -> Result<()> {
+        let old = self.catalog.default_grants(scope);
+        if new == old { Ok(()) } else { self.change(CatalogChange::ReplaceDefaultGrants { scope, old, new }) }
+    }
+}

@@ -1,0 +1,93 @@
+//! Giving objects to another owner, and taking away all that a role has so that it can be dropped.
+//!
+//! A view reads with its owner's rights, so giving one away is borrowing those rights. Hence an object can be given
+//! only to a role that the giver could become anyway, and only under its lock: otherwise the old owner could replace
+//! a view's text in a transaction that commits after the view has changed hands.
+
+use model::catalog::{CatalogChange, DATABASE, Privileges, Relation};
+use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
+
+use super::grants::Edit;
+use crate::Statement;
+use crate::binder::Binder;
+use crate::syntax::{GrantVerb, RoleName};
+
+impl Binder<'_> {
+    pub(super) fn give_relation(&mut self, relation: ObjectId, schema: &str, to: &RoleName) -> Result<()> {
+        let owner = self.role(to)?;
+        if !self.is_superuser() && !self.is_owned_by(relation, &[owner]) {
+            self.require_member_of(owner)?;
+            self.require_on_schema(owner, schema, Privileges::CREATE)?;
+        }
+        self.give(relation, owner)
+    }
+
+    pub fn give_schema(&mut self, name: &str, to: &RoleName) -> Result<Statement> {
+        let (owner, schema) = (self.role(to)?, self.schema(name)?);
+        if !self.is_owned_by(schema, &[owner]) {
+            self.require_owner(schema)?;
+            self.require_member_of(owner)?;
+            self.require(DATABASE, Privileges::CREATE)?;
+            self.give(schema, owner)?;
+        }
+        Ok(self.defined("ALTER SCHEMA"))
+    }
+
+    fn give(&mut self, object: ObjectId, owner: RoleId) -> Result<()> {
+        self.lock(object, LockMode::Exclusive);
+        self.replace_access(object, |access| access.owned_by(owner))
+    }
+
+    pub(super) fn reassign_owned(&mut self, from: &[RoleName], to: &RoleName) -> Result<()> {
+        let (from, to) = (self.former_owners(from, "reassign")?, self.role(to)?);
+        if !self.catalog.roles().has_privileges_of(self.user(), to) {
+            return Err(SqlError::denied("permission denied to reassign objects"));
+        }
+        let owned: Vec<_> =
+            self.catalog.accesses().filter(|(_, access)| from.contains(&access.owner)).map(|(id, _)| id).collect();
+        owned.into_iter().try_for_each(|object| self.give(object, to))
+    }
+
+    pub(super) fn drop_owned(&mut self, roles: &[RoleName], cascade: bool) -> Result<()> {
+        let roles = self.former_owners(roles, "drop")?;
+        let schemas = self.catalog.schemas().filter(|(_, id)| self.is_owned_by(*id, &roles));
+        let schemas: Vec<_> = schemas.map(|(name, _)| name.to_owned()).collect();
+        let is_dropped = |relation: &&Relation| {
+            self.is_owned_by(relation.id(), &roles) || cascade && schemas.contains(&relation.name().schema)
+        };
+        self.drop_relations(self.catalog.relations().filter(is_dropped).map(Relation::id).collect(), cascade)?;
+        schemas.into_iter().try_for_each(|name| self.change(CatalogChange::DropSchema { name }))?;
+
+        let revoke = Edit { verb: GrantVerb::Revoke, privileges: Privileges::all(), grantees: roles.clone() };
+        let before = self.catalog.clone();
+        for (object, access) in before.accesses() {
+            if access.effective_grants().iter().any(|(grantee, _)| roles.contains(&grantee)) {
+                self.edit_grants(object, &revoke)?;
+            }
+        }
+        before.defaults().try_for_each(|(scope, _)| match roles.contains(&scope.creator) {
+            true => self.replace_default_grants(scope, scope.initial_grants()),
+            false => self.edit_default_grants(scope, &revoke),
+        })
+    }
+
+    /// The roles whose objects are to go, if the user may speak for them.
+    fn former_owners(&self, names: &[RoleName], verb: &str) -> Result<Vec<RoleId>> {
+        let (ids, roles) = (self.roles(names)?, self.catalog.roles());
+        if !ids.iter().all(|id| roles.has_privileges_of(self.user(), *id)) {
+            return Err(SqlError::denied(format!("permission denied to {verb} objects")));
+        }
+        let Some(role) = ids.iter().filter_map(|id| roles.get(*id)).find(|role| role.is_built_in()) else {
+            return Ok(ids);
+        };
+        let message = format!(
+            "cannot {verb} objects owned by role {} because they are required by the database system",
+            role.name
+        );
+        Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message))
+    }
+
+    pub(super) fn is_owned_by(&self, object: ObjectId, roles: &[RoleId]) -> bool {
+        self.catalog.access(object).is_some_and(|access| roles.contains(&access.owner))
+    }
+}

@@ -1,0 +1,121 @@
+//! Whether a statement may do what it says.
+//!
+//! Rights are checked by the binder, because every way to reach a table passes through it, and passes again each time
+//! that a prepared statement runs. Whatever a view names is checked against the view's owner.
+//!
+//! As in PostgreSQL, a missing right to a table's rows is reported only once the whole statement is bound, and not at
+//! all while it is only described or stored. Any other missing right is reported at once.
+//!
+//! Invariant: a statement that lacks a right yields no plan and takes no lock.
+
+use model::catalog::{DATABASE, Privileges, Relation, Table, no_such_role};
+use model::{ObjectId, Result, RoleId, SqlError};
+
+use crate::binder::Binder;
+use crate::syntax::RoleName;
+
+impl Binder<'_> {
+    pub fn user(&self) -> RoleId {
+        self.environment.current_role()
+    }
+
+    pub fn is_superuser(&self) -> bool {
+        self.catalog.roles().is_superuser(self.user())
+    }
+
+    pub fn role(&self, name: &RoleName) -> Result<RoleId> {
+        match name {
+            RoleName::Named(name) => Ok(self.catalog.roles().named(name)?.id),
+            RoleName::CurrentUser => Ok(self.user()),
+            RoleName::SessionUser => Ok(self.environment.session_role()),
+            RoleName::Public => Err(no_such_role("public")),
+        }
+    }
+
+    pub fn roles(&self, names: &[RoleName]) -> Result<Vec<RoleId>> {
+        names.iter().map(|name| self.role(name)).collect()
+    }
+
+    /// Notes that the plan uses a relation's rows, for which any one of these privileges will do.
+    pub fn require_on_rows(&mut self, relation: ObjectId, any_of: Privileges) {
+        let owner = |view: ObjectId| self.catalog.access(view).map_or(RoleId::PUBLIC, |access| access.owner);
+        let role = self.views.last().map_or(self.user(), |view| owner(view.id));
+        if self.denial.is_none() {
+            self.denial = self.check(role, relation, any_of).and_then(|()| self.check_not_anothers(relation)).err();
+        }
+    }
+
+    /// A write that looks at its target's values, in WHERE, SET or RETURNING, could learn them.
+    pub fn require_select_if_target_is_read(&mut self, table: &Table) {
+        let used = std::mem::take(&mut self.usage.columns);
+        let target = &self.level().sources[0];
+        if target.fields.iter().chain(&target.hidden).any(|field| used.contains(&field.column.id)) {
+            self.require_on_rows(table.id, Privileges::SELECT);
+        }
+    }
+
+    pub fn require(&self, object: ObjectId, any_of: Privileges) -> Result<()> {
+        self.check(self.user(), object, any_of)
+    }
+
+    pub fn check(&self, role: RoleId, object: ObjectId, any_of: Privileges) -> Result<()> {
+        match self.catalog.privileges(role, object).intersects(any_of) {
+            true => Ok(()),
+            false => Err(SqlError::denied(format!("permission denied for {}", self.describe(object)))),
+        }
+    }
+
+    /// Passes if there is no such schema, which is a system's or is for the caller to report. A session's own
+    /// temporary schema is open to it, whatever role it takes.
+    pub fn require_on_schema(&self, role: RoleId, schema: &str, privilege: Privileges) -> Result<()> {
+        let id = self.catalog.schema_id(schema).filter(|_| schema != self.environment.temp_schema());
+        id.map_or(Ok(()), |id| self.check(role, id, privilege))
+    }
+
+    pub fn require_owner(&self, object: ObjectId) -> Result<()> {
+        match self.catalog.owns(self.user(), object) {
+            true => Ok(()),
+            false => Err(SqlError::denied(format!("must be owner of {}", self.describe(object)))),
+        }
+    }
+
+    /// Whoever owns a schema may also drop anything in it.
+    pub fn require_may_drop(&self, relation: &Relation) -> Result<()> {
+        let schema = self.catalog.schema_id(&relation.name().schema);
+        let owns_schema = schema.is_some_and(|schema| self.catalog.owns(self.user(), schema));
+        if owns_schema { Ok(()) } else { self.require_owner(relation.id()) }
+    }
+
+    pub fn require_member_of(&self, role: RoleId) -> Result<()> {
+        let roles = self.catalog.roles();
+        match roles.is_member_of(self.user(), role) {
+            true => Ok(()),
+            false => Err(SqlError::denied(format!("must be member of role \"{}\"", roles.name_of(role)))),
+        }
+    }
+
+    pub fn require_may_load_files(&self) -> Result<()> {
+        if self.catalog.roles().has_privileges_of(self.user(), RoleId::READ_SERVER_FILES) {
+            return Ok(());
+        }
+        let message = "must be superuser or have privileges of the pg_read_server_files role to COPY from a file";
+        Err(SqlError::denied(message).hint("Anyone can COPY from stdin. psql's \\copy command also works for anyone."))
+    }
+
+    /// Not even a superuser, or another session of the same role, sees the rows of a session's temporary tables.
+    fn check_not_anothers(&self, relation: ObjectId) -> Result<()> {
+        match self.catalog.get(relation).map(Relation::name) {
+            Some(name) if name.is_temporary() && name.schema != self.environment.temp_schema() => {
+                Err(SqlError::unsupported("access to the temporary tables of other sessions"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn describe(&self, object: ObjectId) -> String {
+        match object {
+            DATABASE => format!("database {}", self.current_database()),
+            _ => self.catalog.describe(object),
+        }
+    }
+}
