@@ -51,8 +51,8 @@ impl Verifier {
 
     /// One that no password matches, for a name that has none. To whoever lacks `secret`, it looks like any other: its
     /// salt differs from name to name, and is the same each time and on each coordinator.
-    pub fn decoy(name: &str, secret: Option<&Verifier>) -> Self {
-        let salt = hmac(&secret.map_or(Key::default(), |secret| secret.stored_key), format!("decoy {name}").as_bytes());
+    pub fn decoy(name: &str, secret: &Verifier) -> Self {
+        let salt = hmac(&secret.stored_key, format!("decoy {name}").as_bytes());
         let salt = salt[..size_of::<Salt>()].to_vec();
         Self { iterations: ITERATIONS, salt, stored_key: Key::default(), server_key: Key::default() }
     }

@@ -28,7 +28,8 @@ pub struct Handle {
 impl Handle {
     pub(crate) fn new(pid: i32, role: RoleId) -> Self {
         Self {
-pid, role,
+            pid,
+            role,
             secret: rand::random(),
             interruption: watch::Sender::new(None),
             is_writing: false.into(),

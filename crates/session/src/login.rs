@@ -15,20 +15,18 @@ use model::{Result, RoleId, SqlError, SqlState};
 use crate::Warehouse;
 
 /// What the cluster's configuration and secrets say about logging in.
-#[derive(Clone, Default)]
 pub struct Entry {
     /// Otherwise a role that has no password is taken at its word. One that has a password must always give it.
     pub requires_password: bool,
-    /// The first superuser's password, for as long as the catalog has none for it.
-    pub bootstrap_password: Option<Verifier>,
-    /// Any that all the coordinators share and no client knows, to make [`Verifier::decoy`]s from.
-    pub decoy_secret: Option<Verifier>,
+    /// From the secrets. Where passwords are required, it is the first superuser's until that sets another. All the
+    /// coordinators have it and no client does, so it also serves to make [`Verifier::decoy`]s from.
+    pub bootstrap: Verifier,
 }
 
 /// What a client that names a role must show.
 pub enum Demand {
-    Open(Login),
-    Locked(Challenge),
+    Nothing(Login),
+    Password(Challenge),
 }
 
 /// A client has shown that it is this role.
@@ -45,11 +43,11 @@ impl Warehouse {
     pub async fn knock(&self, name: &str) -> Result<Demand> {
         let (snapshot, entry) = (self.leader().await?.snapshot().await?, &self.entry);
         // Made for every name, so that the time taken tells nothing.
-        let verifier = Verifier::decoy(name, entry.decoy_secret.as_ref());
+        let verifier = Verifier::decoy(name, &entry.bootstrap);
         let decoy = Challenge { name: name.to_owned(), role: None, verifier };
         let Some(role) = snapshot.catalog().roles().find(name) else { return Ok(Demand::Password(decoy)) };
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
-        let bootstrap_password = entry.bootstrap_password.as_ref().filter(|_| role.id == RoleId::BOOTSTRAP);
+        let bootstrap_password = (entry.requires_password && role.id == RoleId::BOOTSTRAP).then_some(&entry.bootstrap);
         Ok(match role.password.as_ref().or(bootstrap_password) {
             None if !entry.requires_password => Demand::Nothing(Login(role.clone())),
             Some(verifier) if role.valid_until.is_none_or(|until| now <= until) => {

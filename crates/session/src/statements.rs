@@ -77,7 +77,11 @@ impl Session {
     fn dispatch(&mut self, query: Query, view: View) -> Dispatch {
         let (options, tuning) = (self.settings.planner_options(), self.settings.tuning());
         let (warehouse, context, memory) = (self.warehouse.clone(), self.context_at(&view), self.memory.clone());
-        let record = QueryRecord::new(warehouse.next_query(view.leader.term()), self.handle(), self.settings.login().user_name());
+        let record = QueryRecord::new(
+            warehouse.next_query(view.leader.term()),
+            self.handle(),
+            self.settings.login().user_name(),
+        );
         Dispatch {
             warehouse,
             view,

@@ -18,13 +18,14 @@ impl Session {
         let mut complaint = String::new();
         for port in named.get_ports() {
             let mut config = Config::new();
-            config.host("127.0.0.1").port(*port).user("ledgerline").dbname("ledgerline");
+            config.host("127.0.0.1").port(*port).user(named.get_user().unwrap_or("ledgerline")).dbname("ledgerline");
+            config.password(named.get_password().unwrap_or_default()).options(named.get_options().unwrap_or_default());
             match tokio::time::timeout(CONNECT_PATIENCE, config.connect(NoTls)).await {
                 Ok(Ok((client, connection))) => {
                     tokio::spawn(connection);
                     return Ok(Session(client));
                 }
-                Ok(Err(error)) => complaint = format!("{error:?}"),
+                Ok(Err(error)) => complaint = described(&error).unwrap_or_else(|| format!("{error:?}")),
                 Err(elapsed) => complaint = elapsed.to_string(),
             }
         }
@@ -59,8 +60,7 @@ impl Session {
     /// The SQLSTATE and message with which a statement fails, as `42P01: relation "t" does not exist`.
     pub async fn error(&self, sql: &str) -> String {
         let error = self.try_rows(sql).await.map(|rows| panic!("{sql}\nshould fail, but gave {rows:?}")).unwrap_err();
-        let error = error.as_db_error().unwrap_or_else(|| panic!("{sql}\nlost its connection: {error:?}"));
-        format!("{}: {}", error.code().code(), error.message())
+        described(&error).unwrap_or_else(|| panic!("{sql}\nlost its connection: {error:?}"))
     }
 }
 
@@ -70,6 +70,10 @@ impl Deref for Session {
     fn deref(&self) -> &Client {
         &self.0
     }
+}
+
+fn described(error: &Error) -> Option<String> {
+    error.as_db_error().map(|error| format!("{}: {}", error.code().code(), error.message()))
 }
 
 /// `None` if it was the connection that failed.

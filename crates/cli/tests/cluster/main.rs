@@ -5,6 +5,7 @@ mod coordinators;
 mod copies;
 mod failover;
 mod loading;
+mod logins;
 mod random_faults;
 mod restart;
 mod workload;
