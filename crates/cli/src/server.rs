@@ -79,7 +79,10 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     let (config, secrets, _, folder) = parent.enrol(process)?;
     let (credentials, dir) = (secrets.credentials(&config)?, folder.dir_of(process));
     let door = frontend::Door::new(&config, id, &secrets)?;
-    let entry = session::Entry { requires_password: config.requires_authentication(), bootstrap: secrets.superuser_verifier()? };
+    let entry = session::Entry {
+        requires_password: config.requires_authentication(),
+        bootstrap: secrets.superuser_verifier()?,
+    };
     // Two runtimes, so that no number of busy sessions can hold up a heartbeat.
     let control = runtime("control", CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
@@ -94,8 +97,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         let shared = config.clone();
         let coordinator =
             control.spawn(async move { Coordinator::start(shared, credentials, id, &dir).await }).await??;
-        let warehouse =
-            session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry);
+        let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry);
         tokio::spawn(frontend::serve(listener, door, warehouse));
         bail!("the coordinator cannot go on: {}", coordinator.failure().await)
     });

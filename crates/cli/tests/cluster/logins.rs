@@ -122,7 +122,8 @@ async fn a_roles_attributes_and_settings_apply_as_it_logs_in() {
     assert_eq!(ann.value("SHOW statement_timeout").await, "1min");
     assert_eq!(refusal(&cluster, "ann", "hunter2").await, "53300: too many connections for role \"ann\"");
 
-    let spilling = dsn(&cluster, CoordinatorId(0), "loader", "heavy lifting") + "?options=-cLedgerline.force_spill%3Don";
+    let spilling =
+        dsn(&cluster, CoordinatorId(0), "loader", "heavy lifting") + "?options=-cLedgerline.force_spill%3Don";
     assert!(Session::open(&spilling).await.is_err_and(|why| why.starts_with("42501")));
     for (change, outcome) in [
         ("REVOKE CONNECT ON DATABASE ledgerline FROM PUBLIC", "42501"),
@@ -216,7 +217,8 @@ async fn a_temporary_table_is_closed_to_every_other_session() {
     let schema = format!("pg_temp_{}", ann.value("SELECT pg_backend_pid()").await);
 
     let ann_again = log_in(&cluster, "ann", "hunter2").await.unwrap();
-    for sql in ["SELECT * FROM {}.notes", "DROP TABLE {}.notes", "CREATE TABLE {}.t (n int)", "DROP SCHEMA {} CASCADE"] {
+    for sql in ["SELECT * FROM {}.notes", "DROP TABLE {}.notes", "CREATE TABLE {}.t (n int)", "DROP SCHEMA {} CASCADE"]
+    {
         assert!(ann_again.error(&sql.replace("{}", &schema)).await.starts_with("42501"), "{sql}");
     }
     assert!(ann_again.error(&format!("SET search_path = {schema}; TABLE notes")).await.starts_with("42P01"));
