@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
+use expr::Sleep;
 use futures::{FutureExt, StreamExt};
 use memory::{Account, Pace};
 use plan::physical::{NodeId, NodeMetrics};
@@ -28,13 +29,14 @@ thread_local! {
 /// One node's counters on one site.
 pub struct Meter {
     pub memory: Account,
+    sleep: Arc<Sleep>,
     rows: AtomicU64,
     busy_nanos: AtomicU64,
 }
 
 impl Meter {
-    pub fn new(query: &Account) -> Self {
-        Self { memory: query.metered(), rows: AtomicU64::new(0), busy_nanos: AtomicU64::new(0) }
+    pub fn new(query: &Account, sleep: Arc<Sleep>) -> Self {
+        Self { memory: query.metered(), sleep, rows: AtomicU64::new(0), busy_nanos: AtomicU64::new(0) }
     }
 
     pub fn time<T>(&self, work: impl FnOnce() -> T) -> T {
@@ -53,7 +55,7 @@ impl Meter {
     /// Wraps one worker's output of this node. What the node holds is freed as soon as its rows end.
     pub fn watch(self: &Arc<Self>, rows: Rows) -> Rows {
         let (meter, mut rows, mut pieces) = (self.clone(), Some(rows), Vec::new());
-        let mut pause = None;
+        let (mut pause, mut alarm) = (None, None);
         let next = move |context: &mut std::task::Context<'_>| {
             while let Some(input) = &mut rows {
                 let now = Instant::now();
@@ -63,6 +65,12 @@ impl Meter {
                 }
                 if meter.memory.check()? == Pace::Slow {
                     ready!(pause.get_or_insert_with(|| Box::pin(tokio::time::sleep(PAUSE))).poll_unpin(context));
+                }
+                while let Some(end) = meter.sleep.end() {
+                    ready!(
+                        alarm.get_or_insert_with(|| Box::pin(tokio::time::sleep_until(end.into()))).poll_unpin(context)
+                    );
+                    alarm = None;
                 }
                 if let Some(piece) =
                     oversize::apply_to_next(&mut pieces, |piece| oversize::admit(piece).map(|()| piece.clone()))?
@@ -75,7 +83,7 @@ impl Meter {
                     Some(batch) if batch.rows() == 0 => {}
                     Some(batch) => {
                         meter.rows.fetch_add(batch.rows() as u64, Relaxed);
-                        if oversize::admit(&batch).is_ok() {
+                        if oversize::admit(&batch).is_ok() && meter.sleep.end().is_none() {
                             return Poll::Ready(Some(Ok(batch)));
                         }
                         pieces.push(batch);

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use expr::{Context, Sleep};
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use interconnect::{Network, Streams};
@@ -56,10 +57,12 @@ impl Executor {
         };
         let memory = self.broker.account(minimum, tuning.force_spill);
         let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
+        let sleep = Arc::new(Sleep::default());
         let run = Arc::new(Run {
             here,
             segments: plan.segments,
-            context: Arc::new(context),
+            context: Arc::new(Context { sleep: Some(sleep.clone()), ..context }),
+            sleep,
             tuning,
             loading: phases::loading(&plan.root),
             streams: self.network.streams(query, here, routes, tuning.motion_buffer_bytes, memory.clone()),
@@ -133,12 +136,17 @@ pub struct Run {
     most_workers: usize,
     tables: Option<Arc<dyn Tables>>,
     results: Option<mpsc::Sender<Batch>>,
+    sleep: Arc<Sleep>,
     meters: Mutex<BTreeMap<NodeId, Arc<Meter>>>,
 }
 
 impl Run {
     pub fn meter(&self, node: &Node) -> Arc<Meter> {
-        self.meters.lock().entry(node.id).or_insert_with(|| Arc::new(Meter::new(&self.memory))).clone()
+        self.meters
+            .lock()
+            .entry(node.id)
+            .or_insert_with(|| Arc::new(Meter::new(&self.memory, self.sleep.clone())))
+            .clone()
     }
 
     /// In the order of the nodes' ids.

@@ -1,4 +1,5 @@
-//! `generate_series`: repeats each input row for each value from `start` to `stop`.
+//! `generate_series`: repeats each input row for each value from `start` to `stop`. With the elements of
+//! arrays at those places beside it, that is `unnest`.
 //!
 //! Most series advance by a constant, so any block of one can be made without those before it. That is how
 //! segments split a long series. One that advances by months, or by days in a time zone, is walked step by step,
@@ -7,7 +8,7 @@
 use std::sync::Arc;
 
 use arrow::array::*;
-use expr::{Column, ColumnId, Context, Evaluator, Expr};
+use expr::{Column, ColumnId, Context, Evaluator, Expr, Unnester};
 use futures::TryStreamExt;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Interval, Layout, Numeric, Result, SegmentId, SqlError, SqlState, Type, Value};
@@ -27,11 +28,17 @@ pub fn series(
 ) -> Result<Vec<Rows>> {
     let available = node.inputs[0].column_ids();
     let compile = |expr| Evaluator::new(expr, &available, context);
-    let source = |column: &Column| (column.id != series.column.id).then(|| position(column.id, &available)).transpose();
+    let wanted: Vec<_> = series.elements.iter().filter(|(column, _)| node.columns.contains(column)).collect();
+    let source = |column: &Column| match wanted.iter().position(|(element, _)| element == column) {
+        Some(array) => Ok(Source::Elements(array)),
+        None if column.id == series.column.id => Ok(Source::Series),
+        None => position(column.id, &available).map(Source::Input),
+    };
     let ty = series.column.ty;
     let generator = Arc::new(Generator {
         ty,
         bounds: [compile(&series.start)?, compile(&series.stop)?, compile(&series.step)?],
+        arrays: wanted.iter().map(|(_, array)| Ok((compile(array)?, array.ty()))).collect::<Result<_>>()?,
         advance: if series.step.ty() == Type::Interval { Some(add_interval(ty, context)?) } else { None },
         sources: node.columns.iter().map(source).collect::<Result<_>>()?,
         share: share.map_or((0, 1), |(segment, segments)| (segment.0.into(), segments.into())),
@@ -58,10 +65,18 @@ struct Generator {
     bounds: [Evaluator; 3],
     /// Adds an interval to a timestamp.
     advance: Option<Evaluator>,
-    /// For each output, its position in the input, or `None` for the series.
-    sources: Vec<Option<usize>>,
+    arrays: Vec<(Evaluator, Type)>,
+    /// For each output.
+    sources: Vec<Source>,
     /// This site makes every `.1`th block, from block `.0`.
     share: (u64, u64),
+}
+
+enum Source {
+    Input(usize),
+    Series,
+    /// Of one of the generator's arrays.
+    Elements(usize),
 }
 
 /// One row's series, in units of `10^-scale`.
@@ -86,7 +101,11 @@ struct Pending {
 impl Generator {
     async fn expand(&self, batch: &Batch, output: &Output) -> Result<()> {
         let bounds = self.bounds.iter().map(|bound| bound.evaluate(batch)).collect::<Result<Vec<_>>>()?;
-        let widest = self.sources.iter().flatten().map(|&i| crate::join::widest_value(batch.column(i))).sum::<usize>();
+        let unnester = |(array, ty): &(Evaluator, Type)| Ok(Unnester::new(&array.evaluate(batch)?, *ty));
+        let arrays = &mut self.arrays.iter().map(unnester).collect::<Result<Vec<_>>>()?;
+        let repeated = |source: &Source| if let Source::Input(i) = source { Some(batch.column(*i)) } else { None };
+        let widest: usize =
+            self.sources.iter().filter_map(repeated).map(|column| crate::join::widest_value(column)).sum();
         let batch_rows = (BATCH_BYTES / widest.max(1)).clamp(1, BATCH_ROWS);
         let mut pending = Pending::default();
         for row in 0..batch.rows() {
@@ -114,11 +133,11 @@ impl Generator {
                 };
                 number += steps;
                 if pending.rows.len() >= batch_rows {
-                    output.emit(self.assemble(batch, std::mem::take(&mut pending))?).await;
+                    output.emit(self.assemble(batch, arrays, std::mem::take(&mut pending))?).await;
                 }
             }
         }
-        output.emit(self.assemble(batch, pending)?).await;
+        output.emit(self.assemble(batch, arrays, pending)?).await;
         Ok(())
     }
 
@@ -153,7 +172,7 @@ impl Generator {
         Ok(Value::from_array(&advance.evaluate(&row)?, 0).as_int())
     }
 
-    fn assemble(&self, input: &Batch, pending: Pending) -> Result<Batch> {
+    fn assemble(&self, input: &Batch, arrays: &mut [Unnester], pending: Pending) -> Result<Batch> {
         let values = pending.values.iter().copied();
         let series: ArrayRef = match self.ty.layout() {
             Layout::I16 => Arc::new(Int16Array::from_iter_values(values.map(|value| value as i16))),
@@ -166,9 +185,13 @@ impl Generator {
             }
         };
         let rows = UInt32Array::from(pending.rows);
-        let column = |source: &Option<usize>| match source {
-            Some(position) => Ok(arrow::compute::take(input.column(*position), &rows, None)?),
-            None => Ok(series.clone()),
+        let column = |source: &Source| match *source {
+            Source::Input(position) => Ok(arrow::compute::take(input.column(position), &rows, None)?),
+            Source::Series => Ok(series.clone()),
+            Source::Elements(array) => {
+                let places = rows.values().iter().zip(&pending.values);
+                arrays[array].take(places.map(|(&row, &place)| (row as usize, place as usize - 1)))
+            }
         };
         Ok(Batch::new(self.sources.iter().map(column).collect::<Result<_>>()?, rows.len()))
     }

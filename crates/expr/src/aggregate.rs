@@ -24,6 +24,8 @@ pub enum AggregateFunction {
     BitOr,
     /// Arguments: the text, and the delimiter that goes before it.
     StringAgg,
+    /// `StringAgg` of arrays, with an empty one between them. With DISTINCT, `order_by` alone tells values apart.
+    ArrayAgg,
     /// Arguments: the fraction, which is the same throughout a group. The values are the one `order_by` key.
     PercentileCont,
     PercentileDisc,
@@ -50,8 +52,8 @@ pub struct SortKey {
 
 impl SortKey {
     #[must_use]
-    pub fn unpadded(self) -> Self {
-        Self { expr: crate::unpadded(self.expr), ..self }
+    pub fn by_key(self) -> Self {
+        Self { expr: crate::key_of(self.expr), ..self }
     }
 }
 
@@ -70,8 +72,14 @@ impl Aggregate {
         match self.function {
             Min | Max | AnyValue | BitAnd | BitOr => true,
             Count | Sum => !self.distinct,
-            StringAgg | PercentileCont | PercentileDisc | Mode => false,
+            StringAgg | ArrayAgg | PercentileCont | PercentileDisc | Mode => false,
         }
+    }
+
+    /// Whether its result shows the order in which the rows happened to come.
+    pub fn is_swayed_by_order(&self) -> bool {
+        let is_collecting = matches!(self.function, AggregateFunction::StringAgg | AggregateFunction::ArrayAgg);
+        is_collecting && !self.distinct && self.order_by.is_empty()
     }
 
     /// The aggregate that combines partial results. Over no rows at all, a combined `Count` is NULL and not 0.

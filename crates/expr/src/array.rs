@@ -13,8 +13,7 @@ use model::{Interval, Layout, Numeric, Result, SqlError, Type, Value};
 use crate::cell::{Cell, check_size};
 use crate::spelling::without_padding;
 
-/// The tags rise so that a prefix sorts before a longer array, and a NULL after any value.
-const END: u8 = 0;
+/// The tags are in this order so that a NULL sorts after any value.
 const PRESENT: u8 = 1;
 const ABSENT: u8 = 2;
 /// A zero ends a string, unless this follows it.
@@ -118,7 +117,10 @@ pub(crate) struct Elements<'a> {
 
 impl<'a> Elements<'a> {
     pub fn of(array: &'a [u8], array_type: Type) -> Self {
-        let ty = element_of(array_type);
+        Self::like(array, element_of(array_type))
+    }
+
+    pub fn like(array: &'a [u8], ty: Type) -> Self {
         let width = match ty.layout() {
             Layout::Bool => Some(1),
             Layout::F32 | Layout::F64 => Some(8),
@@ -127,6 +129,11 @@ impl<'a> Elements<'a> {
             layout => Some(integer_width(layout)),
         };
         Self { rest: array, ty, width }
+    }
+
+    /// Those that are left.
+    pub fn bytes(&self) -> &'a [u8] {
+        self.rest
     }
 
     pub fn cells(self) -> impl Iterator<Item = Cell<'a>> {
@@ -139,10 +146,9 @@ impl<'a> Elements<'a> {
         self.cells().map(move |cell| cell.into_value(ty).expect("an element was fitted to its type when it was added"))
     }
 
-    /// For each element, bytes that are equal and in order as the elements are.
     pub fn keys(self) -> impl Iterator<Item = Cow<'a, [u8]>> {
-        let (ty, is_loose) = (self.ty, is_loose(self.ty));
-        self.map(move |element| if is_loose { loose_key(cell(element, ty)).into() } else { element.into() })
+        let ty = self.ty;
+        self.map(move |element| element_key(element, ty))
     }
 }
 
@@ -151,7 +157,6 @@ impl<'a> Iterator for Elements<'a> {
 
     fn next(&mut self) -> Option<&'a [u8]> {
         let length = match (*self.rest.first()?, self.width) {
-            (END, _) => return None,
             (ABSENT, _) => 1,
             (_, Some(width)) => 1 + width,
             (_, None) => 1 + memchr::memchr_iter(0, self.rest).find(|&at| self.rest.get(at + 1) != Some(&ESCAPE))?,
@@ -196,9 +201,13 @@ pub(crate) fn is_loose(element: Type) -> bool {
     matches!(element, Type::Float4 | Type::Float8 | Type::Numeric | Type::Interval | Type::Char(None))
 }
 
-fn loose_key(cell: Cell) -> Vec<u8> {
+/// Bytes that are equal and in order as the elements are.
+pub(crate) fn element_key(element: &[u8], ty: Type) -> Cow<'_, [u8]> {
+    if !is_loose(ty) {
+        return element.into();
+    }
     let mut key = Vec::new();
-    match cell {
+    match cell(element, ty) {
         // Adding zero turns -0 into 0.
         Cell::Float(value) => push_value(&Value::Float(value + 0.0), Layout::F64, &mut key),
         Cell::Numeric(value) => {
@@ -210,17 +219,16 @@ fn loose_key(cell: Cell) -> Vec<u8> {
         Cell::Text(text) => push_value(&Value::Text(without_padding(text).into_owned()), Layout::Text, &mut key),
         _ => key.push(ABSENT),
     }
-    key
+    key.into()
 }
 
-/// Bytes that are equal and in order as the arrays are, whatever follows them.
+/// Bytes that are equal and in order as the arrays are.
 pub(crate) fn key(elements: Elements) -> Result<Vec<u8>> {
     let mut key = Vec::new();
     for part in elements.keys() {
         key.extend_from_slice(&part);
         check_size(key.len())?;
     }
-    key.push(END);
     Ok(key)
 }
 

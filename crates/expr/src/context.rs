@@ -5,6 +5,7 @@ use std::sync::Arc;
 use model::Result;
 use serde::{Deserialize, Serialize};
 
+use crate::Sleep;
 use crate::system::System;
 use crate::time::zone::Zone;
 
@@ -19,12 +20,16 @@ pub struct Context {
     /// Except for this, which only the coordinator has.
     #[serde(skip)]
     pub system: Option<Arc<dyn System>>,
+    /// And this, which each site makes for itself when it starts to run a plan.
+    #[serde(skip)]
+    pub sleep: Option<Arc<Sleep>>,
 }
 
 /// A [`Context`] whose time zone has been looked up.
 #[derive(Clone, Default)]
 pub(crate) struct Clock {
     pub zone: Zone,
+    pub sleep: Option<Arc<Sleep>>,
     pub transaction_start: i64,
     pub statement_start: i64,
     pub system: Option<Arc<dyn System>>,
@@ -33,8 +38,8 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn new(context: &Context) -> Result<Self> {
         let zone = if context.time_zone.is_empty() { Zone::default() } else { Zone::named(&context.time_zone)? };
-        let &Context { transaction_start, statement_start, ref system, .. } = context;
-        Ok(Self { zone, transaction_start, statement_start, system: system.clone() })
+        let &Context { transaction_start, statement_start, ref system, ref sleep, .. } = context;
+        Ok(Self { zone, transaction_start, statement_start, system: system.clone(), sleep: sleep.clone() })
     }
 
     /// What a clock on the session's wall showed when the transaction began.

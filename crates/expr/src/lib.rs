@@ -31,12 +31,14 @@ pub mod numeric;
 mod properties;
 mod reg;
 mod simplify;
+mod sleep;
 mod spelling;
 pub mod system;
 mod template;
 mod time;
 mod tree;
 mod typing;
+mod unnest;
 
 pub use aggregate::{Aggregate, AggregateFunction, SortKey};
 pub use array::{array_elements, array_value};
@@ -46,11 +48,13 @@ pub use functions::has_function;
 pub use numeric::fit as fit_numeric;
 pub use reg::{no_such_object, reg_number, reg_value};
 pub use simplify::simplify;
+pub use sleep::Sleep;
 pub use spelling::{Format, ValueReader, ValueWriter};
 pub use time::zone::check_time_zone;
 pub use time::{DATES, TIMESTAMPS};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use typing::{
-    Coercion, call, coerce, common_type, compare, fixed_scale, in_list, inquire, is_lossless_cast, number_literal,
-    unify, unpadded,
+    Coercion, array_type, call, coerce, common_type, compare, compare_any, empty_array, fixed_scale, in_list, inquire,
+    is_lossless_cast, key_of, needs_key, number_literal, unify,
 };
+pub use unnest::Unnester;

@@ -48,7 +48,7 @@ impl Expr {
     }
 
     pub fn needs_coordinator(&self) -> bool {
-        self.any_node(|node| matches!(node, Expr::Inquiry { .. }))
+        self.any_node(|node| matches!(node, Expr::Inquiry { .. } | Expr::Cast { to: Type::Reg(_), .. }))
     }
 
     /// Whether some row could make it fail. If not, it may be run on rows that a filter or join would have removed.

@@ -1,8 +1,7 @@
 //! `regclass` and its kin: an oid that shows as the name of what it stands for.
 //!
 //! Only the coordinator has a catalog, and a value may be spelled on any segment. So a value is the oid and then the
-//! name, and sorts by the oid. To make one from a row's oid or text takes a *directory*, which the binder puts in the
-//! plan: an array of all the values, with one more for each other spelling of a name.
+//! name, and sorts by the oid. Making one is a question for the [`crate::system::System`].
 
 use model::{Registry, SqlError, SqlState, Value};
 

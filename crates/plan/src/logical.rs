@@ -177,6 +177,23 @@ pub struct Series {
     pub stop: Expr,
     /// Of the column's type too, or an interval.
     pub step: Expr,
+    /// `unnest`: further columns, each with an array. The series counts from 1, and they get the elements at that place.
+    pub elements: Vec<(Column, Expr)>,
+}
+
+impl Series {
+    /// The numbers from 1.
+    pub fn counting(column: Column, stop: Expr) -> Self {
+        Self { column, start: Expr::bigint(1), stop, step: Expr::bigint(1), elements: Vec::new() }
+    }
+
+    pub fn columns(&self) -> Vec<Column> {
+        [self.column].into_iter().chain(self.elements.iter().map(|(column, _)| *column)).collect()
+    }
+
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> + Clone {
+        [&self.start, &self.stop, &self.step].into_iter().chain(self.elements.iter().map(|(_, array)| array))
+    }
 }
 
 /// NOT NULL or CHECK: a row for which `violated` is true fails the statement.
@@ -253,7 +270,7 @@ impl Logical {
             CteScan { columns, .. } => firsts(columns),
             Project { exprs, .. } => firsts(exprs),
             Values { columns, .. } | UnionAll { columns, .. } | Recursive { columns, .. } => columns.clone(),
-            Series { input, series } => [input.outputs(), vec![series.column]].concat(),
+            Series { input, series } => [input.outputs(), series.columns()].concat(),
             Window { input, window } => [input.outputs(), firsts(&window.calls)].concat(),
             Aggregate { keys, aggregates, .. } => [keys.clone(), firsts(aggregates)].concat(),
             GroupingSets { keys, set_number, aggregates, .. } => {
@@ -299,7 +316,8 @@ macro_rules! exprs {
             use Logical::*;
             match self {
                 Values { rows, .. } => rows.$iter().flatten().collect(),
-                Series { series, .. } => vec![&$($mut)? series.start, &$($mut)? series.stop, &$($mut)? series.step],
+                Series { series, .. } => [&$($mut)? series.start, &$($mut)? series.stop, &$($mut)? series.step]
+                    .into_iter().chain(series.elements.$iter().map(|(_, array)| array)).collect(),
                 Filter { predicate, .. } => vec![predicate],
                 Project { exprs, .. } => exprs.$iter().map(|(_, expr)| expr).collect(),
                 Join { kind: JoinKind::Mark { test, .. }, condition, .. } => vec![condition, test],

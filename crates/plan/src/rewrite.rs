@@ -115,7 +115,7 @@ impl Logical {
             Project { exprs, .. } => {
                 exprs.iter().filter(|(column, expr)| expr.as_column() != Some(*column)).map(|pair| pair.0).collect()
             }
-            Series { series, .. } => vec![series.column],
+            Series { series, .. } => series.columns(),
             Window { window, .. } => window.calls.iter().map(|call| call.0).collect(),
             Aggregate { aggregates, .. } => aggregates.iter().map(|aggregate| aggregate.0).collect(),
             Join { kind: JoinKind::Mark { mark, .. }, .. } => vec![*mark],
@@ -135,7 +135,7 @@ impl Logical {
             Values { columns, .. } | Insert { values: columns, .. } => columns.iter_mut().collect(),
             SystemScan(scan) => firsts(&mut scan.columns).collect(),
             CopyIn(copy) => firsts(&mut copy.columns).collect(),
-            Series { series, .. } => vec![&mut series.column],
+            Series { series, .. } => firsts(&mut series.elements).chain([&mut series.column]).collect(),
             Project { exprs, .. } => firsts(exprs).collect(),
             Join { kind: JoinKind::Mark { mark, .. }, .. } => vec![mark],
             Aggregate { keys, aggregates, .. } => keys.iter_mut().chain(firsts(aggregates)).collect(),

@@ -21,7 +21,7 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
             columns.clone()
         }
         Operator::Aggregate { keys, aggregates, .. } => [keys.clone(), firsts(aggregates)].concat(),
-        Operator::Series { series, .. } => extended(vec![series.column]),
+        Operator::Series { series, .. } => extended(series.columns()),
         Operator::Project(exprs) => extended(firsts(exprs)),
         Operator::Window(window) => extended(firsts(&window.calls)),
         Operator::Join(join) => match join.kind {
@@ -44,7 +44,7 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
 /// The columns that it names. Those that it takes by position are not among them.
 pub fn read(operator: &Operator) -> ColumnSet {
     match operator {
-        Operator::Series { series, .. } => columns_of([&series.start, &series.stop, &series.step]),
+        Operator::Series { series, .. } => columns_of(series.exprs()),
         Operator::Filter(predicate) => predicate.columns(),
         Operator::Project(exprs) => columns_of(exprs.iter().map(|(_, expr)| expr)),
         Operator::Join(join) => {

@@ -70,7 +70,10 @@ impl Writer<'_> {
             Operator::SplitFiles { files, .. } | Operator::ReadParquet { files, .. } => {
                 vec![("Files", files.len().to_string())]
             }
-            Operator::Series { series, .. } => vec![("Range", self.list([&series.start, &series.stop, &series.step]))],
+            Operator::Series { series, .. } => match &series.elements[..] {
+                [] => vec![("Range", self.list(series.exprs()))],
+                elements => vec![("Unnest", self.list(elements.iter().map(|(_, array)| array)))],
+            },
             Operator::Filter(predicate) => vec![("Condition", self.sql(predicate))],
             Operator::Project(exprs) => vec![("Computes", self.list(exprs.iter().map(|(_, expr)| expr)))],
             Operator::Join(join) => self.join(join),
@@ -151,6 +154,7 @@ impl Writer<'_> {
             AggregateFunction::BitAnd => "bit_and",
             AggregateFunction::BitOr => "bit_or",
             AggregateFunction::StringAgg => "string_agg",
+            AggregateFunction::ArrayAgg => "array_agg",
             AggregateFunction::PercentileCont => "percentile_cont",
             AggregateFunction::PercentileDisc => "percentile_disc",
             AggregateFunction::Mode => "mode",

@@ -7,10 +7,10 @@
 use expr::{Aggregate, Column, Expr};
 use model::{Result, SqlError, SqlState};
 use plan::Window;
-use plan::logical::Series;
 use sqlparser::ast;
 
 use crate::binder::Binder;
+use crate::query::Set;
 use crate::syntax::{Name, syntax_error};
 
 #[derive(Clone)]
@@ -96,8 +96,8 @@ pub(crate) struct Level {
     /// As `pivots`, for `windows`.
     pub window_pivots: Vec<Window>,
     pub windows: Vec<Window>,
-    /// A `generate_series` in the select list.
-    pub series: Option<Series>,
+    /// The functions in the select list that return sets.
+    pub sets: Vec<Set>,
 }
 
 impl Source {

@@ -25,13 +25,8 @@ pub(crate) struct NamedType {
 impl NamedType {
     fn into_array(self) -> Result<Self> {
         refuse(self.second_digits.is_some(), "an array of times with a precision")?;
-        Ok(Self { ty: array_of(self.ty)?, ..self })
+        Ok(Self { ty: expr::array_type(self.ty)?, ..self })
     }
-}
-
-pub(crate) fn array_of(element: Type) -> Result<Type> {
-    refuse(element.element().is_some(), "an array of more than one dimension")?;
-    element.array().ok_or_else(|| SqlError::unsupported(format!("an array of {element}")))
 }
 
 pub(crate) fn resolve(data_type: &DataType) -> Result<NamedType> {

@@ -20,6 +20,7 @@ pub type Fault<'a> = dyn FnMut(usize, SqlError) + 'a;
 /// Whether any value of the one type could be a value of the other.
 pub fn check(from: &DataType, to: Type) -> Result<()> {
     let is_text = matches!(to, Type::Text | Type::Varchar(_) | Type::Char(_));
+    let is_bytes = matches!(to, Type::Bytea | Type::Uuid);
     let is_float = matches!(to, Type::Float4 | Type::Float8);
     let is_possible = match from {
         DataType::Null => true,
@@ -31,8 +32,8 @@ pub fn check(from: &DataType, to: Type) -> Result<()> {
         DataType::Timestamp(_, zone) => to == if zone.is_some() { Type::TimestampTz } else { Type::Timestamp },
         DataType::Utf8View => is_text || to == Type::Uuid,
         // Some writers do not mark their strings as such.
-        DataType::BinaryView => is_text || to.layout() == Layout::Bytes,
-        DataType::FixedSizeBinary(_) => to.layout() == Layout::Bytes,
+        DataType::BinaryView => is_text || is_bytes,
+        DataType::FixedSizeBinary(_) => is_bytes,
         _ => from.is_integer() && (to.is_exact_number() || is_float),
     };
     if is_possible {

@@ -71,7 +71,7 @@ impl Signature {
 
     pub fn is_fold(self) -> bool {
         use AggregateFunction::*;
-        !matches!(self.function, StringAgg | PercentileCont | PercentileDisc | Mode)
+        !matches!(self.function, StringAgg | ArrayAgg | PercentileCont | PercentileDisc | Mode)
     }
 
     pub fn build<U: FoldUser>(self, user: U) -> Result<U::Output> {

@@ -1,8 +1,8 @@
 //! Aggregates over groups whose values come in order.
 //!
 //! Each sees a tape's blocks once, and keeps a few numbers for each group. Percentiles and `mode` keep only
-//! positions, and fetch the values at the end; so only `string_agg`, whose result is as large as its group, can
-//! run out of memory.
+//! positions, and fetch the values at the end; so only `string_agg` and `array_agg`, whose results are as large as
+//! their groups, can run out of memory.
 
 use std::sync::Arc;
 
@@ -87,7 +87,7 @@ impl Summarise for Folding {
     }
 }
 
-/// Builds the results of `string_agg`, one after another.
+/// Builds the results of `string_agg` or `array_agg`, one after another.
 pub struct Concatenation {
     layout: Layout,
     bytes: Vec<u8>,
@@ -119,8 +119,10 @@ impl Concatenation {
             let capacity = length + length / 2;
             if length > LONGEST_STRING || self.reservation.require(2 * capacity).is_err() {
                 return Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-                    .detail(format!("A result of string_agg has reached {length} bytes, and one value cannot spill."))
-                    .hint("Aggregate fewer rows into each string: add a grouping column, a FILTER or DISTINCT."));
+                    .detail(format!(
+                        "A result of string_agg or array_agg has reached {length} bytes, and one value cannot spill."
+                    ))
+                    .hint("Aggregate fewer rows into each value: add a grouping column, a FILTER or DISTINCT."));
             }
             self.bytes.reserve_exact(capacity - self.bytes.len());
         }

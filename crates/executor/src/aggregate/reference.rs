@@ -53,7 +53,7 @@ pub fn aggregate(aggregate: &Aggregate, rows: &[&Row]) -> Value {
         Max => values.iter().max_by(order).unwrap().clone(),
         BitAnd => Value::Int(integers().fold(!0, |a, b| a & b)),
         BitOr => Value::Int(integers().fold(0, |a, b| a | b)),
-        StringAgg => {
+        StringAgg | ArrayAgg => {
             let delimiters = rows.iter().map(|row| evaluate(&args[1], row));
             values
                 .iter()

@@ -60,7 +60,7 @@ impl Stream {
         };
         let ordered_value = || self.partitioning.peers[0].column;
         self.summaries.push(match aggregate.function {
-            StringAgg => Summary::Concatenation {
+            StringAgg | ArrayAgg => Summary::Concatenation {
                 value: argument(0)?,
                 delimiter: argument(1)?,
                 distinct,
@@ -81,10 +81,11 @@ impl Stream {
 /// The order in which an aggregate that is not decomposable needs its rows.
 fn order_of_values(aggregate: &Aggregate) -> Vec<SortKey> {
     let mut keys = if Signature::of(aggregate).is_fold() { Vec::new() } else { aggregate.order_by.clone() };
-    if aggregate.function != AggregateFunction::StringAgg {
+    if !matches!(aggregate.function, AggregateFunction::StringAgg | AggregateFunction::ArrayAgg) {
         keys.iter_mut().for_each(|key| key.nulls_first = false);
     }
-    let is_new = |argument: &&Expr| aggregate.distinct && keys.iter().all(|key| key.expr != **argument);
+    let sorts_arguments = aggregate.distinct && aggregate.function != AggregateFunction::ArrayAgg;
+    let is_new = |argument: &&Expr| sorts_arguments && keys.iter().all(|key| key.expr != **argument);
     let ascending = |argument: &Expr| SortKey { expr: argument.clone(), descending: false, nulls_first: false };
     keys.extend(aggregate.args.iter().filter(is_new).map(ascending).collect::<Vec<_>>());
     keys.iter_mut().for_each(|key| key.expr = filtered(&key.expr, aggregate.filter.as_ref()));

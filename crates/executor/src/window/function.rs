@@ -112,7 +112,7 @@ impl Call {
                 let filter = filter.map(|filter| tape.add(filter)).transpose()?;
                 let inputs = Inputs { argument: arguments.first().copied(), filter };
                 match (aggregate.function, &arguments[..]) {
-                    (AggregateFunction::StringAgg, &[value, delimiter]) => {
+                    (AggregateFunction::StringAgg | AggregateFunction::ArrayAgg, &[value, delimiter]) => {
                         Function::Concatenation { inputs, value, delimiter }
                     }
                     _ => Function::Fold(Signature::of(aggregate), inputs),

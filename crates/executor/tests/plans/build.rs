@@ -44,7 +44,7 @@ pub fn union_all(columns: &[Column], inputs: Vec<Node>) -> Node {
 }
 
 pub fn series(start: Expr, stop: Expr, step: Expr, split: bool) -> Node {
-    let series = Series { column: column(start.ty()), start, stop, step };
+    let series = Series { elements: Vec::new(), column: column(start.ty()), start, stop, step };
     let columns = vec![series.column];
     node(Operator::Series { series, split }, vec![values(&[], &[Vec::new()])], columns)
 }

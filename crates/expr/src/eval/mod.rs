@@ -31,7 +31,7 @@ use self::membership::Set;
 use crate::cell::check_size;
 use crate::context::Clock;
 use crate::functions::{self, cast};
-use crate::{ColumnId, CompareOp, Context, Expr};
+use crate::{Coercion, ColumnId, CompareOp, Context, Expr, coerce, inquire};
 
 /// An expression made ready for batches. It is `Send + Sync`, so workers share one.
 pub struct Evaluator {
@@ -294,6 +294,12 @@ impl Compiler<'_> {
             Expr::Parameter(number, _) => return fail!(UNDEFINED_PARAMETER, "there is no parameter ${number}"),
             Expr::Cast { input, to, .. } if cast::keeps_bits(input.ty(), *to) => {
                 return Ok(Node { ty: *to, ..self.compile(input)? });
+            }
+            Expr::Cast { input, to: to @ Type::Reg(_), .. } if let Some(system) = &self.clock.system => {
+                let (name, by) =
+                    (to.to_string(), if input.ty().layout() == Layout::Text { Type::Text } else { Type::Oid });
+                let input = coerce(Expr::clone(input), by, Coercion::Explicit)?;
+                return self.compile(&inquire(&name, &system.overloads(&name), vec![input])?);
             }
             Expr::Cast { input, to, explicit } => {
                 let overload = if *explicit { &cast::EXPLICIT } else { &cast::ASSIGNMENT };

@@ -3,16 +3,17 @@
 use std::cmp::Ordering;
 
 use arrow::array::{ArrayRef, BooleanArray};
-use model::{Result, Type};
+use model::{Result, Type, Value};
 
 use super::{ANY, Overload, function, ok};
+use crate::array::{self, Elements};
 use crate::cell::Cell;
 use crate::eval::Datum;
 use crate::eval::call::{Call, Row};
 use crate::eval::comparison::compare;
 use crate::eval::merge::merge;
 use crate::spelling::without_padding;
-use crate::{CompareOp, Expr};
+use crate::{CompareOp, Expr, needs_key};
 
 pub const FUNCTIONS: &[Overload] = &[
     choosing(function("nullif", &[ANY, ANY], ANY, |r| {
@@ -42,6 +43,9 @@ fn order(r: Row, a: usize, b: usize) -> Result<Option<Ordering>> {
         Cell::Text(text) if r.ty(position) == Type::Char(None) => {
             Cell::Text(without_padding(text)).into_value(Type::Text)
         }
+        Cell::Bytes(bytes) if needs_key(r.ty(position)) => {
+            array::key(Elements::of(&bytes, r.ty(position))).map(Value::Bytes)
+        }
         cell => cell.into_value(r.ty(position)),
     };
     Ok(value(a)?.compare(&value(b)?))
@@ -58,9 +62,9 @@ fn extreme(r: Row, better: Ordering) -> Result<Cell> {
     Ok(r.cell(best))
 }
 
-/// Nothing if the arguments hold padding, which the kernels would compare too.
+/// Nothing if the arguments do not compare as their bits do.
 fn row_count(call: &Call, args: &[Datum]) -> Option<usize> {
-    args.iter().map(|arg| arg.array.len()).max().filter(|_| call.ty != Type::Char(None))
+    args.iter().map(|arg| arg.array.len()).max().filter(|_| !needs_key(call.ty))
 }
 
 fn extremes(call: &Call, args: &[Datum], better: CompareOp) -> Option<ArrayRef> {

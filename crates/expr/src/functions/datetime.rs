@@ -19,6 +19,14 @@ use crate::time::zone::Zone;
 use crate::time::*;
 
 pub const FUNCTIONS: &[Overload] = &[
+    function("pg_sleep", &[model::Type::Float8], model::Type::Void, |r| match &r.call.clock.sleep {
+        Some(sleep) => {
+            sleep.lengthen(r.float(0));
+            ok("")
+        }
+        None => fail!(FEATURE_NOT_SUPPORTED, "pg_sleep is not supported here"),
+    })
+    .volatile(),
     function("+", &[Date, Int4], Date, |r| add_days(r.int(0), r.int(1))).kernel(|_, a| shift_dates(&a[0], &a[1], 1)),
     function("+", &[Int4, Date], Date, |r| add_days(r.int(1), r.int(0))).kernel(|_, a| shift_dates(&a[1], &a[0], 1)),
     function("-", &[Date, Int4], Date, |r| add_days(r.int(0), -r.int(1))).kernel(|_, a| shift_dates(&a[0], &a[1], -1)),

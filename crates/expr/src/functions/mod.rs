@@ -4,6 +4,7 @@
 //! what it computes for one row. NULLs, constants, dictionaries and the range of the result's type are seen to.
 
 mod arithmetic;
+mod array;
 mod bytes;
 pub(crate) mod cast;
 mod conditional;
@@ -11,6 +12,7 @@ mod datetime;
 mod decimal;
 mod fields;
 mod formatting;
+mod json;
 mod like;
 mod math;
 mod regex;
@@ -22,7 +24,7 @@ use std::sync::LazyLock;
 
 use arrow::array::ArrayRef;
 use hashbrown::HashMap;
-use model::{Result, Type};
+use model::{Element, Result, Type};
 
 use crate::Expr;
 use crate::cell::Cell;
@@ -31,12 +33,14 @@ use crate::eval::call::{Call, Row};
 
 const FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
+    array::FUNCTIONS,
     bytes::FUNCTIONS,
     conditional::FUNCTIONS,
     datetime::FUNCTIONS,
     decimal::FUNCTIONS,
     fields::FUNCTIONS,
     formatting::FUNCTIONS,
+    json::FUNCTIONS,
     like::FUNCTIONS,
     math::FUNCTIONS,
     regex::FUNCTIONS,
@@ -45,6 +49,8 @@ const FAMILIES: &[&[Overload]] = &[
 
 /// As a parameter: a value of any type, as it is.
 pub(crate) const ANY: Type = Type::Unknown;
+/// As a parameter: any array. The function's other such arrays, and its [`ANY`]s, get the same type of element.
+pub(crate) const ANY_ARRAY: Type = Type::Array(Element::ANY);
 
 type Definition = for<'a> fn(Row<'a>) -> Result<Cell<'a>>;
 
@@ -126,6 +132,10 @@ impl Overload {
         count + self.optional >= self.parameters.len() && (self.is_variadic || count <= self.parameters.len())
     }
 
+    pub fn takes_arrays(&self) -> bool {
+        self.parameters.contains(&ANY_ARRAY)
+    }
+
     pub fn parameter(&self, position: usize) -> Type {
         self.parameters[position.min(self.parameters.len() - 1)]
     }
@@ -152,10 +162,10 @@ pub fn has_function(name: &str) -> bool {
 
 /// Whether PostgreSQL has such a function, so that a call is no mistake of the client's. The list is not complete.
 pub(crate) fn is_known_but_absent(name: &str) -> bool {
-    const PREFIXES: &str = "array_ json to_json row_to_json xml to_ts ts_ txid_ pg_advisory pg_sleep regexp_match \
-        regexp_split string_to_";
-    const NAMES: &str = "acosd asind atan2d atand cardinality cosd cotd current_time currval get_bit hashtext lastval \
-        nextval normalize parse_ident set_bit setseed setval sind tand timeofday to_ascii unistr unnest";
+    const PREFIXES: &str =
+        "array_fill array_to_ json to_jsonb row_to_json xml to_ts ts_ txid_ pg_advisory pg_sleep_ regexp_matches";
+    const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time currval get_bit hashtext lastval \
+        nextval normalize parse_ident set_bit setseed setval sind tand timeofday to_ascii unistr";
     PREFIXES.split(' ').any(|prefix| name.starts_with(prefix)) || NAMES.split(' ').any(|absent| absent == name)
 }
 
@@ -164,6 +174,7 @@ pub(crate) fn family(ty: Type) -> Type {
     match ty {
         Type::Decimal { .. } => Type::Numeric,
         _ if ty.is_string() => Type::Text,
+        _ if ty.element().is_some() => ANY_ARRAY,
         other => other,
     }
 }

@@ -6,8 +6,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use model::Result;
 use model::Type::{Bool, Int4, Text};
+use model::{Result, Type};
 use parking_lot::Mutex;
 use regex_automata::meta::Regex;
 use regex_automata::util::syntax;
@@ -18,6 +18,7 @@ use super::regex_dialect::{Dialect, from_similar, invalid, pop};
 use super::string::split;
 use super::submatch::{Part, Subject};
 use super::{Overload, function, ok};
+use crate::array;
 use crate::cell::{Cell, check_size};
 use crate::eval::call::{Compiled, Row};
 
@@ -40,6 +41,8 @@ pub const FUNCTIONS: &[Overload] = &[
         replace(r, 5, start(r, 3)?, nth)
     })
     .optional(2),
+    function("regexp_match", &[Text, Text, Text], Type::TEXT_ARRAY, groups).optional(1),
+    function("regexp_split_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, pieces).optional(1),
     function("regexp_count", &[Text, Text, Int4, Text], Int4, |r| {
         ok(single(r, 3)?.matches(r.text(0), start(r, 2)?).try_fold(0usize, |count, found| found.map(|_| count + 1))?)
     })
@@ -210,6 +213,29 @@ fn nth_span(r: Row, flags: usize) -> Result<Option<Range<usize>>> {
     found.by_ref().take(nth - 1).try_for_each(|earlier| earlier.map(drop))?;
     let Some(whole) = found.next().transpose()? else { return Ok(None) };
     pattern.group(text, whole, if group == 1 { pattern.first_group() } else { group })
+}
+
+/// What each group gets of the first match; or all of it, if there are no groups.
+fn groups(r: Row) -> Result<Cell> {
+    let (text, pattern) = (r.text(0), single(r, 2)?);
+    let Some(whole) = pattern.matches(text, 0).next().transpose()? else { return Ok(Cell::Null) };
+    let group = |number| ok(pattern.group(text, whole.clone(), number)?.map(|span| &text[span]));
+    array::collect((pattern.first_group()..pattern.first.captures_len()).map(group), Text)
+}
+
+/// What lies between the matches. An empty match counts neither at an end of the text nor right after another match.
+fn pieces(r: Row) -> Result<Cell> {
+    let (text, pattern) = (r.text(0), single(r, 2)?);
+    let (mut pieces, mut start) = (Vec::new(), 0);
+    for found in pattern.matches(text, 0) {
+        let found = found?;
+        if found.start < text.len() && found.end > start {
+            array::push(text[start..found.start].into(), Text, &mut pieces)?;
+            start = found.end;
+        }
+    }
+    array::push(text[start..].into(), Text, &mut pieces)?;
+    ok(pieces)
 }
 
 /// Replaces the `nth` match, or all if that is 0; without one, the flags decide.

@@ -8,11 +8,12 @@ use crate::time::{DATES, DAY, TIMESTAMPS};
 use crate::{Coercion, Context, Format, ValueWriter, call, coerce, evaluate_constant};
 
 #[rustfmt::skip]
-const TYPES: [Type; 17] = {
+const TYPES: [Type; 25] = {
     use Type::*;
     [
         Bool, Int2, Int4, Int8, Float4, Float8, Numeric, Decimal { precision: 38, scale: 38 }, Text, Char(Some(3)), Date,
-        Time, Timestamp, TimestampTz, Interval, Uuid, Bytea,
+        Time, Timestamp, TimestampTz, Interval, Uuid, Bytea, Oid, Name, InternalChar, Json, Int2Vector, Type::TEXT_ARRAY,
+        Type::INT4_ARRAY, Type::CHAR_ARRAY,
     ]
 };
 
@@ -50,6 +51,14 @@ fn awkward(random: &mut StdRng, ty: Type) -> Value {
         Type::Float8 => {
             Value::Float(*[0.0, -1.5, 3e9, 1e-300, f64::MAX, f64::NAN, f64::NEG_INFINITY].choose(random).unwrap())
         }
+        _ if let Some(element) = ty.element() => {
+            let mut item = |_| if random.random_ratio(1, 5) { Value::Null } else { awkward(random, element) };
+            let items: Vec<_> = (0..3).map(&mut item).collect();
+            crate::array_value(ty, &items[random.random_range(0..=3)..])
+        }
+        Type::Oid => Value::Int(among(0, u32::MAX.into()).into()),
+        Type::InternalChar | Type::Json => Value::Text("1".to_owned()),
+        Type::Name => Value::Text("é".repeat(31)),
         Type::Uuid => Value::Bytes(vec![7; 16]),
         Type::Bytea => Value::Bytes((0..among(0, 3)).map(|_| random.random()).collect()),
         Type::Char(_) => Value::Text("é".to_owned()),
@@ -76,12 +85,19 @@ fn answers_or_refuses(expr: Result<Expr>, context: &Context) {
 fn no_argument_makes_a_function_panic() {
     let (random, context) =
         (&mut StdRng::seed_from_u64(0), Context { time_zone: "Pacific/Apia".to_owned(), ..Context::default() });
-    for overload in FAMILIES.iter().copied().flatten() {
+    // Only the binder can call the one that makes a record, and it gives it one element.
+    for overload in FAMILIES.iter().copied().flatten().filter(|overload| overload.names != "(numbered)") {
         let name = overload.names.split(' ').next().unwrap();
         for _ in 0..if overload.parameters.contains(&Type::Text) { 3000 } else { 300 } {
             let count = overload.parameters.len() - random.random_range(0..=overload.optional);
+            let element = *TYPES.choose(random).unwrap();
             let argument = |&parameter: &Type| {
-                let ty = if parameter == ANY { *TYPES.choose(random).unwrap() } else { parameter };
+                let ty = match parameter {
+                    ANY if overload.takes_arrays() => element,
+                    ANY => *TYPES.choose(random).unwrap(),
+                    ANY_ARRAY => element.array().unwrap_or(Type::OidVector),
+                    _ => parameter,
+                };
                 Expr::Literal(if random.random_ratio(1, 30) { Value::Null } else { awkward(random, ty) }, ty)
             };
             answers_or_refuses(call(name, overload.parameters[..count].iter().map(argument).collect()), &context);

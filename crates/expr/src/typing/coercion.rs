@@ -3,11 +3,11 @@
 use model::{Layout, Registry, Result, SqlError, SqlState, Type, Value};
 
 use super::scale::{self, digits, fixed_scale};
-use crate::Expr;
 use crate::cell::Cell;
 use crate::context::Clock;
 use crate::functions::cast;
 use crate::time::parse_moment::mentions_present;
+use crate::{Expr, array};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Coercion {
@@ -92,8 +92,13 @@ pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
     }
     let explicit = coercion == Coercion::Explicit;
     let input = match expr {
+        // It may turn out to be a name, which only a cast can look up.
+        Expr::Parameter(number, Type::Unknown) if matches!(to, Type::Reg(_)) => Expr::Parameter(number, Type::Text),
         Expr::Parameter(number, Type::Unknown) => return Ok(Expr::Parameter(number, to)),
         Expr::Literal(Value::Null, _) => return Ok(Expr::null(to)),
+        _ if matches!(to.element(), Some(Type::Reg(_))) => {
+            return Err(SqlError::unsupported(format_args!("a cast to {to}")));
+        }
         Expr::Literal(ref value, _) if !depends_on_session(value, from, to) => {
             let converted = cast::convert(Cell::of(value, from), from, to, explicit, &Clock::default());
             match converted.and_then(|cell| cell.into_value(to)) {
@@ -113,12 +118,19 @@ pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
     Ok(if input.ty() == to { input } else { Expr::Cast { input: Box::new(input), to, explicit } })
 }
 
-/// What to compare, group or sort by in place of a value: itself, unless it holds blanks that must not count.
-pub fn unpadded(expr: Expr) -> Expr {
-    if expr.ty() != Type::Char(None) {
-        return expr;
+/// Whether equal values may be held differently in a way that operators cannot allow for: by the blanks that pad
+/// them, or by the form of their elements.
+pub fn needs_key(ty: Type) -> bool {
+    ty == Type::Char(None) || ty.element().is_some_and(array::is_loose)
+}
+
+/// What to compare, group or sort by in place of a value: itself, unless it [`needs_key`].
+pub fn key_of(expr: Expr) -> Expr {
+    match expr.ty() {
+        ty if !needs_key(ty) => expr,
+        Type::Char(None) => coerce(expr, Type::Text, Coercion::Implicit).expect("any string converts to text"),
+        _ => Expr::Call { name: "array_key".to_owned(), args: vec![expr], ty: Type::Bytea },
     }
-    coerce(expr, Type::Text, Coercion::Implicit).expect("any string converts to text")
 }
 
 fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {

@@ -5,7 +5,7 @@
 
 use model::{Result, Type, Value};
 
-use super::coercion::{Category, classify, meet, unpadded};
+use super::coercion::{Category, classify, key_of, meet};
 use super::overload::no_such_operator;
 use super::scale::{self, covering};
 use super::{Coercion, coerce, is_lossless_cast};
@@ -28,7 +28,7 @@ pub fn in_list(sought: Expr, mut items: Vec<Expr>) -> Result<Expr> {
     Ok(bare_operand(Expr::InList(Box::new(items.remove(0)), items), None))
 }
 
-fn comparison_type(a: Type, b: Type) -> Option<Type> {
+pub(super) fn comparison_type(a: Type, b: Type) -> Option<Type> {
     use Type::*;
     match (a, b) {
         (Json | Void, _) | (_, Json | Void) => None,
@@ -68,8 +68,8 @@ pub(super) fn alike(op: CompareOp, operands: Vec<Expr>) -> Result<Vec<Expr>> {
     let ty = shared_type(&operands)?;
     let convert = |operand: Expr| match operand.ty() {
         Type::Char(Some(_)) => Ok(operand),
-        from if classify(ty).0 == Category::String && is_lossless_cast(from, ty) => Ok(unpadded(operand)),
-        _ => coerce(operand, ty, Coercion::Implicit).map(unpadded),
+        from if classify(ty).0 == Category::String && is_lossless_cast(from, ty) => Ok(key_of(operand)),
+        _ => coerce(operand, ty, Coercion::Implicit).map(key_of),
     };
     operands.into_iter().map(convert).collect()
 }

@@ -3,13 +3,15 @@
 //! The one departure is that `numeric` is two types here. `Decimal` is used wherever PostgreSQL would show all rows
 //! with the same number of places, and `Numeric` elsewhere; `scale` decides which.
 
+mod array;
 mod coercion;
 mod comparison;
 mod inquiry;
 mod overload;
 mod scale;
 
-pub use coercion::{Coercion, coerce, common_type, is_lossless_cast, unify, unpadded};
+pub use array::{array_type, compare_any, empty_array};
+pub use coercion::{Coercion, coerce, common_type, is_lossless_cast, key_of, needs_key, unify};
 pub(crate) use comparison::bare_operand;
 pub use comparison::{compare, in_list};
 pub use inquiry::inquire;

@@ -3,7 +3,7 @@
 use model::{Result, SqlError, SqlState, Type};
 
 use super::coercion::{Category, classify, required};
-use super::{Coercion, coerce, comparison, fixed_scale, scale, unify, unpadded};
+use super::{Coercion, array, coerce, comparison, fixed_scale, key_of, scale, unify};
 use crate::functions::{ANY, Overload, family, is_known_but_absent, overloads};
 use crate::{CompareOp, Expr};
 
@@ -17,15 +17,17 @@ const SEE_PADDING: [&str; 11] =
 pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
     let args = match (name, &args[..]) {
         ("nullif", [_, _]) => return null_if(args),
+        ("array", _) => array::as_elements(args)?,
+        ("||", [a, b]) if let Some(function) = array::concatenation(a.ty(), b.ty()) => return call(function, args),
         ("greatest" | "least", _) => unify(&name.to_ascii_uppercase(), args)?,
         ("||", [a, b]) if is_text_with_other(a.ty(), b.ty()) || is_text_with_other(b.ty(), a.ty()) => {
             args.into_iter().map(|arg| coerce(arg, Type::Text, Coercion::Assignment)).collect::<Result<_>>()?
         }
-        _ => args,
+        _ => array::with_one_element_type(name, args)?,
     };
     let overload = choose(name, &args.iter().map(Expr::ty).collect::<Vec<_>>())?;
     let pass = |(position, arg)| match overload.parameter(position) {
-        Type::Text if position > 0 || !SEE_PADDING.contains(&name) => pass(unpadded(arg), Type::Text),
+        Type::Text if position > 0 || !SEE_PADDING.contains(&name) => pass(key_of(arg), Type::Text),
         parameter => pass(arg, parameter),
     };
     let mut args: Vec<Expr> = (0..).zip(args).map(pass).collect::<Result<_>>()?;
@@ -45,6 +47,7 @@ fn null_if(args: Vec<Expr>) -> Result<Expr> {
     let (first, second) = (args[0].ty(), args[1].ty());
     // Comparing may hide scales or padding, which the result must still show.
     let args = match (first, second) {
+        _ if [first, second].iter().any(|ty| ty.element().is_some()) => unify("NULLIF", args)?,
         (Type::Numeric, _) => unify("NULLIF", args)?,
         (Type::Char(None), Type::Char(_) | Type::Varchar(_) | Type::Unknown)
         | (Type::Varchar(_) | Type::Unknown, Type::Char(_)) => {
@@ -90,7 +93,9 @@ fn keep_best(candidates: &mut Vec<&Overload>, types: &[Type], test: impl Fn(Type
 }
 
 fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
-    let converts = |ty, parameter| parameter == ANY || required(ty, parameter) == Some(Coercion::Implicit);
+    let converts = |ty, parameter| {
+        parameter == ANY || parameter == family(ty) || required(ty, parameter) == Some(Coercion::Implicit)
+    };
     let all = |overload: &Overload, test: &dyn Fn(Type, Type) -> bool| {
         (0..).zip(types).all(|(i, &ty)| test(ty, overload.parameter(i)))
     };
@@ -127,7 +132,6 @@ fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
     match candidates[..] {
         [overload] => Ok(overload),
         [] if is_known_but_absent(name) => Err(SqlError::unsupported(format_args!("function {name}"))),
-        [] if is_operator(name) => Err(no_such_operator(name, types)),
         [] => Err(no_such_function(name, types)),
         _ => {
             let message = match is_operator(name) {
@@ -148,6 +152,9 @@ fn signature(name: &str, types: &[Type]) -> String {
 }
 
 pub(super) fn no_such_function(name: &str, types: &[Type]) -> SqlError {
+    if is_operator(name) {
+        return no_such_operator(name, types);
+    }
     SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("function {} does not exist", signature(name, types)))
         .hint("No function matches the given name and argument types. You might need to add explicit type casts.")
 }

@@ -44,7 +44,10 @@ fn can_be_copied(plan: &Logical) -> bool {
             Logical::Aggregate { aggregates, .. } | Logical::GroupingSets { aggregates, .. } => {
                 aggregates.iter().all(|(_, aggregate)| match aggregate.function {
                     AggregateFunction::Sum => !matches!(aggregate.ty, Type::Float4 | Type::Float8),
-                    function => !matches!(function, AggregateFunction::StringAgg | AggregateFunction::AnyValue),
+                    function => !matches!(
+                        function,
+                        AggregateFunction::StringAgg | AggregateFunction::ArrayAgg | AggregateFunction::AnyValue
+                    ),
                 })
             }
             Logical::CopyIn(_) | Logical::Insert { .. } | Logical::Delete { .. } => false,

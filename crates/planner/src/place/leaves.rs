@@ -199,8 +199,11 @@ impl Planner<'_> {
         let unknown = ColumnProfile::unknown(series.column.ty, Origin::new(series.column.id, length));
         let range = range.map(|(start, stop)| (start.min(stop), start.max(stop)));
         profile.columns.insert(series.column.id, ColumnProfile { range, ..unknown });
+        for (column, _) in &series.elements {
+            profile.columns.insert(column.id, ColumnProfile::unknown(column.ty, Origin::new(column.id, profile.rows)));
+        }
 
-        let input = self.fit_to_evaluate(input, [&series.start, &series.stop, &series.step]);
+        let input = self.fit_to_evaluate(input, series.exprs());
         let has_segments = self.cluster.worker != Sites::Coordinator;
         let split = has_segments && input.locus.sites.has_copies() && length >= SPLIT_SERIES_ROWS;
         let locus = if split { Sites::Spread.into() } else { input.locus };

@@ -176,6 +176,9 @@ impl Binder<'_> {
 
     pub(super) fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
         let &ColumnDefinition { ref name, ty, second_digits, not_null, ref default, checks: _ } = definition;
+        // A `regclass` holds its name, which a table would go on showing after a rename.
+        let is_transient = matches!(ty.element().unwrap_or(ty), Type::Reg(_) | Type::Void | Type::Numbered(_));
+        crate::scope::refuse(is_transient, &format!("a column of type {ty}"))?;
         check_column_name(name)?;
         if table.next_column.0 > MAX_COLUMNS {
             return Err(SqlError::new(

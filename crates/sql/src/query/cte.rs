@@ -153,6 +153,7 @@ impl Binder<'_> {
         for (((_, output), field), number) in step.outputs.iter().zip(&fields).zip(1..) {
             let (ty, overall) = (field.column.ty, expr::common_type("UNION", &[field.column.ty, output.ty()])?);
             refuse(distinct && ty == Type::Char(None), "a recursive UNION of character values of several lengths")?;
+            refuse(distinct && expr::needs_key(ty), &format!("a recursive UNION of {ty}"))?;
             if overall != ty && overall.unconstrained() != ty {
                 let message = format!(
                     "recursive query \"{name}\" column {number} has type {ty} in non-recursive term but type {overall} overall"

@@ -4,10 +4,10 @@
 
 use expr::Expr;
 use model::{Result, SqlError};
-use plan::WindowFunction;
-use plan::logical::{JoinKind, Logical, Series};
+use plan::logical::{JoinKind, Logical};
 use sqlparser::ast;
 
+use super::sets::{EXPAND_ARRAY, Set, returns_set};
 use crate::binder::Binder;
 use crate::scalar::{function_name, positional};
 use crate::scope::{Clause, Field, Source, check_distinct_names, name_parts, refuse, unqualified_fields};
@@ -54,11 +54,20 @@ impl Binder<'_> {
             ast::TableFactor::Table { name, alias, args: Some(args), with_ordinality, .. } => {
                 check_table_clauses(factor)?;
                 refuse(args.settings.is_some(), "SETTINGS")?;
-                (self.table_function(name, &args.args, *with_ordinality, alias.as_ref())?, alias)
+                (
+                    self.table_function(
+                        &function_name(name)?,
+                        positional(&args.args)?,
+                        *with_ordinality,
+                        alias.as_ref(),
+                    )?,
+                    alias,
+                )
             }
-            ast::TableFactor::Function { lateral: _, name, args, with_ordinality, alias } => {
-                (self.table_function(name, args, *with_ordinality, alias.as_ref())?, alias)
-            }
+            ast::TableFactor::Function { lateral: _, name, args, with_ordinality, alias } => (
+                self.table_function(&function_name(name)?, positional(args)?, *with_ordinality, alias.as_ref())?,
+                alias,
+            ),
             ast::TableFactor::Table { name, alias, .. } => {
                 check_table_clauses(factor)?;
                 (self.read_named(&name_parts(name)?, alias.as_ref().map(|alias| alias.name.value.as_str()))?, alias)
@@ -79,7 +88,15 @@ impl Binder<'_> {
                 }
                 ((item.plan, Source::anonymous(unqualified_fields(&item.sources).cloned().collect())), alias)
             }
-            ast::TableFactor::UNNEST { .. } => return Err(SqlError::unsupported("unnest")),
+            ast::TableFactor::UNNEST {
+                alias,
+                array_exprs,
+                with_offset: false,
+                with_offset_alias: _,
+                with_ordinality,
+            } => {
+                (self.table_function("unnest", array_exprs.iter().collect(), *with_ordinality, alias.as_ref())?, alias)
+            }
             _ => return Err(SqlError::unsupported("this kind of FROM item")),
         };
         Ok(FromItem { plan, sources: vec![source.aliased(alias.as_ref())?] })
@@ -93,47 +110,36 @@ impl Binder<'_> {
         }
     }
 
-    /// `generate_series`, or any other function as a table of one row.
+    /// A function that returns a set, or any other as a table of one row.
     fn table_function(
         &mut self,
-        name: &ast::ObjectName,
-        args: &[ast::FunctionArg],
+        name: &str,
+        args: Vec<&ast::Expr>,
         with_ordinality: bool,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(Logical, Source)> {
-        let name = function_name(name)?;
-        let args = self.in_clause(Clause::From, |binder| binder.scalars(positional(args)?))?;
-        let (mut plan, column, order) = if name == "generate_series" {
-            let series = self.series(args)?;
-            let (column, order) = (series.column, with_ordinality.then(|| distance_from_start(&series)).transpose()?);
-            (self.plan_series(Logical::unit(), series)?, column, order)
+        let args = self.in_clause(Clause::From, |binder| binder.scalars(args))?;
+        let (plan, columns, ordinality) = if returns_set(name) {
+            let sets = self.sets(name, args)?;
+            let columns = sets.iter().map(Set::column).collect();
+            let (plan, ordinality) = self.plan_sets(Logical::unit(), sets, with_ordinality)?;
+            (plan, columns, ordinality)
         } else {
-            let value = self.scalar_function(&name, args)?;
-            let (plan, columns) = self.project(Logical::unit(), [(name.as_str(), value)])?;
-            (plan, columns[0], None)
+            let value = self.scalar_function(name, args)?;
+            let (plan, mut columns) =
+                self.project(Logical::unit(), [(name, value), ("ordinality", Expr::bigint(1))])?;
+            let ordinality = columns.pop().filter(|_| with_ordinality);
+            (plan, columns, ordinality)
         };
-        let mut fields = vec![Field { name: alias.map_or(&name, |alias| &alias.name.value).clone(), column }];
-        if with_ordinality {
-            let (numbered, number) =
-                self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), Vec::from_iter(order));
-            plan = numbered;
-            fields.extend(number.as_column().map(|column| Field { name: "ordinality".to_owned(), column }));
-        }
-        Ok((plan, Source { name: vec![name], ..Source::anonymous(fields) }))
+        let names = match alias {
+            _ if name == EXPAND_ARRAY => vec!["x", "n"],
+            Some(alias) if columns.len() == 1 => vec![alias.name.value.as_str()],
+            _ => vec![name; columns.len()],
+        };
+        let named = names.into_iter().zip(columns).chain(ordinality.map(|column| ("ordinality", column)));
+        let fields = named.map(|(name, column)| Field { name: name.to_owned(), column }).collect();
+        Ok((plan, Source { name: vec![name.to_owned()], ..Source::anonymous(fields) }))
     }
-
-    pub(super) fn plan_series(&mut self, input: Logical, series: Series) -> Result<Logical> {
-        let input = Box::new(self.attach(input, [&series.start, &series.stop, &series.step])?);
-        Ok(Logical::Series { input, series })
-    }
-}
-
-/// A key that rises along a series, whichever way it steps.
-fn distance_from_start(series: &Series) -> Result<expr::SortKey> {
-    let difference = |a: Expr, b: Expr| expr::call("-", vec![a, b]);
-    let (value, start) = (Expr::Column(series.column), series.start.clone());
-    let expr = expr::call("greatest", vec![difference(value.clone(), start.clone())?, difference(start, value)?])?;
-    Ok(expr::SortKey { expr, descending: false, nulls_first: false })
 }
 
 /// Refuses what may follow a table's name, other than an alias.

@@ -134,7 +134,7 @@ impl Binder<'_> {
             Err(grouping_error("aggregate functions are not allowed in GROUP BY"))
         } else if level.windows.iter().flat_map(|window| &window.calls).any(|call| used.contains(&call.0.id)) {
             Err(SqlError::new(SqlState::WINDOWING_ERROR, "window functions are not allowed in GROUP BY"))
-        } else if level.series.as_ref().is_some_and(|series| used.contains(&series.column.id)) {
+        } else if level.sets.iter().any(|set| used.contains(&set.column().id)) {
             Err(SqlError::unsupported("grouping by a set-returning function"))
         } else {
             Ok(key)
@@ -143,12 +143,21 @@ impl Binder<'_> {
 
     pub(super) fn group(
         &mut self,
-        plan: Logical,
+        mut plan: Logical,
         GroupBy { keys, sets }: GroupBy,
         pivots: Vec<(Column, Aggregate)>,
         mut aggregates: Vec<(Column, Aggregate)>,
         groupings: Vec<(Column, Vec<Expr>)>,
     ) -> Result<(Logical, Grouped)> {
+        let mut collecting = aggregates
+            .iter_mut()
+            .map(|(_, aggregate)| aggregate)
+            .filter(|aggregate| aggregate.is_swayed_by_order())
+            .peekable();
+        if collecting.peek().is_some() {
+            let order = super::natural_order(&mut plan);
+            collecting.for_each(|aggregate| aggregate.order_by.clone_from(&order));
+        }
         let arguments = pivots.iter().chain(&aggregates).flat_map(|(_, aggregate)| aggregate.exprs());
         let plan = self.attach(plan, keys.iter().chain(arguments))?;
         let mut lost: HashSet<_> = plan.outputs().into_iter().map(|column| column.id).collect();
@@ -160,8 +169,8 @@ impl Binder<'_> {
                 column
             })
         };
-        let inputs: Vec<_> = keys.iter().map(|key| as_column(&expr::unpadded(key.clone()))).collect();
-        let padded = |key: &Expr| (key.ty() == Type::Char(None)).then(|| self.any_value(key.clone(), &mut aggregates));
+        let inputs: Vec<_> = keys.iter().map(|key| as_column(&expr::key_of(key.clone()))).collect();
+        let padded = |key: &Expr| expr::needs_key(key.ty()).then(|| self.any_value(key.clone(), &mut aggregates));
         let padded: Vec<_> = keys.iter().map(padded).collect();
         let mut plan = plan.extend(computed);
         if !pivots.is_empty() {
@@ -207,7 +216,7 @@ impl Binder<'_> {
         Ok((plan, Grouped { replacements, lost }))
     }
 
-    /// Groups by all of `columns`. One that holds padding is grouped without it, and replaced by a member of its group.
+    /// Groups by all of `columns`. One that needs a key is grouped by that, and replaced by a member of its group.
     pub(super) fn distinct_rows<'c>(
         &mut self,
         plan: Logical,
@@ -216,9 +225,10 @@ impl Binder<'_> {
     ) -> Logical {
         let (mut keys, mut computed) = (Vec::new(), Vec::new());
         for column in columns {
-            if column.ty == Type::Char(None) {
-                let key = self.columns.add("unpadded", Type::Text);
-                computed.push((key, expr::unpadded((*column).into())));
+            if expr::needs_key(column.ty) {
+                let value = expr::key_of((*column).into());
+                let key = self.columns.add("key", value.ty());
+                computed.push((key, value));
                 keys.push(key);
                 *column = self.any_value((*column).into(), &mut aggregates);
             } else {

@@ -10,6 +10,7 @@ mod join;
 mod ordering;
 mod select;
 mod set_operation;
+mod sets;
 
 use std::collections::HashSet;
 
@@ -19,6 +20,7 @@ pub(crate) use from::check_table_clauses;
 use model::{Result, SqlError, Type};
 use ordering::Ordering;
 use plan::logical::{Logical, Query};
+pub(crate) use sets::{Set, natural_order, returns_set};
 use sqlparser::ast;
 
 use crate::binder::Binder;

@@ -237,7 +237,7 @@ impl Binder<'_> {
         typed.into_iter().zip(&columns).for_each(|(target, column)| exprs[target] = Expr::Column(*column));
 
         let sort_key = |key: &TargetKey| SortKey {
-            expr: expr::unpadded(exprs[key.target].clone()),
+            expr: expr::key_of(exprs[key.target].clone()),
             descending: key.descending,
             nulls_first: key.nulls_first,
         };
@@ -246,7 +246,7 @@ impl Binder<'_> {
             Distinct::No | Distinct::Rows => {}
             Distinct::On(on) => {
                 let within = order_by.iter().filter(|key| !on.contains(&key.target)).map(sort_key).collect();
-                let partition_by = on.iter().map(|target| expr::unpadded(exprs[*target].clone())).collect();
+                let partition_by = on.iter().map(|target| expr::key_of(exprs[*target].clone())).collect();
                 let (numbered, place) = self.number_rows(plan, WindowFunction::RowNumber, partition_by, within);
                 plan = numbered.filter(expr::compare(CompareOp::LtEq, place, Expr::bigint(1))?);
             }

@@ -2,15 +2,15 @@
 //!
 //! The select list, HAVING and ORDER BY are first bound as if over the rows of FROM. An aggregate, window function or
 //! subquery in them becomes a column that nothing makes yet, and is noted in the [`Level`]. Only then is it known
-//! whether the query groups, and the plan is built upwards: WHERE, grouping, HAVING, windows, series, and the rest.
+//! whether the query groups, and the plan is built upwards: WHERE, grouping, HAVING, windows, sets, and the rest.
 
 use expr::Expr;
 use model::{Result, SqlError, SqlState};
 use plan::logical::Logical;
 use sqlparser::ast;
 
-use super::Rows;
 use super::ordering::Ordering;
+use super::{Rows, Set};
 use crate::binder::Binder;
 use crate::scope::{Clause, Field, Level, name_parts, refuse, unqualified_fields};
 use crate::syntax::{check_shallow, syntax_error};
@@ -32,7 +32,7 @@ impl Binder<'_> {
             let mut targets = binder.targets(outputs, ordering, select.distinct.as_ref())?;
             let group_by = binder.group_by(&select.group_by, &mut targets)?;
 
-            let Level { aggregates, pivots, groupings, window_pivots, windows, mut series, .. } =
+            let Level { aggregates, pivots, groupings, window_pivots, windows, mut sets, .. } =
                 std::mem::take(binder.level());
             let mut windows = [window_pivots, windows].concat();
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
@@ -40,17 +40,15 @@ impl Binder<'_> {
                 (plan, grouped) = binder.group(plan, group_by.unwrap_or_default(), pivots, aggregates, groupings)?;
                 let later = (targets.exprs.iter_mut().chain(&mut having))
                     .chain(windows.iter_mut().flat_map(|window| window.exprs_mut()))
-                    .chain(
-                        series.iter_mut().flat_map(|series| [&mut series.start, &mut series.stop, &mut series.step]),
-                    );
+                    .chain(sets.iter_mut().flat_map(Set::exprs_mut));
                 binder.rewrite_over_groups(&grouped, later)?;
             }
             plan = binder.filter(plan, having.unwrap_or(Expr::TRUE))?;
             for window in windows {
                 plan = Logical::Window { input: Box::new(binder.attach(plan, window.exprs())?), window };
             }
-            if let Some(series) = series {
-                plan = binder.plan_series(plan, series)?;
+            if !sets.is_empty() {
+                (plan, _) = binder.plan_sets(plan, sets, false)?;
             }
             binder.deliver(plan, targets, ordering)
         })

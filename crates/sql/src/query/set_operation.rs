@@ -105,8 +105,7 @@ impl Binder<'_> {
         let mut plan = plan.filter(expr::compare(CompareOp::Gt, copies.clone(), Expr::bigint(0))?);
         if all {
             let column = self.columns.add("copy", Type::Int8);
-            plan =
-                self.plan_series(plan, Series { column, start: Expr::bigint(1), stop: copies, step: Expr::bigint(1) })?;
+            plan = self.plan_series(plan, Series::counting(column, copies))?;
         }
         Ok(Rows::new(plan, fields))
     }

@@ -7,17 +7,30 @@ use expr::{Aggregate, AggregateFunction, Coercion, Column, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type};
 use plan::WindowFunction;
 
+use super::array::array_agg;
 use super::function::{Call, no_such_function, wrong_use};
 use super::window::{Over, over_whole_partition};
 use super::{coerce_or, resolve_unknown, statistics};
 use crate::binder::Binder;
 use crate::scope::{Clause, refuse};
 
-const PLAIN: [&str; 11] =
-    ["count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "string_agg"];
+const PLAIN: [&str; 12] = [
+    "count",
+    "sum",
+    "avg",
+    "min",
+    "max",
+    "bool_and",
+    "bool_or",
+    "every",
+    "bit_and",
+    "bit_or",
+    "string_agg",
+    "array_agg",
+];
 const ORDERED_SET: [&str; 3] = ["percentile_cont", "percentile_disc", "mode"];
-const MISSING: [&str; 8] =
-    ["array_agg", "json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg", "xmlagg", "bit_xor", "range_agg"];
+const MISSING: [&str; 7] =
+    ["json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg", "xmlagg", "bit_xor", "range_agg"];
 const MAX_GROUPING_ARGUMENTS: usize = 31;
 
 pub(super) fn is_aggregate(name: &str) -> bool {
@@ -103,7 +116,7 @@ impl Request<'_, '_> {
         let is_summable = |ty: Type| ty.is_exact_number() || matches!(ty, Type::Float4 | Type::Float8 | Type::Interval);
         let (function, arg) = match (name, args.as_slice()) {
             ("count", []) => return Ok(self.count(Vec::new())),
-            ("count", [arg]) => return Ok(self.count(vec![expr::unpadded(resolve_unknown(arg.clone())?)])),
+            ("count", [arg]) => return Ok(self.count(vec![expr::key_of(resolve_unknown(arg.clone())?)])),
             ("sum" | "avg", [arg]) if arg.ty() == Type::Unknown => {
                 return Err(SqlError::new(
                     SqlState::AMBIGUOUS_FUNCTION,
@@ -115,10 +128,18 @@ impl Request<'_, '_> {
             ("string_agg", [text, delimiter]) => {
                 let ty = if [text.ty(), delimiter.ty()].contains(&Type::Bytea) { Type::Bytea } else { Type::Text };
                 let args = vec![to(text, ty)?, to(delimiter, ty)?];
-                let order_by = order_by.into_iter().map(SortKey::unpadded).collect();
+                let order_by = order_by.into_iter().map(SortKey::by_key).collect();
                 return Ok(self.add(StringAgg, args, order_by, ty));
             }
-            ("min" | "max", [arg]) if !matches!(arg.ty(), Type::Bool | Type::Uuid | Type::Bytea) => {
+            ("array_agg", [arg]) if arg.ty() == Type::Unknown => {
+                return Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, "function array_agg(unknown) is not unique"));
+            }
+            ("array_agg", [arg]) => {
+                let value = if self.distinct { self.binder.evaluated_once(arg.clone()) } else { arg.clone() };
+                let Aggregate { function, args, order_by, ty, .. } = array_agg(value, self.distinct, order_by)?;
+                return Ok(self.add(function, args, order_by, ty));
+            }
+            ("min" | "max", [arg]) if !matches!(arg.ty(), Type::Bool | Type::Uuid | Type::Bytea | Type::Json) => {
                 let arg = if matches!(arg.ty(), Type::Unknown | Type::Varchar(_)) {
                     to(arg, Type::Text)?
                 } else {
@@ -185,6 +206,9 @@ impl Request<'_, '_> {
 fn ignoring_padding(value: Expr, choose: impl FnOnce(Expr) -> Expr) -> Result<Expr> {
     match value.ty() {
         Type::Char(None) => expr::call("(show_padding)", vec![choose(expr::call("(hide_padding)", vec![value])?)]),
+        ty if expr::needs_key(ty) => {
+            Err(SqlError::unsupported(format!("choosing among values of {ty} by their order")))
+        }
         _ => Ok(choose(value)),
     }
 }
@@ -232,7 +256,8 @@ impl Binder<'_> {
             args => return self.scalars(args.iter().copied()),
         };
         let spell = |field: Expr| {
-            let is_ambiguous = matches!(field.ty(), Type::Float4 | Type::Float8 | Type::Interval);
+            let is_ambiguous = matches!(field.ty(), Type::Float4 | Type::Float8 | Type::Interval)
+                || field.ty().element().is_some() && expr::needs_key(field.ty());
             refuse(is_ambiguous, &format!("counting rows with a field of type {}", field.ty()))?;
             let field = if field.ty() == Type::Numeric { expr::call("trim_scale", vec![field])? } else { field };
             expr::call("quote_nullable", vec![expr::coerce(field, Type::Text, Coercion::Explicit)?])

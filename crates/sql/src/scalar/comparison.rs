@@ -4,10 +4,10 @@
 
 use expr::{CompareOp, Expr};
 use itertools::Itertools;
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::{Result, SqlError, Type};
 use sqlparser::ast;
 
-use super::literal::quoted;
+use super::array::array_query;
 use super::{is_null, not, not_if, plain_call, resolve_unknown, unnested};
 use crate::binder::Binder;
 use crate::scope::name_parts;
@@ -28,7 +28,7 @@ pub(super) fn compare_op(symbol: &str) -> Option<CompareOp> {
     })
 }
 
-fn any(mut parts: Vec<Expr>) -> Expr {
+pub(super) fn any(mut parts: Vec<Expr>) -> Expr {
     if parts.len() > 1 { Expr::Or(parts) } else { parts.pop().unwrap_or(Expr::FALSE) }
 }
 
@@ -154,7 +154,7 @@ impl Binder<'_> {
     }
 
     /// The constants make a list, and each other item an equality, which the planner can join on.
-    fn in_list(&mut self, value: Expr, items: Vec<Expr>) -> Result<Expr> {
+    pub(super) fn in_list(&mut self, value: Expr, items: Vec<Expr>) -> Result<Expr> {
         let value = self.evaluated_once(value);
         let (constants, mut others): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| item.columns().is_empty());
         let mut tests = Vec::new();
@@ -169,45 +169,14 @@ impl Binder<'_> {
         Ok(any(tests))
     }
 
-    /// `value op ANY (...)`, or ALL. There are no array values, but an array that is written out is a list.
+    /// `value op ANY (...)`, or ALL.
     pub(super) fn quantified(&mut self, value: &ast::Expr, symbol: &str, set: &ast::Expr, all: bool) -> Result<Expr> {
-        if let ast::Expr::Subquery(query) = unnested(set) {
+        let query = if let ast::Expr::Subquery(query) = unnested(set) { Some(&**query) } else { array_query(set) };
+        if let Some(query) = query {
             return self.quantified_subquery(value, symbol, query, all);
         }
-        let value = self.scalar(value)?;
-        let Some(items) = self.array_items(set)? else { return Ok(Expr::null(Type::Bool)) };
-        match (compare_op(symbol), all) {
-            (Some(CompareOp::Eq), false) => self.in_list(value, items),
-            (Some(CompareOp::NotEq), true) => self.in_list(value, items).map(not),
-            _ => {
-                let value = self.evaluated_once(value);
-                let test = |item| {
-                    let value = self.copy_of(&value)?;
-                    self.apply(symbol, vec![value], vec![item])
-                };
-                let tests = items.into_iter().map(test).try_collect()?;
-                Ok(if all { Expr::all(tests) } else { any(tests) })
-            }
-        }
-    }
-
-    /// The items of an array, or none if it is NULL.
-    fn array_items(&mut self, array: &ast::Expr) -> Result<Option<Vec<Expr>>> {
-        match unnested(array) {
-            ast::Expr::Array(ast::Array { elem, named: true }) => self.scalars(elem).map(Some),
-            ast::Expr::Cast { expr, data_type: ast::DataType::Array(element), .. } => {
-                let ast::ArrayElemTypeDef::SquareBracket(element, _) = element else {
-                    return Err(SqlError::unsupported("an array"));
-                };
-                let items = self.nested(|binder| binder.array_items(expr))?;
-                items.map(|items| items.into_iter().map(|item| self.cast(item, element)).collect()).transpose()
-            }
-            other => match self.scalar(other)? {
-                Expr::Literal(Value::Null, _) | Expr::Parameter(..) => Ok(None),
-                Expr::Literal(Value::Text(text), _) => array_literal(&text).map(Some),
-                _ => Err(SqlError::unsupported("an array that is not written out")),
-            },
-        }
+        let (value, array) = (self.scalar(value)?, self.scalar(set)?);
+        self.quantified_array(value, symbol, array, all)
     }
 
     fn quantified_subquery(&mut self, value: &ast::Expr, symbol: &str, query: &ast::Query, all: bool) -> Result<Expr> {
@@ -267,7 +236,7 @@ impl Binder<'_> {
     }
 }
 
-fn opposite(op: CompareOp) -> CompareOp {
+pub(super) fn opposite(op: CompareOp) -> CompareOp {
     match op {
         CompareOp::Eq | CompareOp::NotDistinct => CompareOp::NotEq,
         CompareOp::NotEq => CompareOp::Eq,
@@ -276,41 +245,4 @@ fn opposite(op: CompareOp) -> CompareOp {
         CompareOp::Gt => CompareOp::LtEq,
         CompareOp::GtEq => CompareOp::Lt,
     }
-}
-
-/// The items of `'{a, "b c", NULL}'`, as quoted literals.
-fn array_literal(text: &str) -> Result<Vec<Expr>> {
-    let malformed =
-        || SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, format!("malformed array literal: \"{text}\""));
-    let inside = text.trim().strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).ok_or_else(malformed)?;
-    let (mut items, mut rest) = (Vec::new(), inside.trim());
-    while !rest.is_empty() {
-        if let Some(after_quote) = rest.strip_prefix('"') {
-            let (mut item, mut characters) = (String::new(), after_quote.chars());
-            loop {
-                match characters.next().ok_or_else(malformed)? {
-                    '"' => break,
-                    '\\' => item.extend(characters.next()),
-                    other => item.push(other),
-                }
-            }
-            items.push(quoted(item));
-            rest = characters.as_str().trim_start();
-        } else {
-            let item;
-            (item, rest) = rest.split_at(rest.find(',').unwrap_or(rest.len()));
-            match item.trim_end() {
-                "" => return Err(malformed()),
-                nested if nested.contains(['{', '}', '"', '\\']) => {
-                    return Err(SqlError::unsupported("this array literal"));
-                }
-                null if null.eq_ignore_ascii_case("null") => items.push(Expr::null(Type::Unknown)),
-                item => items.push(quoted(item)),
-            }
-        }
-        if !rest.is_empty() {
-            rest = rest.strip_prefix(',').map(str::trim_start).filter(|rest| !rest.is_empty()).ok_or_else(malformed)?;
-        }
-    }
-    Ok(items)
 }

@@ -2,14 +2,14 @@
 
 use expr::{Coercion, Expr};
 use itertools::Itertools;
-use model::{Result, SqlError, SqlState, Type, Value};
-use plan::logical::Series;
+use model::{Registry, Result, SqlError, SqlState, Type, Value};
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
 
 use super::literal::{digits, quoted, round_time};
-use super::{aggregate, resolve_unknown, unify, window};
+use super::{aggregate, unify, window};
 use crate::binder::Binder;
-use crate::scope::{Clause, name_parts, refuse};
+use crate::query::returns_set;
+use crate::scope::{name_parts, refuse};
 use crate::type_name;
 
 /// A call, with everything that may hang on it.
@@ -37,7 +37,7 @@ impl<'a> Call<'a> {
             Call { name, args: Vec::new(), star: false, distinct: false, order_by: &[], within_group, filter, over };
         match args {
             FunctionArguments::None => {}
-            FunctionArguments::Subquery(_) => return Err(SqlError::unsupported("an array")),
+            FunctionArguments::Subquery(_) => return Err(SqlError::unsupported("this form of call")),
             FunctionArguments::List(ast::FunctionArgumentList { duplicate_treatment, args, clauses }) => {
                 call.distinct = *duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
                 call.star = matches!(args.as_slice(), [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]);
@@ -87,7 +87,7 @@ pub(crate) fn plain_call<'a>(expr: &'a ast::Expr, name: &str) -> Option<Vec<&'a 
     (call.name == name && call.aggregate_syntax().is_none() && call.over.is_none()).then_some(call.args)
 }
 
-pub(super) fn no_such_function(name: &str, args: &[Expr]) -> SqlError {
+pub(crate) fn no_such_function(name: &str, args: &[Expr]) -> SqlError {
     let types: Vec<_> = args.iter().map(|arg| arg.ty().to_string()).collect();
     SqlError::new(SqlState::UNDEFINED_FUNCTION, format!("function {name}({}) does not exist", types.join(", ")))
         .hint("No function matches the given name and argument types. You might need to add explicit type casts.")
@@ -126,9 +126,9 @@ impl Binder<'_> {
         match (name, call.args.as_slice()) {
             ("grouping", [_, ..]) => self.grouping_call(&call.args),
             ("row", _) => Err(SqlError::unsupported("a row as a value")),
-            ("generate_series", _) => {
+            _ if returns_set(name) => {
                 let args = self.scalars(call.args)?;
-                self.series_in_select_list(args)
+                self.set_in_select_list(name, args)
             }
             ("current_timestamp" | "localtimestamp", [precision])
                 if let Some(Ok(digits)) = digits(precision).map(str::parse::<u8>) =>
@@ -179,7 +179,12 @@ impl Binder<'_> {
                 let coalesce = Expr::Coalesce(unify("COALESCE", args)?);
                 return self.guard_subqueries(&coalesce).map(|()| coalesce);
             }
-            ("pg_typeof", [arg]) => return resolve_unknown(quoted(arg.ty().to_string())),
+            ("pg_typeof", [arg]) => {
+                let ty = arg.ty();
+                return Ok(Expr::Literal(expr::reg_value(ty.oid(), &ty.to_string()), Type::Reg(Registry::Type)));
+            }
+            // Such functions are the binder's own, and trust their arguments.
+            _ if name.starts_with('(') => return Err(no_such_function(name, &args)),
             ("user", []) => return self.scalar_function("current_user", args),
             ("current_catalog", []) => return self.scalar_function("current_database", args),
             ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "date" | "timestamptz", [_]) => {
@@ -236,54 +241,9 @@ impl Binder<'_> {
             Node::Overlay { expr, overlay_what, overlay_from, overlay_for } => self
                 .call("overlay", [expr, overlay_what, overlay_from].into_iter().chain(overlay_for).map(|arg| &**arg)),
             Node::Tuple(_) => Err(SqlError::unsupported("a row as a value")),
-            Node::Array(_) => Err(SqlError::unsupported("an array")),
-            Node::CompoundFieldAccess { .. } => Err(SqlError::unsupported("a subscript or field selection")),
+            Node::Array(array) => self.array(array, None),
+            Node::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             _ => Err(SqlError::unsupported("this kind of expression")),
         }
     }
-
-    pub fn series(&mut self, mut args: Vec<Expr>) -> Result<Series> {
-        let missing = no_such_function("generate_series", &args);
-        let types: Vec<_> = args.iter().map(Expr::ty).collect();
-        let (ty, step_type) = match *types.as_slice() {
-            [start, stop, step] if step == Type::Interval || [start, stop].iter().any(|ty| is_moment(*ty)) => {
-                let is_local = types.contains(&Type::Timestamp) && !types.contains(&Type::TimestampTz);
-                (if is_local { Type::Timestamp } else { Type::TimestampTz }, Type::Interval)
-            }
-            [_, _] | [_, _, _] => match expr::common_type("generate_series", &types) {
-                Ok(Type::Int2) => (Type::Int4, Type::Int4),
-                Ok(ty) if ty.is_exact_number() => (ty, ty),
-                _ => return Err(missing),
-            },
-            _ => return Err(missing),
-        };
-        if args.len() == 2 {
-            args.push(expr::number_literal("1")?);
-        }
-        let mut args = args.into_iter().zip([ty, ty, step_type]);
-        let mut next = || {
-            let (arg, ty) = args.next().expect("there are three arguments");
-            super::coerce_or(arg, ty, Coercion::Implicit, |_| missing.clone())
-        };
-        Ok(Series { start: next()?, stop: next()?, step: next()?, column: self.columns.add("generate_series", ty) })
-    }
-
-    fn series_in_select_list(&mut self, args: Vec<Expr>) -> Result<Expr> {
-        let series = self.series(args)?;
-        let level = self.level();
-        if level.clause != Clause::Select {
-            let message = format!("set-returning functions are not allowed in {}", level.clause.name());
-            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
-        }
-        let existing = level.series.get_or_insert_with(|| series.clone());
-        refuse(
-            *existing != Series { column: existing.column, ..series },
-            "more than one set-returning function in a select list",
-        )?;
-        Ok(existing.column.into())
-    }
-}
-
-fn is_moment(ty: Type) -> bool {
-    matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz)
 }

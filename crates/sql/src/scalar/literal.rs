@@ -50,28 +50,17 @@ impl Binder<'_> {
     }
 
     pub(super) fn cast(&mut self, input: Expr, data_type: &ast::DataType) -> Result<Expr> {
-        if let Expr::Literal(Value::Text(name), _) = &input
-            && let ast::DataType::Custom(type_name, _) = data_type
-            && matches!(type_name.to_string().as_str(), "regclass" | "pg_catalog.regclass")
-        {
-            return self.relation_id(name);
-        }
         let target = type_name::resolve(data_type)?;
         let cast = round_time(expr::coerce(input, target.ty, Coercion::Explicit)?, target.second_digits)?;
+        // A name that means nothing is an error even if no row comes to need it.
+        if matches!(target.ty, Type::Reg(_))
+            && !cast.is_volatile()
+            && let Some(value) = self.constant(&cast)?
+        {
+            return Ok(Expr::Literal(value, target.ty));
+        }
         self.note_declared(&cast, target.second_digits);
         Ok(cast)
-    }
-
-    /// `'name'::regclass`, as the number by which the system relations know it.
-    fn relation_id(&mut self, text: &str) -> Result<Expr> {
-        let id = match text.parse::<u32>() {
-            Ok(id) => id.into(),
-            Err(_) => {
-                let name = crate::syntax::parse_name(text)?;
-                self.find_relation(&name)?.ok_or_else(|| crate::relation::no_such_relation(&name))?.id().0
-            }
-        };
-        Ok(Expr::Literal(Value::Int(id.into()), Type::Int8))
     }
 
     /// `INTERVAL 'text' [field [TO field]]`. The last field is the unit of a bare number, and all finer ones are cut.

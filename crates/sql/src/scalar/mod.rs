@@ -1,6 +1,7 @@
 //! Expressions. Which operator, function or cast applies is for `expr` to say; this turns syntax into calls of it.
 
 mod aggregate;
+mod array;
 mod comparison;
 mod function;
 mod literal;
@@ -11,7 +12,7 @@ mod window;
 
 pub(crate) use comparison::row_fields;
 use expr::{Coercion, CompareOp, Expr, unify};
-pub(crate) use function::{function_name, plain_call, positional};
+pub(crate) use function::{function_name, no_such_function, plain_call, positional};
 pub(crate) use literal::round_time;
 use model::{Result, SqlError, SqlState, Type};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
@@ -125,7 +126,10 @@ impl Binder<'_> {
             }
             Node::Interval(interval) => self.interval(interval),
             Node::Cast { kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None } => {
-                let input = self.scalar(expr)?;
+                let input = match unnested(expr) {
+                    Node::Array(array) => self.array(array, crate::type_name::resolve(data_type)?.ty.element())?,
+                    _ => self.scalar(expr)?,
+                };
                 self.cast(input, data_type)
             }
             Node::Collate { expr, collation } => {
@@ -172,6 +176,7 @@ impl Binder<'_> {
                 Ok([value]) => Ok(value),
                 Err(_) => Err(syntax_error("subquery must return only one column")),
             },
+            _ if let Some(query) = array::array_query(node) => self.array_subquery(query),
             Node::Function(function) => self.function(function),
             _ => self.special_function(node),
         }

@@ -3,8 +3,10 @@
 use expr::Expr;
 use sqlparser::ast;
 
-use super::{function_name, unnested};
+use super::array::field_name;
+use super::unnested;
 use crate::binder::Binder;
+use crate::scope::name_parts;
 use crate::type_name;
 
 impl Binder<'_> {
@@ -18,7 +20,12 @@ impl Binder<'_> {
         let name = match unnested(item) {
             Node::Identifier(name) => &name.value,
             Node::CompoundIdentifier(parts) => &parts.last()?.value,
-            Node::Function(function) => return function_name(&function.name).ok(),
+            Node::Function(function) => return name_parts(&function.name).ok()?.pop(),
+            Node::Array(_) => "array",
+            Node::CompoundFieldAccess { root, access_chain } => match access_chain.iter().rev().find_map(field_name) {
+                Some(field) => &field.value,
+                None => return self.own_name(root, bound),
+            },
             Node::Cast { expr, .. } | Node::Collate { expr, .. } => return self.own_name(expr, bound),
             Node::Case { else_result, .. } => {
                 let otherwise = if let Expr::Case { otherwise, .. } = bound { otherwise } else { bound };
@@ -44,7 +51,7 @@ fn fallback_name(item: &ast::Expr) -> Option<String> {
         ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
             Some(type_name::resolve(data_type).map_or_else(|_| data_type.to_string(), |named| named.name))
         }
-        ast::Expr::Collate { expr, .. } => fallback_name(expr),
+        ast::Expr::Collate { expr, .. } | ast::Expr::CompoundFieldAccess { root: expr, .. } => fallback_name(expr),
         ast::Expr::Interval(_) => Some("interval".to_owned()),
         ast::Expr::Case { .. } => Some("case".to_owned()),
         _ => None,

@@ -61,11 +61,15 @@ impl Binder<'_> {
         Ok((plan, columns_of(&fields)))
     }
 
-    fn named_subquery(&mut self, query: &ast::Query) -> Result<(Logical, Vec<crate::scope::Field>)> {
+    pub(super) fn check_subquery_is_allowed(&mut self) -> Result<()> {
         if let clause @ (Clause::Check | Clause::Default | Clause::Argument) = self.level().clause {
             return Err(SqlError::unsupported(format!("a subquery in {}", clause.name())));
         }
-        self.count_join()?;
+        self.count_join()
+    }
+
+    fn named_subquery(&mut self, query: &ast::Query) -> Result<(Logical, Vec<crate::scope::Field>)> {
+        self.check_subquery_is_allowed()?;
         let rows = self.query(query)?;
         self.materialize(rows)
     }
@@ -104,7 +108,7 @@ impl Binder<'_> {
     }
 
     /// An expression that can be repeated and still give one value for each row.
-    pub(super) fn evaluated_once(&mut self, expr: Expr) -> Expr {
+    pub fn evaluated_once(&mut self, expr: Expr) -> Expr {
         if !expr.is_volatile() {
             return expr;
         }

@@ -173,8 +173,8 @@ impl Binder<'_> {
         self.in_clause(Clause::WindowDefinition, |binder| {
             let (exclusion, partition_by) = split_exclusion(&window);
             let partition_by = binder.scalars(partition_by)?.into_iter().map(resolve_unknown);
-            let partition_by = partition_by.map(|key| key.map(expr::unpadded)).collect::<Result<_>>()?;
-            let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::unpadded).collect();
+            let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;
+            let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::by_key).collect();
             let frame = window.window_frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
             Ok(Over { partition_by, order_by, frame: Frame { exclusion, ..frame.unwrap_or_default() } })
         })

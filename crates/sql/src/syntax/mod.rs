@@ -83,11 +83,6 @@ pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
     Cursor::new(sql, tokens::tokenize(sql)?, 0).whole(Cursor::query)
 }
 
-/// Parses a name that was given as a string.
-pub(crate) fn parse_name(text: &str) -> Result<Name> {
-    Cursor::new(text, tokens::tokenize(text)?, 0).whole(Cursor::name)
-}
-
 pub(crate) fn syntax_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::SYNTAX_ERROR, message)
 }

@@ -256,7 +256,9 @@ fn ends_operand(token: &Token) -> bool {
             "by" | "between" | "like" | "ilike" | "escape" => false,
             word => !is_reserved(word),
         },
-        Token::RParen | Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_) => true,
+        Token::RParen | Token::RBracket | Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_) => {
+            true
+        }
         _ => false,
     }
 }

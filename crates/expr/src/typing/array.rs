@@ -1,0 +1,76 @@
+//! Gives the arrays and elements among a function's arguments one type of element.
+
+use model::{Result, SqlError, Type, Value};
+
+use super::comparison::comparison_type;
+use super::overload::{no_such_function, no_such_operator};
+use super::{Coercion, call, coerce, common_type, unify};
+use crate::array::too_many_dimensions;
+use crate::functions::{ANY, ANY_ARRAY, overloads};
+use crate::{CompareOp, Expr};
+
+pub fn array_type(element: Type) -> Result<Type> {
+    match element.array() {
+        Some(array) => Ok(array),
+        None if element.element().is_some() => Err(too_many_dimensions()),
+        None => Err(SqlError::unsupported(format_args!("an array of {element}"))),
+    }
+}
+
+/// The arguments of `ARRAY[...]`.
+pub(super) fn as_elements(args: Vec<Expr>) -> Result<Vec<Expr>> {
+    let args = unify("ARRAY", args)?;
+    args.first().map(|first| array_type(first.ty())).transpose()?;
+    Ok(args)
+}
+
+/// The function that `||` stands for, if either side is an array.
+pub(super) fn concatenation(left: Type, right: Type) -> Option<&'static str> {
+    match (left.element(), right.element()) {
+        (None, None) => None,
+        (Some(_), None) if right != Type::Unknown => Some("array_append"),
+        (None, Some(_)) if left != Type::Unknown => Some("array_prepend"),
+        _ => Some("array_cat"),
+    }
+}
+
+/// Leaves the arguments of any other function as they are.
+pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<Expr>> {
+    let Some(overload) = overloads(name).first().filter(|each| each.takes_arrays() && each.takes(args.len())) else {
+        return Ok(args);
+    };
+    let types: Vec<Type> = args.iter().map(Expr::ty).collect();
+    let mismatch = || no_such_function(name, &types);
+    let mut elements = Vec::new();
+    for (position, &ty) in types.iter().enumerate() {
+        match overload.parameter(position) {
+            ANY_ARRAY if ty != Type::Unknown => elements.push(ty.element().ok_or_else(mismatch)?),
+            ANY_ARRAY | ANY => elements.push(ty),
+            _ => {}
+        }
+    }
+    if elements == [Type::Unknown] {
+        return fail!(DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
+    }
+    let element = common_type(name, &elements).map_err(|_| mismatch())?;
+    let convert = |(position, arg): (usize, Expr)| match overload.parameter(position) {
+        ANY_ARRAY if arg.ty().element() != Some(element) => coerce(arg, array_type(element)?, Coercion::Implicit),
+        ANY => array_type(element).and_then(|_| coerce(arg, element, Coercion::Implicit)),
+        _ => Ok(arg),
+    };
+    args.into_iter().enumerate().map(convert).collect()
+}
+
+/// `value op ANY (array)`.
+pub fn compare_any(op: CompareOp, value: Expr, array: Expr) -> Result<Expr> {
+    let (ty, element) = (value.ty(), array.ty().element().unwrap_or(Type::Unknown));
+    let shared = comparison_type(ty, element).ok_or_else(|| no_such_operator(op.symbol(), &[ty, element]))?;
+    let shared = if shared == Type::Unknown { Type::Text } else { shared };
+    let args =
+        vec![coerce(value, shared, Coercion::Implicit)?, coerce(array, array_type(shared)?, Coercion::Implicit)?];
+    call(&format!("{}any", op.symbol()), args)
+}
+
+pub fn empty_array(ty: Type) -> Expr {
+    Expr::Literal(Value::Bytes(Vec::new()), ty)
+}

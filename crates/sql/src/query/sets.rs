@@ -1,0 +1,245 @@
+//! Functions that return sets, in FROM or in a select list: `generate_series`, `unnest` and their kin.
+//!
+//! Each is a series or the elements of an array, or is made of those. Several together advance in step until the
+//! longest has ended. That is one series of places, 1, 2, 3 and so on, from which each set's value follows.
+
+use expr::{Coercion, Column, CompareOp, Expr, SortKey};
+use model::{Result, SqlError, SqlState, Type, Value};
+use plan::WindowFunction;
+use plan::logical::{Logical, Series};
+
+use crate::binder::Binder;
+use crate::scalar::{coerce_or, no_such_function};
+use crate::scope::{Clause, refuse};
+
+pub(crate) const EXPAND_ARRAY: &str = "information_schema._pg_expandarray";
+
+pub(crate) fn returns_set(name: &str) -> bool {
+    ["generate_series", "generate_subscripts", "unnest", "string_to_table", "regexp_split_to_table", EXPAND_ARRAY]
+        .contains(&name)
+}
+
+pub(crate) enum Set {
+    Series(Series),
+    Elements(Column, Expr),
+}
+
+impl Set {
+    pub fn column(&self) -> Column {
+        match self {
+            Set::Series(Series { column, .. }) | Set::Elements(column, _) => *column,
+        }
+    }
+
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        match self {
+            Set::Series(series) => vec![&mut series.start, &mut series.stop, &mut series.step],
+            Set::Elements(_, array) => vec![array],
+        }
+    }
+}
+
+impl Binder<'_> {
+    /// The sets that a call stands for, which are the columns that it has in FROM.
+    pub fn sets(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Vec<Set>> {
+        let is_array = |arg: &Expr| arg.ty().element().is_some();
+        let one = || expr::number_literal("1");
+        match (name, args.as_slice()) {
+            ("generate_series", _) => Ok(vec![Set::Series(self.series(args)?)]),
+            ("generate_subscripts", [array, _] | [array, _, _]) if is_array(array) => {
+                let is_reversed = if args.len() > 2 { args.remove(2) } else { Expr::FALSE };
+                let is_reversed = expr::coerce(is_reversed, Type::Bool, Coercion::Implicit)?;
+                let choose = |reversed, forward| {
+                    let branches =
+                        vec![(is_reversed.clone(), reversed), (Expr::Not(Box::new(is_reversed.clone())), forward)];
+                    Expr::Case { branches, otherwise: Box::new(Expr::null(Type::Int4)) }
+                };
+                let (lower, upper) = (expr::call("array_lower", args.clone())?, expr::call("array_upper", args)?);
+                let step = choose(expr::number_literal("-1")?, one()?);
+                Ok(vec![Set::Series(self.series(vec![
+                    choose(upper.clone(), lower.clone()),
+                    choose(lower, upper),
+                    step,
+                ])?)])
+            }
+            ("unnest", [_, ..]) if args.iter().all(is_array) => {
+                args.into_iter().map(|array| Ok(self.elements(array)?.1)).collect()
+            }
+            ("unnest", [only]) if only.ty() == Type::Unknown => {
+                Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, "function unnest(unknown) is not unique"))
+            }
+            ("string_to_table" | "regexp_split_to_table", _) => {
+                Ok(vec![self.elements(expr::call(&name.replace("table", "array"), args)?)?.1])
+            }
+            (EXPAND_ARRAY, [array]) if is_array(array) => {
+                let array = self.evaluated_once(args.remove(0));
+                let places = self.series(vec![one()?, expr::call("cardinality", vec![array.clone()])?])?;
+                Ok(vec![self.elements(array)?.1, Set::Series(places)])
+            }
+            _ => Err(no_such_function(name, &args)),
+        }
+    }
+
+    pub fn elements(&mut self, array: Expr) -> Result<(Column, Set)> {
+        let ty = array.ty().element().ok_or_else(|| SqlError::internal("only an array has elements"))?;
+        let column = self.columns.add("unnest", ty);
+        Ok((column, Set::Elements(column, self.evaluated_once(array))))
+    }
+
+    fn series(&mut self, mut args: Vec<Expr>) -> Result<Series> {
+        let missing = no_such_function("generate_series", &args);
+        let is_moment = |ty: &Type| matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz);
+        let types: Vec<_> = args.iter().map(Expr::ty).collect();
+        let (ty, step_type) = match *types.as_slice() {
+            [start, stop, step] if step == Type::Interval || [start, stop].iter().any(is_moment) => {
+                let is_local = types.contains(&Type::Timestamp) && !types.contains(&Type::TimestampTz);
+                (if is_local { Type::Timestamp } else { Type::TimestampTz }, Type::Interval)
+            }
+            [_, _] | [_, _, _] => match expr::common_type("generate_series", &types) {
+                Ok(Type::Int2) => (Type::Int4, Type::Int4),
+                Ok(ty) if ty.is_exact_number() => (ty, ty),
+                _ => return Err(missing),
+            },
+            _ => return Err(missing),
+        };
+        if args.len() == 2 {
+            args.push(expr::number_literal("1")?);
+        }
+        let mut args = args.into_iter().zip([ty, ty, step_type]);
+        let mut next = || {
+            let (arg, ty) = args.next().expect("there are three arguments");
+            coerce_or(arg, ty, Coercion::Implicit, |_| missing.clone())
+        };
+        let (start, stop, step) = (next()?, next()?, next()?);
+        Ok(Series { start, stop, step, column: self.columns.add("generate_series", ty), elements: Vec::new() })
+    }
+
+    /// Notes the call in the level, unless an equal one is there, and answers with its value.
+    pub fn set_in_select_list(&mut self, name: &str, args: Vec<Expr>) -> Result<Expr> {
+        if name == "unnest" && args.len() > 1 {
+            return Err(no_such_function(name, &args));
+        }
+        let used: Vec<_> = args.iter().flat_map(|arg| self.columns_needed_by(arg)).collect();
+        let (sets, level) = (self.sets(name, args)?, self.level());
+        if level.clause != Clause::Select {
+            let message = format!("set-returning functions are not allowed in {}", level.clause.name());
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+        }
+        let is_nested = level.sets.iter().any(|set| used.contains(&set.column().id));
+        refuse(is_nested, "a set-returning function in the arguments of another")?;
+        let mut note = |mut set: Set| {
+            let existing =
+                level.sets.iter_mut().find_map(|other| (other.exprs_mut() == set.exprs_mut()).then(|| other.column()));
+            let column = existing.unwrap_or(set.column());
+            level.sets.extend(existing.is_none().then_some(set));
+            Expr::Column(column)
+        };
+        let mut values: Vec<_> = sets.into_iter().map(&mut note).collect();
+        let value = values.remove(0);
+        match values.pop() {
+            Some(place) => expr::call("(numbered)", vec![expr::call("array", vec![value])?, place]),
+            None => Ok(value),
+        }
+    }
+
+    /// Repeats each row for each value of the sets. If `is_numbered`, also gives a column that counts those from 1.
+    pub fn plan_sets(
+        &mut self,
+        input: Logical,
+        mut sets: Vec<Set>,
+        is_numbered: bool,
+    ) -> Result<(Logical, Option<Column>)> {
+        if let [Set::Series(series)] = sets.as_slice() {
+            let plan = self.plan_series(input, series.clone())?;
+            if !is_numbered {
+                return Ok((plan, None));
+            }
+            let order = vec![distance_from_start(series)?];
+            let (plan, number) = self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), order);
+            return Ok((plan, number.as_column()));
+        }
+        for expr in sets.iter_mut().flat_map(Set::exprs_mut) {
+            *expr = self.evaluated_once(std::mem::replace(expr, Expr::TRUE));
+        }
+        let place = self.columns.add("ordinality", Type::Int8);
+        let (mut lengths, mut elements, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        for set in sets {
+            match set {
+                Set::Elements(column, array) => {
+                    lengths.push(expr::call("cardinality", vec![self.copy_of(&array)?])?);
+                    elements.push((column, array));
+                }
+                Set::Series(series) => {
+                    let (length, value) = at_place(&series, place)?;
+                    lengths.push(length);
+                    computed.push((series.column, value));
+                }
+            }
+        }
+        let stop = if lengths.len() > 1 { expr::call("greatest", lengths)? } else { lengths.remove(0) };
+        let stop = expr::coerce(stop, Type::Int8, Coercion::Assignment)?;
+        let places = Series { elements, ..Series::counting(place, stop) };
+        Ok((self.plan_series(input, places)?.extend(computed), is_numbered.then_some(place)))
+    }
+
+    pub(super) fn plan_series(&mut self, input: Logical, series: Series) -> Result<Logical> {
+        let input = Box::new(self.attach(input, series.exprs())?);
+        Ok(Logical::Series { input, series })
+    }
+}
+
+/// A series' length, and its value at a place, which is NULL after its end.
+fn at_place(Series { column, start, stop, step, .. }: &Series, place: Column) -> Result<(Expr, Expr)> {
+    refuse(!column.ty.is_integer(), &format!("a series of {} beside another set-returning function", column.ty))?;
+    let apply = |operator, left, right| expr::call(operator, vec![left, right]);
+    let wide = |bound: &Expr| expr::coerce(bound.clone(), Type::Int8, Coercion::Implicit);
+    let length = apply("/", apply("+", apply("-", wide(stop)?, wide(start)?)?, wide(step)?)?, wide(step)?)?;
+    let value = apply("+", wide(start)?, apply("*", apply("-", place.into(), Expr::bigint(1))?, wide(step)?)?)?;
+    let has_value = expr::compare(CompareOp::LtEq, place.into(), length.clone())?;
+    let branches = vec![(has_value, expr::coerce(value, column.ty, Coercion::Assignment)?)];
+    Ok((length, Expr::Case { branches, otherwise: Box::new(Expr::null(column.ty)) }))
+}
+
+/// A key that rises along a series, whichever way it steps.
+fn distance_from_start(series: &Series) -> Result<SortKey> {
+    let difference = |a: Expr, b: Expr| expr::call("-", vec![a, b]);
+    let (value, start) = (Expr::Column(series.column), series.start.clone());
+    let expr = expr::call("greatest", vec![difference(value.clone(), start.clone())?, difference(start, value)?])?;
+    Ok(SortKey { expr, descending: false, nulls_first: false })
+}
+
+/// The order in which PostgreSQL would deliver these rows, if a sort or a set gives them one. Rows here keep no order
+/// on their way to an aggregate, so one that collects them must ask for it. The plan is made to give the keys' columns.
+pub(crate) fn natural_order(plan: &mut Logical) -> Vec<SortKey> {
+    match plan {
+        Logical::Sort { keys, .. } => keys.clone(),
+        Logical::Filter { input, .. } | Logical::Limit { input, .. } | Logical::With { body: input, .. } => {
+            natural_order(input)
+        }
+        Logical::Series { input, series } => {
+            let descending = matches!(&series.step, Expr::Literal(Value::Int(..0), _));
+            let own = match series.step {
+                Expr::Literal(Value::Int(_), _) => {
+                    Some(SortKey { expr: series.column.into(), descending, nulls_first: false })
+                }
+                _ => distance_from_start(series).ok().filter(|key| !key.expr.is_volatile()),
+            };
+            let outer = natural_order(input);
+            if outer.is_empty() && !input.has_at_most_one_row() {
+                outer
+            } else {
+                outer.into_iter().chain(own).collect()
+            }
+        }
+        Logical::Project { input, exprs } => {
+            let keys = natural_order(input);
+            let is_wanted = |column: &Column| keys.iter().any(|key| key.expr.columns().contains(&column.id));
+            let is_given = |column: &Column| exprs.iter().any(|(given, _)| given == column);
+            let missing: Vec<_> =
+                input.outputs().into_iter().filter(|column| is_wanted(column) && !is_given(column)).collect();
+            exprs.extend(missing.into_iter().map(|column| (column, column.into())));
+            keys
+        }
+        _ => Vec::new(),
+    }
+}
