@@ -23,7 +23,7 @@ pub fn reg_number(text: &str) -> Option<u32> {
     if text == "-" { Some(0) } else { text.parse().ok().filter(|_| !text.starts_with('+')) }
 }
 
-pub(crate) fn parts(value: &[u8]) -> (u32, &[u8]) {
+pub fn parts(value: &[u8]) -> (u32, &[u8]) {
     value.split_first_chunk().map_or((0, &[]), |(oid, name)| (u32::from_be_bytes(*oid), name))
 }
 

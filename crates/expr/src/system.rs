@@ -61,6 +61,8 @@ pub struct Signature {
     pub returns: Type,
     /// Whether a call does something, and so must be made once for each row that reaches it.
     pub is_volatile: bool,
+    /// Whether a NULL argument makes the result NULL.
+    pub is_strict: bool,
 }
 
 /// The function that an [`crate::Expr::Inquiry`] calls.

@@ -77,13 +77,6 @@ impl sql::Environment for Environment<'_> {
             }
             ("pg_backend_pid", []) => (Value::Int(session.handle().pid.into()), Type::Int4),
             ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),
-            ("current_setting", [(Value::Text(name), _), (Value::Bool(true), _)]) => {
-                text(session.show(&name.to_lowercase()).ok())
-            }
-            ("current_setting", [(Value::Text(name), _)] | [(Value::Text(name), _), _]) => {
-                return Some(session.show(&name.to_lowercase()).map(|value| text(Some(value))));
-            }
-            ("current_setting", [(Value::Null, _), ..]) => text(None),
             ("pg_current_xact_id" | "txid_current", []) => {
                 (Value::Int(xact_id::number(self.transaction.writer().id())), Type::Int8)
             }

@@ -16,6 +16,7 @@ mod interrupt;
 mod live;
 mod login;
 mod parsing;
+mod pg_settings;
 mod queries;
 mod rows;
 mod session;

@@ -1,36 +1,35 @@
 //! The system relations and functions that tell of the session and the cluster as they are now, at no snapshot.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use model::Type;
-use system::{IntoValue, Module, Registry, Snapshot, function, relation};
+use system::{Asker, Listing, Module, Registry, Snapshot};
 
 use crate::Session;
-use crate::settings::Settings;
+use crate::pg_settings::{self, StatementSettings};
 use crate::transaction::View;
 
 /// What their formulas read. Each statement has its own.
 pub(crate) struct Live {
-    settings: Settings,
+    pub settings: StatementSettings,
 }
 
-const MODULES: &[Module<Live>] = &[SETTINGS];
+const MODULES: &[Module<Live>] = &[pg_settings::MODULE];
 
-const SETTINGS: Module<Live> = Module {
-    relations: &[relation!(pg_catalog.pg_settings(12104), |live| for (name, value) in live.settings.all() => {
-        name: Text = *name,
-        setting: Text = *value,
-    })],
-    functions: &[function("current_setting", &[Type::Text], Type::Text, |live, args| {
-        Ok(live.settings.get(&args.text(0).to_lowercase())?.into_value())
-    })],
-};
+static LISTING: LazyLock<Listing> = LazyLock::new(|| Listing::with(MODULES));
 
 impl Session {
     /// The context of a statement that runs on this view.
     pub(crate) fn context_at(&self, view: &View) -> expr::Context {
-        let snapshot = Snapshot { catalog: view.catalog.clone() };
-        let live = Live { settings: self.settings.clone() };
+        let role = self.current_role();
+        let asker = Asker {
+            role,
+            database: self.database.clone(),
+            search_path: self.settings.search_path(&view.catalog.roles().name_of(role)),
+            temp_schema: self.temp_schema.clone(),
+            segments: view.leader.segments(),
+        };
+        let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
+        let live = Live { settings: self.statement_settings() };
         expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
     }
 }

@@ -11,6 +11,7 @@ use sql::{Bound, Parameters, Parsed, Statement};
 
 use crate::environment::Environment;
 use crate::interrupt::{Guard, Handle};
+use crate::pg_settings::Assignments;
 use crate::rows::{Fields, Rows};
 use crate::settings::Settings;
 use crate::transaction::{Transaction, View};
@@ -33,6 +34,8 @@ pub struct Session {
     pub(crate) database: String,
     pub(crate) temp_schema: String,
     pub(crate) settings: Settings,
+    /// What calls of `set_config` have asked for, and it has not yet done.
+    pub(crate) assignments: Assignments,
     pub(crate) transaction: Option<Transaction>,
     /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
     pub(crate) prepared: HashMap<String, Arc<Prepared>>,
@@ -98,6 +101,7 @@ impl Session {
             database,
             settings,
             handle,
+            assignments: Assignments::default(),
             transaction: None,
             prepared: HashMap::new(),
             cursors: HashMap::new(),
@@ -160,6 +164,7 @@ impl Session {
     /// The protocol's Parse. The unnamed statement is replaced without complaint.
     pub async fn prepare(&mut self, name: &str, sql: &str, types: &[Type]) -> Result<()> {
         self.prepared.remove("");
+        self.adopt_assignments().await?;
         let mut script = self.parse(sql).await?;
         if script.statements.len() > 1 {
             return Err(SqlError::new(
@@ -227,6 +232,7 @@ impl Session {
         parameters: &[(Value, Type)],
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
+        self.adopt_assignments().await?;
         self.arm();
         self.handle.activity().copy = None;
         let outcome = match parsed.as_session_statement() {
@@ -383,6 +389,7 @@ impl Session {
 
     /// Ends a query string, or a run of protocol messages: commits its transaction unless BEGIN claimed it.
     pub async fn sync(&mut self) -> Result<()> {
+        self.adopt_assignments().await?;
         if self.transaction.as_ref().is_some_and(|transaction| !transaction.is_explicit) {
             self.commit().await
         } else {
@@ -392,6 +399,7 @@ impl Session {
 
     /// A statement has failed.
     pub fn fail(&mut self) {
+        self.assignments = Assignments::default();
         match &mut self.transaction {
             Some(transaction) if transaction.is_explicit => transaction.fail(),
             _ => self.roll_back(),
@@ -433,6 +441,8 @@ impl Session {
             self.settings = settings;
         }
         self.settings.end_transaction();
+        // A statement that was abandoned may still be running.
+        self.assignments = Assignments::default();
         self.handle.set_writing(false);
         self.handle.activity().transaction_start = None;
         let this = self.transactions_ended;

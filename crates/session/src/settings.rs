@@ -15,7 +15,7 @@ use crate::identity::Identity;
 
 pub(crate) const SERVER_VERSION: &str = "15.0";
 
-enum Kind {
+pub(crate) enum Kind {
     ReadOnly,
     Text,
     Bool,
@@ -25,6 +25,26 @@ enum Kind {
     /// Any of these spellings, whatever their case and punctuation, means the default. Nothing else is supported.
     Only(&'static [&'static str]),
     Isolation,
+}
+
+impl Kind {
+    pub fn range(&self) -> Option<(i64, i64)> {
+        match *self {
+            Kind::Integer(least, most) => Some((least, most)),
+            Kind::Milliseconds => Some((0, i32::MAX.into())),
+            _ => None,
+        }
+    }
+}
+
+/// A row of `pg_settings`. Times are in milliseconds.
+pub(crate) struct Description {
+    pub name: &'static str,
+    pub kind: &'static Kind,
+    pub value: String,
+    pub source: &'static str,
+    pub default: &'static str,
+    pub after_reset: String,
 }
 
 struct Definition {
@@ -181,6 +201,22 @@ impl Settings {
 
     pub(crate) fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
         DEFINITIONS.iter().map(|definition| (definition.name, self.text(&definition.name.to_lowercase())))
+    }
+
+    pub(crate) fn describe(&self) -> Vec<Description> {
+        let describe = |&Definition { name, default, ref kind, .. }: &'static Definition| {
+            let key = name.to_lowercase();
+            let plain = |value: &str| match kind {
+                Kind::Milliseconds => milliseconds(value).unwrap_or(0).to_string(),
+                _ => value.to_owned(),
+            };
+            let layers = [(&self.local, "session"), (&self.session, "session"), (&self.startup, "client")];
+            let source =
+                layers.into_iter().find(|(layer, _)| layer.contains_key(&key)).map_or("default", |found| found.1);
+            let after_reset = plain(self.startup.get(&key).map_or(default, String::as_str));
+            Description { name, kind, value: plain(self.text(&key)), source, default, after_reset }
+        };
+        DEFINITIONS.iter().map(describe).collect()
     }
 
     pub(crate) fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {

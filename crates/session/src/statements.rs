@@ -338,7 +338,7 @@ impl Session {
         })
     }
 
-    async fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+    pub(crate) async fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         match name {
             "transaction_isolation" | "transaction_read_only" => return self.set_transaction_mode(name, value),
             "role" | "session_authorization" => return self.set_identity(name, value, local).await,

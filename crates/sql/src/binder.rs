@@ -200,6 +200,7 @@ impl<'a> Binder<'a> {
             Command::Drop { kind, names, if_exists, cascade } => {
                 self.drop_objects(*kind, names, *if_exists, *cascade)?
             }
+            Command::Comment(subject, text) => self.comment(subject, text)?,
             Command::Truncate(names) => self.truncate(names)?,
             Command::Role(command) => self.role_command(command)?,
             Command::Grant(command) => self.grant_command(command)?,

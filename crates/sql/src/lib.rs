@@ -27,4 +27,4 @@ pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use scope::quote_identifier;
 pub use statement::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
-pub use syntax::{Parsed, parse, without_passwords};
+pub use syntax::{Parsed, parse, parse_type, respell_relations, without_passwords};

@@ -1,13 +1,12 @@
 //! How a function is declared.
 
 use expr::system::{Pending, Signature};
-use model::{Result, Type, Value};
+use model::{ObjectId, Result, Type, Value};
 
 /// One whose formula reads a `State`.
 pub struct Function<State> {
     pub(crate) signature: Signature,
     formula: fn(&State, Args) -> Result<Value>,
-    is_strict: bool,
     pub(crate) preparation: Option<fn(&State) -> Pending<()>>,
 }
 
@@ -18,8 +17,8 @@ pub const fn function<State>(
     returns: Type,
     formula: fn(&State, Args) -> Result<Value>,
 ) -> Function<State> {
-    let signature = Signature { name, parameters, returns, is_volatile: false };
-    Function { signature, formula, is_strict: true, preparation: None }
+    let signature = Signature { name, parameters, returns, is_volatile: false, is_strict: true };
+    Function { signature, formula, preparation: None }
 }
 
 impl<State> Function<State> {
@@ -29,8 +28,9 @@ impl<State> Function<State> {
         self
     }
 
-    pub const fn sees_nulls(self) -> Self {
-        Self { is_strict: false, ..self }
+    pub const fn sees_nulls(mut self) -> Self {
+        self.signature.is_strict = false;
+        self
     }
 
     /// A formula may not wait. This runs before any statement that might call it, and leaves what it fetches in the
@@ -40,10 +40,10 @@ impl<State> Function<State> {
     }
 
     pub(crate) fn call(&self, state: &State, args: &[Value]) -> Result<Value> {
-        if self.is_strict && args.iter().any(Value::is_null) {
+        if self.signature.is_strict && args.iter().any(Value::is_null) {
             return Ok(Value::Null);
         }
-        (self.formula)(state, Args { values: args, types: self.signature.parameters })
+        (self.formula)(state, Args { values: args, signature: &self.signature })
     }
 }
 
@@ -51,12 +51,20 @@ impl<State> Function<State> {
 #[derive(Clone, Copy)]
 pub struct Args<'a> {
     pub values: &'a [Value],
-    pub types: &'static [Type],
+    pub signature: &'a Signature,
 }
 
 impl<'a> Args<'a> {
     pub fn int(self, position: usize) -> i64 {
         self.values[position].as_int().expect("the parameter is a number") as i64
+    }
+
+    /// Of an `oid`, a `regclass` or the like.
+    pub fn object(self, position: usize) -> ObjectId {
+        match &self.values[position] {
+            Value::Bytes(named) => ObjectId(expr::reg_parts(named).0),
+            _ => ObjectId(self.int(position) as u32),
+        }
     }
 
     pub fn text(self, position: usize) -> &'a str {

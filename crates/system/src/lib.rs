@@ -9,6 +9,9 @@
 //! Invariant: all that one statement reads here is of one catalog: its snapshot's, with its transaction's own changes.
 
 mod function;
+mod information_schema;
+mod listing;
+mod names;
 mod pg_catalog;
 mod registry;
 mod relation;
@@ -16,10 +19,11 @@ mod snapshot;
 mod value;
 
 pub use function::{Args, Function, function};
+pub use listing::Listing;
 pub use registry::{Module, Registry};
 pub use relation::{Relation, batches};
-pub use snapshot::Snapshot;
-pub use value::{IntoValue, NULL};
+pub use snapshot::{Asker, Snapshot};
+pub use value::{IntoValue, NULL, array};
 
 /// For [`relation!`].
 #[doc(hidden)]

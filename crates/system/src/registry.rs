@@ -1,10 +1,10 @@
-//! Finds relations and functions by name or number, among this crate's and the session's.
+//! Answers one statement's scans and calls, from this crate's modules and the session's.
 
 use expr::system::{Batches, FunctionId, Heading, Pending, Request, Signature, System};
 use model::catalog::QualifiedName;
 use model::{ObjectId, Result, SqlError, Value};
 
-use crate::{Function, Relation, Snapshot, pg_catalog};
+use crate::{Function, Relation, Snapshot, information_schema, pg_catalog};
 
 /// Some relations and functions whose formulas read a `State`.
 pub struct Module<State: 'static> {
@@ -12,14 +12,20 @@ pub struct Module<State: 'static> {
     pub functions: &'static [Function<State>],
 }
 
-const OWN: &[Module<Snapshot>] = &[pg_catalog::MODULE];
-
-fn relations<State>(modules: &'static [Module<State>]) -> impl Iterator<Item = &'static Relation<State>> {
-    modules.iter().flat_map(|module| module.relations)
+pub(crate) fn own_modules() -> impl Iterator<Item = &'static Module<Snapshot>> {
+    pg_catalog::MODULES.iter().chain(information_schema::MODULES)
 }
 
-fn functions<State>(modules: &'static [Module<State>]) -> impl Iterator<Item = &'static Function<State>> {
-    modules.iter().flat_map(|module| module.functions)
+pub(crate) fn relations<State: 'static>(
+    modules: impl IntoIterator<Item = &'static Module<State>>,
+) -> impl Iterator<Item = &'static Relation<State>> {
+    modules.into_iter().flat_map(|module| module.relations)
+}
+
+pub(crate) fn functions<State: 'static>(
+    modules: impl IntoIterator<Item = &'static Module<State>>,
+) -> impl Iterator<Item = &'static Function<State>> {
+    modules.into_iter().flat_map(|module| module.functions)
 }
 
 /// All that one statement may ask of the system.
@@ -35,43 +41,49 @@ enum Found<Live: 'static> {
 }
 
 impl<Live> Registry<Live> {
+    /// The snapshot's listing must have been made with these modules.
     pub fn new(snapshot: Snapshot, live: Live, modules: &'static [Module<Live>]) -> Self {
         Self { snapshot, live, modules }
     }
 
-    fn headings(&self) -> impl Iterator<Item = &'static Heading> + use<Live> {
-        relations(OWN).map(|own| &own.heading).chain(relations(self.modules).map(|live| &live.heading))
-    }
-
-    /// A function's id is its position here.
-    fn signatures(&self) -> impl Iterator<Item = &'static Signature> + use<Live> {
-        functions(OWN).map(|own| &own.signature).chain(functions(self.modules).map(|live| &live.signature))
-    }
-
     fn function(&self, id: FunctionId) -> Found<Live> {
-        let mut all = functions(OWN).map(Found::Own).chain(functions(self.modules).map(Found::Live));
+        let mut all = functions(own_modules()).map(Found::Own).chain(functions(self.modules).map(Found::Live));
         all.nth(id.0.into()).expect("the id came from this registry")
     }
 }
 
 impl<Live: Send + Sync> System for Registry<Live> {
     fn relation(&self, name: &QualifiedName) -> Option<&'static Heading> {
-        self.headings().find(|heading| heading.name == name.name && heading.schema == name.schema)
+        let mut headings = self.snapshot.listing.headings.iter().copied();
+        headings.find(|heading| heading.name == name.name && heading.schema == name.schema)
     }
 
-    fn expected_rows(&self, _: ObjectId) -> f64 {
-        100.0
+    /// It tells what the rows stand for by what identifies them.
+    fn expected_rows(&self, id: ObjectId) -> f64 {
+        const FEW: f64 = 100.0;
+        const COLUMNS_OF_A_RELATION: f64 = 10.0;
+        let columns = self.snapshot.relation(id).map_or(&[][..], |relation| relation.columns());
+        let has = |names: &[&str]| columns.iter().any(|column| names.contains(&column.name.as_str()));
+        let relations = FEW + self.snapshot.catalog.relation_count() as f64;
+        if has(&["attnum", "column_name"]) {
+            COLUMNS_OF_A_RELATION * relations
+        } else if has(&["relname", "table_name", "tablename", "adrelid", "objid", "localoid"]) {
+            relations
+        } else {
+            FEW
+        }
     }
 
     fn scan<'a>(&'a self, id: ObjectId, request: &'a Request) -> Pending<'a, Batches<'a>> {
-        let own = relations(OWN).find(|own| own.heading.id == id).map(|own| (own.scan)(&self.snapshot, request));
+        let own =
+            relations(own_modules()).find(|own| own.heading.id == id).map(|own| (own.scan)(&self.snapshot, request));
         let live = || Some((relations(self.modules).find(|live| live.heading.id == id)?.scan)(&self.live, request));
         let missing = || Box::pin(std::future::ready(Err(SqlError::internal("no such system relation")))) as _;
         own.or_else(live).unwrap_or_else(missing)
     }
 
     fn overloads(&self, name: &str) -> Vec<(FunctionId, &'static Signature)> {
-        (0..).map(FunctionId).zip(self.signatures()).filter(|(_, signature)| signature.name == name).collect()
+        self.snapshot.listing.overloads.get(name).cloned().unwrap_or_default()
     }
 
     fn prepare(&self, function: FunctionId) -> Pending<'_, ()> {

@@ -12,14 +12,15 @@ pub struct Relation<State> {
 
 /// Declares a [`Relation`]: its name and oid, the items that its rows stand for, and each column's type and formula.
 ///
-/// The items are an iterator, whose making may `.await` and use `?`. A formula gives any [`crate::IntoValue`].
+/// The items are an iterator, whose making may `.await` and use `?`. The pattern is given a reference
+/// to each. A formula gives any [`crate::IntoValue`].
 ///
 /// ```
 /// # use ledgerline_system::{Relation, Snapshot, relation};
 /// const SCHEMAS: Relation<Snapshot> = relation!(pg_catalog.schemas(9000), |snapshot|
-///     for (name, id) in snapshot.catalog.schemas() => {
-///         oid: Int8 = id,
-///         name: Text = name,
+///     for &(name, id) in snapshot.catalog.schemas() => {
+///         oid: Oid = id,
+///         name: Name = name,
 ///     }
 /// );
 /// ```
@@ -81,4 +82,24 @@ pub fn batches<'a, Item>(
         }
         has_seen_any.then(|| Batch::from_rows(&layouts, &rows))
     }))
+}
+
+/// Declares relations that never have rows.
+macro_rules! empty_relations {
+    ($($schema:ident.$name:ident($oid:literal) { $($column:ident: $ty:ident$(($of:expr))?,)+ })+) => {
+        &[$($crate::Relation {
+            heading: expr::system::Heading {
+                id: model::ObjectId($oid),
+                schema: stringify!($schema),
+                name: stringify!($name),
+                columns: &[$((stringify!($column), model::Type::$ty$(($of))?),)+],
+            },
+            scan: $crate::relation::no_rows,
+        },)+]
+    };
+}
+pub(crate) use empty_relations;
+
+pub(crate) fn no_rows<'a, State>(_: &'a State, _: &'a Request) -> Pending<'a, Batches<'a>> {
+    Box::pin(std::future::ready(Ok(Box::new(std::iter::empty()) as Batches)))
 }

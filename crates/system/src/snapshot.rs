@@ -1,8 +1,128 @@
-//! What the formulas read.
+//! What the formulas read: the users' objects and the system's, as one collection.
 
-use model::catalog::Catalog;
+use std::collections::HashMap;
+use std::sync::OnceLock;
 
-/// The catalog as one statement sees it, and who is asking.
+use model::catalog::{Catalog, CheckConstraint, Membership, Privileges, QualifiedName, Relation, Role, TableColumn};
+use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
+
+use crate::listing::SCHEMAS;
+use crate::{Listing, array};
+
+/// The session that a statement is of.
+pub struct Asker {
+    pub role: RoleId,
+    pub database: String,
+    /// With `$user` resolved. The schemas need not exist.
+    pub search_path: Vec<String>,
+    pub temp_schema: String,
+    /// How many its cluster has.
+    pub segments: u16,
+}
+
+/// The catalog as one statement sees it.
 pub struct Snapshot {
     pub catalog: Catalog,
+    pub asker: Asker,
+    pub(crate) listing: &'static Listing,
+    /// The table of each constraint, worked out when first needed.
+    constrained: OnceLock<HashMap<ObjectId, ObjectId>>,
+}
+
+impl Snapshot {
+    pub fn new(catalog: Catalog, asker: Asker, listing: &'static Listing) -> Self {
+        Self { catalog, asker, listing, constrained: OnceLock::new() }
+    }
+
+    pub(crate) fn schemas(&self) -> impl Iterator<Item = (&str, ObjectId)> {
+        SCHEMAS.into_iter().chain(self.catalog.schemas())
+    }
+
+    pub(crate) fn schema_id(&self, name: &str) -> Option<ObjectId> {
+        self.catalog.schema_id(name).or_else(|| Some(SCHEMAS.into_iter().find(|(system, _)| *system == name)?.1))
+    }
+
+    pub(crate) fn schema_name(&self, id: ObjectId) -> Option<&str> {
+        Some(self.schemas().find(|(_, schema)| *schema == id)?.0)
+    }
+
+    pub(crate) fn schema_of(&self, relation: &Relation) -> Option<ObjectId> {
+        self.schema_id(&relation.name().schema)
+    }
+
+    pub(crate) fn relations(&self) -> impl Iterator<Item = &Relation> {
+        self.listing.relations.iter().chain(self.catalog.relations())
+    }
+
+    pub(crate) fn relation(&self, id: ObjectId) -> Option<&Relation> {
+        self.catalog.get(id).or_else(|| self.listing.relations.iter().find(|system| system.id() == id))
+    }
+
+    pub(crate) fn relation_named(&self, name: &QualifiedName) -> Option<&Relation> {
+        self.catalog.find(name).or_else(|| self.listing.relations.iter().find(|system| system.name() == name))
+    }
+
+    pub(crate) fn constraint(&self, id: ObjectId) -> Option<(&Relation, &CheckConstraint)> {
+        let tables = || checks(self.catalog.relations()).map(|(table, check)| (check.id, table.id())).collect();
+        let table = self.catalog.get(*self.constrained.get_or_init(tables).get(&id)?)?;
+        Some((table, table.checks().iter().find(|check| check.id == id)?))
+    }
+
+    /// Of the database, a schema or a relation.
+    pub(crate) fn owner(&self, object: ObjectId) -> RoleId {
+        self.catalog.access(object).map_or(RoleId::BOOTSTRAP, |access| access.owner)
+    }
+
+    pub(crate) fn role_name(&self, role: RoleId) -> String {
+        self.catalog.roles().name_of(role)
+    }
+
+    /// Each has its member.
+    pub(crate) fn memberships(&self) -> impl Iterator<Item = (&Role, &Membership)> {
+        self.catalog.roles().iter().flat_map(|role| role.member_of.iter().map(|membership| (&**role, membership)))
+    }
+
+    pub(crate) fn acl(&self, object: ObjectId) -> Option<Value> {
+        Some(array(Type::TEXT_ARRAY, self.catalog.access(object)?.acl_items(self.catalog.roles())?))
+    }
+
+    /// Anyone may look into the system's schemas and read its relations, and nobody may change them.
+    pub(crate) fn privileges(&self, object: ObjectId) -> Privileges {
+        match self.catalog.access(object) {
+            Some(_) => self.catalog.privileges(self.asker.role, object),
+            None => Privileges::USAGE | Privileges::SELECT,
+        }
+    }
+
+    /// Whether the asker has a role's rights without SET ROLE.
+    pub(crate) fn acts_as(&self, role: RoleId) -> bool {
+        self.catalog.roles().has_privileges_of(self.asker.role, role)
+    }
+
+    pub(crate) fn require_superuser(&self, relation: &str) -> Result<()> {
+        if self.catalog.roles().is_superuser(self.asker.role) {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for table {relation}")))
+    }
+
+    pub(crate) fn is_others_temp_schema(&self, schema: &str) -> bool {
+        is_temp_schema(schema) && schema != self.asker.temp_schema
+    }
+}
+
+pub(crate) fn is_temp_schema(schema: &str) -> bool {
+    schema.starts_with("pg_temp_")
+}
+
+pub(crate) fn columns<'a>(
+    relations: impl Iterator<Item = &'a Relation>,
+) -> impl Iterator<Item = (&'a Relation, &'a TableColumn)> {
+    relations.flat_map(|relation| relation.columns().iter().map(move |column| (relation, column)))
+}
+
+pub(crate) fn checks<'a>(
+    relations: impl Iterator<Item = &'a Relation>,
+) -> impl Iterator<Item = (&'a Relation, &'a CheckConstraint)> {
+    relations.flat_map(|relation| relation.checks().iter().map(move |check| (relation, check)))
 }

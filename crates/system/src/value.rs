@@ -1,8 +1,13 @@
 //! Lets a formula give whatever Rust value is natural.
 
-use model::{ObjectId, Value};
+use model::{ColumnNumber, ObjectId, RoleId, Type, Value};
 
 pub const NULL: Value = Value::Null;
+
+/// An array or a vector of this type.
+pub fn array(ty: Type, elements: impl IntoIterator<Item: IntoValue>) -> Value {
+    expr::array_value(ty, &elements.into_iter().map(IntoValue::into_value).collect::<Vec<_>>())
+}
 
 pub trait IntoValue {
     fn into_value(self) -> Value;
@@ -27,7 +32,7 @@ into_value! {
     f64 => |number| Value::Float(number);
     String => |text| Value::Text(text);
     &str, &String, char => |text| Value::Text(text.to_string());
-    ObjectId => |id| Value::Int(id.0.into());
+    ObjectId, RoleId, ColumnNumber => |id| Value::Int(id.0.into());
 }
 
 impl<T: IntoValue> IntoValue for Option<T> {

@@ -17,6 +17,7 @@ mod like;
 mod math;
 mod regex;
 mod regex_dialect;
+mod sizes;
 mod string;
 mod submatch;
 
@@ -30,6 +31,7 @@ use crate::Expr;
 use crate::cell::Cell;
 use crate::eval::Datum;
 use crate::eval::call::{Call, Row};
+use crate::system::Signature;
 
 const FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
@@ -44,6 +46,7 @@ const FAMILIES: &[&[Overload]] = &[
     like::FUNCTIONS,
     math::FUNCTIONS,
     regex::FUNCTIONS,
+    sizes::FUNCTIONS,
     string::FUNCTIONS,
 ];
 
@@ -154,6 +157,15 @@ pub(crate) fn overloads(name: &str) -> &'static [&'static Overload] {
         by_name
     });
     BY_NAME.get(name).map_or(&[], Vec::as_slice)
+}
+
+/// Every overload that a client can call, with all of its optional parameters.
+pub fn signatures() -> impl Iterator<Item = Signature> {
+    FAMILIES.iter().copied().flatten().flat_map(|overload| {
+        let &Overload { names, parameters, returns, is_volatile, is_strict, .. } = overload;
+        let callable = names.split(' ').filter(|name| !name.starts_with('('));
+        callable.map(move |name| Signature { name, parameters, returns, is_volatile, is_strict })
+    })
 }
 
 pub fn has_function(name: &str) -> bool {

@@ -63,6 +63,8 @@ pub struct CheckConstraint {
     pub id: ObjectId,
     pub name: String,
     pub sql: String,
+    /// Those that it uses.
+    pub columns: Vec<ColumnNumber>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,6 +72,12 @@ pub enum Distribution {
     Hashed(Vec<ColumnNumber>),
     Replicated,
     Random,
+}
+
+impl Distribution {
+    pub fn keys(&self) -> &[ColumnNumber] {
+        if let Distribution::Hashed(keys) = self { keys } else { &[] }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -242,6 +250,10 @@ impl Catalog {
 
     pub fn relations(&self) -> impl Iterator<Item = &Relation> {
         self.relations.values()
+    }
+
+    pub fn relation_count(&self) -> usize {
+        self.relations.len()
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {

@@ -164,11 +164,7 @@ impl Binder<'_> {
         }
         self.drop_relations(users.iter().map(|view| view.id).collect(), true)?;
 
-        for check in std::mem::take(&mut table.checks) {
-            if !self.columns_checked(table, &check.sql)?.contains(&position) {
-                table.checks.push(check);
-            }
-        }
+        table.checks.retain(|check| !check.columns.contains(&number));
         // The rows stay where they are, and nothing says any longer where that is.
         if matches!(&table.distribution, Distribution::Hashed(keys) if keys.contains(&number)) {
             table.distribution = Distribution::Random;

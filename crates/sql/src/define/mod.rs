@@ -4,6 +4,7 @@
 //! made, so a later part of a statement sees an earlier one, and a list that is returned is known to apply.
 
 mod alter;
+mod comment;
 mod drop;
 mod grants;
 mod ownership;

@@ -161,8 +161,15 @@ impl Binder<'_> {
                             },
                         )?;
                     }
-                    let copy = |check: &CheckConstraint| CheckConstraint { id: self.fresh_object(), ..check.clone() };
-                    table.checks.extend(model.checks.iter().filter(|_| *constraints).map(copy));
+                    let copy = |check: &CheckConstraint| CheckDefinition {
+                        name: Some(check.name.clone()),
+                        sql: check.sql.clone(),
+                    };
+                    model
+                        .checks
+                        .iter()
+                        .filter(|_| *constraints)
+                        .try_for_each(|check| self.add_check(&mut table, &copy(check)))?;
                 }
             }
         }
@@ -195,7 +202,7 @@ impl Binder<'_> {
     }
 
     /// The positions of the columns that a CHECK uses.
-    pub(super) fn columns_checked(&self, table: &Table, sql: &str) -> Result<Vec<usize>> {
+    fn columns_checked(&self, table: &Table, sql: &str) -> Result<Vec<usize>> {
         let mut binder = self.for_stored_text();
         let values: Vec<_> = table.columns.iter().map(|column| binder.columns.add(&column.name, column.ty)).collect();
         binder.check_condition(sql, row_of(table, &values))?;
@@ -203,7 +210,8 @@ impl Binder<'_> {
     }
 
     fn add_check(&mut self, table: &mut Table, check: &CheckDefinition) -> Result<()> {
-        let stem = match self.columns_checked(table, &check.sql)?.as_slice() {
+        let positions = self.columns_checked(table, &check.sql)?;
+        let stem = match positions.as_slice() {
             [only] => format!("{}_{}_check", table.name.name, table.columns[*only].name),
             _ => format!("{}_check", table.name.name),
         };
@@ -221,7 +229,13 @@ impl Binder<'_> {
                 numbered.find(|name| !is_taken(name)).expect("numbers do not run out")
             }
         };
-        table.checks.push(CheckConstraint { id: self.fresh_object(), name, sql: respell_columns(&check.sql, None)? });
+        let columns = positions.into_iter().map(|position| table.columns[position].number).collect();
+        table.checks.push(CheckConstraint {
+            id: self.fresh_object(),
+            name,
+            columns,
+            sql: respell_columns(&check.sql, None)?,
+        });
         Ok(())
     }
 

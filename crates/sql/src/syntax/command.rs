@@ -64,6 +64,8 @@ pub(crate) enum Command {
     Truncate(Vec<Name>),
     Role(RoleCommand),
     Grant(GrantCommand),
+    /// An empty text removes the comment.
+    Comment(Commented, String),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,6 +83,18 @@ impl ObjectKind {
             ObjectKind::Schema => "schema",
         }
     }
+}
+
+pub(crate) enum Commented {
+    Object(ObjectKind, Name),
+    /// The relation's name, and then the column's.
+    Column(Name),
+    Constraint {
+        name: String,
+        table: Name,
+    },
+    Role(String),
+    Database,
 }
 
 pub(crate) struct Copy {

@@ -7,11 +7,13 @@
 //! Invariant: names in a tree are folded to lower case unless they were quoted.
 
 mod command;
+mod comment;
 mod cursor;
 mod definition;
 mod dialect;
 mod grants;
 mod redact;
+mod rename;
 mod respell;
 mod roles;
 mod session;
@@ -27,6 +29,7 @@ use cursor::Cursor;
 pub(crate) use grants::{Grant, GrantCommand, GrantVerb, Granted};
 use model::{Result, SqlError, SqlState};
 pub use redact::without_passwords;
+pub use rename::respell_relations;
 pub(crate) use respell::{GROUPING_SETS, Marker};
 pub(crate) use roles::{RoleCommand, RoleName, RoleOption};
 use sqlparser::ast;
@@ -81,6 +84,15 @@ pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
 /// Parses a stored view.
 pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
     Cursor::new(sql, tokens::tokenize(sql)?, 0).whole(Cursor::query)
+}
+
+/// Parses the name of a type that was given as a string.
+pub fn parse_type(text: &str) -> Result<model::Type> {
+    const LONGEST: usize = 256;
+    if text.len() > LONGEST {
+        return Err(syntax_error("invalid type name"));
+    }
+    Ok(Cursor::new(text, tokens::tokenize(text)?, 0).whole(Cursor::data_type)?.ty)
 }
 
 pub(crate) fn syntax_error(message: impl Into<String>) -> SqlError {

@@ -1,16 +1,35 @@
-//! PostgreSQL's own catalogs.
+//! PostgreSQL's own catalogs, its views of them, and its functions for reading them.
+//!
+//! Each has PostgreSQL 15's columns, in its order, and most have its oid. As there, anyone may read them.
 
-use model::Type;
+mod absent;
+mod comments;
+mod database;
+mod definitions;
+mod object_names;
+mod privileges;
+mod relations;
+mod roles;
+mod routines;
+mod types;
 
-use crate::{IntoValue, Module, Snapshot, function, relation};
+pub(crate) use definitions::{check_clause, view_definition};
+pub(crate) use types::{spell_type, type_name, type_routines};
 
-pub const MODULE: Module<Snapshot> = Module {
-    relations: &[relation!(pg_catalog.pg_namespace(2615), |snapshot| for (name, id) in snapshot.catalog.schemas() => {
-        oid: Int8 = *id,
-        nspname: Text = *name,
-    })],
-    functions: &[function("pg_get_viewdef", &[Type::Int8], Type::Text, |snapshot, args| {
-        let found = snapshot.catalog.get(model::ObjectId(args.int(0) as _));
-        Ok(if let Some(model::catalog::Relation::View(view)) = found { Some(&view.sql) } else { None }.into_value())
-    })],
-};
+use crate::{Module, Snapshot};
+
+pub(crate) const MODULES: &[Module<Snapshot>] = &[
+    absent::MODULE,
+    comments::MODULE,
+    database::MODULE,
+    definitions::MODULE,
+    object_names::MODULE,
+    privileges::MODULE,
+    relations::MODULE,
+    roles::MODULE,
+    routines::MODULE,
+    types::MODULE,
+];
+
+/// For a column that names no object.
+const NO_OID: u32 = 0;

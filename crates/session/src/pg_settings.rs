@@ -1,0 +1,124 @@
+//! A session's settings, as a relation and as functions.
+//!
+//! `set_config` runs in the executor, which cannot reach the session. So it changes the statement's own copy of the
+//! settings, and leaves an [`Assignment`] that the session carries out as a SET before it does anything else.
+
+use std::sync::Arc;
+
+use model::Type::{Bool, Text};
+use model::{Result, SqlError, SqlState, Type, Value};
+use parking_lot::Mutex;
+use system::{Args, IntoValue, Module, NULL, array, function, relation};
+
+use crate::Session;
+use crate::live::Live;
+use crate::settings::{self, Kind, Settings};
+
+/// One statement may make so many. Each has been checked to be of a bounded size.
+const MOST_ASSIGNMENTS: usize = 100;
+/// These are not kept among the others.
+const OF_TRANSACTION: [&str; 2] = ["transaction_isolation", "transaction_read_only"];
+
+pub(crate) const MODULE: Module<Live> = Module {
+    relations: &[relation!(pg_catalog.pg_settings(12104), |live|
+        for shown in live.settings.current.lock().describe() => {
+            name: Text = shown.name,
+            setting: Text = &shown.value,
+            unit: Text = matches!(shown.kind, Kind::Milliseconds).then_some("ms"),
+            category: Text = NULL,
+            short_desc: Text = NULL,
+            extra_desc: Text = NULL,
+            context: Text = match shown.kind {
+                Kind::ReadOnly => "internal",
+                _ if settings::is_for_superusers(shown.name) => "superuser",
+                _ => "user",
+            },
+            vartype: Text = match shown.kind {
+                Kind::Bool => "bool",
+                Kind::Integer(..) | Kind::Milliseconds => "integer",
+                Kind::Isolation => "enum",
+                _ => "string",
+            },
+            source: Text = shown.source,
+            min_val: Text = shown.kind.range().map(|(least, _)| least.to_string()),
+            max_val: Text = shown.kind.range().map(|(_, most)| most.to_string()),
+            enumvals: TEXT_ARRAY = matches!(shown.kind, Kind::Isolation)
+                .then(|| array(Type::TEXT_ARRAY, ["repeatable read", "read committed", "read uncommitted"])),
+            boot_val: Text = shown.default,
+            reset_val: Text = &shown.after_reset,
+            sourcefile: Text = NULL,
+            sourceline: Int4 = NULL,
+            pending_restart: Bool = false,
+        }
+    )],
+    functions: &[
+        function("current_setting", &[Text], Text, current_setting),
+        function("current_setting", &[Text, Bool], Text, current_setting),
+        function("set_config", &[Text, Text, Bool], Text, set_config).volatile().sees_nulls(),
+    ],
+};
+
+pub(crate) struct Assignment {
+    name: String,
+    value: Option<String>,
+    is_local: bool,
+}
+
+pub(crate) type Assignments = Arc<Mutex<Vec<Assignment>>>;
+
+/// The settings as one statement has them.
+pub(crate) struct StatementSettings {
+    current: Mutex<Settings>,
+    of_transaction: [Option<String>; 2],
+    assignments: Assignments,
+}
+
+fn current_setting(live: &Live, args: Args) -> Result<Value> {
+    let name = args.text(0).to_lowercase();
+    match OF_TRANSACTION.iter().position(|special| *special == name) {
+        Some(position) => Ok(live.settings.of_transaction[position].as_ref().into_value()),
+        None => match live.settings.current.lock().get(&name) {
+            Err(_) if args.is_true(1) => Ok(NULL),
+            value => value.map(IntoValue::into_value),
+        },
+    }
+}
+
+fn set_config(live: &Live, args: Args) -> Result<Value> {
+    let [Value::Text(name), value, _] = args.values else {
+        return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"));
+    };
+    let (name, value, is_local) = (name.to_lowercase(), (!value.is_null()).then(|| args.text(1)), args.is_true(2));
+    if OF_TRANSACTION.contains(&&*name) || matches!(&*name, "role" | "session_authorization") {
+        return Err(SqlError::unsupported(format!("set_config of {name}")).hint("Use SET."));
+    }
+    let (mut settings, mut assignments) = (live.settings.current.lock(), live.settings.assignments.lock());
+    if assignments.len() >= MOST_ASSIGNMENTS {
+        let message = format!("a statement may call set_config at most {MOST_ASSIGNMENTS} times");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    settings::check_allowed(&name, settings.is_on("is_superuser"))?;
+    settings.set(&name, value, is_local)?;
+    let shown = settings.get(&name)?.into_value();
+    assignments.push(Assignment { name, value: value.map(str::to_owned), is_local });
+    Ok(shown)
+}
+
+impl Session {
+    pub(crate) fn statement_settings(&self) -> StatementSettings {
+        StatementSettings {
+            current: Mutex::new(self.settings.clone()),
+            of_transaction: OF_TRANSACTION.map(|name| self.show(name).ok()),
+            assignments: self.assignments.clone(),
+        }
+    }
+
+    /// Carries out what `set_config` has asked for, in the open transaction.
+    pub(crate) async fn adopt_assignments(&mut self) -> Result<()> {
+        let assignments = std::mem::take(&mut *self.assignments.lock());
+        for Assignment { name, value, is_local } in assignments {
+            self.set(&name, value.as_deref(), is_local).await?;
+        }
+        Ok(())
+    }
+}

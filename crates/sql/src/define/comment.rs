@@ -1,0 +1,66 @@
+//! COMMENT ON. Only an owner may write a comment, and anyone may read it.
+
+use model::catalog::{CatalogChange, DATABASE, Part, Relation, Subject, no_such_schema};
+use model::{Result, SqlError, SqlState};
+
+use crate::Statement;
+use crate::binder::Binder;
+use crate::relation::{no_such_relation, wrong_kind};
+use crate::syntax::{Commented, ObjectKind, syntax_error};
+
+/// Every coordinator keeps all comments in memory.
+const LONGEST_BYTES: usize = 64 << 10;
+
+impl Binder<'_> {
+    pub fn comment(&mut self, commented: &Commented, text: &str) -> Result<Statement> {
+        if text.len() > LONGEST_BYTES {
+            let message = format!("a comment may have at most {LONGEST_BYTES} bytes");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        let (subject, roles) = (self.subject(commented)?, self.catalog.roles());
+        match subject {
+            Subject::Object(object, _) => self.require_owner(object)?,
+            Subject::Role(_) if roles.is_superuser(self.user()) => {}
+            Subject::Role(role) if roles.is_superuser(role) => return Err(SqlError::denied("must be superuser")),
+            Subject::Role(_) if roles.can_create_roles(self.user()) => {}
+            Subject::Role(_) => return Err(SqlError::denied("must have CREATEROLE privilege")),
+        }
+        self.change(CatalogChange::Comment(subject, (!text.is_empty()).then(|| text.into())))?;
+        Ok(self.defined("COMMENT"))
+    }
+
+    fn subject(&self, commented: &Commented) -> Result<Subject> {
+        let relation = |name: &[String]| self.find_relation(name)?.ok_or_else(|| no_such_relation(name));
+        let missing = |state, part: &str, relation: &Relation| {
+            SqlError::new(state, format!("{part} \"{}\" does not exist", relation.name().name))
+        };
+        Ok(match commented {
+            Commented::Database => Subject::Object(DATABASE, Part::Whole),
+            Commented::Role(name) => Subject::Role(self.catalog.roles().named(name)?.id),
+            Commented::Object(ObjectKind::Schema, name) => {
+                Subject::Object(self.catalog.schema_id(&name[0]).ok_or_else(|| no_such_schema(&name[0]))?, Part::Whole)
+            }
+            Commented::Object(kind, name) => match relation(name)? {
+                found if found.noun() == kind.noun() => Subject::Object(found.id(), Part::Whole),
+                other => return Err(wrong_kind(other.name(), kind.noun())),
+            },
+            Commented::Column(name) => {
+                let Some((name, table @ [_, ..])) = name.split_last() else {
+                    return Err(syntax_error("column name must be qualified"));
+                };
+                let relation = relation(table)?;
+                let column = relation.columns().iter().find(|column| column.name == *name);
+                let missing =
+                    || missing(SqlState::UNDEFINED_COLUMN, &format!("column \"{name}\" of relation"), &relation);
+                Subject::Object(relation.id(), Part::Column(column.ok_or_else(missing)?.number))
+            }
+            Commented::Constraint { name, table } => {
+                let relation = relation(table)?;
+                let check = relation.checks().iter().find(|check| check.name == *name);
+                let missing =
+                    || missing(SqlState::UNDEFINED_OBJECT, &format!("constraint \"{name}\" for table"), &relation);
+                Subject::Object(relation.id(), Part::Constraint(check.ok_or_else(missing)?.id))
+            }
+        })
+    }
+}

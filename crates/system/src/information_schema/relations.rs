@@ -1,0 +1,195 @@
+//! Schemas, tables, views and columns.
+
+use model::Type;
+use model::catalog::{Privileges, Relation, TableColumn, View};
+
+use super::{COLUMN_PRIVILEGES, System, yes_or_no};
+use crate::listing::{PG_CATALOG, as_users_view, is_table};
+use crate::pg_catalog::{spell_type, type_name, view_definition};
+use crate::snapshot::columns;
+use crate::{Module, NULL, Snapshot, relation};
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[CATALOG_NAME, CHARACTER_SETS, SCHEMATA, TABLES, VIEWS, VIEW_TABLE_USAGE, COLUMNS],
+    functions: &[],
+};
+
+const CATALOG_NAME: System = relation!(information_schema.information_schema_catalog_name(13001), |snapshot|
+    for () in [()] => {
+        catalog_name: Name = &snapshot.asker.database,
+    }
+);
+
+const CHARACTER_SETS: System = relation!(information_schema.character_sets(13002), |snapshot|
+    for () in [()] => {
+        character_set_catalog: Name = NULL,
+        character_set_schema: Name = NULL,
+        character_set_name: Name = "UTF8",
+        character_repertoire: Name = "UCS",
+        form_of_use: Name = "UTF8",
+        default_collate_catalog: Name = &snapshot.asker.database,
+        default_collate_schema: Name = PG_CATALOG.0,
+        default_collate_name: Name = "C",
+    }
+);
+
+const SCHEMATA: System = relation!(information_schema.schemata(13003), |snapshot|
+    for &(name, id) in snapshot.schemas().filter(|&(_, id)| {
+        !snapshot.privileges(id).is_empty() || snapshot.acts_as(snapshot.owner(id))
+    }) => {
+        catalog_name: Name = &snapshot.asker.database,
+        schema_name: Name = name,
+        schema_owner: Name = snapshot.role_name(snapshot.owner(id)),
+        default_character_set_catalog: Name = NULL,
+        default_character_set_schema: Name = NULL,
+        default_character_set_name: Name = NULL,
+        sql_path: Varchar(None) = NULL,
+    }
+);
+
+const TABLES: System = relation!(information_schema.tables(13004), |snapshot|
+    for relation in snapshot.relations_with(Privileges::all()) => {
+        table_catalog: Name = &snapshot.asker.database,
+        table_schema: Name = &relation.name().schema,
+        table_name: Name = &relation.name().name,
+        table_type: Varchar(None) = match is_table(relation) {
+            _ if relation.name().schema == snapshot.asker.temp_schema => "LOCAL TEMPORARY",
+            true => "BASE TABLE",
+            false => "VIEW",
+        },
+        self_referencing_column_name: Name = NULL,
+        reference_generation: Varchar(None) = NULL,
+        user_defined_type_catalog: Name = NULL,
+        user_defined_type_schema: Name = NULL,
+        user_defined_type_name: Name = NULL,
+        is_insertable_into: Varchar(None) = yes_or_no(relation.as_table().is_some()),
+        is_typed: Varchar(None) = "NO",
+        commit_action: Varchar(None) = NULL,
+    }
+);
+
+const VIEWS: System = relation!(information_schema.views(13005), |snapshot|
+    for view in snapshot.relations_with(Privileges::all()).filter(|relation| !is_table(relation)) => {
+        table_catalog: Name = &snapshot.asker.database,
+        table_schema: Name = &view.name().schema,
+        table_name: Name = &view.name().name,
+        view_definition: Varchar(None) =
+            view_definition(snapshot, view).filter(|_| snapshot.acts_as(snapshot.owner(view.id()))),
+        check_option: Varchar(None) = "NONE",
+        is_updatable: Varchar(None) = "NO",
+        is_insertable_into: Varchar(None) = "NO",
+        is_trigger_updatable: Varchar(None) = "NO",
+        is_trigger_deletable: Varchar(None) = "NO",
+        is_trigger_insertable_into: Varchar(None) = "NO",
+    }
+);
+
+/// Each view, with each of the asker's relations that it reads.
+fn uses(snapshot: &Snapshot) -> impl Iterator<Item = (&View, &Relation)> {
+    snapshot.catalog.relations().filter_map(as_users_view).flat_map(move |view| {
+        let read: std::collections::BTreeSet<_> = view.references.iter().map(|reference| reference.relation).collect();
+        let owned = read.into_iter().filter(|id| snapshot.acts_as(snapshot.owner(*id)));
+        owned.filter_map(move |id| Some((view, snapshot.catalog.get(id)?)))
+    })
+}
+
+const VIEW_TABLE_USAGE: System = relation!(information_schema.view_table_usage(13006), |snapshot|
+    for (view, table) in uses(snapshot) => {
+        view_catalog: Name = &snapshot.asker.database,
+        view_schema: Name = &view.name.schema,
+        view_name: Name = &view.name.name,
+        table_catalog: Name = &snapshot.asker.database,
+        table_schema: Name = &table.name().schema,
+        table_name: Name = &table.name().name,
+    }
+);
+
+fn maximum_length(ty: Type) -> Option<u32> {
+    if let Type::Varchar(length) | Type::Char(length) = ty { length } else { None }
+}
+
+fn octet_length(ty: Type) -> Option<u32> {
+    const UNLIMITED: u32 = 1 << 30;
+    let has_one = matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_));
+    has_one.then(|| maximum_length(ty).map_or(UNLIMITED, |length| length * char::MAX.len_utf8() as u32))
+}
+
+#[derive(Default)]
+struct Digits {
+    precision: Option<u8>,
+    radix: Option<u8>,
+    scale: Option<u8>,
+}
+
+fn digits(ty: Type) -> Digits {
+    let binary = |bits, scale| Digits { precision: Some(bits), radix: Some(2), scale };
+    match ty {
+        Type::Int2 => binary(16, Some(0)),
+        Type::Int4 => binary(32, Some(0)),
+        Type::Int8 => binary(64, Some(0)),
+        Type::Float4 => binary(24, None),
+        Type::Float8 => binary(53, None),
+        Type::Decimal { precision, scale } => {
+            Digits { precision: Some(precision), radix: Some(10), scale: Some(scale) }
+        }
+        Type::Numeric => Digits { radix: Some(10), ..Digits::default() },
+        _ => Digits::default(),
+    }
+}
+
+fn second_digits(column: &TableColumn) -> Option<u8> {
+    match column.ty {
+        Type::Date => Some(0),
+        Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => column.second_digits.or(Some(6)),
+        _ => None,
+    }
+}
+
+const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
+    for (relation, column) in columns(snapshot.relations_with(COLUMN_PRIVILEGES)) => {
+        table_catalog: Name = &snapshot.asker.database,
+        table_schema: Name = &relation.name().schema,
+        table_name: Name = &relation.name().name,
+        column_name: Name = &column.name,
+        ordinal_position: Int4 = column.number,
+        column_default: Varchar(None) = column.default.as_ref(),
+        is_nullable: Varchar(None) = yes_or_no(!column.not_null),
+        data_type: Varchar(None) = column.ty.element().map_or_else(|| spell_type(column.ty, None), |_| "ARRAY".into()),
+        character_maximum_length: Int4 = maximum_length(column.ty),
+        character_octet_length: Int4 = octet_length(column.ty),
+        numeric_precision: Int4 = digits(column.ty).precision,
+        numeric_precision_radix: Int4 = digits(column.ty).radix,
+        numeric_scale: Int4 = digits(column.ty).scale,
+        datetime_precision: Int4 = second_digits(column),
+        interval_type: Varchar(None) = NULL,
+        interval_precision: Int4 = NULL,
+        character_set_catalog: Name = NULL,
+        character_set_schema: Name = NULL,
+        character_set_name: Name = NULL,
+        collation_catalog: Name = NULL,
+        collation_schema: Name = NULL,
+        collation_name: Name = NULL,
+        domain_catalog: Name = NULL,
+        domain_schema: Name = NULL,
+        domain_name: Name = NULL,
+        udt_catalog: Name = &snapshot.asker.database,
+        udt_schema: Name = PG_CATALOG.0,
+        udt_name: Name = type_name(column.ty),
+        scope_catalog: Name = NULL,
+        scope_schema: Name = NULL,
+        scope_name: Name = NULL,
+        maximum_cardinality: Int4 = NULL,
+        dtd_identifier: Name = column.number.to_string(),
+        is_self_referencing: Varchar(None) = "NO",
+        is_identity: Varchar(None) = "NO",
+        identity_generation: Varchar(None) = NULL,
+        identity_start: Varchar(None) = NULL,
+        identity_increment: Varchar(None) = NULL,
+        identity_maximum: Varchar(None) = NULL,
+        identity_minimum: Varchar(None) = NULL,
+        identity_cycle: Varchar(None) = "NO",
+        is_generated: Varchar(None) = "NEVER",
+        generation_expression: Varchar(None) = NULL,
+        is_updatable: Varchar(None) = yes_or_no(relation.as_table().is_some()),
+    }
+);

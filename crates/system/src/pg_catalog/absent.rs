@@ -1,0 +1,106 @@
+//! The catalogs of things that Ledgerline does not have, such as indexes and triggers. Clients join to them all the same.
+
+use model::Registry;
+
+use crate::relation::empty_relations;
+use crate::{Module, Snapshot};
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: empty_relations! {
+        pg_catalog.pg_available_extensions(12081) {
+            name: Name, default_version: Text, installed_version: Text, comment: Text,
+        }
+        pg_catalog.pg_enum(3501) {
+            oid: Oid, enumtypid: Oid, enumsortorder: Float4, enumlabel: Name,
+        }
+        pg_catalog.pg_event_trigger(3466) {
+            oid: Oid, evtname: Name, evtevent: Name, evtowner: Oid, evtfoid: Oid, evtenabled: InternalChar,
+            evttags: TEXT_ARRAY,
+        }
+        pg_catalog.pg_extension(3079) {
+            oid: Oid, extname: Name, extowner: Oid, extnamespace: Oid, extrelocatable: Bool, extversion: Text,
+            extconfig: OID_ARRAY, extcondition: TEXT_ARRAY,
+        }
+        pg_catalog.pg_foreign_data_wrapper(2328) {
+            oid: Oid, fdwname: Name, fdwowner: Oid, fdwhandler: Oid, fdwvalidator: Oid, fdwacl: TEXT_ARRAY,
+            fdwoptions: TEXT_ARRAY,
+        }
+        pg_catalog.pg_foreign_server(1417) {
+            oid: Oid, srvname: Name, srvowner: Oid, srvfdw: Oid, srvtype: Text, srvversion: Text, srvacl: TEXT_ARRAY,
+            srvoptions: TEXT_ARRAY,
+        }
+        pg_catalog.pg_foreign_table(3118) {
+            ftrelid: Oid, ftserver: Oid, ftoptions: TEXT_ARRAY,
+        }
+        pg_catalog.pg_index(2610) {
+            indexrelid: Oid, indrelid: Oid, indnatts: Int2, indnkeyatts: Int2, indisunique: Bool,
+            indnullsnotdistinct: Bool, indisprimary: Bool, indisexclusion: Bool, indimmediate: Bool,
+            indisclustered: Bool, indisvalid: Bool, indcheckxmin: Bool, indisready: Bool, indislive: Bool,
+            indisreplident: Bool, indkey: Int2Vector, indcollation: OidVector, indclass: OidVector,
+            indoption: Int2Vector, indexprs: Text, indpred: Text,
+        }
+        pg_catalog.pg_indexes(12043) {
+            schemaname: Name, tablename: Name, indexname: Name, tablespace: Name, indexdef: Text,
+        }
+        pg_catalog.pg_inherits(2611) {
+            inhrelid: Oid, inhparent: Oid, inhseqno: Int4, inhdetachpending: Bool,
+        }
+        pg_catalog.pg_matviews(12038) {
+            schemaname: Name, matviewname: Name, matviewowner: Name, tablespace: Name, hasindexes: Bool,
+            ispopulated: Bool, definition: Text,
+        }
+        pg_catalog.pg_opclass(2616) {
+            oid: Oid, opcmethod: Oid, opcname: Name, opcnamespace: Oid, opcowner: Oid, opcfamily: Oid, opcintype: Oid,
+            opcdefault: Bool, opckeytype: Oid,
+        }
+        pg_catalog.pg_partitioned_table(3350) {
+            partrelid: Oid, partstrat: InternalChar, partnatts: Int2, partdefid: Oid, partattrs: Int2Vector,
+            partclass: OidVector, partcollation: OidVector, partexprs: Text,
+        }
+        pg_catalog.pg_policies(12018) {
+            schemaname: Name, tablename: Name, policyname: Name, permissive: Text, roles: NAME_ARRAY, cmd: Text,
+            qual: Text, with_check: Text,
+        }
+        pg_catalog.pg_policy(3256) {
+            oid: Oid, polname: Name, polrelid: Oid, polcmd: InternalChar, polpermissive: Bool, polroles: OID_ARRAY,
+            polqual: Text, polwithcheck: Text,
+        }
+        pg_catalog.pg_publication(6104) {
+            oid: Oid, pubname: Name, pubowner: Oid, puballtables: Bool, pubinsert: Bool, pubupdate: Bool,
+            pubdelete: Bool, pubtruncate: Bool, pubviaroot: Bool,
+        }
+        pg_catalog.pg_publication_namespace(6237) {
+            oid: Oid, pnpubid: Oid, pnnspid: Oid,
+        }
+        pg_catalog.pg_publication_rel(6106) {
+            oid: Oid, prpubid: Oid, prrelid: Oid, prqual: Text, prattrs: Int2Vector,
+        }
+        pg_catalog.pg_range(3541) {
+            rngtypid: Oid, rngsubtype: Oid, rngmultitypid: Oid, rngcollation: Oid, rngsubopc: Oid,
+            rngcanonical: Reg(Registry::Proc), rngsubdiff: Reg(Registry::Proc),
+        }
+        pg_catalog.pg_rules(12023) {
+            schemaname: Name, tablename: Name, rulename: Name, definition: Text,
+        }
+        pg_catalog.pg_sequence(2224) {
+            seqrelid: Oid, seqtypid: Oid, seqstart: Int8, seqincrement: Int8, seqmax: Int8, seqmin: Int8,
+            seqcache: Int8, seqcycle: Bool,
+        }
+        pg_catalog.pg_sequences(12048) {
+            schemaname: Name, sequencename: Name, sequenceowner: Name, data_type: Reg(Registry::Type),
+            start_value: Int8, min_value: Int8, max_value: Int8, increment_by: Int8, cycle: Bool, cache_size: Int8,
+            last_value: Int8,
+        }
+        pg_catalog.pg_statistic_ext(3381) {
+            oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid, stxstattarget: Int4,
+            stxkeys: Int2Vector, stxkind: CHAR_ARRAY, stxexprs: Text,
+        }
+        pg_catalog.pg_trigger(2620) {
+            oid: Oid, tgrelid: Oid, tgparentid: Oid, tgname: Name, tgfoid: Oid, tgtype: Int2, tgenabled: InternalChar,
+            tgisinternal: Bool, tgconstrrelid: Oid, tgconstrindid: Oid, tgconstraint: Oid, tgdeferrable: Bool,
+            tginitdeferred: Bool, tgnargs: Int2, tgattr: Int2Vector, tgargs: Bytea, tgqual: Text, tgoldtable: Name,
+            tgnewtable: Name,
+        }
+    },
+    functions: &[],
+};

@@ -1,0 +1,89 @@
+//! What COMMENT ON wrote.
+
+use model::catalog::{DATABASE, Part, Subject};
+use model::{ColumnNumber, ObjectId, Result, RoleId, Type, Value};
+
+use super::database::PG_DATABASE;
+use super::relations::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE};
+use super::roles::PG_AUTHID;
+use crate::{Args, IntoValue, Module, Snapshot, function, relation};
+
+type System = crate::Relation<Snapshot>;
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[PG_DESCRIPTION, PG_SHDESCRIPTION],
+    functions: &[
+        function("obj_description", &[Type::Oid], Type::Text, |snapshot, args| description(snapshot, args, false)),
+        function("obj_description", &[Type::Oid, Type::Name], Type::Text, |snapshot, args| {
+            description(snapshot, args, false)
+        }),
+        function("shobj_description", &[Type::Oid, Type::Name], Type::Text, |snapshot, args| {
+            description(snapshot, args, true)
+        }),
+        function("col_description", &[Type::Oid, Type::Int4], Type::Text, |snapshot, args| {
+            let part = |number| if number == 0 { Part::Whole } else { Part::Column(ColumnNumber(number)) };
+            let subject = u16::try_from(args.int(1)).map(|number| Subject::Object(args.object(0), part(number)));
+            Ok(subject.ok().and_then(|subject| snapshot.catalog.comment(subject)).into_value())
+        }),
+    ],
+};
+
+/// How PostgreSQL names a comment's subject.
+struct Address {
+    catalog: &'static System,
+    object: ObjectId,
+    column: ColumnNumber,
+}
+
+impl Address {
+    fn of(subject: Subject, snapshot: &Snapshot) -> Self {
+        let whole = |catalog, object| Address { catalog, object, column: ColumnNumber(0) };
+        match subject {
+            Subject::Role(role) => whole(&PG_AUTHID, ObjectId(role.0)),
+            Subject::Object(DATABASE, _) => whole(&PG_DATABASE, DATABASE),
+            Subject::Object(_, Part::Constraint(id)) => whole(&PG_CONSTRAINT, id),
+            Subject::Object(object, Part::Column(column)) => Address { catalog: &PG_CLASS, object, column },
+            Subject::Object(id, Part::Whole) if snapshot.catalog.get(id).is_some() => whole(&PG_CLASS, id),
+            Subject::Object(id, Part::Whole) => whole(&PG_NAMESPACE, id),
+        }
+    }
+}
+
+/// Whether PostgreSQL keeps its comment for all databases.
+fn is_shared(subject: Subject) -> bool {
+    matches!(subject, Subject::Role(_) | Subject::Object(DATABASE, _))
+}
+
+fn comments(snapshot: &Snapshot, shared: bool) -> impl Iterator<Item = (Address, &str)> {
+    let comments = snapshot.catalog.comments().filter(move |(subject, _)| is_shared(*subject) == shared);
+    comments.map(|(subject, text)| (Address::of(subject, snapshot), text))
+}
+
+/// The arguments are an oid, and perhaps the name of the catalog that lists it.
+fn description(snapshot: &Snapshot, args: Args, shared: bool) -> Result<Value> {
+    let id = args.object(0);
+    let constraint = snapshot.constraint(id).map(|(table, _)| Subject::Object(table.id(), Part::Constraint(id)));
+    let subjects = [Subject::Object(id, Part::Whole), Subject::Role(RoleId(id.0))].into_iter().chain(constraint);
+    let is_meant = |subject: &Subject| {
+        let is_in_catalog = || Address::of(*subject, snapshot).catalog.heading.name == args.text(1);
+        is_shared(*subject) == shared && (args.values.len() == 1 || is_in_catalog())
+    };
+    Ok(subjects.filter(is_meant).find_map(|subject| snapshot.catalog.comment(subject)).into_value())
+}
+
+const PG_DESCRIPTION: System = relation!(pg_catalog.pg_description(2609), |snapshot|
+    for (address, text) in comments(snapshot, false) => {
+        objoid: Oid = address.object,
+        classoid: Oid = address.catalog.heading.id,
+        objsubid: Int4 = address.column,
+        description: Text = *text,
+    }
+);
+
+const PG_SHDESCRIPTION: System = relation!(pg_catalog.pg_shdescription(2396), |snapshot|
+    for (address, text) in comments(snapshot, true) => {
+        objoid: Oid = address.object,
+        classoid: Oid = address.catalog.heading.id,
+        description: Text = *text,
+    }
+);

@@ -1,0 +1,88 @@
+//! The things of which Ledgerline has exactly one: a database, an encoding, a way to sort text and to store a table.
+
+use model::catalog::DATABASE;
+use model::{Registry, RoleId, Type};
+
+use super::types::no_routine;
+use crate::listing::PG_CATALOG;
+use crate::{IntoValue, Module, NULL, Snapshot, function, relation};
+
+type System = crate::Relation<Snapshot>;
+
+pub const DEFAULT_COLLATION: u32 = 100;
+pub const C_COLLATION: u32 = 950;
+pub const TABLE_ACCESS_METHOD: u32 = 3435;
+const DEFAULT_TABLESPACE: u32 = 1663;
+const ENCODING: (i32, &str) = (6, "UTF8");
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[PG_DATABASE, PG_COLLATION, PG_AM, PG_TABLESPACE],
+    functions: &[
+        function("getdatabaseencoding", &[], Type::Name, |_, _| Ok(ENCODING.1.into_value())),
+        function("pg_client_encoding", &[], Type::Name, |_, _| Ok(ENCODING.1.into_value())),
+        function("pg_encoding_to_char", &[Type::Int4], Type::Name, |_, args| {
+            Ok(if args.int(0) == i64::from(ENCODING.0) { ENCODING.1 } else { "" }.into_value())
+        }),
+        function("pg_char_to_encoding", &[Type::Name], Type::Int4, |_, args| {
+            Ok(if args.text(0).replace('-', "").eq_ignore_ascii_case(ENCODING.1) { ENCODING.0 } else { -1 }
+                .into_value())
+        }),
+        function("pg_tablespace_location", &[Type::Oid], Type::Text, |_, _| Ok("".into_value())),
+    ],
+};
+
+pub const PG_DATABASE: System = relation!(pg_catalog.pg_database(1262), |snapshot|
+    for () in [()] => {
+        oid: Oid = DATABASE,
+        datname: Name = &snapshot.asker.database,
+        datdba: Oid = snapshot.owner(DATABASE),
+        encoding: Int4 = ENCODING.0,
+        datlocprovider: InternalChar = 'c',
+        datistemplate: Bool = false,
+        datallowconn: Bool = true,
+        datconnlimit: Int4 = -1,
+        datfrozenxid: Int8 = 0,
+        datminmxid: Int8 = 0,
+        dattablespace: Oid = DEFAULT_TABLESPACE,
+        datcollate: Text = "C",
+        datctype: Text = "C",
+        daticulocale: Text = NULL,
+        datcollversion: Text = NULL,
+        datacl: TEXT_ARRAY = snapshot.acl(DATABASE),
+    }
+);
+
+const PG_COLLATION: System = relation!(pg_catalog.pg_collation(3456), |_|
+    for &(id, name) in [(DEFAULT_COLLATION, "default"), (C_COLLATION, "C"), (951, "POSIX")] => {
+        oid: Oid = id,
+        collname: Name = name,
+        collnamespace: Oid = PG_CATALOG.1,
+        collowner: Oid = RoleId::BOOTSTRAP,
+        collprovider: InternalChar = if id == DEFAULT_COLLATION { 'd' } else { 'c' },
+        collisdeterministic: Bool = true,
+        collencoding: Int4 = -1,
+        collcollate: Text = (id != DEFAULT_COLLATION).then_some(name),
+        collctype: Text = (id != DEFAULT_COLLATION).then_some(name),
+        colliculocale: Text = NULL,
+        collversion: Text = NULL,
+    }
+);
+
+const PG_AM: System = relation!(pg_catalog.pg_am(2601), |_|
+    for () in [()] => {
+        oid: Oid = TABLE_ACCESS_METHOD,
+        amname: Name = "columnar",
+        amhandler: Reg(Registry::Proc) = no_routine(),
+        amtype: InternalChar = 't',
+    }
+);
+
+const PG_TABLESPACE: System = relation!(pg_catalog.pg_tablespace(1213), |_|
+    for () in [()] => {
+        oid: Oid = DEFAULT_TABLESPACE,
+        spcname: Name = "pg_default",
+        spcowner: Oid = RoleId::BOOTSTRAP,
+        spcacl: TEXT_ARRAY = NULL,
+        spcoptions: TEXT_ARRAY = NULL,
+    }
+);

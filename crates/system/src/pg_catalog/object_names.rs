@@ -1,0 +1,92 @@
+//! The casts to `regclass` and its kin, and the other functions that depend on the search path.
+
+use model::Registry::{self, Class, Namespace, Proc, Procedure, Role};
+use model::Type::{self, Bool, Oid, Reg, Text};
+use model::{ObjectId, Result, SqlState, Value};
+
+use crate::{Args, IntoValue, Module, NULL, Snapshot, array, function};
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[],
+    functions: &[
+        function("regclass", &[Oid], Reg(Class), cast),
+        function("regclass", &[Text], Reg(Class), cast),
+        function("regnamespace", &[Oid], Reg(Namespace), cast),
+        function("regnamespace", &[Text], Reg(Namespace), cast),
+        function("regproc", &[Oid], Reg(Proc), cast),
+        function("regproc", &[Text], Reg(Proc), cast),
+        function("regprocedure", &[Oid], Reg(Procedure), cast),
+        function("regprocedure", &[Text], Reg(Procedure), cast),
+        function("regrole", &[Oid], Reg(Role), cast),
+        function("regrole", &[Text], Reg(Role), cast),
+        function("regtype", &[Oid], Reg(Registry::Type), cast),
+        function("regtype", &[Text], Reg(Registry::Type), cast),
+        function("to_regclass", &[Text], Reg(Class), try_cast),
+        function("to_regnamespace", &[Text], Reg(Namespace), try_cast),
+        function("to_regproc", &[Text], Reg(Proc), try_cast),
+        function("to_regprocedure", &[Text], Reg(Procedure), try_cast),
+        function("to_regrole", &[Text], Reg(Role), try_cast),
+        function("to_regtype", &[Text], Reg(Registry::Type), try_cast),
+        function("current_schemas", &[Bool], Type::NAME_ARRAY, |snapshot, args| {
+            Ok(array(Type::NAME_ARRAY, snapshot.search_path(args.is_true(0))))
+        }),
+        function("pg_my_temp_schema", &[], Oid, |snapshot, _| {
+            Ok(snapshot.schema_id(&snapshot.asker.temp_schema).unwrap_or_default().into_value())
+        }),
+        function("pg_is_other_temp_schema", &[Oid], Bool, |snapshot, args| {
+            let schema = snapshot.schema_name(args.object(0));
+            Ok(schema.is_some_and(|schema| snapshot.is_others_temp_schema(schema)).into_value())
+        }),
+        function("pg_table_is_visible", &[Oid], Bool, |snapshot, args| {
+            Ok(snapshot.relation(args.object(0)).map(|relation| snapshot.is_visible(relation)).into_value())
+        }),
+        // All of these are in `pg_catalog`, which is always searched.
+        function("pg_type_is_visible", &[Oid], Bool, |_, args| {
+            Ok(Type::from_oid(args.object(0).0).map(|_| true).into_value())
+        }),
+        function("pg_function_is_visible", &[Oid], Bool, is_routine),
+        function("pg_operator_is_visible", &[Oid], Bool, is_routine),
+        function("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into_value())),
+        function("pg_opclass_is_visible", &[Oid], Bool, |_, _| Ok(NULL)),
+        function("pg_statistics_obj_is_visible", &[Oid], Bool, |_, _| Ok(NULL)),
+    ],
+};
+
+fn is_routine(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    Ok(snapshot.listing.routine(args.object(0)).map(|_| true).into_value())
+}
+
+fn cast(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let Reg(registry) = args.signature.returns else { unreachable!("it is declared to give a named oid") };
+    let id = match &args.values[0] {
+        Value::Text(text) => {
+            expr::reg_number(text).map_or_else(|| snapshot.resolve(registry, text), |n| Ok(ObjectId(n)))?
+        }
+        _ => args.object(0),
+    };
+    let nameless = || if id.0 == 0 { "-".to_owned() } else { id.to_string() };
+    Ok(expr::reg_value(id.0, &snapshot.spell(registry, id).unwrap_or_else(nameless)))
+}
+
+fn try_cast(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    const NOT_FOUND: [SqlState; 6] = [
+        SqlState::UNDEFINED_TABLE,
+        SqlState::UNDEFINED_OBJECT,
+        SqlState::UNDEFINED_FUNCTION,
+        SqlState::AMBIGUOUS_FUNCTION,
+        SqlState::INVALID_SCHEMA_NAME,
+        // A type that PostgreSQL has, and Ledgerline has not.
+        SqlState::FEATURE_NOT_SUPPORTED,
+    ];
+    cast(snapshot, args).or_else(|error| if NOT_FOUND.contains(&error.state) { Ok(NULL) } else { Err(error) })
+}
+
+impl Snapshot {
+    /// A relation that may be given by name or by oid. Only a name must be that of one.
+    pub(super) fn relation_argument(&self, args: Args, position: usize) -> Result<ObjectId> {
+        match &args.values[position] {
+            Value::Text(name) => self.resolve(Class, name),
+            _ => Ok(args.object(position)),
+        }
+    }
+}

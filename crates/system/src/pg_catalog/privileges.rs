@@ -1,0 +1,116 @@
+//! `has_table_privilege` and its kin.
+//!
+//! Each takes a role, which may be left out to mean the asker; an object; and a list of privileges, of which any one
+//! will do. A name that finds nothing is an error, and an oid that finds nothing gives NULL.
+
+use model::Type::{Bool, Int2, Name, Oid, Text};
+use model::catalog::{DATABASE, Privileges, no_such_schema};
+use model::{ObjectId, Result, RoleId, SqlError, SqlState, Value};
+
+use crate::{Args, IntoValue, Module, NULL, Snapshot, function};
+
+/// Declares each function for every way to give its role and its object.
+macro_rules! overloads {
+    ($($name:literal($object:ident $(, $column:ident)?) = $formula:ident;)+) => {
+        &[$(
+            function($name, &[$object, $($column,)? Text], Bool, $formula),
+            function($name, &[Oid, $($column,)? Text], Bool, $formula),
+            function($name, &[Name, $object, $($column,)? Text], Bool, $formula),
+            function($name, &[Name, Oid, $($column,)? Text], Bool, $formula),
+            function($name, &[Oid, $object, $($column,)? Text], Bool, $formula),
+            function($name, &[Oid, Oid, $($column,)? Text], Bool, $formula),
+        )+]
+    };
+}
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[],
+    functions: overloads! {
+        "has_table_privilege"(Text) = on_table;
+        // Nothing is granted on single columns.
+        "has_any_column_privilege"(Text) = on_table;
+        "has_column_privilege"(Text, Text) = on_column;
+        "has_column_privilege"(Text, Int2) = on_column;
+        "has_schema_privilege"(Text) = on_schema;
+        "has_database_privilege"(Text) = on_database;
+        "pg_has_role"(Name) = on_role;
+    },
+};
+
+struct Question<'a> {
+    role: RoleId,
+    /// The position of the object's argument.
+    object: usize,
+    wanted: &'a str,
+}
+
+impl<'a> Question<'a> {
+    /// `naming` is how many arguments name the object.
+    fn of(snapshot: &Snapshot, args: Args<'a>, naming: usize) -> Result<Self> {
+        let object = args.values.len() - naming - 1;
+        let role = match &args.values[0] {
+            _ if object == 0 => snapshot.asker.role,
+            Value::Text(name) if name == "public" => RoleId::PUBLIC,
+            _ => role_argument(snapshot, args, 0)?,
+        };
+        Ok(Self { role, object, wanted: args.text(args.values.len() - 1) })
+    }
+
+    /// About an object that exists.
+    fn answer(&self, snapshot: &Snapshot, object: ObjectId) -> Result<Value> {
+        let holds = snapshot.catalog.has_privilege(self.role, object, self.wanted)?;
+        let is_granted_on_system = |word: &str| {
+            Privileges::named(word.trim()).is_some_and(|named| snapshot.privileges(object).contains(named))
+        };
+        let is_system = snapshot.catalog.access(object).is_none();
+        Ok((holds || is_system && self.wanted.split(',').any(is_granted_on_system)).into_value())
+    }
+}
+
+fn role_argument(snapshot: &Snapshot, args: Args, position: usize) -> Result<RoleId> {
+    match &args.values[position] {
+        Value::Text(name) => Ok(snapshot.catalog.roles().named(name)?.id),
+        _ => Ok(RoleId(args.object(position).0)),
+    }
+}
+
+fn on_table(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let question = Question::of(snapshot, args, 1)?;
+    let table = snapshot.relation(snapshot.relation_argument(args, question.object)?);
+    table.map_or(Ok(NULL), |table| question.answer(snapshot, table.id()))
+}
+
+fn on_column(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let question = Question::of(snapshot, args, 2)?;
+    let Some(table) = snapshot.relation(snapshot.relation_argument(args, question.object)?) else { return Ok(NULL) };
+    let mut columns = table.columns().iter();
+    match &args.values[question.object + 1] {
+        Value::Text(name) if !columns.any(|column| column.name == *name) => {
+            let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name().name);
+            Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))
+        }
+        Value::Int(number) if !columns.any(|column| i128::from(column.number.0) == *number) => Ok(NULL),
+        _ => question.answer(snapshot, table.id()),
+    }
+}
+
+fn on_schema(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let question = Question::of(snapshot, args, 1)?;
+    let schema = match &args.values[question.object] {
+        Value::Text(name) => Some(snapshot.schema_id(name).ok_or_else(|| no_such_schema(name))?),
+        _ => Some(args.object(question.object)).filter(|id| snapshot.schema_name(*id).is_some()),
+    };
+    schema.map_or(Ok(NULL), |schema| question.answer(snapshot, schema))
+}
+
+fn on_database(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let question = Question::of(snapshot, args, 1)?;
+    // It goes by any name.
+    let exists = matches!(args.values[question.object], Value::Text(_)) || args.object(question.object) == DATABASE;
+    if exists { question.answer(snapshot, DATABASE) } else { Ok(NULL) }
+}
+
+fn on_role(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let Question { role: member, object, wanted } = Question::of(snapshot, args, 1)?;
+    Ok(snapshot.catalog.roles().has_role(member, role_argument(snapshot, args, object)?, wanted)?.into_value())
+}

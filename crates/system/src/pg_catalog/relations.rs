@@ -1,0 +1,233 @@
+//! Schemas, tables, views, and their columns and constraints.
+
+use model::catalog::{Distribution, Relation, TableColumn};
+use model::{ObjectId, Type};
+
+use super::NO_OID;
+use super::database::TABLE_ACCESS_METHOD;
+use super::types::Traits;
+use crate::listing::{as_users_view, is_table};
+use crate::pg_catalog::view_definition;
+use crate::snapshot::{checks, columns, is_temp_schema};
+use crate::{Module, NULL, Snapshot, array, relation};
+
+type System = crate::Relation<Snapshot>;
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[
+        PG_NAMESPACE,
+        PG_CLASS,
+        PG_ATTRIBUTE,
+        PG_ATTRDEF,
+        PG_CONSTRAINT,
+        PG_REWRITE,
+        PG_DEPEND,
+        PG_TABLES,
+        PG_VIEWS,
+        GP_DISTRIBUTION_POLICY,
+    ],
+    functions: &[],
+};
+
+pub const PG_NAMESPACE: System = relation!(pg_catalog.pg_namespace(2615), |snapshot|
+    for &(name, id) in snapshot.schemas() => {
+        oid: Oid = id,
+        nspname: Name = name,
+        nspowner: Oid = snapshot.owner(id),
+        nspacl: TEXT_ARRAY = snapshot.acl(id),
+    }
+);
+
+pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
+    for relation in snapshot.relations() => {
+        oid: Oid = relation.id(),
+        relname: Name = &relation.name().name,
+        relnamespace: Oid = snapshot.schema_of(relation),
+        reltype: Oid = NO_OID,
+        reloftype: Oid = NO_OID,
+        relowner: Oid = snapshot.owner(relation.id()),
+        relam: Oid = if relation.as_table().is_some() { TABLE_ACCESS_METHOD } else { NO_OID },
+        relfilenode: Oid = NO_OID,
+        reltablespace: Oid = NO_OID,
+        relpages: Int4 = 0,
+        // PostgreSQL's way to say that it does not know.
+        reltuples: Float4 = -1.0,
+        relallvisible: Int4 = 0,
+        reltoastrelid: Oid = NO_OID,
+        relhasindex: Bool = false,
+        relisshared: Bool = false,
+        relpersistence: InternalChar = if is_temp_schema(&relation.name().schema) { 't' } else { 'p' },
+        relkind: InternalChar = if is_table(relation) { 'r' } else { 'v' },
+        relnatts: Int2 = relation.as_table().map_or(relation.columns().len(), |table| usize::from(table.next_column.0) - 1),
+        relchecks: Int2 = relation.checks().len(),
+        relhasrules: Bool = !is_table(relation),
+        relhastriggers: Bool = false,
+        relhassubclass: Bool = false,
+        relrowsecurity: Bool = false,
+        relforcerowsecurity: Bool = false,
+        relispopulated: Bool = true,
+        relreplident: InternalChar = if relation.as_table().is_some() { 'd' } else { 'n' },
+        relispartition: Bool = false,
+        relrewrite: Oid = NO_OID,
+        relfrozenxid: Int8 = 0,
+        relminmxid: Int8 = 0,
+        relacl: TEXT_ARRAY = snapshot.acl(relation.id()),
+        reloptions: TEXT_ARRAY = NULL,
+        relpartbound: Text = NULL,
+    }
+);
+
+fn modifier(column: &TableColumn) -> i32 {
+    column.second_digits.map_or(column.ty.modifier(), i32::from)
+}
+
+const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
+    for (relation, column) in columns(snapshot.relations()) => {
+        attrelid: Oid = relation.id(),
+        attname: Name = &column.name,
+        atttypid: Oid = column.ty.oid(),
+        attstattarget: Int4 = -1,
+        attlen: Int2 = column.ty.size(),
+        attnum: Int2 = column.number,
+        attndims: Int4 = i32::from(matches!(column.ty, Type::Array(_)) && is_table(relation)),
+        attcacheoff: Int4 = -1,
+        atttypmod: Int4 = modifier(column),
+        attbyval: Bool = Traits::of(column.ty).is_by_value,
+        attalign: InternalChar = Traits::of(column.ty).alignment,
+        attstorage: InternalChar = Traits::of(column.ty).storage,
+        attcompression: InternalChar = "",
+        attnotnull: Bool = column.not_null,
+        atthasdef: Bool = column.default.is_some(),
+        atthasmissing: Bool = !column.missing.is_null(),
+        attidentity: InternalChar = "",
+        attgenerated: InternalChar = "",
+        attisdropped: Bool = false,
+        attislocal: Bool = true,
+        attinhcount: Int4 = 0,
+        attcollation: Oid = Traits::of(column.ty).collation,
+        attacl: TEXT_ARRAY = NULL,
+        attoptions: TEXT_ARRAY = NULL,
+        attfdwoptions: TEXT_ARRAY = NULL,
+        attmissingval: TEXT_ARRAY = NULL,
+    }
+);
+
+/// Nothing refers to a default by its oid, so the catalog keeps none.
+fn default_id(table: ObjectId, column: &TableColumn) -> u32 {
+    table.0.rotate_left(u16::BITS - 5) ^ u32::from(column.number.0)
+}
+
+const PG_ATTRDEF: System = relation!(pg_catalog.pg_attrdef(2604), |snapshot|
+    for (table, column) in columns(snapshot.catalog.relations()).filter(|(_, column)| column.default.is_some()) => {
+        oid: Oid = default_id(table.id(), column),
+        adrelid: Oid = table.id(),
+        adnum: Int2 = column.number,
+        adbin: Text = column.default.as_ref(),
+    }
+);
+
+pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |snapshot|
+    for (table, check) in checks(snapshot.catalog.relations()) => {
+        oid: Oid = check.id,
+        conname: Name = &check.name,
+        connamespace: Oid = snapshot.schema_of(table),
+        contype: InternalChar = 'c',
+        condeferrable: Bool = false,
+        condeferred: Bool = false,
+        convalidated: Bool = true,
+        conrelid: Oid = table.id(),
+        contypid: Oid = NO_OID,
+        conindid: Oid = NO_OID,
+        conparentid: Oid = NO_OID,
+        confrelid: Oid = NO_OID,
+        confupdtype: InternalChar = ' ',
+        confdeltype: InternalChar = ' ',
+        confmatchtype: InternalChar = ' ',
+        conislocal: Bool = true,
+        coninhcount: Int4 = 0,
+        connoinherit: Bool = false,
+        conkey: INT2_ARRAY = (!check.columns.is_empty()).then(|| array(Type::INT2_ARRAY, check.columns.iter().copied())),
+        confkey: INT2_ARRAY = NULL,
+        conpfeqop: OID_ARRAY = NULL,
+        conppeqop: OID_ARRAY = NULL,
+        conffeqop: OID_ARRAY = NULL,
+        confdelsetcols: INT2_ARRAY = NULL,
+        conexclop: OID_ARRAY = NULL,
+        conbin: Text = &check.sql,
+    }
+);
+
+/// To PostgreSQL a view is a table with a rule, and it is the rule that depends on what the view reads.
+const PG_REWRITE: System = relation!(pg_catalog.pg_rewrite(2618), |snapshot|
+    for view in snapshot.catalog.relations().filter_map(as_users_view) => {
+        oid: Oid = view.id,
+        rulename: Name = "_RETURN",
+        ev_class: Oid = view.id,
+        ev_type: InternalChar = '1',
+        ev_enabled: InternalChar = 'O',
+        is_instead: Bool = true,
+        ev_qual: Text = "<>",
+        ev_action: Text = &view.sql,
+    }
+);
+
+/// An object, by the catalog that lists it and its oid there.
+type Address = (ObjectId, Option<ObjectId>);
+
+/// Each is a dependent, what it depends on, and how.
+fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Address, char)> {
+    let class = |id| (PG_CLASS.heading.id, Some(id));
+    let (own, rule) = (class(relation.id()), (PG_REWRITE.heading.id, Some(relation.id())));
+    let mut found = vec![(own, (PG_NAMESPACE.heading.id, snapshot.schema_of(relation)), 'n')];
+    found.extend(relation.checks().iter().map(|check| ((PG_CONSTRAINT.heading.id, Some(check.id)), own, 'a')));
+    if let Some(view) = as_users_view(relation) {
+        found.push((rule, own, 'i'));
+        found.extend(view.references.iter().map(|reference| (rule, class(reference.relation), 'n')));
+    }
+    found
+}
+
+const PG_DEPEND: System = relation!(pg_catalog.pg_depend(2608), |snapshot|
+    for &(dependent, referenced, kind) in snapshot.catalog.relations().flat_map(|each| dependencies(snapshot, each)) => {
+        classid: Oid = dependent.0,
+        objid: Oid = dependent.1,
+        objsubid: Int4 = 0,
+        refclassid: Oid = referenced.0,
+        refobjid: Oid = referenced.1,
+        refobjsubid: Int4 = 0,
+        deptype: InternalChar = kind,
+    }
+);
+
+const PG_TABLES: System = relation!(pg_catalog.pg_tables(12033), |snapshot|
+    for table in snapshot.relations().filter(|relation| is_table(relation)) => {
+        schemaname: Name = &table.name().schema,
+        tablename: Name = &table.name().name,
+        tableowner: Name = snapshot.role_name(snapshot.owner(table.id())),
+        tablespace: Name = NULL,
+        hasindexes: Bool = false,
+        hasrules: Bool = false,
+        hastriggers: Bool = false,
+        rowsecurity: Bool = false,
+    }
+);
+
+const PG_VIEWS: System = relation!(pg_catalog.pg_views(12028), |snapshot|
+    for view in snapshot.relations().filter(|relation| !is_table(relation)) => {
+        schemaname: Name = &view.name().schema,
+        viewname: Name = &view.name().name,
+        viewowner: Name = snapshot.role_name(snapshot.owner(view.id())),
+        definition: Text = view_definition(snapshot, view),
+    }
+);
+
+/// As in Greenplum 6 and 7.
+const GP_DISTRIBUTION_POLICY: System = relation!(pg_catalog.gp_distribution_policy(7142), |snapshot|
+    for table in snapshot.catalog.tables() => {
+        localoid: Oid = table.id,
+        policytype: InternalChar = if table.distribution == Distribution::Replicated { 'r' } else { 'p' },
+        numsegments: Int4 = snapshot.asker.segments,
+        distkey: Int2Vector = array(Type::Int2Vector, table.distribution.keys().iter().copied()),
+        distclass: OidVector = array(Type::OidVector, table.distribution.keys().iter().map(|_| NO_OID)),
+    }
+);

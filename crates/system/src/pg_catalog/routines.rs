@@ -1,0 +1,106 @@
+//! Functions and operators. Aggregates and window functions are the binder's, and are not listed.
+
+use model::{ObjectId, Registry, RoleId, Type};
+
+use super::types::no_routine;
+use super::{NO_OID, spell_type};
+use crate::listing::{PG_CATALOG, Routine};
+use crate::names::spell_parameters;
+use crate::{Args, IntoValue, Module, NULL, Snapshot, array, function, relation};
+
+type System = crate::Relation<Snapshot>;
+
+const INTERNAL_LANGUAGE: ObjectId = ObjectId(12);
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[PG_PROC, PG_OPERATOR, PG_LANGUAGE],
+    functions: &[
+        function("pg_get_function_arguments", &[Type::Oid], Type::Text, |snapshot, args| {
+            Ok(parameters(snapshot, args).into_value())
+        }),
+        function("pg_get_function_identity_arguments", &[Type::Oid], Type::Text, |snapshot, args| {
+            Ok(parameters(snapshot, args).into_value())
+        }),
+        function("pg_get_function_result", &[Type::Oid], Type::Text, |snapshot, args| {
+            Ok(snapshot.listing.routine(args.object(0)).map(|routine| spell_type(routine.returns, None)).into_value())
+        }),
+    ],
+};
+
+fn parameters(snapshot: &Snapshot, args: Args) -> Option<String> {
+    Some(spell_parameters(snapshot.listing.routine(args.object(0))?, ", "))
+}
+
+const PG_PROC: System = relation!(pg_catalog.pg_proc(1255), |snapshot|
+    for routine in snapshot.listing.routines().filter(|routine| !routine.is_operator()) => {
+        oid: Oid = routine.id,
+        proname: Name = &routine.name,
+        pronamespace: Oid = PG_CATALOG.1,
+        proowner: Oid = RoleId::BOOTSTRAP,
+        prolang: Oid = INTERNAL_LANGUAGE,
+        procost: Float4 = 1.0,
+        prorows: Float4 = 0.0,
+        provariadic: Oid = NO_OID,
+        prosupport: Reg(Registry::Proc) = no_routine(),
+        prokind: InternalChar = 'f',
+        prosecdef: Bool = false,
+        proleakproof: Bool = false,
+        proisstrict: Bool = routine.is_strict,
+        proretset: Bool = false,
+        provolatile: InternalChar = routine.volatility,
+        proparallel: InternalChar = 's',
+        pronargs: Int2 = routine.parameters.len(),
+        pronargdefaults: Int2 = 0,
+        prorettype: Oid = routine.returns.oid(),
+        proargtypes: OidVector = array(Type::OidVector, routine.parameters.iter().map(|ty| ty.oid())),
+        proallargtypes: OID_ARRAY = NULL,
+        proargmodes: CHAR_ARRAY = NULL,
+        proargnames: TEXT_ARRAY = NULL,
+        proargdefaults: Text = NULL,
+        protrftypes: OID_ARRAY = NULL,
+        prosrc: Text = &routine.name,
+        probin: Text = NULL,
+        prosqlbody: Text = NULL,
+        proconfig: TEXT_ARRAY = NULL,
+        proacl: TEXT_ARRAY = NULL,
+    }
+);
+
+/// A prefix operator has only a right operand.
+fn operand(operator: &Routine, from_right: usize) -> u32 {
+    operator.parameters.iter().rev().nth(from_right).map_or(NO_OID, |ty| ty.oid())
+}
+
+const PG_OPERATOR: System = relation!(pg_catalog.pg_operator(2617), |snapshot|
+    for operator in snapshot.listing.routines().filter(|routine| routine.is_operator()) => {
+        oid: Oid = operator.id,
+        oprname: Name = &operator.name,
+        oprnamespace: Oid = PG_CATALOG.1,
+        oprowner: Oid = RoleId::BOOTSTRAP,
+        oprkind: InternalChar = if operator.parameters.len() == 1 { 'l' } else { 'b' },
+        oprcanmerge: Bool = false,
+        oprcanhash: Bool = false,
+        oprleft: Oid = operand(operator, 1),
+        oprright: Oid = operand(operator, 0),
+        oprresult: Oid = operator.returns.oid(),
+        oprcom: Oid = NO_OID,
+        oprnegate: Oid = NO_OID,
+        oprcode: Reg(Registry::Proc) = no_routine(),
+        oprrest: Reg(Registry::Proc) = no_routine(),
+        oprjoin: Reg(Registry::Proc) = no_routine(),
+    }
+);
+
+const PG_LANGUAGE: System = relation!(pg_catalog.pg_language(2612), |_|
+    for () in [()] => {
+        oid: Oid = INTERNAL_LANGUAGE,
+        lanname: Name = "internal",
+        lanowner: Oid = RoleId::BOOTSTRAP,
+        lanispl: Bool = false,
+        lanpltrusted: Bool = false,
+        lanplcallfoid: Oid = NO_OID,
+        laninline: Oid = NO_OID,
+        lanvalidator: Oid = NO_OID,
+        lanacl: TEXT_ARRAY = NULL,
+    }
+);

@@ -1,0 +1,167 @@
+//! Types, and how their names are spelled.
+
+use expr::system::Signature;
+use model::oids::TYPES;
+use model::{Registry, RoleId, Type, Value};
+
+use super::NO_OID;
+use super::database::{C_COLLATION, DEFAULT_COLLATION};
+use crate::listing::PG_CATALOG;
+use crate::{IntoValue, Module, NULL, Snapshot, function, relation};
+
+pub const MODULE: Module<Snapshot> = Module {
+    relations: &[PG_TYPE],
+    functions: &[function("format_type", &[Type::Oid, Type::Int4], Type::Text, |_, args| {
+        let modifier = args.values[1].as_int().map(|modifier| modifier as i32);
+        let spell = |oid: i128| match Type::from_oid(oid as u32) {
+            Some(ty) => spell_type(ty, modifier),
+            None if oid == 0 => "-".to_owned(),
+            None => "???".to_owned(),
+        };
+        Ok(args.values[0].as_int().map(spell).into_value())
+    })
+    .sees_nulls()],
+};
+
+fn all_types() -> impl Iterator<Item = Type> {
+    TYPES.iter().flat_map(|known| [Some(known.ty), known.ty.array()]).flatten()
+}
+
+/// Its `typname`.
+pub fn type_name(ty: Type) -> String {
+    match ty {
+        Type::Array(element) => format!("_{}", type_name(element.ty())),
+        _ => TYPES.iter().find(|known| known.oid == ty.oid()).map_or("unknown", |known| known.name).to_owned(),
+    }
+}
+
+/// As SQL spells it. A modifier of -1 says that there is no limit, whereas `None` says nothing.
+pub fn spell_type(ty: Type, modifier: Option<i32>) -> String {
+    match (ty.with_modifier(modifier.unwrap_or(-1)), modifier) {
+        (Type::Array(element), _) => format!("{}[]", spell_type(element.ty(), modifier)),
+        (Type::Decimal { precision, scale }, _) => format!("{ty}({precision},{scale})"),
+        (Type::Varchar(Some(length)) | Type::Char(Some(length)), _) => format!("{ty}({length})"),
+        // `character` would be read back as `character(1)`.
+        (Type::Char(None), Some(_)) => type_name(ty),
+        (Type::Time | Type::Timestamp | Type::TimestampTz, Some(digits @ 0..)) => {
+            ty.to_string().replacen(' ', &format!("({digits}) "), 1)
+        }
+        _ => ty.to_string(),
+    }
+}
+
+/// How PostgreSQL classifies and stores a type. Clients choose their decoders by some of this.
+pub struct Traits {
+    category: char,
+    pub is_by_value: bool,
+    pub alignment: char,
+    pub storage: char,
+    pub collation: u32,
+}
+
+impl Traits {
+    pub fn of(ty: Type) -> Self {
+        let category = match ty {
+            _ if ty.element().is_some() => 'A',
+            Type::Bool => 'B',
+            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => 'D',
+            Type::Float4 | Type::Float8 | Type::Oid | Type::Reg(_) => 'N',
+            _ if ty.is_exact_number() => 'N',
+            Type::Void | Type::Numbered(_) => 'P',
+            Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => 'S',
+            Type::Interval => 'T',
+            Type::Unknown => 'X',
+            Type::InternalChar => 'Z',
+            _ => 'U',
+        };
+        let alignment = match ty {
+            Type::Array(element) if Traits::of(element.ty()).alignment == 'd' => 'd',
+            Type::Bool | Type::InternalChar | Type::Name | Type::Uuid | Type::Unknown => 'c',
+            Type::Int2 => 's',
+            Type::Interval | Type::Numbered(_) => 'd',
+            _ if ty.size() == 8 => 'd',
+            _ => 'i',
+        };
+        let storage = match ty {
+            Type::Decimal { .. } | Type::Numeric => 'm',
+            Type::Int2Vector | Type::OidVector | Type::Unknown => 'p',
+            _ if ty.size() < 0 => 'x',
+            _ => 'p',
+        };
+        let collation = match ty.element().unwrap_or(ty) {
+            Type::Text | Type::Varchar(_) | Type::Char(_) => DEFAULT_COLLATION,
+            Type::Name => C_COLLATION,
+            _ => NO_OID,
+        };
+        Self { category, is_by_value: (1..=8).contains(&ty.size()), alignment, storage, collation }
+    }
+}
+
+const CONVERSIONS: [&str; 4] = ["in", "out", "recv", "send"];
+
+/// PostgreSQL's function for one of the [`CONVERSIONS`]. Clients tell arrays, and even types, by these names.
+fn conversion_name(ty: Type, conversion: &str) -> String {
+    let is_underscored = matches!(Traits::of(ty).category, 'D' | 'P' | 'T');
+    match ty {
+        Type::Array(_) => format!("array_{conversion}"),
+        _ if is_underscored || matches!(ty, Type::Json | Type::Numeric | Type::Uuid) => {
+            format!("{}_{conversion}", type_name(ty))
+        }
+        _ => format!("{}{conversion}", type_name(ty)),
+    }
+}
+
+/// They are listed in `pg_proc`, for `pg_type` to refer to. They cannot be called.
+pub fn type_routines() -> impl Iterator<Item = (String, Signature)> {
+    let signature =
+        || Signature { name: "", parameters: &[], returns: Type::Void, is_volatile: false, is_strict: true };
+    let types = TYPES.iter().map(|known| known.ty).chain([Type::TEXT_ARRAY]);
+    types.flat_map(move |ty| CONVERSIONS.map(|conversion| (conversion_name(ty, conversion), signature())))
+}
+
+fn conversion(snapshot: &Snapshot, ty: Type, conversion: &str) -> Option<Value> {
+    let name = conversion_name(ty, conversion);
+    snapshot.listing.routines().find(|routine| routine.name == name).map(|found| expr::reg_value(found.id.0, &name))
+}
+
+pub fn no_routine() -> Value {
+    expr::reg_value(NO_OID, "-")
+}
+
+const PG_TYPE: crate::Relation<Snapshot> = relation!(pg_catalog.pg_type(1247), |snapshot|
+    for &ty in all_types() => {
+        oid: Oid = ty.oid(),
+        typname: Name = type_name(ty),
+        typnamespace: Oid = PG_CATALOG.1,
+        typowner: Oid = RoleId::BOOTSTRAP,
+        typlen: Int2 = if ty == Type::Unknown { -2 } else { ty.size() },
+        typbyval: Bool = Traits::of(ty).is_by_value,
+        typtype: InternalChar = if matches!(Traits::of(ty).category, 'P' | 'X') { 'p' } else { 'b' },
+        typcategory: InternalChar = Traits::of(ty).category,
+        typispreferred: Bool =
+            matches!(ty, Type::Bool | Type::Text | Type::Oid | Type::Float8 | Type::TimestampTz | Type::Interval),
+        typisdefined: Bool = true,
+        typdelim: InternalChar = ',',
+        typrelid: Oid = NO_OID,
+        typsubscript: Reg(Registry::Proc) = no_routine(),
+        typelem: Oid = ty.element().or((ty == Type::Name).then_some(Type::InternalChar)).map_or(NO_OID, Type::oid),
+        typarray: Oid = ty.array().map_or(NO_OID, Type::oid),
+        typinput: Reg(Registry::Proc) = conversion(snapshot, ty, "in"),
+        typoutput: Reg(Registry::Proc) = conversion(snapshot, ty, "out"),
+        typreceive: Reg(Registry::Proc) = conversion(snapshot, ty, "recv"),
+        typsend: Reg(Registry::Proc) = conversion(snapshot, ty, "send"),
+        typmodin: Reg(Registry::Proc) = no_routine(),
+        typmodout: Reg(Registry::Proc) = no_routine(),
+        typanalyze: Reg(Registry::Proc) = no_routine(),
+        typalign: InternalChar = Traits::of(ty).alignment,
+        typstorage: InternalChar = Traits::of(ty).storage,
+        typnotnull: Bool = false,
+        typbasetype: Oid = NO_OID,
+        typtypmod: Int4 = -1,
+        typndims: Int4 = 0,
+        typcollation: Oid = Traits::of(ty).collation,
+        typdefaultbin: Text = NULL,
+        typdefault: Text = NULL,
+        typacl: TEXT_ARRAY = NULL,
+    }
+);
