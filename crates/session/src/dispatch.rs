@@ -53,7 +53,7 @@ pub(crate) struct Dispatch {
     /// The session's.
     pub memory: Account,
     pub record: Arc<QueryRecord>,
-    pub _query_memory: Option<Reservation>,
+    pub _query_memory: Option<Arc<Reservation>>,
 }
 
 pub(crate) enum Delivery<'a> {

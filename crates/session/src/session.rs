@@ -30,7 +30,7 @@ pub struct Session {
     /// For the syntax trees that are being run. A PREPARE among them keeps them.
     pub(crate) script_memory: Weak<Reservation>,
     /// For the statement that was just bound, until whatever runs it takes this along.
-    pub(crate) bound_memory: Option<Reservation>,
+    pub(crate) bound_memory: Option<Arc<Reservation>>,
     pub(crate) database: String,
     pub(crate) temp_schema: String,
     pub(crate) settings: Settings,
@@ -330,7 +330,7 @@ impl Session {
                 }
             }
             self.notices.extend(bound.notices);
-            self.bound_memory = Some(memory);
+            self.bound_memory = Some(Arc::new(memory));
             self.open_transaction().dropped_at_commit.extend(bound.dropped_at_commit);
             return Ok((bound.statement, Some(view)));
         }

@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use model::catalog::CatalogChange;
 use model::{Result, SegmentId, Site, SqlError, SqlState, Type};
 use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
@@ -109,7 +110,7 @@ impl Session {
             }
             Statement::Write(write) => Ok(self.write(write, view, client).await?.0),
             Statement::Define { tag, changes } => {
-                self.open_transaction().change_catalog(&view, changes)?;
+                self.change_catalog(&view, changes)?;
                 done(tag)
             }
             Statement::Explain { statement, analyze, costs } => {
@@ -135,9 +136,14 @@ impl Session {
         }
     }
 
+    fn change_catalog(&mut self, view: &View, changes: Vec<CatalogChange>) -> Result<()> {
+        let memory = self.bound_memory.clone();
+        self.open_transaction().change_catalog(view, changes, memory)
+    }
+
     async fn write(&mut self, write: Write, view: View, client: &mut impl CopySource) -> Result<(Outcome, Finished)> {
         let Write { verb, table, changes, query, returning } = write;
-        self.open_transaction().change_catalog(&view, changes)?;
+        self.change_catalog(&view, changes)?;
         let dispatch = self.dispatch(query, view);
         let mut finished = match &verb {
             WriteVerb::CopyIn(copy) if copy.origin == CopyOrigin::Client => {
@@ -255,11 +261,11 @@ impl Session {
             }
             Statement::Savepoint(name) => {
                 self.require_block("SAVEPOINT")?;
-                let locks = self.open_transaction().locks();
-                let _memory = self.memory.require(ENTRY_BYTES + self.settings.bytes() + locks.bytes())?;
+                let (locks, work) = (self.open_transaction().locks(), self.open_transaction().work.clone());
+                let _memory =
+                    self.memory.require(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
                 self.savepoints_made += 1;
                 let (number, settings) = (self.savepoints_made, self.settings.clone());
-                let work = self.open_transaction().work.clone();
                 self.open_transaction().savepoints.push(Savepoint { name, number, work, locks, settings, _memory });
                 done("SAVEPOINT")
             }

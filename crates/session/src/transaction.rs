@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use coordinator::{Changes, HeldLocks, Leader, Route, Snapshot};
+use memory::Reservation;
 use model::catalog::{Catalog, CatalogChange};
 use model::{
     ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError, SqlState, StatementNumber, StorageId, TxnId,
@@ -25,6 +26,15 @@ pub(crate) struct Work {
     pub statements: BTreeMap<SegmentId, RoaringBitmap>,
     pub changed_rows: BTreeMap<StorageId, u64>,
     pub catalog: Vec<CatalogChange>,
+    /// For `catalog`: what binding took, for each statement that added to it.
+    memory: Vec<Arc<Reservation>>,
+}
+
+impl Work {
+    /// About what a clone takes.
+    pub(crate) fn bytes(&self) -> usize {
+        size_of_val(&*self.catalog) + size_of_val(&*self.memory)
+    }
 }
 
 pub(crate) struct Savepoint {
@@ -34,7 +44,7 @@ pub(crate) struct Savepoint {
     pub work: Arc<Work>,
     pub locks: HeldLocks,
     pub settings: Settings,
-    pub _memory: memory::Reservation,
+    pub _memory: Reservation,
 }
 
 pub(crate) struct Transaction {
@@ -133,9 +143,19 @@ impl Transaction {
         Ok(View { leader, snapshot, is_fresh, catalog, work, txn, statements })
     }
 
-    pub(crate) fn change_catalog(&mut self, view: &View, changes: Vec<CatalogChange>) -> Result<()> {
+    pub(crate) fn change_catalog(
+        &mut self,
+        view: &View,
+        changes: Vec<CatalogChange>,
+        memory: Option<Arc<Reservation>>,
+    ) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
         view.catalog.with(&changes)?;
-        Arc::make_mut(&mut self.work).catalog.extend(changes);
+        let work = Arc::make_mut(&mut self.work);
+        work.catalog.extend(changes);
+        work.memory.extend(memory);
         Ok(())
     }
 
@@ -179,13 +199,13 @@ impl Transaction {
             for &table in self.dropped_at_commit.iter().filter(|table| view.catalog.get(**table).is_some()) {
                 drop_with_dependents(&view.catalog, table, &mut drops);
             }
-            self.change_catalog(&view, drops)?;
+            self.change_catalog(&view, drops, None)?;
         }
         if self.writer.get().is_none() && self.work.catalog.is_empty() {
             return Ok(());
         }
         let writer = self.writer.take().unwrap_or_else(|| self.leader.begin());
-        let Work { statements, changed_rows, catalog } = Arc::unwrap_or_clone(self.work);
+        let Work { statements, changed_rows, catalog, memory: _memory } = Arc::unwrap_or_clone(self.work);
         let changes_catalog = !catalog.is_empty();
         writer
             .commit(Changes { writes: statements, storages: changed_rows.keys().copied().collect(), catalog })

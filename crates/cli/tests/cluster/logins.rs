@@ -224,3 +224,25 @@ async fn a_temporary_table_is_closed_to_every_other_session() {
     assert!(ann_again.error(&format!("SET search_path = {schema}; TABLE notes")).await.starts_with("42P01"));
     assert!(admin.error(&format!("SELECT * FROM {schema}.notes")).await.starts_with("0A000"));
 }
+
+#[tokio::test]
+async fn a_role_without_grants_can_fill_neither_the_catalog_nor_the_coordinators_memory() {
+    let (cluster, admin) = cluster_that_asks_for_passwords().await;
+    let (status, ann) = (cluster.status().await, log_in(&cluster, "ann", "hunter2").await.unwrap());
+    let first_refusal = async |text_bytes: usize| {
+        for n in 0..300 {
+            let create = format!("CREATE TEMP VIEW v{text_bytes}_{n} AS SELECT '{}'", "x".repeat(text_bytes));
+            if let Err(error) = ann.try_rows(&create).await {
+                return testbed::sqlstate(&error).map(str::to_owned);
+            }
+        }
+        None
+    };
+    assert_eq!(first_refusal(1 << 20).await.as_deref(), Some("54000"));
+    admin.run(&format!("CREATE VIEW wide AS SELECT '{}'", "x".repeat(2 << 20))).await;
+
+    ann.run("BEGIN").await;
+    assert_eq!(first_refusal(4 << 20).await.as_deref(), Some("53200"));
+    ann.run("ROLLBACK").await;
+    status.assert_within_memory_caps();
+}

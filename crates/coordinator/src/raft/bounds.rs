@@ -6,10 +6,11 @@
 //! Invariant: the catalog and the log together stay under the interconnect's limit of 64 MiB a message, but for the
 //! moment that it takes to make a snapshot.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use model::catalog::{Catalog, CatalogChange};
-use model::{Result, SqlError, SqlState};
+use model::catalog::{Catalog, CatalogChange, Subject};
+use model::{Result, RoleId, SqlError, SqlState};
 use serde::Serialize;
 use tokio::sync::watch;
 
@@ -18,6 +19,8 @@ use super::{Applied, Entry, Raft};
 const MOST_DDL_BYTES: usize = 8 << 20;
 /// Room for some tens of thousands of tables.
 const MOST_CATALOG_BYTES: usize = 32 << 20;
+/// Anyone may make temporary tables and views, and must not be able to fill the catalog with them.
+const MOST_TEMPORARY_BYTES_A_ROLE: usize = 2 << 20;
 const LOG_BYTES_BETWEEN_SNAPSHOTS: usize = 8 << 20;
 /// Heartbeats share a connection with these messages.
 const APPEND_BYTES: usize = 1 << 20;
@@ -43,7 +46,33 @@ pub fn check_size(catalog: &Catalog, changes: &[CatalogChange]) -> Result<()> {
     if encoded_size(catalog) + added > MOST_CATALOG_BYTES {
         return Err(too_large("the catalog", MOST_CATALOG_BYTES).hint("Drop tables or views that are not needed."));
     }
+    // Changes that do not apply are refused when their record is.
+    let Ok(after) = catalog.with(changes) else { return Ok(()) };
+    let before = temporary_bytes(catalog);
+    let has_outgrown = |(owner, bytes): (RoleId, usize)| {
+        let allowed = MOST_TEMPORARY_BYTES_A_ROLE.max(before.get(&owner).copied().unwrap_or(0));
+        bytes > allowed && !after.roles().is_superuser(owner)
+    };
+    if temporary_bytes(&after).into_iter().any(has_outgrown) {
+        return Err(too_large("the definitions of one role's temporary tables and views", MOST_TEMPORARY_BYTES_A_ROLE));
+    }
     Ok(())
+}
+
+/// What each owner's temporary relations take, with their grants and comments.
+fn temporary_bytes(catalog: &Catalog) -> BTreeMap<RoleId, usize> {
+    let definitions = catalog.relations().filter(|relation| relation.name().is_temporary());
+    let definitions =
+        definitions.map(|relation| (relation.id(), encoded_size(&(relation, catalog.access(relation.id())))));
+    let comments = catalog.comments().filter_map(|(subject, text)| match subject {
+        Subject::Object(id, _) if catalog.get(id)?.name().is_temporary() => Some((id, text.len())),
+        _ => None,
+    });
+    let mut totals = BTreeMap::new();
+    for (access, bytes) in definitions.chain(comments).filter_map(|(id, bytes)| Some((catalog.access(id)?, bytes))) {
+        *totals.entry(access.owner).or_default() += bytes;
+    }
+    totals
 }
 
 /// As many entries as make one message to a follower, and at least one.

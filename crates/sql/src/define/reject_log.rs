@@ -44,13 +44,12 @@ impl Binder<'_> {
     /// Whoever can create in the schema could make a table of the usual name first, and be sent the rows of a load.
     fn check_not_planted(&self, log: &Table, loaded: &Table) -> Result<()> {
         let Some(owner) = self.catalog.access(log.id).map(|access| access.owner) else { return Ok(()) };
-        let may_know_the_rows =
-            self.catalog.privileges(owner, loaded.id).intersects(Privileges::SELECT | Privileges::INSERT);
-        if may_know_the_rows {
+        let is_users_own = self.catalog.roles().inherited_by(self.user()).contains(&owner);
+        if is_users_own || self.catalog.privileges(owner, loaded.id).contains(Privileges::SELECT) {
             return Ok(());
         }
         let message =
-            format!("table \"{}\" belongs to a role that may not use \"{}\"", log.name.name, loaded.name.name);
+            format!("table \"{}\" belongs to a role that may not read \"{}\"", log.name.name, loaded.name.name);
         Err(SqlError::denied(message).hint("Name the log with LOG ERRORS INTO."))
     }
 }
