@@ -13,7 +13,7 @@ pub struct Place {
     pub slot: Slot,
 }
 
-/// One run of a copy's process. Drawn at random when it starts.
+/// One run of a copy's process. Drawn at random when it starts, or starts over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 

@@ -29,16 +29,21 @@ pub enum Readiness {
     Refused,
 }
 
+/// A deposed leader's directives come between its successor's. So many in a row, over five seconds or more, mean that
+/// there is no successor to be heard from.
+const MOST_OUTDATED_IN_A_ROW: u32 = 50;
+
 #[derive(Clone, Debug)]
 pub struct Replica {
     me: Member,
     term: Term,
     membership: Membership,
+    outdated_in_a_row: u32,
 }
 
 impl Replica {
     pub fn new(me: Member) -> Replica {
-        Replica { me, term: Term(0), membership: Membership::default() }
+        Replica { me, term: Term(0), membership: Membership::default(), outdated_in_a_row: 0 }
     }
 
     pub fn me(&self) -> Member {
@@ -58,8 +63,22 @@ impl Replica {
         (self.membership.primary == Some(self.me)).then_some(self.membership.tenure)
     }
 
+    /// Whether the last directive was of an earlier term or epoch than this copy knows. It would refuse that leader's
+    /// work, so it must not report to it as if all were well.
+    pub fn is_ahead_of_its_leader(&self) -> bool {
+        self.outdated_in_a_row > 0
+    }
+
+    /// Whether it seems to know a term or an epoch that the log does not, and so would never be of use again. It should
+    /// start over as a new process, which is always safe.
+    pub fn is_astray(&self) -> bool {
+        self.outdated_in_a_row >= MOST_OUTDATED_IN_A_ROW
+    }
+
     /// Follows a directive as far as it can. Returns whether the ledger now stands exactly at the directive's end.
     pub fn follow(&mut self, directive: &Directive, ledger: &mut impl Ledger) -> bool {
+        let is_outdated = directive.open.term < self.term || directive.membership.epoch < self.membership.epoch;
+        self.outdated_in_a_row = if is_outdated { self.outdated_in_a_row.saturating_add(1) } else { 0 };
         self.term = self.term.max(directive.open.term);
         if directive.membership.epoch >= self.membership.epoch {
             self.membership.clone_from(&directive.membership);

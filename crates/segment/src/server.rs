@@ -43,7 +43,7 @@ impl Server {
         dir: &Path,
         network: &Arc<Network>,
     ) -> Result<Arc<Server>> {
-        let replica = watch::Sender::new(Replica::new(Member { place, incarnation: Incarnation(rand::random()) }));
+        let replica = watch::Sender::new(nobody_at(place));
         let peers = Arc::new(Peers::new(config.clone(), segment, network.clone(), replica.subscribe()));
         let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
         let fetcher = Fetcher::new(store.clone(), peers.clone());
@@ -70,6 +70,10 @@ impl Server {
         self.replica.send_modify(|replica| {
             let before = replica.membership().epoch;
             let is_at_end = replica.follow(directive, &mut &*self.store);
+            if replica.is_astray() {
+                tracing::warn!(epoch = %before, "starting over, since no leader knows of this copy's term or epoch");
+                *replica = nobody_at(replica.me().place);
+            }
             self.store.set_tenure(replica.tenure());
             self.store.reclaim(directive.horizon, directive.live_storages.as_ref().filter(|_| is_at_end));
             if replica.membership().epoch != before {
@@ -78,6 +82,9 @@ impl Server {
         });
         // Held so that no manifest is adopted between reading how far it goes and what it lacks.
         let replica = self.replica.borrow();
+        if replica.is_ahead_of_its_leader() {
+            return Err(SqlError::interrupted(format!("segment {} follows a later leader or epoch", self.segment)));
+        }
         let epoch = replica.membership().epoch;
         let unsound = self.store.unsound_files();
         let count = |wanted| unsound.iter().filter(|(_, condition)| *condition == wanted).count() as u64;
@@ -125,6 +132,10 @@ impl Server {
 /// A slot can be given to another segment's copy while a call to the old one is on its way.
 pub fn check_segment(here: SegmentId, wanted: SegmentId) -> Result<()> {
     if here == wanted { Ok(()) } else { Err(SqlError::interrupted(format!("segment {wanted} is no longer here"))) }
+}
+
+fn nobody_at(place: Place) -> Replica {
+    Replica::new(Member { place, incarnation: Incarnation(rand::random()) })
 }
 
 fn role_of(replica: &Replica) -> &'static str {
