@@ -74,7 +74,8 @@ impl Door {
                 }
                 ((SSL_REQUEST | GSS_REQUEST, _), _) => client.write_all(b"N").await?,
                 // A second one would be the client's own, passed on.
-                ((FORWARDED_BY, packet), _) if standby.is_none() => {
+                ((FORWARDED_BY, _), _) if standby.is_some() => break,
+                ((FORWARDED_BY, packet), _) => {
                     self.credentials.challenge(&mut client, &self.address).await?;
                     let forwarded = Forwarded::decode(packet).ok_or(io::ErrorKind::InvalidData)?;
                     address = forwarded.client;

@@ -16,8 +16,9 @@ use model::CoordinatorId;
 use model::call::Address;
 use session::{Handle, Warehouse};
 use socket2::Socket;
-use tokio::io::{AsyncWriteExt, BufReader, copy_buf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 
 use crate::Door;
 
@@ -72,20 +73,28 @@ pub struct Passage {
 impl Passage {
     /// Ends when the leader hangs up, whether or not the client does.
     pub async fn run(mut self, me: &Coordinator) -> io::Result<()> {
-        let ((from_client, mut to_client), (from_leader, mut to_leader)) = (self.client.split(), self.leader.split());
-        let [mut from_client, mut from_leader] =
-            [from_client, from_leader].map(|socket| BufReader::with_capacity(BUFFER_BYTES, socket));
+        let ((from_client, to_client), (from_leader, to_leader)) = (self.client.split(), self.leader.split());
         let requests = async {
-            let _ = copy_buf(&mut from_client, &mut to_leader).await;
-            let _ = to_leader.shutdown().await;
+            let _ = pass_on(from_client, to_leader).await;
             std::future::pending().await
         };
         tokio::select! {
-            replies = copy_buf(&mut from_leader, &mut to_client) => replies.map(drop),
+            replies = pass_on(from_leader, to_client) => replies,
             () = succeeded(&self.address, me) => Ok(()),
             never = requests => never,
         }
     }
+}
+
+/// The buffer grows with the traffic, so a stranger who is waiting to log in holds next to none.
+async fn pass_on(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> io::Result<()> {
+    let mut buffer = Vec::with_capacity(1024);
+    while let Ok(length @ 1..) = from.read_buf(&mut buffer).await {
+        to.write_all(&buffer).await?;
+        buffer.clear();
+        buffer.reserve_exact((2 * length).next_power_of_two().min(BUFFER_BYTES));
+    }
+    to.shutdown().await
 }
 
 /// A leader that is paused or cut off never closes the connection, so the client is freed once it has a successor.
