@@ -4,9 +4,11 @@
 It passes if no process died, panicked or passed its cap, no statement gave an internal error, hung, found a part
 of the cluster unavailable or lost its connection, and the cluster is healthy and holds the same rows afterwards.
 
-Most garbage on internal ports knows the cluster's id. The calls that give orders are the exception: peers are trusted,
-so an order that is valid by chance is obeyed. A second round, as long as the first, forges those too. It may put the
-cluster out of service, but everything else must still hold, and if the rows can be read they must be the same.
+Three send at once: sqlsmith; an intruder, who has no secret, forges every kind of order and must never get in; and
+garbage, most of which follows a real login or a real proof of membership. A member's garbage leaves out the calls that
+give orders: members are trusted, so an order that is valid by chance is obeyed. A second round, as long as the first,
+forges those too. It may put the cluster out of service, but everything else must still hold, and if the rows can be
+read they must be the same.
 
 Needs Debian's sqlsmith and postgresql-15.
 """
@@ -23,7 +25,9 @@ import psycopg
 
 import servers
 from attacks import smith
+from attacks.entrances import Entrances
 from attacks.garbage import Garbage
+from attacks.intruder import Intruder
 
 # A statement that outlives its one-second timeout by this many seconds has hung.
 PATIENCE = 60
@@ -38,7 +42,9 @@ class Attack:
         self.cluster, self.args = cluster, args
         self.outcomes, self.examples, self.faults = Counter(), {}, []
         self.statement, self.sent_at = "SELECT 1", time.monotonic()
-        self.garbage = Garbage(cluster, Random(args.seed))
+        self.entrances = Entrances(cluster)
+        self.garbage = Garbage(self.entrances, Random(args.seed))
+        self.intruder = Intruder(self.entrances, Random(f"intruder {args.seed}"))
         self.over = threading.Event()
 
     def connect(self):
@@ -72,19 +78,21 @@ class Attack:
         except psycopg.Error as error:
             return error.sqlstate or "lost", str(error).splitlines()[0][:200]
 
-    def send_garbage(self):
+    def keep_sending(self, source):
         connections = 0
+        source.counts.clear()
         while not self.over.wait(1 / CONNECTIONS_PER_SECOND):
-            self.garbage.send_some(self.statement)
+            source.send_some(self.statement)
             connections += 1
-        return f"{connections} connections of garbage to {len(self.garbage.ports)} ports"
+        return connections
 
     def round(self, statements, seconds, forbidden):
         """Sends statements and garbage at once. `forbidden` are the outcomes that are faults."""
         self.over.clear()
         self.sent_at = began = time.monotonic()
         pool = ThreadPoolExecutor()
-        senders = pool.submit(self.send_statements, statements, seconds, forbidden), pool.submit(self.send_garbage)
+        senders = [pool.submit(self.send_statements, statements, seconds, forbidden)]
+        senders += [pool.submit(self.keep_sending, source) for source in (self.garbage, self.intruder)]
         try:
             while not self.faults and not any(sender.done() for sender in senders):
                 time.sleep(0.2)
@@ -94,7 +102,14 @@ class Attack:
                     return self.fault("a statement hung")
         finally:
             self.over.set()
-        print(f"{senders[0].result()} statements and {senders[1].result()} in {time.monotonic() - began:.0f} s", flush=True)
+        sent, garbage, intrusions = (sender.result() for sender in senders)
+        ports, elapsed = len(self.entrances.ports), time.monotonic() - began
+        print(f"{sent} statements and {garbage} connections of garbage to {ports} ports, with {intrusions} intrusions, in {elapsed:.0f} s")
+        for source in self.garbage, self.intruder:
+            print("  " + ", ".join(f"{count} {what}" for what, count in sorted(source.counts.items())), flush=True)
+        for role in "member", "client":
+            if not self.garbage.counts[f"answered as {role}"]:
+                self.fault(f"no garbage was answered as a {role}'s, so it tested nothing")
 
     def check_contents(self, connection, contents):
         if connection.execute(CONTENTS).fetchall() != contents:
@@ -105,16 +120,23 @@ class Attack:
         print(f"sqlsmith sees {smith.prepare(postgres, connection)} operators and functions", flush=True)
         contents, began = connection.execute(CONTENTS).fetchall(), time.monotonic()
         statements = smith.statements(postgres, Random(self.args.seed))
+        if self.args.round != 2:
+            self.first_round(statements, connection, contents)
+        if self.args.round != 1 and not self.faults:
+            self.second_round(statements, self.args.seconds if self.args.round else time.monotonic() - began, connection, contents)
+
+    def first_round(self, statements, connection, contents):
         self.round(statements, self.args.seconds, BROKEN + UNAVAILABLE)
         if self.faults:
             return
         self.check_contents(connection, contents)
         connection.execute("INSERT INTO nothing (id) SELECT id FROM parcels")
         if not self.cluster.status()["healthy"]:
-            return self.fault("the cluster is not healthy")
+            self.fault("the cluster is not healthy")
 
+    def second_round(self, statements, seconds, connection, contents):
         self.garbage.forges_orders = True
-        self.round(statements, time.monotonic() - began, BROKEN)
+        self.round(statements, seconds, BROKEN)
         try:
             self.check_contents(connection, contents)
         except psycopg.Error as error:
@@ -128,6 +150,7 @@ def main():
     servers.add_cluster_options(parser)
     parser.add_argument("--seconds", type=float, default=3600)
     parser.add_argument("--statements", type=int, help="stop after so many")
+    parser.add_argument("--round", type=int, choices=[1, 2], help="only this one, so that the two can run side by side")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
 

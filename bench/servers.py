@@ -20,7 +20,10 @@ class Cluster:
     def __init__(self, program, folder):
         self.program, self.folder = program, Path(folder)
         status = self.status()
-        self.dsn, self.processes = status["dsn"], status["processes"]
+        self.dsn, self.processes, self.password = status["dsn"], status["processes"], None
+        if "authentication = true" in (self.folder / "cluster.toml").read_text():
+            self.password = (self.folder / "secrets/password").read_text().strip()
+            self.dsn = self.dsn.replace("@", f":{self.password}@")
 
     def status(self):
         return json.loads(subprocess.check_output([self.program, "status", "--dir", self.folder, "--json"]))
@@ -62,6 +65,7 @@ def add_cluster_options(parser):
     parser.add_argument("--hosts", default="4")
     parser.add_argument("--segments-per-host", default="2")
     parser.add_argument("--port", default="9432")
+    parser.add_argument("--secure", action="store_true", help="with passwords and TLS, as on real machines")
 
 
 @contextmanager
@@ -70,6 +74,7 @@ def ledgerline(args):
     with tempfile.TemporaryDirectory(prefix="ledgerline-") as scratch:
         folder = args.dir or f"{scratch}/cluster"
         layout = ["--hosts", args.hosts, "--segments-per-host", args.segments_per_host, "--port", args.port]
+        layout += ["--authentication", "--tls"] if args.secure else []
         subprocess.run([args.ledgerline, "up", "--dir", folder, *layout, "--detach"], check=True, stdout=subprocess.DEVNULL)
         try:
             yield Cluster(args.ledgerline, folder)

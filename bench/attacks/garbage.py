@@ -3,38 +3,29 @@
 Noise is turned away by the first check that it meets, so most garbage starts out as a proper conversation: in
 PostgreSQL's protocol, or in the interconnect's, with the right checksums. Then it is damaged. Every
 port gets every kind, as it would from a client that has the wrong address.
+
+A conversation that still begins as it should is given a real login, or a real proof of membership, so that the rest
+of it reaches what lies behind those.
 """
 
-import os
 import re
 import socket
 import struct
-import tomllib
 import zlib
+from collections import Counter
 from contextlib import ExitStack, suppress
-from pathlib import Path
 
-CRATES = Path(__file__).resolve().parents[2] / "crates"
-LISTENING = "0A"
+from .entrances import SOURCE, STARTUP, dial, message
+
 EDGES = [b"\0\0\0\0", b"\xff\xff\xff\xff", b"\x7f\xff\xff\xff", b"\x80\0\0\0", b"\xff\xff", b"\xff" * 9 + b"\x01", b"\0"]
-STARTUP = b"\0\3\0\0user\0ledgerline\0database\0ledgerline\0options\0-c statement_timeout=1000\0\0"
+CALLS = sorted(name.encode() for name in re.findall(r'const NAME: &\'static str = "(.*)"', SOURCE))
+HEADERS = re.findall(r"^    (\w+)", re.search(r"pub enum Header \{(.*?)\n\}", SOURCE, re.S)[1], re.M)
+# These two stand where a member would answer a listener's challenge, and are as long as its answer.
+GREETING, WRONG_GREETING = b"member, " * 8, b"stranger" * 8
+LOGIN = message(b"", STARTUP)
 # The calls by which one process changes what another stores, or whom it follows.
 ORDERS = b"directive prepare mirror offer compact raft.append raft.vote raft.snapshot raft.declare_lost".split()
 TYPE_OIDS = [0, 16, 17, 20, 21, 23, 25, 700, 701, 1042, 1043, 1082, 1083, 1114, 1184, 1186, 1700, 2950]
-
-
-def listening_ports(pids):
-    """Asks the kernel, so that no port can be forgotten."""
-    sockets = set()
-    for descriptor in (descriptor for pid in pids for descriptor in Path(f"/proc/{pid}/fd").iterdir()):
-        with suppress(OSError):
-            sockets.add(os.readlink(descriptor))
-    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
-    return sorted({int(row[1].split(":")[1], 16) for row in rows if row[3] == LISTENING and f"socket:[{row[9]}]" in sockets})
-
-
-def message(kind, body):
-    return kind + struct.pack("!I", len(body) + 4) + body
 
 
 def varint(number):
@@ -45,53 +36,79 @@ def frame(body):
     return struct.pack("<II", len(body), zlib.crc32(body)) + body
 
 
+def drain(connection):
+    """Says that no more will come, and returns whether the server said anything."""
+    connection.shutdown(socket.SHUT_WR)
+    said = False
+    while connection.recv(1 << 16):
+        said = True
+    return said
+
+
 class Garbage:
-    def __init__(self, cluster, random):
-        self.random = random
-        self.ports = listening_ports(process["pid"] for process in cluster.processes)
-        self.sql_ports = [int(port) for port in re.findall(r":(\d+)", cluster.dsn)]
-        source = "".join(file.read_text() for file in CRATES.glob("*/src/**/*.rs"))
-        self.calls = sorted(name.encode() for name in re.findall(r'const NAME: &\'static str = "(.*)"', source))
-        version = int(re.search(r"WIRE_VERSION: u32 = (\d+)", source)[1])
-        cluster_id = tomllib.loads((cluster.folder / "cluster.toml").read_text())["cluster_id"]
-        self.greeting, self.wrong_greeting = (frame(varint(0) + varint(version) + varint(1) + varint(n)) for n in [cluster_id, cluster_id ^ 1])
-        self.forges_orders = False
+    def __init__(self, entrances, random):
+        self.entrances, self.random = entrances, random
+        self.forges_orders, self.counts = False, Counter()
 
     def send_some(self, statement):
         """One connection's worth. `statement` is SQL to start from."""
-        random = self.random
-        port = random.choice(random.choice([self.ports, self.ports, self.sql_ports]))
-        native, foreign = (self.client, self.peer) if port in self.sql_ports else (self.peer, self.client)
+        random, entrances = self.random, self.entrances
+        port = random.choice(random.choice([entrances.ports, entrances.ports, entrances.sql_ports]))
+        native, foreign = (self.client, self.peer) if port in entrances.sql_ports else (self.peer, self.client)
         if random.random() < 0.002:
             return self.flood(port)
-        data = random.choice([native] * 6 + [foreign, self.noise])(statement)
+        data = random.choice([self.browser if port in entrances.console_ports else native] * 6 + [foreign, self.noise])(statement)
         data = random.choice([data, data, data, self.damage(data), data[: random.randrange(len(data) + 1)]])
-        with socket.create_connection(("127.0.0.1", port), timeout=60) as connection, suppress(OSError):
-            connection.settimeout(0.2)
-            connection.sendall(data)
-            if random.random() < 0.1:
-                return connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-            connection.shutdown(socket.SHUT_WR)
-            while connection.recv(1 << 16):
-                pass
+        with ExitStack() as connections:
+            connection = connections.enter_context(dial(port))
+            with suppress(OSError):
+                connection, data, role = self.enter(connection, port, data)
+                connections.enter_context(connection).settimeout(0.2)
+                connection.sendall(data)
+                if random.random() < 0.1:
+                    return connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                self.counts[f"answered as {role}"] += drain(connection)
+
+    def enter(self, connection, port, data):
+        """Returns the connection to go on with, what is left to send, and as whom."""
+        entrances = self.entrances
+        if port in entrances.internal_ports and data.startswith(GREETING):
+            role, connection, data = "member", entrances.as_member(connection, port), data.removeprefix(GREETING)
+        elif port in entrances.sql_ports and data.startswith(LOGIN):
+            role, connection, data = "client", entrances.as_client(connection), data.removeprefix(LOGIN)
+        else:
+            role = "stranger"
+            if entrances.client_tls and port not in entrances.internal_ports and self.random.random() < 0.8:
+                is_sql = port in entrances.sql_ports
+                connection = entrances.encrypt_if_required(connection) if is_sql else entrances.anonymous.wrap_socket(connection)
+        self.counts[f"as {role}"] += 1
+        return connection, data, role
 
     def flood(self, port):
         """More than the cap at once, in messages that never end. A stranger greets a peer by echoing it."""
-        is_sql, length = port in self.sql_ports, 60 << 20
+        is_sql, length = port in self.entrances.sql_ports, 60 << 20
+        if is_sql:
+            opening = LOGIN + b"Q" + struct.pack("!I", length + 5)
+        else:
+            opening = self.random.choice([self.first_words(port)] * 2 + [GREETING]) + struct.pack("<II", length + 1, 0)
         with ExitStack() as connections:
             for _ in range(20 if is_sql else 5):
-                connection = connections.enter_context(socket.create_connection(("127.0.0.1", port), timeout=60))
+                connection = connections.enter_context(dial(port))
                 with suppress(OSError):
-                    if is_sql:
-                        connection.sendall(message(b"", STARTUP) + b"Q" + struct.pack("!I", length + 5))
-                    else:
-                        connection.sendall(self.first_words(port) + struct.pack("<II", length + 1, 0))
+                    connection, rest, role = self.enter(connection, port, opening)
+                    self.counts[f"flooding as {role}"] += 1
+                    connections.enter_context(connection).sendall(rest)
                     connection.sendall(b" " * length)
 
     def first_words(self, port):
-        with socket.create_connection(("127.0.0.1", port), timeout=60) as connection:
+        with dial(port) as connection:
             connection.shutdown(socket.SHUT_WR)
             return connection.recv(64)
+
+    def browser(self, _):
+        start = self.random.choice([b"GET /", b"GET /metrics", b"POST /", b"GET /../../secrets/member.toml"])
+        login = self.random.choice([b"", b"Authorization: Basic bGVkZ2VybGluZTo=\r\n"])
+        return start + b" HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 2\r\n" + login + b"\r\n{}"
 
     def noise(self, _):
         return self.random.choice([b"", b"GET / HTTP/1.1\r\n", *EDGES]) + self.random.randbytes(1 << self.random.randrange(21))
@@ -149,14 +166,17 @@ class Garbage:
 
     def peer(self, _):
         """A greeting, and then frames with good checksums: calls, rows and worse. A stranger may try any call."""
+        is_stranger = not self.forges_orders and self.random.random() < 0.25
+        calls = [name for name in CALLS if is_stranger or self.forges_orders or name not in ORDERS]
+        return (WRONG_GREETING if is_stranger else GREETING) + self.frames(calls)
+
+    def frames(self, calls):
         random, frames = self.random, []
-        is_stranger = not self.forges_orders and random.random() < 0.25
-        calls = [name for name in self.calls if is_stranger or self.forges_orders or name not in ORDERS]
         for _ in range(random.randrange(1, 8)):
             name = random.choice(calls)
-            call = varint(1) + varint(random.randrange(4)) + varint(len(name)) + name
-            frames.append(frame(random.choice([call, call, varint(4), varint(random.randrange(8))]) + self.fields()))
-        return (self.wrong_greeting if is_stranger else self.greeting) + b"".join(frames)
+            call = varint(HEADERS.index("Call")) + varint(random.randrange(4)) + varint(len(name)) + name
+            frames.append(frame(random.choice([call, call, varint(HEADERS.index("Notice")), varint(random.randrange(8))]) + self.fields()))
+        return b"".join(frames)
 
     def fields(self):
         """Mostly small numbers, which are likely to decode as tags and lengths."""

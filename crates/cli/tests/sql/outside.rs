@@ -32,6 +32,12 @@ async fn sqlsmith_and_garbage_on_every_port_harm_no_process() {
     assert!(report.contains("\n3000 statements and ") && report.ends_with("\n0 faults\n"), "{report}");
 }
 
+#[tokio::test]
+async fn sqlsmith_and_garbage_harm_no_process_behind_passwords_and_tls() {
+    let report = bench("bench/attack.py", "--statements 1000 --secure").await;
+    assert!(report.contains("\n1000 statements and ") && report.ends_with("\n0 faults\n"), "{report}");
+}
+
 /// The faults that catch the planted bugs of `docs/promises.md`, and one of each other family.
 #[tokio::test]
 async fn clients_records_keep_the_promises_under_faults() {
