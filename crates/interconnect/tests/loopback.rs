@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_interconnect::{CallError, Credentials, Network, Streams};
 use memory::Account;
 use model::call::{Call, Lane};
+use model::config::ClusterConfig;
 use model::*;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
+use trust::{Secrets, SecretsFolder};
 
 const MOTION: MotionId = MotionId(1);
 
@@ -117,4 +120,34 @@ async fn giving_up_on_a_call_cancels_its_handler() {
         handler = starts.recv() => handler.unwrap(),
     };
     assert!(handler.await.is_err());
+}
+
+#[derive(Serialize, Deserialize)]
+struct Echo(Bytes);
+
+impl Call for Echo {
+    type Reply = Bytes;
+    const NAME: &'static str = "echo";
+    const LANE: Lane = Lane::Files;
+}
+
+/// They are far larger than a socket's buffer, and together larger than the room for frames that are arriving.
+#[tokio::test(flavor = "multi_thread")]
+async fn long_and_short_frames_cross_whole_in_both_directions_at_once_with_and_without_tls() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = SecretsFolder::beside(&dir.path().join("cluster.toml"));
+    for internal_tls in [Some(false), Some(true)] {
+        let config = ClusterConfig { internal_tls, ..ClusterConfig::loopback(ClusterId(1), 3, 1, 5432).unwrap() };
+        folder.make(&config, &[]).unwrap();
+        let network = || Network::new(Secrets::read(&folder.member_file()).unwrap().credentials(&config).unwrap());
+        let (server, clients) = (network(), [(); 3].map(|()| network()));
+        server.handle(|Echo(bytes)| std::future::ready(Ok(bytes)));
+        let address = &server.listen("127.0.0.1:0").await.unwrap().to_string();
+        let echo = async |(client, length): (&Arc<Network>, usize)| {
+            let bytes: Bytes = (0..length).map(|n| (n % 251) as u8).collect();
+            assert!(client.call(address, &Echo(bytes.clone())).await.unwrap() == bytes);
+        };
+        let lengths = [30 << 20, 0, 1, 16_384, 65_536, 1 << 20, 7];
+        join_all(clients.iter().flat_map(|client| lengths.map(|length| (client, length))).map(echo)).await;
+    }
 }

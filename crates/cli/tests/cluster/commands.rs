@@ -15,12 +15,12 @@ fn count(status: &Status, role: Role) -> usize {
 }
 
 #[track_caller]
-fn assert_refused(outcome: Result<String, String>, complaint: &str) {
+pub fn assert_refused(outcome: Result<String, String>, complaint: &str) {
     let said = outcome.expect_err("the command should be refused");
     assert!(said.contains(complaint), "expected {complaint:?} in {said:?}");
 }
 
-fn write_config(cluster: &Cluster, config: &ClusterConfig) -> String {
+pub fn write_config(cluster: &Cluster, config: &ClusterConfig) -> String {
     let path = cluster.scratch("shared.toml");
     fs::write(&path, config.to_toml().unwrap()).unwrap();
     format!("--config={}", path.display())

@@ -6,6 +6,7 @@ mod copies;
 mod failover;
 mod loading;
 mod logins;
+mod members;
 mod random_faults;
 mod restart;
 mod workload;

@@ -8,6 +8,7 @@ mod protocol;
 mod reclamation;
 mod scripts;
 mod sqllogictest;
+mod tls;
 mod transactions;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
