@@ -93,6 +93,7 @@ impl Drop for Scheduler {
 
 impl Pool {
     fn serve(&self) {
+        memory::share_thread_caches(self.threads);
         while let Some(task) = self.next() {
             let usage = task.metadata().clone();
             let _runtime = usage.runtime.enter();

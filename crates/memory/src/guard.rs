@@ -1,27 +1,40 @@
 //! The global allocator, and the watch on what the process really holds.
 //!
-//! Accounts count live data. The kernel also counts code, stacks, fragments, and freed pages that jemalloc keeps
+//! Accounts count live data. The kernel also counts code, stacks, fragments, and freed pages that the [`heap`] keeps
 //! for reuse. Keeping those pages saves a fault on each, so they are given back only when the cap comes near.
 //! A timer would be too late for that: threads can touch tens of megabytes between two ticks. So the allocator
-//! itself looks, each time that a thread has asked for another [`STRIDE`] bytes.
+//! itself looks, each time that a thread has made the heap grow by [`STRIDE`] bytes, and before it can touch them.
+//!
+//! ```text
+//!  0                      shed_above        wait_above                        cap
+//!  ├───────────────────────────┼─────────────────┼─────────────────────────────┤
+//!    freed pages are kept        one thread        whoever has grown waits
+//!                                purges them       until it has
+//! ```
+//!
+//! Invariant: freed pages never take the process past `wait_above` by more than a stride for each thread. Only live
+//! data can, and that is the [`excess`] for which the broker has queries spill, or cancels them.
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, Once, OnceLock, PoisonError};
+use std::time::Duration;
 
 use tikv_jemallocator::Jemalloc;
 
-use crate::owners;
+use crate::{heap, owners};
 
-const STRIDE: usize = 1 << 20;
-
-/// One arena, so that what one thread frees another can use; no huge pages, which round every block up to 2 MiB.
-#[unsafe(export_name = "_rjem_malloc_conf")]
-static JEMALLOC_OPTIONS: &[u8; 79] =
-    b"narenas:1,thp:never,oversize_threshold:0,dirty_decay_ms:10000,muzzy_decay_ms:0\0";
+const STRIDE: usize = 256 << 10;
+/// Stacks and jemalloc's own books, as they usually are. When they are more, the resident size shows it.
+const OVERHEAD_BYTES: usize = 10 << 20;
+const WORTH_A_PURGE_BYTES: usize = 4 << 20;
+/// However far off the cap is, the heap is purged each time that it has grown by this much.
+const MOST_GROWTH_BYTES: usize = 192 << 20;
+const IDLE_LOOK_EVERY: Duration = Duration::from_secs(5);
+/// The caches of a pool of threads could hold this part of the cap if all were full. They are seldom half so.
+const CAP_PER_THREAD_CACHES: usize = 8;
 
 #[global_allocator]
 static ALLOCATOR: Guarded = Guarded;
@@ -29,17 +42,18 @@ static ALLOCATOR: Guarded = Guarded;
 struct Watch {
     statm: File,
     page_bytes: usize,
-    /// Above this, freed pages go back to the kernel.
-    purge_above: usize,
+    cap_bytes: usize,
+    shed_above: usize,
+    wait_above: usize,
+    /// The right to purge. Its holder needs no lock but jemalloc's, so waiting for it is safe wherever a thread is.
+    /// It is the standard library's because that one never allocates.
+    turn: Mutex<()>,
+    heap_after_purge: AtomicUsize,
 }
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
-/// By how much the process was over `purge_above` at the last look, even after purging.
+/// By how much the process was over `shed_above` at the last look, without its freed pages.
 static EXCESS: AtomicUsize = AtomicUsize::new(0);
-
-thread_local! {
-    static SINCE_LAST_LOOK: Cell<usize> = const { Cell::new(0) };
-}
 
 /// The room between the point at which the process starts to shed memory, and its cap.
 pub(crate) fn margin(cap_bytes: usize) -> usize {
@@ -48,104 +62,170 @@ pub(crate) fn margin(cap_bytes: usize) -> usize {
 
 /// Begins to watch this process. Only the first call counts. Where there is no `/proc`, nothing is watched.
 pub(crate) fn watch(cap_bytes: usize) {
-    if let Ok(statm) = File::open("/proc/self/statm") {
+    static BEGUN: Once = Once::new();
+    BEGUN.call_once(|| {
+        let Ok(statm) = File::open("/proc/self/statm") else { return };
         let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE).ok().flatten().unwrap_or(4096);
-        WATCH.get_or_init(|| Watch {
+        heap::take_charge();
+        let shed_above = cap_bytes - margin(cap_bytes);
+        let watch = WATCH.get_or_init(|| Watch {
             statm,
             page_bytes: page_bytes as usize,
-            purge_above: cap_bytes - margin(cap_bytes),
+            cap_bytes,
+            shed_above,
+            wait_above: shed_above + margin(cap_bytes) / 4,
+            turn: Mutex::new(()),
+            heap_after_purge: AtomicUsize::new(0),
         });
+        let thread = std::thread::Builder::new().name("guard".to_owned());
+        thread.spawn(|| watch.shrink_when_idle()).expect("a starting process can start threads");
+    });
+}
+
+/// Call it on each of a pool of so many busy threads, so that what they cache does not grow with their number.
+pub fn share_thread_caches(threads: usize) {
+    if let Some(watch) = WATCH.get() {
+        heap::limit_thread_cache(watch.cap_bytes / CAP_PER_THREAD_CACHES / threads);
     }
 }
 
 /// How far into its margin the process is. Zero almost always, and then as cheap as a load.
 pub(crate) fn excess() -> usize {
     if EXCESS.load(Relaxed) > 0 {
-        look(0);
+        look();
     }
     EXCESS.load(Relaxed)
 }
 
-/// What the kernel counts against the cap now; zero before a [`crate::Broker`] has been made.
-pub fn resident_bytes() -> usize {
-    let Some(watch) = WATCH.get() else { return 0 };
-    // This runs inside the allocator, so it must not allocate.
-    let mut line = [0; 128];
-    let length = watch.statm.read_at(&mut line, 0).unwrap_or(0);
-    let pages = line[..length].split(|&byte| byte == b' ').nth(1).unwrap_or_default();
-    pages.iter().fold(0, |number, digit| number * 10 + usize::from(digit - b'0')) * watch.page_bytes
+/// How far into its margin the process would be if it took so much more.
+pub(crate) fn excess_after(about_to_take: usize) -> usize {
+    let near = WATCH.get().filter(|watch| watch.footprint() + about_to_take > watch.shed_above);
+    near.map_or(0, |watch| watch.shed(&watch.take_turn(), about_to_take))
 }
 
 #[cold]
-fn look(about_to_take: usize) {
-    EXCESS.store(excess_after(about_to_take), Relaxed);
-}
-
-/// How far into its margin the process would be if it took so much more.
-pub(crate) fn excess_after(about_to_take: usize) -> usize {
-    let Some(watch) = WATCH.get() else { return 0 };
-    let over = || (resident_bytes() + about_to_take).saturating_sub(watch.purge_above);
-    let mut excess = over();
-    if excess > 0 {
-        purge();
-        excess = over();
+fn look() {
+    heap::FRESH_BYTES.set(0);
+    let Some(watch) = WATCH.get() else { return };
+    let footprint = watch.footprint();
+    if footprint <= watch.shed_above && !watch.has_grown_much() {
+        return EXCESS.store(0, Relaxed);
     }
-    excess
+    let turn = if footprint > watch.wait_above { Some(watch.take_turn()) } else { watch.turn.try_lock().ok() };
+    if let Some(turn) = turn {
+        EXCESS.store(watch.shed(&turn, 0), Relaxed);
+    }
 }
 
-fn purge() {
-    use std::ptr::null_mut;
-    // SAFETY: the name ends in NUL, and this control neither reads nor writes a value. 4096 means every arena.
-    unsafe { tikv_jemalloc_sys::mallctl(c"arena.4096.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
+impl Watch {
+    /// The most that the kernel could count against the cap without the heap growing.
+    fn footprint(&self) -> usize {
+        // This runs inside the allocator, so it must not allocate.
+        let mut line = [0; 128];
+        let length = self.statm.read_at(&mut line, 0).unwrap_or(0);
+        let number = |digits: &[u8]| digits.iter().fold(0, |number, digit| number * 10 + usize::from(digit - b'0'));
+        let mut fields = line[..length].split(|&byte| byte == b' ').skip(1);
+        let [resident, code] = [(); 2].map(|()| fields.next().map_or(0, number) * self.page_bytes);
+        resident.max(code + OVERHEAD_BYTES + heap::committed_bytes())
+    }
+
+    fn has_grown_much(&self) -> bool {
+        heap::committed_bytes() > self.heap_after_purge.load(Relaxed) + MOST_GROWTH_BYTES
+    }
+
+    fn take_turn(&self) -> MutexGuard<'_, ()> {
+        self.turn.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Purges if that is still needed, and returns how far into the margin the live data would be.
+    fn shed(&self, turn: &MutexGuard<()>, about_to_take: usize) -> usize {
+        let over = (self.footprint() + about_to_take).saturating_sub(self.shed_above);
+        if over == 0 && !self.has_grown_much() {
+            return 0;
+        }
+        let freed = heap::freed_bytes();
+        if freed >= WORTH_A_PURGE_BYTES || self.shed_above + over > self.wait_above || self.has_grown_much() {
+            self.purge(turn);
+        }
+        over.saturating_sub(freed)
+    }
+
+    fn purge(&self, _turn: &MutexGuard<()>) {
+        heap::purge();
+        self.heap_after_purge.store(heap::committed_bytes(), Relaxed);
+    }
+
+    /// A process that no longer grows never looks, and would keep the pages of its busiest moment for ever.
+    fn shrink_when_idle(&self) {
+        loop {
+            std::thread::sleep(IDLE_LOOK_EVERY);
+            if heap::freed_bytes() > WORTH_A_PURGE_BYTES.max(heap::committed_bytes() / 2) {
+                self.purge(&self.take_turn());
+            }
+        }
+    }
 }
 
+/// Call it on each block, before anything has touched it.
 #[inline]
-fn note(bytes: usize) {
-    let total = SINCE_LAST_LOOK.get() + bytes;
-    SINCE_LAST_LOOK.set(if total < STRIDE { total } else { 0 });
-    if total >= STRIDE {
-        look(bytes);
+fn taken(block: *mut u8, bytes: usize) -> *mut u8 {
+    if heap::FRESH_BYTES.get() >= STRIDE {
+        look();
     }
+    owners::taken(block, bytes);
+    block
+}
+
+/// Whether a block has been made to reach so far without moving.
+///
+/// # Safety
+/// The block is jemalloc's, and has this alignment.
+unsafe fn grows_in_place(block: *mut u8, alignment: usize, bytes: usize) -> bool {
+    // SAFETY: the caller's promise.
+    unsafe { tikv_jemalloc_sys::xallocx(block.cast(), bytes, 0, tikv_jemalloc_sys::MALLOCX_ALIGN(alignment)) >= bytes }
 }
 
 struct Guarded;
 
-// SAFETY: every call is passed to jemalloc unchanged, and the counting neither allocates nor unwinds.
+// SAFETY: every block is jemalloc's, with the layout that was asked for, and the counting neither allocates nor unwinds.
 unsafe impl GlobalAlloc for Guarded {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        note(layout.size());
         // SAFETY: the caller's promises are jemalloc's.
-        let block = unsafe { Jemalloc.alloc(layout) };
-        owners::taken(block, layout.size());
-        block
+        taken(unsafe { Jemalloc.alloc(layout) }, layout.size())
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        note(layout.size());
         // SAFETY: as above.
-        let block = unsafe { Jemalloc.alloc_zeroed(layout) };
-        owners::taken(block, layout.size());
-        block
+        taken(unsafe { Jemalloc.alloc_zeroed(layout) }, layout.size())
     }
 
     #[inline]
-    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        if new_size > layout.size() {
-            note(new_size);
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        owners::freeing(block, layout.size());
+        // SAFETY: as above. A block that moves is copied to a new one that is at least as long, and then freed.
+        unsafe {
+            if new_size <= layout.size().max(STRIDE) {
+                return taken(Jemalloc.realloc(block, layout, new_size), new_size);
+            }
+            if grows_in_place(block, layout.align(), new_size) {
+                return taken(block, new_size);
+            }
+            // jemalloc would copy it before the guard could look.
+            let moved = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            if !moved.is_null() {
+                moved.copy_from_nonoverlapping(block, layout.size());
+                Jemalloc.dealloc(block, layout);
+            }
+            moved
         }
-        owners::freeing(pointer, layout.size());
-        // SAFETY: as above.
-        let block = unsafe { Jemalloc.realloc(pointer, layout, new_size) };
-        owners::taken(block, new_size);
-        block
     }
 
     #[inline]
-    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        owners::freeing(pointer, layout.size());
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        owners::freeing(block, layout.size());
         // SAFETY: as above.
-        unsafe { Jemalloc.dealloc(pointer, layout) }
+        unsafe { Jemalloc.dealloc(block, layout) }
     }
 }

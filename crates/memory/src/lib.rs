@@ -13,6 +13,7 @@
 
 mod broker;
 mod guard;
+mod heap;
 mod ledger;
 mod owners;
 pub mod packing;
@@ -21,7 +22,7 @@ mod step;
 mod weighing;
 
 pub use broker::{Account, Broker, Pace, Reservation, is_refusal, lendable_bytes};
-pub use guard::resident_bytes;
+pub use guard::share_thread_caches;
 pub use owners::on_the_house;
 pub use spill::{SpillFile, SpillReader, SpillWriter};
 pub use step::{OVERSIZE_BYTES, make_room};

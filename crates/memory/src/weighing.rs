@@ -8,13 +8,11 @@
 //! Invariant: work that is weighed does not wait, and changes nothing that outlives it.
 
 use std::cell::{Cell, RefCell};
-use std::ffi::CStr;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::ptr::null_mut;
 
 use model::{Result, SqlError};
 
-use crate::Reservation;
+use crate::{Reservation, heap};
 
 /// The reservation is kept this far ahead, so that few checkpoints have anything to do.
 const STRIDE: i64 = 1 << 20;
@@ -27,19 +25,10 @@ struct Scales {
 }
 
 thread_local! {
-    static COUNTERS: [*const u64; 2] = [counter(c"thread.allocatedp"), counter(c"thread.deallocatedp")];
+    static COUNTERS: [*const u64; 2] = [heap::read(c"thread.allocatedp"), heap::read(c"thread.deallocatedp")];
     static SCALES: RefCell<Option<Scales>> = const { RefCell::new(None) };
     /// The [`net_bytes`] at which to reserve more, while something is being weighed.
     static NEXT_LOOK: Cell<Option<i64>> = const { Cell::new(None) };
-}
-
-fn counter(name: &CStr) -> *const u64 {
-    let (mut counter, mut length) = (std::ptr::null::<u64>(), size_of::<*const u64>());
-    // SAFETY: the name ends in NUL, and these controls write one pointer.
-    let status =
-        unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), (&raw mut counter).cast(), &mut length, null_mut(), 0) };
-    assert!(status == 0, "jemalloc is built with its statistics");
-    counter
 }
 
 /// All that this thread has taken, less all that it has freed.

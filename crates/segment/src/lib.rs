@@ -60,9 +60,9 @@ pub struct Settings {
 /// Serves until the disk fails. The process should then exit, so that its host starts it afresh.
 pub async fn run(settings: Settings) -> Result<Infallible> {
     let Settings { config, credentials, segment, host, slot, dir } = settings;
+    let broker = Broker::new(config.segment_memory.0 as usize, dir.join("spill"))?;
     let network = Network::new(credentials);
     let server = Server::open(&config, segment, Place { host, slot }, &dir, &network)?;
-    let broker = Broker::new(config.segment_memory.0 as usize, dir.join("spill"))?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let executor = Executor::new(config.worker_threads(host, cores), broker.clone(), network.clone());
 
