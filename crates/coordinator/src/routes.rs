@@ -51,6 +51,16 @@ impl Leader {
         let _either_way = self.while_in_office(lost).await;
     }
 
+    /// The same for many routes at once. Returns the segment, or `None` if it is this leader that has been deposed.
+    pub async fn any_route_lost(&self, segments: &[SegmentId], routes: &[Route]) -> Option<SegmentId> {
+        let lost_in = |state: &protocol::ClusterState| {
+            let mut routes = segments.iter().zip(routes);
+            routes.find(|(segment, route)| !state.membership(**segment).still_serves(route.epoch)).map(|(it, _)| *it)
+        };
+        let _either_way = self.while_in_office(self.membership_where(|state| lost_in(state).is_some())).await;
+        lost_in(&self.applied().state)
+    }
+
     pub fn is_up(&self, segment: SegmentId) -> bool {
         matches!(self.route_now(segment), Ok(Some(_)))
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use columnar::KeyRanges;
 use futures::TryStreamExt;
 use model::Result;
-use plan::physical::{Gang, Node, Operator};
+use plan::physical::{Node, Operator};
 
 use crate::operator::InParts;
 use crate::phases::{Phase, Sink};
@@ -34,8 +34,11 @@ impl Run {
             Operator::Aggregate { keys, aggregates, .. } if aggregate::are_folds(aggregates) => keys.clone(),
             _ => Vec::new(),
         };
-        let sites = if phase.gang == Gang::All { f64::from(self.segments) } else { 1.0 };
-        if keys.is_empty() || !phase.gang.contains(self.here) || phase.input.estimated_rows / sites < LEAST_ROWS {
+        let sites = f64::from(self.grid.size(phase.gang));
+        if keys.is_empty()
+            || !self.grid.contains(phase.gang, self.here)
+            || phase.input.estimated_rows / sites < LEAST_ROWS
+        {
             return Ok(None);
         }
         let scan = self.scan(phase.input, scan)?;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use model::call::{Address, Call, Lane};
-use model::{Batch, QueryId, Result, SegmentStamp, Site};
+use model::call::Address;
+use model::{Batch, QueryId, Result, Site};
 use plan::physical::{NodeMetrics, Plan};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -21,7 +21,8 @@ pub struct Job {
     pub minimum: usize,
     /// How many workers a pipeline may have. Each holds rows of its own.
     pub most_workers: usize,
-    pub routes: Vec<(Site, Address)>,
+    /// At least the sites that this one exchanges rows with.
+    pub routes: Arc<[(Site, Address)]>,
     pub context: expr::Context,
     pub tuning: Tuning,
 }
@@ -34,26 +35,12 @@ pub struct Tuning {
     pub motion_buffer_bytes: usize,
 }
 
-/// The coordinator's call to a primary. It returns when the segment has done its share.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RunJob {
-    pub job: Job,
-    pub stamp: SegmentStamp,
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobReport {
     pub metrics: Vec<NodeMetrics>,
     /// Whether the statement added or deleted any row on this segment.
     pub wrote: bool,
     pub load: LoadTally,
-}
-
-impl Call for RunJob {
-    type Reply = JobReport;
-    const NAME: &'static str = "run_job";
-    const LANE: Lane = Lane::Queries;
-    const CANCELLABLE: bool = true;
 }
 
 /// What differs between the sites of a query.

@@ -20,6 +20,7 @@ mod meter;
 mod motion;
 mod need;
 pub mod operator;
+mod order;
 mod oversize;
 mod phases;
 mod pipeline;
@@ -39,8 +40,9 @@ mod tables;
 pub mod window;
 mod write;
 
-pub use job::{Job, JobReport, Role, RunJob, Tuning};
+pub use job::{Job, JobReport, Role, Tuning};
 pub use need::{MemoryNeed, memory_need};
+pub use order::RunJob;
 pub use progress::{JobProgress, ListJobs, LoadTally, SLOW_QUERY};
 pub use run::Executor;
 pub use tables::{NewFile, Tables};

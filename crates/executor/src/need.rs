@@ -4,6 +4,7 @@
 //! its fullest phase. An operator that is expected to hold less than it would need in order to spill is counted at
 //! the smaller figure; if the estimate was wrong it takes the rest from the broker's slack.
 
+use plan::Grid;
 use plan::physical::{Gang, Node, Operator, Plan};
 
 use crate::phases::{self, Sink};
@@ -37,7 +38,7 @@ const TEXT_BYTES: usize = 24;
 const INDEX_BYTES: usize = 16;
 
 pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNeed {
-    let sizer = Sizer { segments: plan.segments, motion_bytes: tuning.motion_buffer_bytes };
+    let sizer = Sizer { grid: plan.grid, motion_bytes: tuning.motion_buffer_bytes };
     let (mut waiting, mut peak) = (MemoryNeed::default(), MemoryNeed::default());
     for phase in phases::of_plan(&plan.root) {
         let filled = match phase.sink {
@@ -68,14 +69,14 @@ impl MemoryNeed {
 }
 
 struct Sizer {
-    segments: u16,
+    grid: Grid,
     motion_bytes: usize,
 }
 
 impl Sizer {
     /// One site's share of a node's rows, with `extra` bytes for each.
     fn bytes(&self, node: &Node, gang: Gang, extra: usize) -> usize {
-        let sites = if gang == Gang::All { f64::from(self.segments) } else { 1.0 };
+        let sites = f64::from(self.grid.size(gang));
         let row: usize = node.columns.iter().map(|column| column.ty.layout().width().unwrap_or(TEXT_BYTES)).sum();
         (node.estimated_rows / sites * (row + extra) as f64).min(1e15) as usize
     }
@@ -103,7 +104,10 @@ impl Sizer {
             Operator::Scan(scan) => {
                 own = MemoryNeed::exactly(for_columns(scan.columns.len(), SCAN_COLUMN_BYTES, WIDEST_SCAN_BYTES))
             }
-            Operator::Motion(motion) => (own, below) = (at_most(2 * self.motion_bytes), motion.senders),
+            Operator::Motion(motion) => {
+                let legs = if self.grid.is_relayed(motion.senders, gang) { 2 } else { 1 };
+                (own, below) = (at_most(legs * 2 * self.motion_bytes), motion.senders);
+            }
             Operator::Insert { values, .. } => {
                 let rows = self.bytes(&node.inputs[0], gang, 0);
                 own = MemoryNeed::exactly(

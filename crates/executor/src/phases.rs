@@ -20,7 +20,8 @@
 //! - `UNION ALL` reads its inputs one after another, and each site starts an input's senders when those of the input
 //!   before have finished. The argument above then holds for the earliest input that some site has not finished.
 //! - A `With` is written whole in its own phase, so its scans are leaves and cannot hold each other up.
-//! - Run-time filters are exchanged at the end of their build's phase. Each site sends and receives at once.
+//! - A relay is one more pipeline of the tree, between a motion's two legs. It runs beside its site's senders.
+//! - Run-time filters are united at the end of their build's phase, up a tree of sites and then down it.
 //! - A site that needs no more rows (a `LIMIT` is met, a build side is empty) drops its receivers, which hangs up,
 //!   so no sender waits for it. It still runs its own senders, for as long as any other site wants their rows.
 //!   Whatever has an `Insert` or `Delete` under it is never cut short: see [`writes`].

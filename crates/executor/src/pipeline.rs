@@ -40,7 +40,7 @@ impl Run {
         let input = |position: usize| self.open(&node.inputs[position], gang, width);
         let setup = self.setup(node, width);
         let context = &self.context;
-        let sites = if gang == Gang::All { f64::from(self.segments) } else { 1.0 };
+        let sites = f64::from(self.grid.size(gang));
         let expected_workers = workers_for(node.estimated_rows / sites, width);
         match &node.operator {
             Operator::Scan(scan) => self.open_scan(node, scan, width),
@@ -54,7 +54,7 @@ impl Run {
             Operator::ReadParquet { files, copy } => Ok(vec![load::read_parquet(self, node, files, copy)?]),
             Operator::Series { series, split } => {
                 let share = match self.here {
-                    Site::Segment(segment) if *split => Some((segment, self.segments)),
+                    Site::Segment(segment) if *split => Some((segment, self.grid.segments())),
                     _ => None,
                 };
                 let mut workers = series::series(node, series, share, context, input(0)?)?;
@@ -109,7 +109,7 @@ impl Run {
                 spool.read(&sources, workers_for(spool.rows() as f64, width))
             }
             Operator::Recursive { .. } => Ok(vec![recursive::recursive(self, node, gang)?]),
-            Operator::Motion(motion) => motion::receive(self, node, motion, expected_workers),
+            Operator::Motion(motion) => motion::receive(self, node, motion, gang, expected_workers),
             Operator::OnlyOn(segment) => {
                 let workers = rowwise::select(input(0)?, &positions(&node.columns, &node.inputs[0].column_ids())?);
                 Ok(if self.here == Site::Segment(*segment) {

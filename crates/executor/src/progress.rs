@@ -171,7 +171,7 @@ impl Run {
         let inputs = phases::streamed_inputs(node).iter().map(|input| self.weigh(input, below, nodes));
         let (weight, done) = inputs.fold((0.0, 0.0), |sum, (weight, share)| (sum.0 + weight, sum.1 + weight * share));
         let by_estimate = || {
-            let sites = if gang == Gang::All { f64::from(self.segments) } else { 1.0 };
+            let sites = f64::from(self.grid.size(gang));
             (rows_of(node, nodes) as f64 * sites / own).min(NEARLY_DONE)
         };
         let share = match &node.operator {

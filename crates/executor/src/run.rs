@@ -14,6 +14,7 @@ use interconnect::{Network, Streams};
 use memory::{Account, Broker};
 use model::{Batch, Result, SegmentId, Site, SqlError, SqlState};
 use parking_lot::Mutex;
+use plan::Grid;
 use plan::logical::CteId;
 use plan::physical::{Gang, Node, NodeId, NodeMetrics, Operator, Plan, RuntimeFilterId};
 use tokio::sync::mpsc;
@@ -58,14 +59,15 @@ impl Executor {
         let memory = self.broker.account(minimum, tuning.force_spill);
         let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
         let sleep = Arc::new(Sleep::default());
+        let (budget, most_senders) = (tuning.motion_buffer_bytes, plan.grid.most_senders());
         let run = Arc::new(Run {
             here,
-            segments: plan.segments,
+            grid: plan.grid,
             context: Arc::new(Context { sleep: Some(sleep.clone()), ..context }),
             sleep,
             tuning,
             loading: phases::loading(&plan.root),
-            streams: self.network.streams(query, here, routes, tuning.motion_buffer_bytes, memory.clone()),
+            streams: self.network.streams(query, here, routes.to_vec(), budget, most_senders, memory.clone()),
             tasks: self.scheduler.admit(memory.clone()),
             memory,
             most_workers,
@@ -117,7 +119,7 @@ pub enum Prepared {
 /// One query on one site.
 pub struct Run {
     pub here: Site,
-    pub segments: u16,
+    pub grid: Grid,
     pub context: Arc<expr::Context>,
     pub tuning: Tuning,
     /// The nodes whose rows flow into an `Insert`.
@@ -194,7 +196,7 @@ impl Run {
                 // Workers would interleave distant morsels, and scans skip rows only if they are stored in order.
                 let width = if phases::writes(phase.input) { 1 } else { self.tasks.width().min(self.most_workers) };
                 let feeders = self.feed(phase.input, phase.gang, width);
-                if phase.gang.contains(self.here) {
+                if self.grid.contains(phase.gang, self.here) {
                     let workers = self.open(phase.input, phase.gang, width)?;
                     try_join(feeders, self.fill(&phase, workers, width)).await?;
                 } else {
@@ -205,13 +207,14 @@ impl Run {
         })
     }
 
-    /// Runs this site's senders for the motions that flow into `node`, which `gang` runs.
+    /// Runs this site's senders and relays for the motions that flow into `node`, which `gang` runs.
     fn feed<'a>(self: &'a Arc<Self>, node: &'a Node, gang: Gang, width: usize) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             if let Operator::Motion(motion) = &node.operator {
                 let feeders = self.feed(&node.inputs[0], motion.senders, width);
-                if !motion.senders.contains(self.here) {
-                    return feeders.await;
+                let feeders = try_join(feeders, motion::relay(self, node, motion, gang));
+                if !self.grid.contains(motion.senders, self.here) {
+                    return feeders.await.map(drop);
                 }
                 let workers = self.open(&node.inputs[0], motion.senders, width)?;
                 return try_join(feeders, motion::send(self, node, motion, gang, workers)).await.map(drop);
@@ -230,13 +233,13 @@ impl Run {
     async fn fill(self: &Arc<Self>, phase: &Phase<'_>, workers: Vec<Rows>, width: usize) -> Result<()> {
         match phase.sink {
             Sink::Build(node) => {
-                let sites = phase.gang.sites(self.segments);
-                let builder = join::Builder::new(node, &self.setup(node, width), sites.len())?;
+                let sites = self.grid.size(phase.gang).into();
+                let builder = join::Builder::new(node, &self.setup(node, width), sites)?;
                 self.write_all(node, workers, || Ok(builder.writer())).await?;
                 let (built, filters) = self.meter(node).time(|| builder.finish())?;
                 self.prepared.lock().insert(node.id, Prepared::Join(Arc::new(built)));
                 for filter in filters {
-                    let (id, ready) = filter.complete(&self.streams, &sites).await?;
+                    let (id, ready) = filter.complete(self).await?;
                     self.filters.lock().insert(id, ready);
                 }
             }

@@ -56,12 +56,20 @@ impl Scatter {
         self.bytes
     }
 
-    /// Empties the buffer. Each target gets its rows in the order in which they came; target `first` gets them first.
+    /// Empties the buffer. Each target gets its rows in the order in which they came.
     /// Runs are joined into batches of up to `most_rows`, each only when it is asked for.
-    pub fn drain(&mut self, first: usize, most_rows: usize) -> impl Iterator<Item = Result<(usize, Batch)>> + use<> {
-        let (ways, batches) = (self.ways, std::mem::take(&mut self.batches));
+    pub fn drain(&mut self, most_rows: usize) -> impl Iterator<Item = Result<(usize, Batch)>> + use<> {
+        self.drain_in_order(0..self.ways, most_rows)
+    }
+
+    /// The same, for `targets` that name each target once.
+    pub fn drain_in_order<T: Iterator<Item = usize>>(
+        &mut self,
+        targets: T,
+        most_rows: usize,
+    ) -> impl Iterator<Item = Result<(usize, Batch)>> + use<T> {
+        let (batches, mut targets) = (std::mem::take(&mut self.batches), targets.peekable());
         self.bytes = 0;
-        let mut targets = (first..ways).chain(0..first).peekable();
         let mut next_batch = 0;
         std::iter::from_fn(move || {
             loop {

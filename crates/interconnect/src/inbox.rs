@@ -7,7 +7,7 @@
 //! Invariants:
 //! - Buffered and granted bytes stay within the budget, but for one batch for each sender that a merge is waiting
 //!   on, and one batch that is larger than the pool. Without those two exceptions the reader would starve.
-//! - A stream ends only by [`Notice::End`] with the count of rows that did arrive. Silence is never an end.
+//! - A stream ends only by a [`Notice`] with the count of rows that did arrive. Silence is never an end.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -21,6 +21,8 @@ pub enum Notice {
         rows: u64,
         bytes: usize,
         granted: bool,
+        /// Present if these are the last, which saves an `End`: the count of all the stream's rows.
+        total: Option<u64>,
     },
     Want {
         bytes: usize,
@@ -30,6 +32,12 @@ pub enum Notice {
     End {
         rows: u64,
     },
+}
+
+impl Notice {
+    pub fn is_last(self) -> bool {
+        matches!(self, Notice::End { .. } | Notice::Rows { total: Some(_), .. })
+    }
 }
 
 /// From a receiver to a sender.
@@ -44,8 +52,8 @@ pub enum Answer {
 }
 
 /// The allowance of each stream. Both ends derive it from what every site of a query is told.
-pub fn allowance(budget: usize, sites: usize) -> usize {
-    budget / 2 / sites
+pub fn allowance(budget: usize, senders: usize) -> usize {
+    budget / 2 / senders
 }
 
 pub enum Taken<T> {
@@ -80,6 +88,7 @@ pub struct Inbox<T> {
     wants: VecDeque<(Site, usize)>,
     pool_used: usize,
     hung_up: bool,
+    is_read_by_sender: bool,
     /// What the driver must now send.
     pub answers: Vec<(Site, Answer)>,
 }
@@ -92,8 +101,18 @@ struct Terms {
 
 impl<T> Default for Inbox<T> {
     fn default() -> Self {
-        let (streams, parcels, wants, answers) = Default::default();
-        Self { terms: None, streams, ended_streams: 0, parcels, wants, pool_used: 0, hung_up: false, answers }
+        let (streams, parcels, wants, answers, hung_up, is_read_by_sender) = Default::default();
+        Self {
+            terms: None,
+            streams,
+            ended_streams: 0,
+            parcels,
+            wants,
+            pool_used: 0,
+            hung_up,
+            is_read_by_sender,
+            answers,
+        }
     }
 }
 
@@ -108,43 +127,59 @@ impl<T> Inbox<T> {
 
     pub fn receive(&mut self, from: Site, notice: Notice, contents: T) -> Result<()> {
         if self.hung_up {
-            self.answers.extend((!matches!(notice, Notice::End { .. })).then_some((from, Answer::HangUp)));
+            self.answers.extend((!notice.is_last()).then_some((from, Answer::HangUp)));
             return Ok(());
         }
         let stream = self.streams.entry(from).or_default();
         match notice {
             Notice::Hello => {}
             _ if stream.ended => return Err(SqlError::internal(format!("{from} sent more after the end of its rows"))),
-            Notice::Rows { rows, bytes, granted } => {
+            Notice::Rows { rows, bytes, granted, total } => {
                 stream.rows += rows;
                 stream.on_the_way = stream.on_the_way.saturating_sub(if granted { bytes } else { 0 });
                 self.parcels.push_back(Parcel { from, bytes, granted, contents });
+                total.map_or(Ok(()), |total| self.end(from, total))?;
             }
             Notice::Want { bytes } => self.wants.push_back((from, bytes)),
-            Notice::End { rows } if rows != stream.rows => {
-                return Err(SqlError::interrupted(format!("{from} sent {rows} rows, but {} arrived", stream.rows)));
-            }
-            Notice::End { .. } => {
-                stream.ended = true;
-                self.ended_streams += 1;
-                // A sender may have asked for room and then been stopped short, by a LIMIT above it.
-                self.pool_used -= std::mem::take(&mut stream.on_the_way);
-                self.wants.retain(|(site, _)| *site != from);
-            }
+            Notice::End { rows } => self.end(from, rows)?,
         }
         self.grant_in_turn();
         Ok(())
     }
 
+    fn end(&mut self, from: Site, rows: u64) -> Result<()> {
+        let stream = self.streams.entry(from).or_default();
+        if rows != stream.rows {
+            return Err(SqlError::interrupted(format!("{from} sent {rows} rows, but {} arrived", stream.rows)));
+        }
+        stream.ended = true;
+        self.ended_streams += 1;
+        // A sender may have asked for room and then been stopped short, by a LIMIT above it.
+        self.pool_used -= std::mem::take(&mut stream.on_the_way);
+        self.wants.retain(|(site, _)| *site != from);
+        Ok(())
+    }
+
+    /// Whether every sender that it knows of has ended. It knows of all once it is open.
+    pub fn is_complete(&self) -> bool {
+        self.ended_streams == self.streams.len()
+    }
+
+    /// Whether the reader picks its senders. Any other is concerned only with rows, and with the last end.
+    pub fn is_read_by_sender(&self) -> bool {
+        self.is_read_by_sender
+    }
+
     /// The oldest parcel from `sender`, or from anyone.
     pub fn take(&mut self, sender: Option<Site>) -> Taken<T> {
+        self.is_read_by_sender |= sender.is_some();
         let position = self.parcels.iter().position(|parcel| sender.is_none_or(|site| site == parcel.from));
         if let Some(parcel) = position.and_then(|position| self.parcels.remove(position)) {
             self.release(&parcel);
             return Taken::Rows(parcel.contents);
         }
         let Some(site) = sender else {
-            return if self.hung_up || self.ended_streams == self.streams.len() { Taken::Ended } else { Taken::NotYet };
+            return if self.hung_up || self.is_complete() { Taken::Ended } else { Taken::NotYet };
         };
         let stream = self.streams.entry(site).or_default();
         if self.hung_up || stream.ended {
@@ -225,7 +260,7 @@ mod tests {
     fn fill_pool_from_a_and_queue_b(inbox: &mut Inbox<&'static str>) {
         inbox.receive(A, Notice::Want { bytes: 80 }, "").unwrap();
         inbox.receive(B, Notice::Want { bytes: 80 }, "").unwrap();
-        inbox.receive(A, Notice::Rows { rows: 1, bytes: 80, granted: true }, "a").unwrap();
+        inbox.receive(A, Notice::Rows { rows: 1, bytes: 80, granted: true, total: None }, "a").unwrap();
         assert_eq!(std::mem::take(&mut inbox.answers), [(A, Answer::Grant)]);
     }
 
@@ -257,7 +292,8 @@ mod tests {
     #[test]
     fn an_end_that_counts_rows_which_never_came_is_an_error() {
         let mut inbox = inbox();
-        inbox.receive(A, Notice::Rows { rows: 5, bytes: 9, granted: false }, "a").unwrap();
+        inbox.receive(A, Notice::Rows { rows: 5, bytes: 9, granted: false, total: None }, "a").unwrap();
         assert!(inbox.receive(A, Notice::End { rows: 6 }, "").is_err());
+        assert!(inbox.receive(B, Notice::Rows { rows: 5, bytes: 9, granted: false, total: Some(6) }, "b").is_err());
     }
 }

@@ -15,5 +15,5 @@ mod watchdog;
 
 pub use calls::{CallError, encoded_bytes};
 pub use network::Network;
-pub use streams::{MotionReceiver, MotionSender, Streams};
+pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams};
 pub use trust::Credentials;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use model::{MotionId, QueryId, Site};
+use model::{QueryId, Site};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
@@ -20,6 +20,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
+use crate::Channel;
 use crate::cipher::Cipher;
 use crate::inbox::{Answer, Notice};
 
@@ -45,7 +46,7 @@ pub enum Header {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct StreamId {
     pub query: QueryId,
-    pub motion: MotionId,
+    pub channel: Channel,
     pub from: Site,
     pub to: Site,
 }

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use memory::Reservation;
 use model::call::Address;
-use model::{Batch, MotionId, QueryId, Result, Site, SqlError};
+use model::{Batch, QueryId, Result, Site, SqlError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
+use crate::Channel;
 use crate::inbox::{Answer, Inbox, Notice};
 use crate::link::{Header, Link, StreamId, frame};
 
@@ -43,14 +44,17 @@ pub struct Outflow {
     /// Woken by a grant, in the order in which they asked; dropped by a hang-up or a failure.
     pub wants: VecDeque<oneshot::Sender<()>>,
     pub hung_up: bool,
+    /// Whether the receiver has heard from this sender, and so has a way to answer.
+    pub has_begun: bool,
+    pub has_ended: bool,
 }
 
 #[derive(Default)]
 pub struct MailboxState {
-    pub inboxes: HashMap<MotionId, (Inbox<Contents>, Arc<Notify>)>,
+    pub inboxes: HashMap<Channel, (Inbox<Contents>, Arc<Notify>)>,
     /// For each open inbox, the least that it reserves, and the reservation.
-    pub buffers: HashMap<MotionId, (usize, Reservation)>,
-    pub outflows: HashMap<(MotionId, Site), Outflow>,
+    pub buffers: HashMap<Channel, (usize, Reservation)>,
+    pub outflows: HashMap<(Channel, Site), Outflow>,
     /// How rows go to each receiver. A query keeps to one connection, so a reconnection cannot reorder its rows.
     pub paths_out: HashMap<Site, Path>,
     /// How answers go to each sender: back along the connection that brought its rows.
@@ -70,14 +74,14 @@ impl Mailbox {
     /// Steps a motion's inbox, and sends the answers that come of it.
     pub fn with_inbox<R>(
         &self,
-        motion: MotionId,
+        channel: Channel,
         step: impl FnOnce(&mut Inbox<Contents>, &Arc<Notify>) -> R,
     ) -> Result<R> {
         let mut guard = self.state.lock();
         let state = &mut *guard;
-        let (inbox, changed) = state.inboxes.entry(motion).or_default();
+        let (inbox, changed) = state.inboxes.entry(channel).or_default();
         let outcome = step(inbox, changed);
-        if let Some((budget, buffer)) = state.buffers.get_mut(&motion)
+        if let Some((budget, buffer)) = state.buffers.get_mut(&channel)
             && let Err(error) = buffer.require(inbox.granted_bytes().max(*budget))
         {
             // The grant is never sent.
@@ -93,7 +97,7 @@ impl Mailbox {
             answers.filter_map(|(to, answer)| Some((to, answer, state.paths_back.get(&to)?.clone()))).collect();
         drop(guard);
         for (from, answer, path) in answers {
-            let stream = StreamId { query: self.query, motion, from, to: self.here };
+            let stream = StreamId { query: self.query, channel, from, to: self.here };
             match path {
                 Path::Local => self.answer(stream, answer),
                 Path::Remote(link) => drop(link.send(frame(&Header::Answer(stream, answer), &[]))),
@@ -104,14 +108,15 @@ impl Mailbox {
 
     pub fn deliver(&self, stream: StreamId, notice: Notice, contents: Contents, path: Path) {
         self.state.lock().paths_back.entry(stream.from).or_insert(path);
-        let received = self.with_inbox(stream.motion, |inbox, changed| {
-            // One batch is work for one reader, but an end concerns them all.
-            if matches!(notice, Notice::End { .. }) {
+        let received = self.with_inbox(stream.channel, |inbox, changed| {
+            let received = inbox.receive(stream.from, notice, contents);
+            // One batch is work for one reader, but the last end concerns them all.
+            if inbox.is_complete() {
                 changed.notify_waiters();
-            } else {
+            } else if matches!(notice, Notice::Rows { .. }) || inbox.is_read_by_sender() {
                 changed.notify_one();
             }
-            inbox.receive(stream.from, notice, contents)
+            received
         });
         if let Ok(Err(error)) = received {
             self.fail(error);
@@ -120,7 +125,7 @@ impl Mailbox {
 
     fn answer(&self, stream: StreamId, answer: Answer) {
         let mut state = self.state.lock();
-        let outflow = state.outflows.entry((stream.motion, stream.to)).or_default();
+        let outflow = state.outflows.entry((stream.channel, stream.to)).or_default();
         match answer {
             Answer::Refill { bytes } => outflow.allowance_used = outflow.allowance_used.saturating_sub(bytes),
             Answer::Grant => drop(outflow.wants.pop_front().map(|want| want.send(()))),
@@ -190,16 +195,16 @@ impl Mailboxes {
         register.live.remove(&(mailbox.query, mailbox.here));
         register.ended[0].insert((mailbox.query, mailbox.here));
         drop(register);
-        let motions: Vec<_> = mailbox.state.lock().inboxes.keys().copied().collect();
-        for motion in motions {
-            let _ = mailbox.with_inbox(motion, |inbox, _| inbox.hang_up());
+        let channels: Vec<_> = mailbox.state.lock().inboxes.keys().copied().collect();
+        for channel in channels {
+            let _ = mailbox.with_inbox(channel, |inbox, _| inbox.hang_up());
         }
     }
 
     pub fn deliver(&self, stream: StreamId, notice: Notice, contents: Contents, path: Path) {
         match (self.get_or_make(stream.query, stream.to), path) {
             (Some(mailbox), path) => mailbox.deliver(stream, notice, contents, path),
-            (None, Path::Remote(link)) if !matches!(notice, Notice::End { .. }) => {
+            (None, Path::Remote(link)) if !notice.is_last() => {
                 link.send(frame(&Header::Answer(stream, Answer::HangUp), &[]));
             }
             (None, _) => {}

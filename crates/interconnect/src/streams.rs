@@ -10,6 +10,7 @@ use memory::{Account, packing};
 use model::call::{Address, Lane};
 use model::{Batch, MotionId, QueryId, Result, Site, SqlError, SqlState};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::Network;
@@ -19,6 +20,15 @@ use crate::mailbox::{Contents, Mailbox, Outflow, Path, lost_contact};
 
 /// A batch has one row at least, however large, and a segment must be able to hold a few.
 const MAX_BATCH_BYTES: usize = 32 << 20;
+
+/// A motion that is relayed has two legs, each with streams and a budget of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Leg {
+    First,
+    Second,
+}
+
+pub type Channel = (MotionId, Leg);
 
 /// This process's ends of a query's motions. Dropping it, and all that it made, frees whatever they had buffered.
 #[derive(Clone)]
@@ -40,13 +50,15 @@ impl Drop for Ends {
 }
 
 impl Network {
-    /// `routes` names every site that takes part. `budget` is the bytes that each motion may buffer at each end.
+    /// `routes` names every site that this one may talk to. `budget` is the bytes that each channel may buffer at
+    /// each end, and no receiver has more than `most_senders`.
     pub fn streams(
         self: &Arc<Self>,
         query: QueryId,
         here: Site,
         routes: Vec<(Site, Address)>,
         budget: usize,
+        most_senders: usize,
         memory: Account,
     ) -> Streams {
         let mailbox = self.mailboxes.get_or_make(query, here).unwrap_or_else(|| {
@@ -55,7 +67,7 @@ impl Network {
             mailbox.fail(lost_contact(Site::Coordinator));
             mailbox
         });
-        let allowance = allowance(budget, routes.len().max(1));
+        let allowance = allowance(budget, most_senders);
         let machines: HashSet<_> =
             routes.iter().map(|(_, address)| address.rsplit_once(':').map(|(machine, _)| machine)).collect();
         let compression = if machines.len() > 1 { Compression::Lz4 } else { Compression::None };
@@ -65,12 +77,12 @@ impl Network {
 }
 
 impl Streams {
-    pub fn sender(&self, motion: MotionId, receivers: &[Site]) -> MotionSender {
-        MotionSender { ends: self.0.clone(), motion, receivers: receivers.to_vec(), asking: Mutex::new(()) }
+    pub fn sender(&self, channel: Channel, receivers: &[Site]) -> MotionSender {
+        MotionSender { ends: self.0.clone(), channel, receivers: receivers.to_vec(), asking: Mutex::new(()) }
     }
 
-    pub fn receiver(&self, motion: MotionId, senders: &[Site]) -> MotionReceiver {
-        MotionReceiver { ends: self.0.clone(), motion, senders: senders.to_vec(), is_open: Mutex::new(false) }
+    pub fn receiver(&self, channel: Channel, senders: &[Site]) -> MotionReceiver {
+        MotionReceiver { ends: self.0.clone(), channel, senders: senders.to_vec(), is_open: Mutex::new(false) }
     }
 }
 
@@ -78,43 +90,51 @@ impl Streams {
 /// Batches from one task to one receiver arrive in order.
 pub struct MotionSender {
     ends: Arc<Ends>,
-    motion: MotionId,
+    channel: Channel,
     receivers: Vec<Site>,
     asking: Mutex<()>,
 }
 
 impl MotionSender {
     /// Waits for credit. `to` is a position in `receivers`. Rows for a receiver that has hung up are dropped.
-    pub async fn send(&self, to: usize, batch: &Batch) -> Result<()> {
-        self.send_to_each(&self.receivers[to..=to], batch).await
+    /// If this `is_last`, it also ends the stream, so every other send to that receiver must have returned.
+    pub async fn send(&self, to: usize, batch: &Batch, is_last: bool) -> Result<()> {
+        self.send_to_each(&self.receivers[to..=to], batch, is_last).await
     }
 
-    pub async fn broadcast(&self, batch: &Batch) -> Result<()> {
-        self.send_to_each(&self.receivers, batch).await
+    pub async fn broadcast(&self, batch: &Batch, is_last: bool) -> Result<()> {
+        self.send_to_each(&self.receivers, batch, is_last).await
     }
 
     /// Whether any receiver still wants rows.
     pub fn is_wanted(&self) -> bool {
         let state = self.ends.mailbox.state.lock();
-        self.receivers.iter().any(|&to| state.outflows.get(&(self.motion, to)).is_none_or(|outflow| !outflow.hung_up))
+        self.receivers.iter().any(|&to| state.outflows.get(&(self.channel, to)).is_none_or(|outflow| !outflow.hung_up))
     }
 
     /// A receiver can hang up only on a sender that it has heard from, so one that is slow to find rows calls this.
     pub async fn say_hello(&self) -> Result<()> {
-        let hello = async |&to: &Site| self.post(to, &self.path(to).await?, Notice::Hello, Bytes::new().into()).await;
+        let hello = async |&to: &Site| {
+            if self.with_outflow(to, |outflow| outflow.has_begun)? {
+                return Ok(());
+            }
+            self.post(to, &self.path(to).await?, Notice::Hello, Bytes::new().into()).await
+        };
         try_join_all(self.receivers.iter().map(hello)).await.map(drop)
     }
 
-    /// Tells each receiver how many rows it should have. Call it once, after the last `send` has returned.
+    /// Tells each receiver how many rows it should have, unless it knows or does not care.
+    /// Call it once, after the last `send` has returned.
     pub async fn finish(&self) -> Result<()> {
         let end = async |&to: &Site| {
-            let rows = self.with_outflow(to, |outflow| outflow.rows)?;
+            let untold = |outflow: &mut Outflow| (!outflow.has_ended && !outflow.hung_up).then_some(outflow.rows);
+            let Some(rows) = self.with_outflow(to, untold)? else { return Ok(()) };
             self.post(to, &self.path(to).await?, Notice::End { rows }, Bytes::new().into()).await
         };
         try_join_all(self.receivers.iter().map(end)).await.map(drop)
     }
 
-    async fn send_to_each(&self, receivers: &[Site], batch: &Batch) -> Result<()> {
+    async fn send_to_each(&self, receivers: &[Site], batch: &Batch, is_last: bool) -> Result<()> {
         if batch.rows() == 0 {
             return Ok(());
         }
@@ -131,13 +151,13 @@ impl MotionSender {
         }
         let (packed, rows) = (Bytes::from(packed), batch.rows() as u64);
         let sends = receivers.iter().map(|&to| match to == here {
-            true => self.send_one(to, rows, flat_bytes + size_of::<Batch>(), Contents::Plain(batch.clone())),
-            false => self.send_one(to, rows, packed.len(), Contents::Packed(packed.clone())),
+            true => self.send_one(to, rows, flat_bytes + size_of::<Batch>(), Contents::Plain(batch.clone()), is_last),
+            false => self.send_one(to, rows, packed.len(), Contents::Packed(packed.clone()), is_last),
         });
         try_join_all(sends).await.map(drop)
     }
 
-    async fn send_one(&self, to: Site, rows: u64, bytes: usize, contents: Contents) -> Result<()> {
+    async fn send_one(&self, to: Site, rows: u64, bytes: usize, contents: Contents, is_last: bool) -> Result<()> {
         let path = self.path(to).await?;
         let within_allowance = self.with_outflow(to, |outflow| {
             let fits = outflow.allowance_used + bytes <= self.ends.allowance;
@@ -148,14 +168,15 @@ impl MotionSender {
             // A hang-up or a failure ends the wait too, and the next line finds out which.
             let _ = self.ask_for_room(to, &path, bytes)?.await;
         }
-        let is_wanted = self.with_outflow(to, |outflow| {
-            outflow.rows += if outflow.hung_up { 0 } else { rows };
-            !outflow.hung_up
+        // Nothing is awaited between counting the rows and posting them, so a send that is given up counts none.
+        let notice = self.with_outflow(to, |outflow| {
+            (!outflow.hung_up).then(|| {
+                (outflow.rows, outflow.has_begun, outflow.has_ended) = (outflow.rows + rows, true, is_last);
+                Notice::Rows { rows, bytes, granted: !within_allowance, total: is_last.then_some(outflow.rows) }
+            })
         })?;
-        if is_wanted {
-            self.post(to, &path, Notice::Rows { rows, bytes, granted: !within_allowance }, contents).await?;
-        }
-        Ok(())
+        let Some(notice) = notice else { return Ok(()) };
+        self.post(to, &path, notice, contents).await
     }
 
     fn ask_for_room(&self, to: Site, path: &Path, bytes: usize) -> Result<oneshot::Receiver<()>> {
@@ -178,7 +199,7 @@ impl MotionSender {
 
     fn post_now(&self, to: Site, path: &Path, notice: Notice, contents: Contents) -> Option<oneshot::Receiver<()>> {
         let mailbox = &self.ends.mailbox;
-        let stream = StreamId { query: mailbox.query, motion: self.motion, from: mailbox.here, to };
+        let stream = StreamId { query: mailbox.query, channel: self.channel, from: mailbox.here, to };
         match (path, contents) {
             (Path::Remote(link), Contents::Packed(bytes)) => link.send(frame(&Header::Notice(stream, notice), &bytes)),
             (Path::Remote(_), Contents::Plain(_)) => unreachable!("rows for another site are packed"),
@@ -207,14 +228,14 @@ impl MotionSender {
 
     fn with_outflow<R>(&self, to: Site, step: impl FnOnce(&mut Outflow) -> R) -> Result<R> {
         let mut state = self.ends.mailbox.state.lock();
-        state.failure.clone().map_or_else(|| Ok(step(state.outflows.entry((self.motion, to)).or_default())), Err)
+        state.failure.clone().map_or_else(|| Ok(step(state.outflows.entry((self.channel, to)).or_default())), Err)
     }
 }
 
 /// Shared by a site's workers. Its futures are safe to drop.
 pub struct MotionReceiver {
     ends: Arc<Ends>,
-    motion: MotionId,
+    channel: Channel,
     senders: Vec<Site>,
     /// From the first read. Until then nothing is granted, so a later stage's motion holds next to nothing.
     is_open: Mutex<bool>,
@@ -233,7 +254,7 @@ impl MotionReceiver {
 
     /// Tells the senders that no more rows are wanted. Dropping the receiver before its end does too.
     pub fn hang_up(&self) {
-        let _ = self.ends.mailbox.with_inbox(self.motion, |inbox, changed| {
+        let _ = self.ends.mailbox.with_inbox(self.channel, |inbox, changed| {
             inbox.hang_up();
             changed.notify_waiters();
         });
@@ -246,7 +267,7 @@ impl MotionReceiver {
             let look = |inbox: &mut crate::inbox::Inbox<Contents>, changed: &Arc<tokio::sync::Notify>| {
                 (inbox.take(sender), changed.clone().notified_owned())
             };
-            match self.ends.mailbox.with_inbox(self.motion, look)? {
+            match self.ends.mailbox.with_inbox(self.channel, look)? {
                 (Taken::Rows(Contents::Plain(batch)), _) => return Ok(Some(batch)),
                 (Taken::Rows(Contents::Packed(bytes)), _) => return packing::unpack(&bytes).map(Some),
                 (Taken::Ended, _) => return Ok(None),
@@ -260,8 +281,8 @@ impl MotionReceiver {
         let mut is_open = self.is_open.lock();
         if !*is_open {
             let buffer = memory.require(*budget)?;
-            mailbox.state.lock().buffers.insert(self.motion, (*budget, buffer));
-            mailbox.with_inbox(self.motion, |inbox, _| inbox.open(&self.senders, *budget, *allowance))?;
+            mailbox.state.lock().buffers.insert(self.channel, (*budget, buffer));
+            mailbox.with_inbox(self.channel, |inbox, _| inbox.open(&self.senders, *budget, *allowance))?;
             *is_open = true;
         }
         Ok(())
@@ -270,7 +291,7 @@ impl MotionReceiver {
 
 impl Drop for MotionReceiver {
     fn drop(&mut self) {
-        let _buffer = self.ends.mailbox.state.lock().buffers.remove(&self.motion);
+        let _buffer = self.ends.mailbox.state.lock().buffers.remove(&self.channel);
         self.hang_up();
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use ledgerline_interconnect::{CallError, Credentials, Network, Streams};
+use ledgerline_interconnect::{CallError, Channel, Credentials, Leg, Network, Streams};
 use memory::Account;
 use model::call::{Call, Lane};
 use model::config::ClusterConfig;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use trust::{Secrets, SecretsFolder};
 
-const MOTION: MotionId = MotionId(1);
+const MOTION: Channel = (MotionId(1), Leg::First);
 
 async fn peer(cluster: u64) -> (Arc<Network>, String) {
     let network = Network::new(Credentials::new(ClusterId(cluster), b"key", None));
@@ -27,7 +27,7 @@ async fn query(segments: u16, budget: usize) -> (Vec<Site>, Vec<Streams>) {
     let routes: Vec<_> = sites.iter().zip(&peers).map(|(&site, (_, address))| (site, address.clone())).collect();
     let id = QueryId { term: Term(1), sequence: 1, attempt: 0 };
     let open = |(&site, (network, _)): (&Site, &(Arc<Network>, _))| {
-        network.streams(id, site, routes.clone(), budget, Account::standalone(1 << 30))
+        network.streams(id, site, routes.clone(), budget, sites.len(), Account::standalone(1 << 30))
     };
     let streams = sites.iter().zip(&peers).map(open).collect();
     (sites, streams)
@@ -46,7 +46,7 @@ async fn every_row_arrives_once_whatever_the_budget() {
             tokio::spawn(async move {
                 let worker = async |worker: i128| {
                     for i in (worker..200).step_by(2) {
-                        sender.broadcast(&numbers(0..i)).await.unwrap();
+                        sender.broadcast(&numbers(0..i), false).await.unwrap();
                     }
                 };
                 let send = async {
@@ -74,7 +74,7 @@ async fn a_receiver_that_hangs_up_releases_a_waiting_sender() {
     let (sites, streams) = query(2, 1).await;
     let sender = streams[0].sender(MOTION, &sites[1..]);
     drop(streams[1].receiver(MOTION, &sites[..1]));
-    sender.send(0, &numbers(0..10)).await.unwrap();
+    sender.send(0, &numbers(0..10), false).await.unwrap();
     assert!(!sender.is_wanted());
 }
 
@@ -82,7 +82,7 @@ async fn a_receiver_that_hangs_up_releases_a_waiting_sender() {
 async fn a_sender_that_goes_away_without_finishing_is_an_error_and_not_an_end() {
     let (sites, mut streams) = query(2, 1 << 20).await;
     let receiver = streams[0].receiver(MOTION, &sites[1..]);
-    streams.pop().unwrap().sender(MOTION, &sites[..1]).send(0, &numbers(0..10)).await.unwrap();
+    streams.pop().unwrap().sender(MOTION, &sites[..1]).send(0, &numbers(0..10), false).await.unwrap();
     assert_eq!(receiver.next().await.unwrap().unwrap().rows(), 10);
     assert_eq!(receiver.next().await.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
 }

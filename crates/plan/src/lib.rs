@@ -5,6 +5,7 @@
 
 mod columns;
 mod copy;
+mod grid;
 pub mod logical;
 pub mod physical;
 mod rewrite;
@@ -12,4 +13,5 @@ mod window;
 
 pub use columns::Columns;
 pub use copy::{CopyFormat, CopyOptions, CopyOrigin, FileVersion, LoadFile, RejectLimit, RejectLog, RejectPolicy};
+pub use grid::{Course, Grid};
 pub use window::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};

@@ -4,21 +4,19 @@
 //! on that motion's senders, and the root runs on the coordinator. All sites go through the stages in one order,
 //! each join's build side before its probe side, so none waits for rows that another has not begun to make.
 
-use std::collections::BTreeSet;
-
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
-use crate::{CopyOptions, LoadFile, Window};
+use crate::{CopyOptions, Grid, LoadFile, Window};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     /// Its columns are the statement's outputs, in order.
     pub root: Node,
-    /// How many segments the cluster has.
-    pub segments: u16,
+    /// The cluster's segments, and which of them talk to each other.
+    pub grid: Grid,
     /// Roughly the nanoseconds of processor time that all sites spend together. Admission sorts by it.
     pub cost: f64,
 }
@@ -161,7 +159,7 @@ pub struct RuntimeFilter {
     /// Which of the join's keys. The scanned column has that key's type, or is a narrower integer.
     pub key: usize,
     /// Present if a scan may read rows that another site will join, and this site has only a share of the build
-    /// side. The sites then send each other their summaries under this id, and filter by the union.
+    /// side. The sites then unite their summaries under this id, and filter by the union.
     pub exchange: Option<MotionId>,
 }
 
@@ -204,6 +202,8 @@ pub enum JoinKind {
 pub enum Gang {
     Coordinator,
     One(SegmentId),
+    /// One segment for each row of the [`Grid`]. A gather to them brings each the rows of its own.
+    Hubs,
     All,
 }
 
@@ -242,24 +242,6 @@ pub enum HotKeys {
     Stay(Vec<u64>),
     /// The other side: these rows go to every segment.
     Broadcast(Vec<u64>),
-}
-
-impl Gang {
-    pub fn sites(self, segments: u16) -> Vec<Site> {
-        match self {
-            Gang::Coordinator => vec![Site::Coordinator],
-            Gang::One(segment) => vec![Site::Segment(segment)],
-            Gang::All => (0..segments).map(|segment| Site::Segment(SegmentId(segment))).collect(),
-        }
-    }
-
-    pub fn contains(self, site: Site) -> bool {
-        match (self, site) {
-            (Gang::Coordinator, Site::Coordinator) | (Gang::All, Site::Segment(_)) => true,
-            (Gang::One(only), Site::Segment(segment)) => only == segment,
-            _ => false,
-        }
-    }
 }
 
 impl Operator {
@@ -303,17 +285,36 @@ impl Plan {
     }
 
     /// The segments that have something to do. The others never hear of the statement.
-    pub fn participants(&self) -> BTreeSet<SegmentId> {
-        let mut sites = BTreeSet::new();
+    pub fn participants(&self) -> Vec<SegmentId> {
+        let gangs = self.gangs();
+        let has_work =
+            |segment: &SegmentId| gangs.iter().any(|gang| self.grid.contains(*gang, Site::Segment(*segment)));
+        (0..self.grid.segments()).map(SegmentId).filter(has_work).collect()
+    }
+
+    /// Says of two sites whether rows may pass between them.
+    pub fn contacts(&self) -> impl Fn(SegmentId, Site) -> bool + use<> {
+        let (grid, gangs) = (self.grid, self.gangs());
+        move |segment, other| match other {
+            Site::Coordinator => true,
+            // A stage on one segment may exchange rows with any hub, or with another such stage.
+            Site::Segment(other) => {
+                grid.are_neighbours(segment, other) || [segment, other].iter().any(|it| gangs.contains(&Gang::One(*it)))
+            }
+        }
+    }
+
+    /// Those of all the stages beneath the root.
+    fn gangs(&self) -> Vec<Gang> {
+        let mut gangs = Vec::new();
         self.root.visit(&mut |node| {
-            if let Operator::Motion(Motion { senders: gang, .. }) | Operator::With { sites: gang, .. } = node.operator {
-                sites.extend(gang.sites(self.segments));
+            if let Operator::Motion(Motion { senders: gang, .. }) | Operator::With { sites: gang, .. } = node.operator
+                && !gangs.contains(&gang)
+            {
+                gangs.push(gang);
             }
         });
-        sites
-            .into_iter()
-            .filter_map(|site| if let Site::Segment(segment) = site { Some(segment) } else { None })
-            .collect()
+        gangs
     }
 }
 

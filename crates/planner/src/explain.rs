@@ -9,7 +9,7 @@ use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use itertools::Itertools;
 use model::Site;
 use plan::physical::{Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, Routing, Scan};
-use plan::{Window, WindowFunction};
+use plan::{Grid, Window, WindowFunction};
 
 use crate::Planned;
 
@@ -39,7 +39,7 @@ type Details = Vec<(&'static str, String)>;
 
 impl Writer<'_> {
     fn node(&mut self, node: &Node, gang: Gang, depth: usize) {
-        let mut heading = heading(&node.operator, gang, self.planned.plan.segments);
+        let mut heading = heading(&node.operator, gang, self.planned.plan.grid);
         let mut details = self.details(&node.operator);
         if self.costs {
             heading += &format!("  (rows={:.0})", node.estimated_rows);
@@ -170,7 +170,7 @@ impl Writer<'_> {
     }
 
     fn sites(&self, gang: Gang) -> u16 {
-        if gang == Gang::All { self.planned.plan.segments } else { 1 }
+        self.planned.plan.grid.size(gang)
     }
 
     fn sql(&self, expr: &Expr) -> String {
@@ -197,7 +197,7 @@ impl Writer<'_> {
 }
 
 /// What an operator is called, when `gang` runs it.
-pub(crate) fn heading(operator: &Operator, gang: Gang, segments: u16) -> String {
+pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
     match operator {
         Operator::Scan(scan) if scan.alias == scan.table.name => format!("Scan on {}", scan.alias),
         Operator::Scan(scan) => format!("Scan on {} {}", scan.table.name, scan.alias),
@@ -231,8 +231,9 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, segments: u16) -> String 
                 Routing::Redistribute { .. } | Routing::Deal => "Redistribute",
                 Routing::Explicit(_) => "Explicit Redistribute",
             };
-            let [senders, receivers] = [motion.senders, gang].map(|gang| if gang == Gang::All { segments } else { 1 });
-            format!("{name} Motion {senders}:{receivers}  (stage {} on {})", motion.id, place(motion.senders))
+            let [senders, receivers] = [motion.senders, gang].map(|gang| grid.size(gang));
+            let relayed = if grid.is_relayed(motion.senders, gang) { ", relayed" } else { "" };
+            format!("{name} Motion {senders}:{receivers}  (stage {} on {}{relayed})", motion.id, place(motion.senders))
         }
         Operator::OnlyOn(segment) => format!("Only on segment {segment}"),
         Operator::Delete { table, .. } => format!("Delete on {}", table.name),
@@ -259,6 +260,7 @@ fn place(gang: Gang) -> String {
     match gang {
         Gang::Coordinator => "the coordinator".to_owned(),
         Gang::One(segment) => format!("segment {segment}"),
+        Gang::Hubs => "the hubs".to_owned(),
         Gang::All => "all segments".to_owned(),
     }
 }
@@ -272,7 +274,7 @@ fn summarise(sites: &[(Site, NodeMetrics)], gang: Gang, count: u16) -> String {
     let mut parts = Vec::new();
     let (mean_time, worst_time) = (mean(|node| node.busy_nanos), worst(|node| node.busy_nanos) as f64);
     match sites.iter().max_by_key(|(_, node)| node.rows) {
-        Some((site, most)) if gang == Gang::All => {
+        Some((site, most)) if matches!(gang, Gang::All | Gang::Hubs) => {
             parts.push(format!("rows avg {:.0} max {} ({site})", mean(|node| node.rows), most.rows));
             parts.push(format!("time avg {} max {}", milliseconds(mean_time), milliseconds(worst_time)));
         }

@@ -4,6 +4,7 @@
 use expr::Column;
 use itertools::Itertools;
 use model::{MotionId, Result, SqlError, SqlState};
+use plan::Grid;
 use plan::physical::{Gang, Node, NodeId, Operator, Plan, Routing};
 
 use crate::path::Path;
@@ -11,10 +12,10 @@ use crate::scalar::{columns_of, ids};
 use crate::{Environment, dataflow, runtime_filter};
 
 pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<Plan> {
-    let mut finisher = Finisher { segments: environment.segments, nodes: 0, motions: MotionIds::default(), cost: 0.0 };
+    let mut finisher = Finisher { grid: environment.grid(), nodes: 0, motions: MotionIds::default(), cost: 0.0 };
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
     runtime_filter::connect(&mut root, &mut finisher.motions)?;
-    Ok(Plan { root, segments: environment.segments, cost: finisher.cost })
+    Ok(Plan { root, grid: finisher.grid, cost: finisher.cost })
 }
 
 #[derive(Default)]
@@ -29,7 +30,7 @@ impl MotionIds {
 }
 
 struct Finisher {
-    segments: u16,
+    grid: Grid,
     nodes: u32,
     motions: MotionIds,
     cost: f64,
@@ -37,7 +38,7 @@ struct Finisher {
 
 impl Finisher {
     fn node(&mut self, path: &Path, columns: Vec<Column>, gang: Gang) -> Result<Node> {
-        let sites = |gang: Gang| if gang == Gang::All { f64::from(self.segments) } else { 1.0 };
+        let sites = |gang: Gang| f64::from(self.grid.size(gang));
         let estimated_rows = if path.locus.sites.has_copies() { path.rows * sites(gang) } else { path.rows };
         let mut wanted = ids(&columns);
         if wanted.len() < columns.len() && !matches!(path.operator, Operator::Project(_)) {

@@ -30,9 +30,9 @@ use std::sync::Arc;
 
 use model::statistics::TableStatistics;
 use model::{Result, SegmentId, StorageId};
-use plan::Columns;
 use plan::logical::Query;
 use plan::physical::Plan;
+use plan::{Columns, Grid};
 
 pub use explain::explain;
 pub use outline::{OutlineNode, outline};
@@ -45,6 +45,12 @@ pub struct Environment<'a> {
     pub statistics: &'a HashMap<StorageId, Arc<TableStatistics>>,
     pub context: &'a expr::Context,
     pub options: Options,
+}
+
+impl Environment<'_> {
+    fn grid(&self) -> Grid {
+        Grid::new(self.segments, self.options.grid_width, self.any_segment)
+    }
 }
 
 /// Switches for tests and experiments. None may change an answer.
@@ -61,6 +67,8 @@ pub struct Options {
     /// Unless zero, seeds an exaggeration of each table's size, so that small tables get the plans of large ones.
     /// If it is odd, every possible run-time filter is also thought worth making.
     pub exaggeration: u32,
+    /// See [`Grid`]. At 1 nothing is relayed.
+    pub grid_width: Option<u16>,
 }
 
 impl Default for Options {
@@ -72,6 +80,7 @@ impl Default for Options {
             hot_keys: true,
             force_motions: false,
             exaggeration: 0,
+            grid_width: None,
         }
     }
 }

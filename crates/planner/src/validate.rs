@@ -55,7 +55,9 @@ impl Validator {
             Operator::Motion(motion) => {
                 require(self.motions.insert(motion.id), "motions have their own ids")?;
                 match motion.routing {
-                    Routing::Gather { .. } => require(gang != Gang::All, "a gather has one receiver"),
+                    Routing::Gather { .. } => {
+                        require(gang != Gang::All, "a gather has one receiver, or one for each row")
+                    }
                     Routing::Broadcast => Ok(()),
                     _ => require(gang == Gang::All, "all segments receive a redistribution"),
                 }

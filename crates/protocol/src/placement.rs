@@ -3,11 +3,17 @@
 //! Invariant: a segment's two homes are on different hosts, and a host's mirrors are spread over as many other hosts
 //! as there are, so that its death adds a little work to several instead of doubling one.
 
+use std::time::Duration;
+
 use model::config::ClusterConfig;
 use model::{HostId, SegmentId, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::Place;
+use crate::{HEARTBEAT, Place};
+
+const PROBES_A_HEARTBEAT: u16 = 8;
+/// Leaves most of the minute within which service must resume.
+const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
@@ -53,6 +59,16 @@ impl Layout {
             *other != place.host.0 && (u32::from(*other) + u32::from(place.host.0)) % homes == u32::from(place.slot.0)
         };
         (0..self.hosts).filter(is_mine).map(move |other| Place { host: HostId(other), ..place })
+    }
+
+    /// How often two hosts probe each other. Those that mirror each other's segments do so at every heartbeat, since a
+    /// commit waits on that link. Other pairs take turns, so that a host's work does not grow with the cluster.
+    pub fn probe_interval(&self, a: HostId, b: HostId) -> Duration {
+        let apart = a.0.abs_diff(b.0);
+        if apart.min(self.hosts - apart) <= self.segments_per_host {
+            return HEARTBEAT;
+        }
+        (HEARTBEAT * self.hosts.div_ceil(PROBES_A_HEARTBEAT).into()).min(LONGEST_PROBE_INTERVAL)
     }
 }
 

@@ -85,6 +85,10 @@ pub struct Peers {
 }
 
 impl Peers {
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
     pub fn new(
         config: Arc<ClusterConfig>,
         segment: SegmentId,

@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::time::Duration;
 
 use futures::future::join_all;
 use model::HostId;
 use model::call::{Call, Lane};
 use parking_lot::Mutex;
-use protocol::{HEARTBEAT, PROBE_SILENCE, Place};
+use protocol::{HEARTBEAT, Layout, PROBE_SILENCE, Place};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -25,30 +26,42 @@ impl Call for Probe {
     const LANE: Lane = Lane::Control;
 }
 
-/// When each of the places that this copy probes last answered.
-pub struct Probes(BTreeMap<Place, Mutex<Instant>>);
+/// The places that this copy probes.
+pub struct Probes(BTreeMap<Place, Probed>);
+
+struct Probed {
+    interval: Duration,
+    answered: Mutex<Instant>,
+}
 
 impl Probes {
-    pub fn of(places: impl Iterator<Item = Place>) -> Probes {
-        Probes(places.map(|place| (place, Mutex::new(Instant::now()))).collect())
+    pub fn of(here: Place, layout: Layout) -> Probes {
+        let probed = |place: Place| {
+            (place, Probed { interval: layout.probe_interval(here.host, place.host), answered: Instant::now().into() })
+        };
+        Probes(layout.probed_by(here).map(probed).collect())
     }
 
     pub fn unreachable(&self) -> Vec<HostId> {
-        let silent = self.0.iter().filter(|(_, answered)| answered.lock().elapsed() > PROBE_SILENCE);
-        silent.map(|(place, _)| place.host).collect()
+        let is_silent =
+            |probed: &Probed| probed.answered.lock().elapsed() + HEARTBEAT > probed.interval + PROBE_SILENCE;
+        self.0.iter().filter(|(_, probed)| is_silent(probed)).map(|(place, _)| place.host).collect()
     }
 
     /// A probe needs no time limit: its connection ends by itself when nothing gets through.
     pub async fn run(&self, peers: &Peers) -> Infallible {
-        let keep_probing = async |place: Place, answered: &Mutex<Instant>| {
+        let keep_probing = async |place: Place, probed: &Probed| {
+            // So that they do not all fall due together.
+            sleep((probed.interval - HEARTBEAT).mul_f64(rand::random())).await;
             loop {
-                if peers.call(place, &Probe).await.is_ok() {
-                    *answered.lock() = Instant::now();
+                let has_answered = peers.call(place, &Probe).await.is_ok();
+                if has_answered {
+                    *probed.answered.lock() = Instant::now();
                 }
-                sleep(HEARTBEAT).await;
+                sleep(if has_answered { probed.interval } else { HEARTBEAT }).await;
             }
         };
-        let probes: Vec<_> = self.0.iter().map(|(place, answered)| keep_probing(*place, answered)).collect();
+        let probes: Vec<_> = self.0.iter().map(|(place, probed)| keep_probing(*place, probed)).collect();
         join_all(probes).await;
         std::future::pending().await
     }

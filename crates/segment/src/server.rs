@@ -47,7 +47,7 @@ impl Server {
         let peers = Arc::new(Peers::new(config.clone(), segment, network.clone(), replica.subscribe()));
         let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
         let fetcher = Fetcher::new(store.clone(), peers.clone());
-        let probes = Probes::of(Layout::from(&**config).probed_by(place));
+        let probes = Probes::of(place, Layout::from(&**config));
         let (stalls, sample_is_sound, untidy) = Default::default();
         let load_folder =
             copy::LoadFolder { host: place.host, path: config.load_folder_of(place.host).map(Into::into) };

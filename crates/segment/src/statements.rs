@@ -7,9 +7,10 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use columnar::{FileSummary, Sketch, VisibleFile};
-use executor::{Executor, JobReport, NewFile, Role, RunJob, Tables};
+use executor::{Executor, Job, JobReport, NewFile, Role, RunJob, Tables};
+use futures::TryStreamExt;
 use memory::Broker;
-use model::{Result, SegmentStamp, SqlError, StorageId};
+use model::{Result, SegmentStamp, Site, SqlError, StorageId};
 use roaring::RoaringBitmap;
 use storage::{FileBuilder, Statement};
 use tokio::runtime::Handle;
@@ -22,13 +23,27 @@ pub async fn run_job(
     executor: Arc<Executor>,
     broker: Arc<Broker>,
     call: RunJob,
+) -> Result<Vec<(Site, JobReport)>> {
+    let (RunJob { job, stamp, onward }, network) = (call, server.peers.network());
+    let own = run_share(&server, &executor, broker, job.clone(), stamp);
+    let (mut reports, own) = futures::future::try_join(job.orders_for(onward)?.give(network).try_concat(), own).await?;
+    reports.push((Site::Segment(server.segment), own));
+    Ok(reports)
+}
+
+async fn run_share(
+    server: &Arc<Server>,
+    executor: &Executor,
+    broker: Arc<Broker>,
+    job: Job,
+    stamp: SegmentStamp,
 ) -> Result<JobReport> {
-    let tables = Arc::new(SegmentTables::at(&server, call.stamp.clone()).await?);
+    let tables = Arc::new(SegmentTables::at(server, stamp.clone()).await?);
     let role = Role::Segment { id: server.segment, tables: tables.clone(), load_folder: server.load_folder.clone() };
-    let report = executor.run(call.job, role).await?;
+    let report = executor.run(job, role).await?;
     let wrote = tables.statement.finish()?;
     if wrote {
-        compaction::bundle_if_crowded(&server, broker, call.stamp).await?;
+        compaction::bundle_if_crowded(server, broker, stamp).await?;
     }
     Ok(JobReport { wrote, ..report })
 }

@@ -7,13 +7,13 @@
 //! stream beneath it. Whatever else happens is an error, so a result is never short.
 
 use std::collections::{HashMap, HashSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use executor::{Job, JobReport, MemoryNeed, Role, RunJob, Tuning};
+use executor::{Job, JobReport, MemoryNeed, Role, Tuning};
 use expr::Expr;
-use futures::future::{select_all, try_join_all};
-use futures::stream::FuturesUnordered;
+use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use memory::{Account, Reservation};
 use model::catalog::Table;
@@ -190,7 +190,7 @@ impl Dispatch {
     ) -> Result<Finished> {
         let Dispatch { warehouse, view, .. } = self;
         let (planned, _plan_memory) = self.plan().await?;
-        let segments: Vec<_> = planned.plan.participants().into_iter().collect();
+        let segments = planned.plan.participants();
         let copy = |make: fn(&Plan) -> Plan| self.memory.reservation().weigh(|| Ok(Arc::new(make(&planned.plan))));
         let ((own_plan, own_memory), (sent_plan, sent_memory)) = (copy(Plan::clone)?, copy(Plan::for_segments)?);
         let mut need = executor::memory_need(&sent_plan, sent_memory.size(), &self.tuning);
@@ -214,7 +214,7 @@ impl Dispatch {
             plan_bytes: sent_memory.size(),
             minimum: need.minimum,
             most_workers: if is_second_chance { 1 } else { usize::MAX },
-            routes: addresses.chain([(Site::Coordinator, warehouse.address.clone())]).collect(),
+            routes: [(Site::Coordinator, warehouse.address.clone())].into_iter().chain(addresses).collect(),
             context: self.context.clone(),
             tuning: self.tuning,
         };
@@ -223,42 +223,44 @@ impl Dispatch {
         let _messages =
             self.memory.require(if is_long { (segments.len() + 1) * interconnect::encoded_bytes(&job) } else { 0 })?;
         let statement = view.next_statement();
-        let (mut calls, mut losses) = (FuturesUnordered::new(), vec![std::future::pending().boxed()]);
-        for (&segment, route) in segments.iter().zip(&routes) {
-            let call = RunJob { job: job.clone(), stamp: view.stamp(segment, route, statement) };
-            let (network, address, record) = (warehouse.network.clone(), route.address.clone(), self.record.clone());
-            calls.push(async move {
-                let report = network.call(&address, &call).await?;
-                record.hear(query, Site::Segment(segment), &report);
-                Ok::<_, SqlError>((Site::Segment(segment), report))
-            });
-            losses.push(view.leader.route_lost(segment, route).map(move |()| segment).boxed());
-        }
+        let stamped = |(&segment, route)| (segment, view.stamp(segment, route, statement));
+        let recipients = segments.iter().zip(&routes).map(stamped).collect();
+        // A hub has no memory to spare for a row's worth of long messages.
+        let by_hubs = job.plan.grid.has_relays() && segments.len() == usize::from(job.plan.grid.segments()) && !is_long;
+        let orders = if by_hubs { job.orders_for_hubs(recipients) } else { job.orders_for(recipients) }?;
+        let record = self.record.clone();
+        let mut calls = orders.give(&warehouse.network).inspect_ok(move |reports| {
+            reports.iter().for_each(|(site, report)| record.hear(query, *site, report));
+        });
 
         let mut spool = Spool::new(self.memory.clone());
         let job = Job { plan: own_plan, plan_bytes: own_memory.size(), ..job };
         // From here on it is on the executor's account.
         drop(own_memory);
         let mut here = self.run_here(job, need, delivery, client_data, &mut spool).boxed().fuse();
-        let mut lost = select_all(losses);
-        let (mut reports, mut is_root_done) = (Vec::new(), false);
-        while !is_root_done || !calls.is_empty() && !matches!(delivery, Delivery::Stream(_)) {
+        let mut lost = pin!(view.leader.any_route_lost(&segments, &routes));
+        let (mut reports, mut is_root_done, mut have_reported) = (Vec::new(), false, false);
+        while !is_root_done || !have_reported && !matches!(delivery, Delivery::Stream(_)) {
             tokio::select! {
                 biased;
-                report = calls.try_next(), if !calls.is_empty() => reports.extend(report?),
+                theirs = calls.try_next(), if !have_reported => match theirs? {
+                    Some(theirs) => reports.extend(theirs),
+                    None => have_reported = true,
+                },
                 report = &mut here => {
                     let report = report?;
                     self.record.hear(query, Site::Coordinator, &report);
                     reports.push((Site::Coordinator, report));
                     is_root_done = true;
                 }
-                (segment, ..) = &mut lost, if !calls.is_empty() => {
-                    return Err(SqlError::interrupted(format!("segment {segment} lost its primary")));
+                segment = &mut lost, if !have_reported => {
+                    let lost = segment.map(|segment| format!("segment {segment} lost its primary"));
+                    return Err(SqlError::interrupted(lost.unwrap_or_else(|| "another coordinator took over".to_owned())));
                 }
             }
         }
         drop(here);
-        if !calls.is_empty() {
+        if !have_reported {
             // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
             let grace = LONGEST_GRACE.min(began.elapsed() / GRACE_DIVISOR);
             tokio::spawn(tokio::time::timeout(grace, calls.count()));

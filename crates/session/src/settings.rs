@@ -96,6 +96,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.force_motions", "off", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
+    setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
     setting("ledgerline.motion_buffer_bytes", "1048576", Kind::Integer(1, 4 << 20)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
@@ -254,6 +255,7 @@ impl Settings {
             hot_keys: self.is_on("ledgerline.hot_keys"),
             force_motions: self.is_on("ledgerline.force_motions"),
             exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
+            grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),
         }
     }
 

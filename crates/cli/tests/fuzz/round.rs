@@ -201,6 +201,7 @@ fn settings(dice: &Dice) -> String {
         percents_on.map(|(name, percent)| format!("ledgerline.{name} = {}", dice.chance(percent))).to_vec();
     values.extend([
         format!("ledgerline.motion_buffer_bytes = {}", dice.pick(&[1 << 20, 1 << 20, 1 << 20, 4096, 1])),
+        format!("ledgerline.grid_width = {}", dice.pick(&[0, 0, 2, 3])),
         format!("ledgerline.exaggeration = {}", if dice.chance(60) { dice.below(1000) } else { 0 }),
         format!("TimeZone = '{}'", dice.pick(&["UTC", "UTC", "America/New_York", "Asia/Kolkata"])),
     ]);

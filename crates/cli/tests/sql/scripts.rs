@@ -26,6 +26,11 @@ async fn so_it_does_with_every_motion_forced_and_no_broadcast() {
     run_scripts(5, 1, "-c ledgerline.force_motions=on -c ledgerline.broadcast=off").await;
 }
 
+#[tokio::test]
+async fn so_it_does_with_every_motion_relayed_through_a_ragged_grid() {
+    run_scripts(4, 2, "-c ledgerline.grid_width=3 -c ledgerline.motion_buffer_bytes=16384").await;
+}
+
 async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) {
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, hosts, segments_per_host), Postgres::start());
     let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql/scripts")).unwrap();

@@ -29,8 +29,6 @@ const MAX_JUDGED_WORDS: usize = 256;
 const BLOOM_BITS_PER_KEY: usize = 16;
 /// A Bloom filter with more of its bits set than this lets too much through to be worth testing.
 const MAX_FILL: f64 = 0.65;
-/// What one site may have to receive from all the others, as a multiple of the largest filter.
-const MAX_EXCHANGED_FILTERS: usize = 8;
 
 /// Gathers a join's build keys. It never holds more than about `max_bytes`, which its owner accounts for.
 pub struct KeyFilterBuilder {
@@ -114,15 +112,8 @@ impl KeyFilterBuilder {
             }
             words.shrink_to_fit();
         }
-        let is_worth_sending = match &self.filter.members {
-            Members::Bloom(words) if 1.0 - (1.0 - fill(words)).powf(shares as f64) > MAX_FILL => false,
-            Members::Bloom(words) | Members::Bitmap { words, .. } => {
-                shares <= MAX_EXCHANGED_FILTERS
-                    || sparse_words::sent_bytes(words) * shares <= MAX_EXCHANGED_FILTERS * 8 * self.filter.max_words
-            }
-            Members::None | Members::Any => true,
-        };
-        if !is_worth_sending {
+        let united_fill = |words| 1.0 - (1.0 - fill(words)).powf(shares as f64);
+        if matches!(&self.filter.members, Members::Bloom(words) if united_fill(words) > MAX_FILL) {
             self.filter.members = Members::Any;
         }
         self.filter

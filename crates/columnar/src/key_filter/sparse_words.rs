@@ -7,10 +7,6 @@ use serde_bytes::ByteBuf;
 
 use crate::mask::mask_of;
 
-pub fn sent_bytes(words: &[u64]) -> usize {
-    words.len() / 8 + 8 * words.iter().filter(|word| **word != 0).count()
-}
-
 pub fn serialize<S: Serializer>(words: &[u64], serializer: S) -> Result<S::Ok, S::Error> {
     let used = mask_of(words, |word| word != 0);
     let values: Vec<[u8; 8]> = used.set_indices().map(|place| words[place].to_le_bytes()).collect();

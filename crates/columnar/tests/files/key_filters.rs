@@ -103,5 +103,4 @@ fn what_a_site_sends_does_not_grow_with_the_number_of_sites() {
     };
     assert!((1000..20_000).contains(&sent(1000, 1 << 30)), "a sparse Bloom filter is sent");
     assert!(sent(100_000, 1 << 30) < 100, "the union would be full");
-    assert!(sent(20_000, 192) < 100, "192 such bitmaps are too much to receive");
 }

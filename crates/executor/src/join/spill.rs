@@ -86,7 +86,7 @@ impl Splitter {
     /// Writes the rows of the partitions from `resident` on, and returns the others.
     pub fn flush(&mut self, resident: usize) -> Result<Vec<Batch>> {
         let mut kept = Vec::new();
-        for piece in self.buffer.drain(0, BATCH_ROWS) {
+        for piece in self.buffer.drain(BATCH_ROWS) {
             match piece? {
                 (partition, batch) if partition < resident => kept.push(batch),
                 (partition, batch) => self.files.write(partition, &batch)?,

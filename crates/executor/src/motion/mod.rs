@@ -1,6 +1,9 @@
 //! The two ends of a motion. The interconnect carries the batches; this decides which rows go where, and when.
 //!
-//! Invariant: a motion's senders on one site buffer about `Tuning::motion_buffer_bytes` between them, however many
+//! In a large cluster they go by way of relays ([`plan::Grid`]). A relay is the receiver of a motion's first leg and
+//! the sender of its second.
+//!
+//! Invariant: a leg's senders on one site buffer about `Tuning::motion_buffer_bytes` between them, however many
 //! receivers there are.
 
 mod in_step;
@@ -9,4 +12,4 @@ mod route;
 mod send;
 
 pub use receive::receive;
-pub use send::send;
+pub use send::{relay, send};

@@ -1,9 +1,10 @@
-//! The receiving end of a motion. Dropping its streams hangs up.
+//! The receiving end of a motion, or of its first leg. Dropping its streams hangs up.
 
 use std::sync::Arc;
 
-use model::{Batch, Result};
-use plan::physical::{Motion, Node, Routing};
+use interconnect::Leg;
+use model::{Batch, Result, Site};
+use plan::physical::{Gang, Motion, Node, Routing};
 
 use super::in_step::InStep;
 use crate::rowwise::{self, pieces, positions};
@@ -11,15 +12,32 @@ use crate::run::Run;
 use crate::sort::{MergeStep, Merger};
 use crate::stream::{self, Output, Rows};
 
-pub fn receive(run: &Run, node: &Node, motion: &Motion, workers: usize) -> Result<Vec<Rows>> {
-    let senders = motion.senders.sites(run.segments);
-    let receiver = run.streams.receiver(motion.id, &senders);
+/// The rows that the motion `node` brings to this site, which is one of `receivers`.
+pub fn receive(run: &Run, node: &Node, motion: &Motion, receivers: Gang, workers: usize) -> Result<Vec<Rows>> {
+    let senders = run.grid.course(motion.senders, receivers, run.here).hears_from;
+    let leg = if run.grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
+    let workers = listen(run, node, motion, leg, &senders, workers)?;
+    if is_merged(motion) {
+        return Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?));
+    }
+    Ok(workers)
+}
+
+/// The rows of one leg, with all the columns that they were sent with.
+pub fn listen(
+    run: &Run,
+    node: &Node,
+    motion: &Motion,
+    leg: Leg,
+    senders: &[Site],
+    workers: usize,
+) -> Result<Vec<Rows>> {
+    let receiver = run.streams.receiver((motion.id, leg), senders);
     if let Routing::Gather { merge } = &motion.routing
-        && is_merged(motion, senders.len())
+        && is_merged(motion)
     {
-        let sent = &node.inputs[0];
-        let mut merger = Merger::new(merge, &sent.columns, senders.len(), &run.context)?;
-        let merged = stream::generate(|output| async move {
+        let mut merger = Merger::new(merge, &node.inputs[0].columns, senders.len(), &run.context)?;
+        return Ok(vec![stream::generate(|output| async move {
             loop {
                 match merger.step()? {
                     MergeStep::Needs(sender) => merger.feed(sender, receiver.next_from(sender).await?)?,
@@ -27,8 +45,7 @@ pub fn receive(run: &Run, node: &Node, motion: &Motion, workers: usize) -> Resul
                     MergeStep::Done => return Ok(()),
                 }
             }
-        });
-        return Ok(rowwise::select(vec![merged], &positions(&node.columns, &sent.column_ids())?));
+        })]);
     }
     if senders.len() > 1 && run.loading.contains(&node.id) {
         let mut in_step = InStep::new(receiver, senders.len());
@@ -61,6 +78,7 @@ async fn emit(message: Batch, output: &Output) {
 }
 
 /// A merge needs its keys, so it is sent all of its input's columns. Any other motion is sent only its own.
-pub fn is_merged(motion: &Motion, senders: usize) -> bool {
-    senders > 1 && matches!(&motion.routing, Routing::Gather { merge } if !merge.is_empty())
+pub fn is_merged(motion: &Motion) -> bool {
+    matches!(motion.senders, Gang::All | Gang::Hubs)
+        && matches!(&motion.routing, Routing::Gather { merge } if !merge.is_empty())
 }

@@ -211,7 +211,7 @@ impl Dealer {
         }
         // Buckets leave most of the query's memory to whatever reads them, and to the operators around it.
         let room = memory.share() / 4 / FAN_OUT;
-        for hand in self.scatter.drain(0, BATCH_ROWS) {
+        for hand in self.scatter.drain(BATCH_ROWS) {
             let (bucket, rows) = hand?;
             buckets[bucket].lock().add(rows, room, memory)?;
         }

@@ -64,14 +64,14 @@ impl Cluster {
     }
 
     pub async fn run(&self, root: Node, tuning: Tuning) -> Result<Outcome> {
-        let plan = Arc::new(Plan { root, segments: SEGMENTS, cost: 0.0 });
+        let plan = Arc::new(Plan { root, grid: plan::Grid::new(SEGMENTS, None, SegmentId(1)), cost: 0.0 });
         let job = Job {
             plan_bytes: 0,
             minimum: ledgerline_executor::memory_need(&plan, 0, &tuning).minimum,
             most_workers: usize::MAX,
             query: QueryId { term: Term(1), sequence: fresh_id().into(), attempt: 0 },
             plan,
-            routes: self.routes.clone(),
+            routes: self.routes.as_slice().into(),
             context: expr::Context::default(),
             tuning,
         };

@@ -1,13 +1,14 @@
 //! Places groupings.
 //!
 //! A group must be whole on one site. Where it is not, each site first combines the rows that it has, if that
-//! makes them fewer, and the rest meet through a motion: gathered if they are few, redistributed if not.
+//! makes them fewer, and the rest meet through a motion: gathered if they are few, redistributed if not. In a
+//! large cluster a gather passes through the hubs, which combine the rows once more.
 
 use expr::{Aggregate, AggregateFunction, Column, Expr};
 use itertools::Itertools;
 use model::Result;
 use plan::logical::Logical;
-use plan::physical::{HotKeys, Operator};
+use plan::physical::{Gang, HotKeys, Operator};
 
 use super::Planner;
 use crate::cost::{self, Flow};
@@ -94,8 +95,29 @@ impl Planner<'_> {
         // Each site gives a row even for no input, so a count is never combined from nothing.
         let Combination { partial, combining, .. } = combine(aggregates, false, self.columns);
         let partial = self.partial_groups(input, keys.to_vec(), partial, input_width, local_groups);
-        let moved = self.bring_together(partial, keys, output, grouping.home, output.width());
-        moved.into_iter().map(|path| self.whole_groups(path, grouping, &combining, output.width())).collect()
+        let mut ways = Vec::new();
+        for moved in self.bring_together(partial.clone(), keys, output, grouping.home, output.width()) {
+            let is_relayed = self.cluster.grid.has_relays() && partial.locus.sites == Sites::Spread;
+            ways.push(if is_relayed && moved.locus.sites.is_single() {
+                self.combine_at_hubs(partial.clone(), grouping, &combining)
+            } else {
+                self.whole_groups(moved, grouping, &combining, output.width())
+            });
+        }
+        ways
+    }
+
+    /// Gathers partial groups, and completes them. The last site gets each group from every hub, not every segment.
+    fn combine_at_hubs(&mut self, partial: Path, grouping: &Grouping, aggregates: &[(Column, Aggregate)]) -> Path {
+        let (hubs, width) = (f64::from(self.cluster.grid.size(Gang::Hubs)), grouping.output.width());
+        let Combination { partial: aggregates, combining, .. } = combine(aggregates, false, self.columns);
+        let gathered = self.gather_by_hubs(partial, grouping.home, width, |path| {
+            let input = Flow { rows: path.rows / hubs, width };
+            let groups = Flow { rows: drawn(grouping.output.rows, input.rows).max(1.0), width };
+            let operator = Operator::Aggregate { keys: grouping.keys.to_vec(), aggregates, partial: true };
+            path.then(operator, groups.rows * hubs, cost::aggregate(input, groups))
+        });
+        self.whole_groups(gathered, grouping, &combining, width)
     }
 
     /// The ways of putting each group on one site.

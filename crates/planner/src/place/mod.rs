@@ -57,7 +57,7 @@ pub fn place(root: Logical, outputs: &[Column], columns: &mut Columns, environme
     let worker = if touches_tables { Sites::One(environment.any_segment) } else { Sites::Coordinator };
     let mut planner = Planner {
         environment,
-        cluster: Cluster { segments: environment.segments.into(), worker },
+        cluster: Cluster { segments: environment.segments.into(), grid: environment.grid(), worker },
         columns,
         terms: Terms::default(),
         spools: HashMap::new(),

@@ -4,7 +4,8 @@ use std::rc::Rc;
 
 use expr::{Column, Expr};
 use model::MotionId;
-use plan::physical::{HotKeys, Motion, Operator, Routing};
+use plan::Grid;
+use plan::physical::{Gang, HotKeys, Motion, Operator, Routing};
 
 use super::Planner;
 use crate::cost::{self, Flow};
@@ -25,6 +26,7 @@ pub enum Move {
 #[derive(Clone, Copy)]
 pub struct Cluster {
     pub segments: f64,
+    pub grid: Grid,
     /// Where work that needs one site is done. It is the coordinator only if the statement touches no table.
     pub worker: Sites,
 }
@@ -47,13 +49,22 @@ impl Cluster {
     /// The cost of moving all of `rows`, of which the busiest receiver gets the fraction `received`.
     pub fn motion_cost(self, from: Sites, how: Move, rows: Flow, received: f64) -> f64 {
         let sent = rows.times(self.share(from));
+        let scattered = |sent: Flow, received: Flow, peers: u16| {
+            let scatter = if how == Move::Redistribute { cost::scatter(sent) } else { 0.0 };
+            scatter + cost::motion(sent, received, 2.0 * f64::from(peers))
+        };
+        let (width, height) = (self.grid.width(), self.grid.height());
+        let peers = f64::from(width + height - 1);
         match how {
             Move::Stay => 0.0,
-            Move::Gather => cost::motion(sent, rows, if from == Sites::Spread { self.segments } else { 1.0 }),
+            Move::Gather => cost::motion(sent, rows, if from == Sites::Spread { peers } else { 1.0 }),
             // A batch is encoded once, and sent many times.
-            Move::Broadcast => cost::motion(sent, rows, 2.0 * self.segments) + cost::copy(sent) * self.segments,
-            Move::Deal => cost::motion(sent, rows.times(received), 2.0 * self.segments),
-            Move::Redistribute => cost::scatter(sent) + cost::motion(sent, rows.times(received), 2.0 * self.segments),
+            Move::Broadcast => cost::motion(sent, rows, 2.0 * peers) + cost::copy(sent) * self.segments,
+            Move::Deal | Move::Redistribute if self.grid.has_relays() => {
+                let relayed = rows.times(received.min(self.share(from)));
+                scattered(sent, relayed, width) + scattered(relayed, rows.times(received), height)
+            }
+            Move::Deal | Move::Redistribute => scattered(sent, rows.times(received), height),
         }
     }
 }
@@ -70,6 +81,19 @@ impl Planner<'_> {
                 Path { order, ..self.motion(path, routing, Move::Gather, to.into(), width) }
             }
         }
+    }
+
+    /// Gathers rows that are spread, and has each hub `reduce` those of its row of the grid on the way.
+    pub fn gather_by_hubs(&self, path: Path, to: Sites, width: f64, reduce: impl FnOnce(Path) -> Path) -> Path {
+        let (grid, hubs) = (self.cluster.grid, f64::from(self.cluster.grid.size(Gang::Hubs)));
+        let gather = |path: Path, senders: Gang, locus: Sites, received: f64, streams: f64| {
+            let rows = Flow { rows: path.rows, width };
+            let cost = cost::motion(rows.times(1.0 / f64::from(grid.size(senders))), rows.times(received), streams);
+            let motion = Motion { id: MotionId::default(), senders, routing: Routing::Gather { merge: Vec::new() } };
+            Path::new(Operator::Motion(motion), vec![Rc::new(path)], locus.into(), rows.rows, cost)
+        };
+        let at_hubs = gather(path, Gang::All, Sites::Spread, 1.0 / hubs, grid.width().into());
+        gather(reduce(at_hubs), Gang::Hubs, to, 1.0, hubs)
     }
 
     pub fn broadcast(&self, path: Path, width: f64) -> Path {

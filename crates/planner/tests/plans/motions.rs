@@ -31,13 +31,33 @@ fn small_dimension_is_broadcast_so_events_stay_put() {
 fn on_thousands_of_segments_a_large_dimension_is_not_broadcast() {
     let sql = "SELECT s.shipment_id, n.name FROM shipment s JOIN consignee n USING (consignee_id)";
     insta::assert_snapshot!(freight().with(|it| it.segments = 4000).explain(sql), @"
-    Gather Motion 4000:1  (stage 1 on all segments)
+    Gather Motion 4000:1  (stage 1 on all segments, relayed)
       ->  Hash Join
             Hash Cond: s.consignee_id = n.consignee_id
-            ->  Redistribute Motion 4000:4000  (stage 2 on all segments)
+            ->  Redistribute Motion 4000:4000  (stage 2 on all segments, relayed)
                   Hash Key: s.consignee_id
+                  Hot Keys: 1 left in place
                   ->  Scan on shipment s
-            ->  Scan on consignee n
+            ->  Redistribute Motion 4000:4000  (stage 3 on all segments, relayed)
+                  Hash Key: n.consignee_id
+                  Hot Keys: 1 broadcast
+                  ->  Scan on consignee n
+    ");
+}
+
+#[test]
+fn in_a_large_cluster_the_hubs_combine_groups_on_their_way_to_the_coordinator() {
+    let sql = "SELECT carrier_id, count(*) FROM shipment_event GROUP BY carrier_id";
+    insta::assert_snapshot!(freight().with(|it| it.segments = 192).explain(sql), @"
+    Aggregate
+      Group Key: carrier_id
+      ->  Gather Motion 12:1  (stage 1 on the hubs)
+            ->  Partial Aggregate
+                  Group Key: carrier_id
+                  ->  Gather Motion 192:12  (stage 2 on all segments)
+                        ->  Partial Aggregate
+                              Group Key: carrier_id
+                              ->  Scan on shipment_event
     ");
 }
 

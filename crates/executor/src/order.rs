@@ -1,0 +1,84 @@
+//! How a job reaches the segments, and their reports come back.
+//!
+//! In a large cluster the coordinator calls only the query's hubs ([`plan::Grid`]), and each calls the rest of its row.
+//! Failure and cancellation follow the calls: a hub fails as soon as any of its row does, and giving up on a call gives
+//! up on those that it made.
+//!
+//! Invariant: a call succeeds only with the report of every segment that it was for.
+
+use std::sync::Arc;
+
+use futures::stream::FuturesUnordered;
+use interconnect::Network;
+use model::call::{Address, Call, Lane};
+use model::{Result, SegmentId, SegmentStamp, Site, SqlError};
+use serde::{Deserialize, Serialize};
+
+use crate::{Job, JobReport};
+
+/// The call to a primary. It returns when that segment has done its share, and so have those that it was passed on to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunJob {
+    pub job: Job,
+    pub stamp: SegmentStamp,
+    pub onward: Vec<Recipient>,
+}
+
+pub type Recipient = (SegmentId, SegmentStamp);
+pub type Reports = Vec<(Site, JobReport)>;
+
+impl Call for RunJob {
+    type Reply = Reports;
+    const NAME: &'static str = "run_job";
+    const LANE: Lane = Lane::Queries;
+    const CANCELLABLE: bool = true;
+}
+
+/// Calls that have yet to be made, and where to.
+pub struct Orders(Vec<(Address, RunJob)>);
+
+/// For these, a job must have the routes of all the sites that take part, in order.
+impl Job {
+    /// A call to each of these segments.
+    pub fn orders_for(&self, recipients: Vec<Recipient>) -> Result<Orders> {
+        if recipients.is_empty() {
+            return Ok(Orders(Vec::new()));
+        }
+        let are_in_contact = self.plan.contacts();
+        let order = |(segment, stamp): Recipient| {
+            let routes = self.routes.iter().filter(|(site, _)| are_in_contact(segment, *site)).cloned().collect();
+            Ok((self.address_of(segment)?, RunJob { job: Job { routes, ..self.clone() }, stamp, onward: Vec::new() }))
+        };
+        recipients.into_iter().map(order).collect::<Result<_>>().map(Orders)
+    }
+
+    /// A call to each hub, for `all` the segments of the cluster.
+    pub fn orders_for_hubs(&self, all: Vec<Recipient>) -> Result<Orders> {
+        let grid = self.plan.grid;
+        let (hubs, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|(it, _)| grid.hub_of(*it) == *it);
+        let order = |(hub, stamp)| Ok((self.address_of(hub)?, RunJob { job: self.clone(), stamp, onward: Vec::new() }));
+        let mut by_row = hubs.into_iter().map(order).collect::<Result<Vec<_>>>()?;
+        for recipient in others {
+            by_row[usize::from(grid.hub_of(recipient.0).0 / grid.width())].1.onward.push(recipient);
+        }
+        Ok(Orders(by_row))
+    }
+
+    fn address_of(&self, segment: SegmentId) -> Result<Address> {
+        match self.routes.binary_search_by_key(&Site::Segment(segment), |(site, _)| *site) {
+            Ok(position) => Ok(self.routes[position].1.clone()),
+            Err(_) => Err(SqlError::internal(format!("there is no route to segment {segment}"))),
+        }
+    }
+}
+
+impl Orders {
+    /// Makes the calls, and yields their replies as they come.
+    pub fn give(self, network: &Arc<Network>) -> FuturesUnordered<impl Future<Output = Result<Reports>> + use<>> {
+        let give = |(address, order): (Address, RunJob)| {
+            let network = network.clone();
+            async move { Ok(network.call(&address, &order).await?) }
+        };
+        self.0.into_iter().map(give).collect()
+    }
+}

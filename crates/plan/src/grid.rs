@@ -1,0 +1,266 @@
+//! The way that a query's messages take through a large cluster.
+//!
+//! If each of N segments talks to every other, a motion costs N² messages however few rows it has, and a full buffer
+//! is cut into N crumbs. So the segments are laid out in about √N rows of √N, and each talks only to those of its own
+//! row and column. Whatever goes from one to another travels along the sender's row to the receiver's column, where a
+//! *relay* puts it with the rest that is going that way, and then along that column.
+//!
+//! ```text
+//!   0   1  [2]  3        From 4 to 11 is 4 → 7 → 11.
+//!   4   5  [6]  7        The column in brackets is the query's *hubs*, picked at random. The coordinator
+//!   8   9 [10] 11        talks only to them, as though it stood where the *head* hub does.
+//! ```
+//!
+//! A small cluster is one column wide. Then every segment is its own relay, and a motion has one leg.
+//!
+//! Invariant: there is exactly one way from a sender to a receiver, and every site derives the same one. Each leg is
+//! a stream with its own count of rows, so a receiver that has seen the end of its relays has seen every sender's.
+
+use model::{SegmentId, Site};
+use serde::{Deserialize, Serialize};
+
+use crate::physical::Gang;
+
+/// Up to this many segments, the messages that relays save are not worth copying every row twice.
+const MOST_DIRECT: u16 = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grid {
+    segments: u16,
+    width: u16,
+    head: SegmentId,
+}
+
+/// One site's part in a motion.
+#[derive(Debug, Default)]
+pub struct Course {
+    /// Where it sends its own rows: the receivers, or a relay in each of their columns.
+    pub sends_to: Vec<Site>,
+    /// Whose rows it passes on, if anyone's, and to whom.
+    pub relays_from: Vec<Site>,
+    pub relays_to: Vec<Site>,
+    /// Where the rows that are meant for it come from.
+    pub hears_from: Vec<Site>,
+}
+
+impl Grid {
+    /// Without a `width`, it has the one that suits its size.
+    pub fn new(segments: u16, width: Option<u16>, head: SegmentId) -> Grid {
+        Grid { segments, width: width.unwrap_or_else(|| best_width(segments)).clamp(1, segments), head }
+    }
+
+    pub fn segments(self) -> u16 {
+        self.segments
+    }
+
+    pub fn width(self) -> u16 {
+        self.width
+    }
+
+    /// The last row may be short.
+    pub fn height(self) -> u16 {
+        self.segments.div_ceil(self.width)
+    }
+
+    pub fn has_relays(self) -> bool {
+        self.width > 1
+    }
+
+    /// No site hears from more than so many in one leg. A relay may have one sender from a short last row.
+    pub fn most_senders(self) -> usize {
+        let adopted = (self.segments % self.width).div_ceil(self.segments / self.width);
+        usize::from(self.height().max(self.width + adopted))
+    }
+
+    /// In the order of their numbers.
+    pub fn sites(self, gang: Gang) -> Vec<Site> {
+        match gang {
+            Gang::Coordinator => vec![Site::Coordinator],
+            Gang::One(segment) => vec![Site::Segment(segment)],
+            Gang::Hubs => self.column_of(self.head).map(Site::Segment).collect(),
+            Gang::All => self.all().map(Site::Segment).collect(),
+        }
+    }
+
+    pub fn size(self, gang: Gang) -> u16 {
+        match gang {
+            Gang::Coordinator | Gang::One(_) => 1,
+            Gang::Hubs => self.column_of(self.head).count() as u16,
+            Gang::All => self.segments,
+        }
+    }
+
+    pub fn contains(self, gang: Gang, site: Site) -> bool {
+        match (gang, site) {
+            (Gang::Coordinator, Site::Coordinator) | (Gang::All, Site::Segment(_)) => true,
+            (Gang::One(only), Site::Segment(segment)) => only == segment,
+            (Gang::Hubs, Site::Segment(segment)) => self.column(segment) == self.column(self.head),
+            _ => false,
+        }
+    }
+
+    /// Whether a motion has two legs. One to the hubs needs no second.
+    pub fn is_relayed(self, senders: Gang, receivers: Gang) -> bool {
+        self.has_relays() && receivers != Gang::Hubs && (senders == Gang::All || receivers == Gang::All)
+    }
+
+    pub fn course(self, senders: Gang, receivers: Gang, here: Site) -> Course {
+        let mut course = Course::default();
+        let (is_sender, is_receiver) = (self.contains(senders, here), self.contains(receivers, here));
+        if !self.is_relayed(senders, receivers) && receivers != Gang::Hubs {
+            course.sends_to.extend(is_sender.then(|| self.sites(receivers)).into_iter().flatten());
+            course.hears_from.extend(is_receiver.then(|| self.sites(senders)).into_iter().flatten());
+            return course;
+        }
+        let own_column = self.column(self.place(here));
+        let columns = match receivers {
+            Gang::All => 0..self.width,
+            Gang::One(segment) => self.column(segment)..self.column(segment) + 1,
+            Gang::Coordinator | Gang::Hubs => self.column(self.head)..self.column(self.head) + 1,
+        };
+        if is_sender {
+            course.sends_to =
+                columns.clone().map(|column| Site::Segment(self.relay(self.place(here), column))).collect();
+        }
+        if !columns.contains(&own_column) {
+            return course;
+        }
+        let relay_of = |sender: &Site| Site::Segment(self.relay(self.place(*sender), own_column));
+        let mut in_row = self.sites(senders);
+        let mut relays: Vec<_> = in_row.iter().map(relay_of).collect();
+        in_row.retain(|sender| relay_of(sender) == here);
+        if receivers == Gang::Hubs {
+            return Course { hears_from: in_row, ..course };
+        }
+        if !in_row.is_empty() {
+            (course.relays_from, course.relays_to) = (in_row, self.sites(receivers));
+            course.relays_to.retain(|receiver| self.column(self.place(*receiver)) == own_column);
+        }
+        if is_receiver {
+            relays.sort_unstable();
+            relays.dedup();
+            course.hears_from = relays;
+        }
+        course
+    }
+
+    /// The hub that speaks for a segment.
+    pub fn hub_of(self, segment: SegmentId) -> SegmentId {
+        self.relay(segment, self.column(self.head))
+    }
+
+    /// The next step on the way to the head: a segment's hub, or else the head itself.
+    pub fn parent(self, segment: SegmentId) -> Option<SegmentId> {
+        [self.hub_of(segment), self.head].into_iter().find(|step| *step != segment)
+    }
+
+    pub fn children(self, segment: SegmentId) -> impl Iterator<Item = SegmentId> {
+        self.all().filter(move |other| self.parent(*other) == Some(segment))
+    }
+
+    /// Whether a leg of a relayed motion can run between these two, in either direction.
+    pub fn are_neighbours(self, a: SegmentId, b: SegmentId) -> bool {
+        let (a_column, b_column) = (self.column(a), self.column(b));
+        a_column == b_column || self.relay(a, b_column) == b || self.relay(b, a_column) == a
+    }
+
+    fn all(self) -> impl Iterator<Item = SegmentId> {
+        (0..self.segments).map(SegmentId)
+    }
+
+    fn place(self, site: Site) -> SegmentId {
+        if let Site::Segment(segment) = site { segment } else { self.head }
+    }
+
+    fn column(self, segment: SegmentId) -> u16 {
+        segment.0 % self.width
+    }
+
+    fn column_of(self, segment: SegmentId) -> impl Iterator<Item = SegmentId> {
+        (self.column(segment)..self.segments).step_by(self.width.into()).map(SegmentId)
+    }
+
+    /// Where a short last row has nobody in that column, each of its senders borrows a different full row.
+    fn relay(self, sender: SegmentId, column: u16) -> SegmentId {
+        let row_start = sender.0 - self.column(sender);
+        if column < self.segments - row_start {
+            return SegmentId(row_start + column);
+        }
+        SegmentId(self.column(sender) % (self.segments / self.width) * self.width + column)
+    }
+}
+
+/// About square, with the last row as full as it can be.
+fn best_width(segments: u16) -> u16 {
+    if segments <= MOST_DIRECT {
+        return 1;
+    }
+    let side = segments.isqrt();
+    (side..=side + side / 3).min_by_key(|width| (width - segments % width) % width).unwrap_or(side)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn grids() -> impl Iterator<Item = Grid> {
+        let shapes = (2..14).flat_map(|segments| (1..=segments).map(move |width| (segments, width)));
+        shapes.flat_map(|(segments, width)| {
+            (0..segments).map(move |head| Grid::new(segments, Some(width), SegmentId(head)))
+        })
+    }
+
+    /// Follows a sender's streams, and checks that both ends of each know of it.
+    fn reached(grid: Grid, senders: Gang, receivers: Gang, sender: Site) -> Vec<Site> {
+        let course = |site| grid.course(senders, receivers, site);
+        let mut ends = Vec::new();
+        for next in course(sender).sends_to {
+            if grid.is_relayed(senders, receivers) {
+                assert!(course(next).relays_from.contains(&sender));
+                ends.extend(course(next).relays_to.into_iter().map(|receiver| (next, receiver)));
+            } else {
+                ends.push((sender, next));
+            }
+        }
+        assert!(ends.iter().all(|(from, receiver)| course(*receiver).hears_from.contains(from)));
+        let mut reached: Vec<_> = ends.into_iter().map(|(_, receiver)| receiver).collect();
+        reached.sort();
+        reached
+    }
+
+    #[test]
+    fn every_sender_reaches_every_receiver_once_and_nobody_waits_for_a_stream_that_is_not_sent() {
+        for grid in grids() {
+            let gangs = [Gang::All, Gang::Coordinator, Gang::One(SegmentId(grid.segments - 1))];
+            for (senders, receivers) in gangs.into_iter().flat_map(|senders| gangs.map(|other| (senders, other))) {
+                for sender in grid.sites(senders) {
+                    assert_eq!(reached(grid, senders, receivers, sender), grid.sites(receivers), "{grid:?}");
+                }
+                let sites = grid.sites(Gang::All).into_iter().chain([Site::Coordinator]);
+                let courses: Vec<_> = sites.map(|site| grid.course(senders, receivers, site)).collect();
+                let sent: usize = courses.iter().map(|it| it.sends_to.len() + it.relays_to.len()).sum();
+                assert_eq!(sent, courses.iter().map(|it| it.relays_from.len() + it.hears_from.len()).sum::<usize>());
+                assert!(courses.iter().all(|it| it.relays_from.len().max(it.hears_from.len()) <= grid.most_senders()));
+            }
+        }
+    }
+
+    #[test]
+    fn a_gather_to_the_hubs_brings_each_segment_to_its_own() {
+        for grid in grids() {
+            for segment in grid.all() {
+                let hub = Site::Segment(grid.hub_of(segment));
+                assert!(grid.contains(Gang::Hubs, hub));
+                assert_eq!(reached(grid, Gang::All, Gang::Hubs, Site::Segment(segment)), [hub]);
+            }
+        }
+    }
+
+    #[test]
+    fn among_a_thousand_segments_each_talks_to_a_few_dozen() {
+        for (segments, most) in [(192, 27), (997, 70), (1000, 64)] {
+            let grid = Grid::new(segments, None, SegmentId(0));
+            assert!(grid.all().all(|a| grid.all().filter(|b| grid.are_neighbours(a, *b)).count() <= most));
+        }
+    }
+}
