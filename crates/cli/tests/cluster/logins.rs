@@ -246,3 +246,13 @@ async fn a_role_without_grants_can_fill_neither_the_catalog_nor_the_coordinators
     ann.run("ROLLBACK").await;
     status.assert_within_memory_caps();
 }
+
+#[tokio::test]
+async fn a_report_in_progress_keeps_its_grant_on_a_table_that_has_been_rebuilt() {
+    let (cluster, admin) = cluster_that_asks_for_passwords().await;
+    let ann = log_in(&cluster, "ann", "hunter2").await.unwrap();
+    ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+    admin.run("DROP TABLE rates; CREATE TABLE rates AS SELECT 9 AS n").await;
+    assert_eq!(ann.value("SELECT n FROM rates").await, "2");
+    assert!(ann.error("COMMIT; SELECT n FROM rates").await.starts_with("42501"));
+}
