@@ -56,11 +56,11 @@ impl Parent {
     }
 }
 
-/// `RUST_LOG` says how much.
+/// One JSON object a line. `RUST_LOG` says how much.
 pub fn log_to(file: File) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info,openraft=off"));
-    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).log_internal_errors(false);
-    subscriber.with_writer(Arc::new(file)).init();
+    let subscriber = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
+    subscriber.json().flatten_event(true).with_writer(Arc::new(file)).init();
 }
 
 pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()> {
@@ -83,10 +83,15 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         requires_password: config.requires_authentication(),
         bootstrap: secrets.superuser_verifier()?,
     };
-    // Two runtimes, so that no number of busy sessions can hold up a heartbeat.
+    let console = console::Console::new(config.clone(), id, &secrets)?;
+    // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
     let control = runtime("control", CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
     let sessions = runtime("session", threads).build()?;
+    let visitors = runtime("console", 1).build()?;
+    let page = config.console_address(id);
+    let listener = visitors.block_on(listen_for_clients(&page)).with_context(|| format!("cannot listen on {page}"))?;
+    visitors.spawn(console.serve(listener));
 
     let outcome = sessions.block_on(async {
         let (sql, motions) = (config.sql_address(id), config.motion_address(id));
@@ -101,7 +106,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         tokio::spawn(frontend::serve(listener, door, warehouse));
         bail!("the coordinator cannot go on: {}", coordinator.failure().await)
     });
-    [control, sessions].into_iter().for_each(abandon);
+    [control, sessions, visitors].into_iter().for_each(abandon);
     outcome
 }
 

@@ -87,6 +87,7 @@ pub async fn in_foreground(options: &Options) -> Result<()> {
 
 fn announce(status: &Status, dir: &Path) {
     println!("Ledgerline is up. Connect with:\n\n    psql \"{}\"\n", status.dsn);
+    println!("Its console is at {}", status.console);
     println!("`ledgerline down --dir {}` stops it.", dir.display());
 }
 

@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use imbl::Vector;
 use model::config::ClusterConfig;
-use model::{CoordinatorId, Epoch, HostId, SegmentId, Term};
+use model::{CommitNumber, CoordinatorId, HostId, SegmentId, Term};
 use protocol::{Member, Membership};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,7 @@ const MOST_EVENTS: usize = 2000;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct History {
     events: Vector<Event>,
+    forgotten: u64,
     /// The last term whose leader was noted.
     term: Term,
 }
@@ -63,10 +64,6 @@ impl fmt::Display for Fate {
 }
 
 impl Change {
-    pub fn segment(self) -> Option<SegmentId> {
-        if let Change::Copy { segment, .. } = self { Some(segment) } else { None }
-    }
-
     pub fn host(self, config: &ClusterConfig) -> HostId {
         match self {
             Change::Elected(coordinator) => config.coordinator_host(coordinator),
@@ -88,9 +85,9 @@ impl Change {
 }
 
 impl History {
-    /// Oldest first.
-    pub fn events(&self) -> impl DoubleEndedIterator<Item = &Event> {
-        self.events.iter()
+    /// Oldest first, each with its number among all that there have been.
+    pub fn events(&self) -> impl DoubleEndedIterator<Item = (u64, Event)> {
+        self.events.iter().enumerate().map(|(position, event)| (self.forgotten + position as u64 + 1, *event))
     }
 
     /// Is told of every entry, before its commands.
@@ -102,7 +99,7 @@ impl History {
 
     pub(crate) fn note_membership(&mut self, at: SystemTime, segment: SegmentId, old: &Membership, new: &Membership) {
         // A new cluster's first appointments are no news.
-        if old.epoch == Epoch(0) {
+        if old.mirror.is_none() && new.base == CommitNumber(0) {
             return;
         }
         let (has_left, has_joined) = (|member: &Member| !new.has(*member), |was| move |is: &Member| was != Some(*is));
@@ -125,6 +122,7 @@ impl History {
         self.events.push_back(Event { at, term: self.term, change });
         if self.events.len() > MOST_EVENTS {
             self.events.pop_front();
+            self.forgotten += 1;
         }
     }
 }
@@ -139,6 +137,11 @@ mod tests {
         for entry in 2..2 * (MOST_EVENTS as u64 + 11) {
             history.note_leader(SystemTime::UNIX_EPOCH, Term(entry / 2), CoordinatorId(0));
         }
-        assert!(history.events().map(|event| event.term.0).eq(11..MOST_EVENTS as u64 + 11));
+        assert!(
+            history
+                .events()
+                .map(|(number, event)| (number, event.term.0))
+                .eq((11..MOST_EVENTS as u64 + 11).map(|n| (n, n)))
+        );
     }
 }

@@ -117,7 +117,7 @@ impl Jobs {
 impl Drop for Listed<'_> {
     fn drop(&mut self) {
         let Some((run, _)) = self.jobs.0.lock().remove(&self.query) else { return };
-        let (query_id, attempt, elapsed) = (self.query.number(), self.query.attempt, self.began.elapsed());
+        let (query_id, attempt, elapsed) = (self.query.number(), self.query.attempt + 1, self.began.elapsed());
         let (ms, spilled_bytes) = (elapsed.as_millis() as u64, || spilled_bytes(&run.metrics()));
         match &self.outcome {
             Some(Err(error)) => tracing::info!(query_id, attempt, ms, sqlstate = error.state.as_str(), "a job failed"),

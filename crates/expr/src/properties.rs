@@ -47,6 +47,11 @@ impl Expr {
         })
     }
 
+    /// Whether it does something, as `pg_cancel_backend` does, and so must be evaluated for exactly its own rows.
+    pub fn has_effect(&self) -> bool {
+        self.any_node(|node| matches!(node, Expr::Inquiry { function, .. } if function.is_volatile))
+    }
+
     pub fn needs_coordinator(&self) -> bool {
         self.any_node(|node| matches!(node, Expr::Inquiry { .. } | Expr::Cast { to: Type::Reg(_), .. }))
     }

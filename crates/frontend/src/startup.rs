@@ -40,7 +40,10 @@ pub async fn greet(arrival: Arrival, door: &Door, warehouse: Result<Arc<Warehous
     let (mut reader, writer) = tokio::io::split(channel);
     let mut outgoing = Outgoing::new(writer);
     match open(code, &packet, &warehouse, &mut reader, &mut outgoing).await {
-        Ok(session) => Ok(Some(Greeted { session, reader, outgoing, standby })),
+        Ok(session) => {
+            session.show_client(address);
+            Ok(Some(Greeted { session, reader, outgoing, standby }))
+        }
         Err(error) => {
             tracing::debug!(client = %address, state = error.state.as_str(), "refused a client");
             outgoing.error("FATAL", &error);

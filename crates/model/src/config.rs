@@ -316,6 +316,11 @@ impl ClusterConfig {
         self.coordinator_port(coordinator, 3)
     }
 
+    /// Every coordinator serves one, whether or not it leads.
+    pub fn console_url(&self, coordinator: CoordinatorId) -> String {
+        format!("{}://{}", if self.encrypts_clients() { "https" } else { "http" }, self.console_address(coordinator))
+    }
+
     /// Names every coordinator, so it is all that a client needs.
     pub fn dsn(&self) -> String {
         let addresses: Vec<_> = self.coordinator_ids().map(|coordinator| self.sql_address(coordinator)).collect();

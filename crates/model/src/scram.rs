@@ -57,7 +57,8 @@ impl Verifier {
         Self { iterations: ITERATIONS, salt, stored_key: Key::default(), server_key: Key::default() }
     }
 
-    pub fn matches(&self, password: &str) -> bool {
+    #[cfg(test)]
+    fn matches(&self, password: &str) -> bool {
         Self::derive(password, &self.salt, self.iterations).stored_key.ct_eq(&self.stored_key).into()
     }
 

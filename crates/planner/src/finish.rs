@@ -41,9 +41,18 @@ impl Finisher {
         let sites = |gang: Gang| f64::from(self.grid.size(gang));
         let estimated_rows = if path.locus.sites.has_copies() { path.rows * sites(gang) } else { path.rows };
         let mut wanted = ids(&columns);
-        if wanted.len() < columns.len() && !matches!(path.operator, Operator::Project(_)) {
+        let computed: Option<Vec<_>> = match &path.operator {
+            // What has an effect is computed even if nobody wants its value.
+            Operator::Project(exprs) => {
+                let unwanted = exprs.iter().filter(|(column, expr)| !wanted.contains(&column.id) && expr.has_effect());
+                let all = columns.iter().chain(unwanted.map(|(column, _)| column)).copied().collect_vec();
+                (all.len() > columns.len()).then_some(all)
+            }
             // Only a projection may output a column twice.
-            let (id, input) = (self.node_id(), self.node(path, columns.iter().copied().unique().collect(), gang)?);
+            _ => (wanted.len() < columns.len()).then(|| columns.iter().copied().unique().collect()),
+        };
+        if let Some(computed) = computed {
+            let (id, input) = (self.node_id(), self.node(path, computed, gang)?);
             return Ok(Node {
                 id,
                 operator: Operator::Project(Vec::new()),

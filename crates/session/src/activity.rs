@@ -4,6 +4,7 @@
 //!
 //! Invariant: the text that is kept here, and so in any view or log, is short and holds no password.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -19,6 +20,7 @@ const NAME_BYTES: usize = 63;
 pub(crate) struct Activity {
     pub database: String,
     pub application_name: String,
+    pub client: Option<SocketAddr>,
     pub backend_start: SystemTime,
     /// Microseconds since 1970.
     pub transaction_start: Option<i64>,
@@ -57,6 +59,7 @@ impl Activity {
         Activity {
             database: String::new(),
             application_name: String::new(),
+            client: None,
             backend_start: now,
             transaction_start: None,
             query_start: None,
@@ -82,7 +85,7 @@ impl Activity {
 
 /// A query string as others may be shown it.
 pub(crate) fn shown_text(sql: &str) -> Arc<str> {
-    sql[..sql.floor_char_boundary(TEXT_BYTES)].into()
+    sql::without_passwords(&sql[..sql.floor_char_boundary(TEXT_BYTES)]).into()
 }
 
 impl Session {
@@ -90,6 +93,10 @@ impl Session {
         let (now, mut activity) = (SystemTime::now(), self.handle().activity());
         (activity.text, activity.query, activity.copy) = (text, None, None);
         (activity.idle, activity.query_start, activity.state_change) = (None, Some(now), now);
+    }
+
+    pub fn show_client(&self, address: SocketAddr) {
+        self.handle().activity().client = Some(address);
     }
 
     /// The protocol's Execute has come, perhaps long after its Parse.

@@ -43,7 +43,7 @@ pub(crate) fn serve(warehouse: &Arc<Warehouse>) {
             let leader = warehouse.leader().await?;
             let states: Vec<_> = warehouse.queries.records().iter().map(|record| record.course().state).collect();
             let count = |wanted| states.iter().filter(|state| **state == wanted).count();
-            let mut events: Vec<_> = leader.history().events().rev().take(EVENTS).copied().collect();
+            let mut events: Vec<_> = leader.history().events().rev().take(EVENTS).map(|(_, event)| event).collect();
             events.reverse();
             Ok(Glance {
                 processes: warehouse.processes(&leader).await,

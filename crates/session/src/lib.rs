@@ -26,6 +26,7 @@ mod statistics;
 mod temporary;
 mod transaction;
 mod warehouse;
+mod watching;
 mod xact_id;
 
 pub use copy_in::CopySource;

@@ -7,13 +7,15 @@ use system::{Asker, Listing, Module, Registry, Snapshot};
 use crate::Session;
 use crate::pg_settings::{self, StatementSettings};
 use crate::transaction::View;
+use crate::watching::{CLUSTER, QUERIES, SESSIONS, SIZES, Watcher};
 
 /// What their formulas read. Each statement has its own.
 pub(crate) struct Live {
     pub settings: StatementSettings,
+    pub watcher: Watcher,
 }
 
-const MODULES: &[Module<Live>] = &[pg_settings::MODULE];
+const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES];
 
 static LISTING: LazyLock<Listing> = LazyLock::new(|| Listing::with(MODULES));
 
@@ -29,7 +31,8 @@ impl Session {
             segments: view.leader.segments(),
         };
         let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
-        let live = Live { settings: self.statement_settings() };
+        let watcher = Watcher::new(self.warehouse.clone(), view.clone(), role);
+        let live = Live { settings: self.statement_settings(), watcher };
         expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
     }
 }

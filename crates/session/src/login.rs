@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use model::catalog::{Catalog, DATABASE, Privileges, Role};
-use model::scram::{Key, MOST_PASSWORD_BYTES, Verifier};
+use model::scram::{Key, Verifier};
 use model::{Result, RoleId, SqlError, SqlState};
 
 use crate::Warehouse;
@@ -55,24 +55,6 @@ impl Warehouse {
             }
             _ => Demand::Password(decoy),
         })
-    }
-
-    /// Logs in by a password given in the clear, as a browser must.
-    pub async fn log_in(&self, name: &str, password: &str) -> Result<Login> {
-        match self.knock(name).await? {
-            Demand::Nothing(login) => Ok(login),
-            Demand::Password(challenge) => {
-                let password = Some(password).filter(|text| text.len() <= MOST_PASSWORD_BYTES).map(str::to_owned);
-                let check = move || challenge.login(password.is_some_and(|text| challenge.verifier.matches(&text)));
-                tokio::task::spawn_blocking(check).await.map_err(|error| SqlError::internal(error.to_string()))?
-            }
-        }
-    }
-
-    /// The same, for a client that will have no session.
-    pub async fn check_password(&self, name: &str, password: &str) -> Result<RoleId> {
-        let login = self.log_in(name, password).await?;
-        Ok(login.role_in(self.leader().await?.snapshot().await?.catalog())?.id)
     }
 }
 

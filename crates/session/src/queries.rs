@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use executor::{JobProgress, JobReport, LoadTally, SLOW_QUERY};
-use model::{QueryId, Site, SqlError, SqlState};
+use model::{QueryId, RoleId, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::physical::{NodeId, NodeMetrics, Operator};
 use planner::{OutlineNode, Planned};
@@ -61,7 +61,9 @@ pub(crate) struct Course {
     /// With its latest attempt.
     pub id: QueryId,
     pub pid: i32,
+    pub role: RoleId,
     pub user: String,
+    pub application_name: String,
     pub text: Arc<str>,
     pub arrived: SystemTime,
     pub state: State,
@@ -169,7 +171,9 @@ impl QueryRecord {
         Arc::new(QueryRecord(Mutex::new(Course {
             id,
             pid: session.pid,
+            role: session.role,
             user: user.to_owned(),
+            application_name: activity.application_name.clone(),
             text: activity.text.clone(),
             arrived: SystemTime::now(),
             state: State::Planning,
@@ -214,7 +218,7 @@ impl QueryRecord {
         (course.id.attempt, course.tally) = (attempt + 1, Tally::default());
         course.enter(State::Planning);
         drop(course);
-        tracing::info!(query_id, attempt, %error, "running a statement again");
+        tracing::info!(query_id, attempt = attempt + 1, %error, "running a statement again");
     }
 
     /// A site has done its share of the attempt `query`.
@@ -301,7 +305,7 @@ impl Drop for Open<'_> {
 fn log(course: &Course) {
     tracing::info!(
         query_id = course.id.number(),
-        attempt = course.id.attempt,
+        attempt = course.id.attempt + 1,
         pid = course.pid,
         user = course.user,
         state = course.state.name(),

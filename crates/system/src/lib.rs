@@ -30,4 +30,9 @@ pub use value::{IntoValue, NULL, array};
 pub mod expansion {
     pub use expr::system::Heading;
     pub use model::{ObjectId, Type};
+
+    /// A column whose name is one of Rust's keywords is declared as `r#type`.
+    pub const fn column_name(identifier: &str) -> &str {
+        if let [b'r', b'#', ..] = identifier.as_bytes() { identifier.split_at(2).1 } else { identifier }
+    }
 }

@@ -36,7 +36,7 @@ macro_rules! relation {
         }
         const POSITIONS: &[Position] = &[$(Position::$column,)+];
         const COLUMNS: &[(&str, $crate::expansion::Type)] =
-            &[$((stringify!($column), $crate::expansion::Type::$ty$(($of))?),)+];
+            &[$(($crate::expansion::column_name(stringify!($column)), $crate::expansion::Type::$ty$(($of))?),)+];
         $crate::Relation {
             heading: $crate::expansion::Heading {
                 id: $crate::expansion::ObjectId($oid),

@@ -10,6 +10,7 @@ use serde::Deserialize;
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
     pub dsn: String,
+    pub console: String,
     pub healthy: bool,
     pub takes_writes: bool,
     pub term: Option<u64>,

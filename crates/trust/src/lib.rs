@@ -7,18 +7,21 @@
 //! | `handshake` | two processes prove to each other that they are members of the cluster |
 //! | `lobby` | bounds what connections can cost before they have proved anything |
 //! | `tls` | certificates, between members and towards clients |
+//! | `pinning` | the console knows its own cluster's SQL port by its certificate |
 //!
 //! Invariant: no type that holds a secret can be printed, and no error quotes one.
 
 mod handshake;
 mod lobby;
 mod mint;
+mod pinning;
 mod secrets;
 mod tls;
 
 pub use handshake::{Credentials, WIRE_VERSION};
 pub use lobby::Lobby;
 pub use mint::SecretsFolder;
+pub use pinning::CoordinatorTls;
 pub use secrets::Secrets;
 pub use tls::MemberTls;
 

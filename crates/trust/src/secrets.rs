@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
 
 use crate::tls::{Fallible, Identity};
-use crate::{Credentials, MemberTls};
+use crate::{CoordinatorTls, Credentials, MemberTls};
 
 /// Whoever dials a stranger's port shows it a proof, against which a short key could be guessed at leisure.
 const LEAST_KEY_BYTES: usize = 32;
@@ -60,6 +60,10 @@ impl Secrets {
 
     pub fn acceptor_for_clients(&self) -> io::Result<TlsAcceptor> {
         self.towards_clients.acceptor().map_err(io::Error::other)
+    }
+
+    pub fn connector_to_coordinators(&self) -> io::Result<CoordinatorTls> {
+        CoordinatorTls::new(&self.towards_clients).map_err(io::Error::other)
     }
 
     pub fn superuser_verifier(&self) -> io::Result<Verifier> {

@@ -67,7 +67,7 @@ impl Identity {
         Ok(without_resumption(builder.with_single_cert(self.chain()?, self.private_key()?)?))
     }
 
-    fn chain(&self) -> Fallible<Vec<CertificateDer<'static>>> {
+    pub fn chain(&self) -> Fallible<Vec<CertificateDer<'static>>> {
         let chain: Result<_, _> = CertificateDer::pem_slice_iter(self.certificate.as_bytes()).collect();
         chain.map_err(|_| "a certificate is not in PEM".into())
     }
@@ -78,7 +78,7 @@ impl Identity {
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small and builds with only a C compiler")]
-fn provider() -> CryptoProvider {
+pub(crate) fn provider() -> CryptoProvider {
     rustls::crypto::ring::default_provider()
 }
 

@@ -57,6 +57,7 @@ pub async fn run(options: &Options) -> Result<()> {
 async fn show(cluster: &up::Options, rows: u64) -> Result<()> {
     println!("Starting 4 hosts: 3 coordinators, 8 primaries and 8 mirrors, each segment held to 256 MiB.");
     let status = up(cluster).await?;
+    println!("You can watch it at {}", status.console);
     load(&status.dsn, rows).await?;
 
     let deck = workload::deck(rows);
@@ -77,6 +78,7 @@ async fn show(cluster: &up::Options, rows: u64) -> Result<()> {
     up(cluster).await?;
 
     println!("\nConnect with:\n\n    psql \"{}\"\n", status.dsn);
+    println!("The console, at {}, shows the failover and the last queries' stages.\n", status.console);
     if std::io::stdout().is_terminal() {
         println!("Ctrl-C stops the cluster and removes its data. `ledgerline up --dir DIR` makes one that stays.");
         std::future::pending::<()>().await;

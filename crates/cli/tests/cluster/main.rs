@@ -7,6 +7,7 @@ mod failover;
 mod loading;
 mod logins;
 mod members;
+mod operating;
 mod random_faults;
 mod restart;
 mod workload;

@@ -44,4 +44,5 @@ async fn the_demo_gets_the_same_answers_after_killing_a_host() {
     let printed = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success(), "{printed}\n{}", String::from_utf8_lossy(&output.stderr));
     assert!(printed.contains("all 100 answers are the same") && printed.contains("psql \"postgresql://"), "{printed}");
+    assert!(printed.contains(&format!("http://127.0.0.1:{}", ports.port() + 3)), "{printed}");
 }

@@ -2,6 +2,7 @@
 
 mod clients;
 mod close;
+mod console;
 mod memory;
 mod outside;
 mod protocol;

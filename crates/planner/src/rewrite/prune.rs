@@ -34,7 +34,7 @@ impl Pruner {
                 return retain_positions(columns, &kept);
             }
             Logical::Project { exprs, .. } => {
-                exprs.retain(|(column, _)| wanted.contains(&column.id));
+                exprs.retain(|(column, expr)| wanted.contains(&column.id) || expr.has_effect());
                 wanted.clear();
             }
             Logical::Aggregate { keys, aggregates, .. } => {

@@ -124,6 +124,15 @@ impl Targets {
         }
     }
 
+    fn is_key(&self, target: usize) -> bool {
+        let is_distinguished = match &self.distinct {
+            Distinct::No => false,
+            Distinct::Rows => true,
+            Distinct::On(on) => on.contains(&target),
+        };
+        is_distinguished || self.order_by.iter().any(|key| key.target == target)
+    }
+
     /// Values cannot be compared until they have a type.
     pub fn settle_type(&mut self, target: usize) -> Result<()> {
         self.exprs[target] = resolve_unknown(std::mem::replace(&mut self.exprs[target], Expr::TRUE))?;
@@ -223,7 +232,38 @@ impl Binder<'_> {
         Ok(target)
     }
 
-    pub(super) fn deliver(&mut self, plan: Logical, targets: Targets, ordering: &Ordering) -> Result<Rows> {
+    /// As in PostgreSQL, an output that has an effect is computed last, unless rows are sorted or told apart by it.
+    /// Otherwise `SELECT pg_cancel_backend(pid) ... LIMIT 1` would cancel more than one.
+    pub(super) fn deliver(&mut self, plan: Logical, mut targets: Targets, ordering: &Ordering) -> Result<Rows> {
+        let mut postponed = Vec::new();
+        for target in 0..targets.names.len() {
+            if targets.exprs[target].has_effect() && !targets.is_key(target) {
+                postponed.push((target, std::mem::replace(&mut targets.exprs[target], Expr::TRUE)));
+            }
+        }
+        if postponed.is_empty() {
+            return self.deliver_at_once(plan, targets, ordering);
+        }
+        // The columns that they read go along as further outputs.
+        let mut read = Vec::new();
+        postponed.iter().for_each(|(_, expr)| expr.visit(&mut |part| read.extend(part.as_column())));
+        let outputs = targets.names.len();
+        targets.names.resize(targets.exprs.len() + read.len(), "?column?".to_owned());
+        targets.exprs.extend(read.iter().map(|column| Expr::Column(*column)));
+        let mut rows = self.deliver_at_once(plan, targets, ordering)?;
+        let carried = rows.outputs.split_off(rows.outputs.len() - read.len());
+        rows.outputs.truncate(outputs);
+        let mut carrier =
+            |part: &Expr| Some(carried[read.iter().position(|it| part.as_column() == Some(*it))?].1.clone());
+        for (target, mut expr) in postponed {
+            expr.replace(&mut carrier);
+            rows.outputs[target].1 = expr;
+        }
+        let (plan, fields) = self.materialize(rows)?;
+        Ok(Rows { plan, outputs: fields.into_iter().map(|field| (field.name, field.column.into())).collect() })
+    }
+
+    fn deliver_at_once(&mut self, plan: Logical, targets: Targets, ordering: &Ordering) -> Result<Rows> {
         let Targets { mut exprs, names, order_by, distinct } = targets;
         let typed: Vec<_> = (0..exprs.len()).filter(|target| exprs[*target].ty() != Type::Unknown).collect();
         let name = |target: usize| names.get(target).map_or("?column?", String::as_str);

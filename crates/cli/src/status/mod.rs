@@ -1,7 +1,9 @@
 //! Shows a cluster's processes.
 //!
 //! Two sources are joined, and either may be missing. The leader knows each process's role and whether it is working.
-//! Each host's folder, or on another machine its host process, knows the pids.
+//! Each host's folder, or on another machine its host process, knows the pids. A person is also shown a [`Glance`].
+
+mod table;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,8 +14,10 @@ use coordinator::{CopyStatus, Roster, Survey, TakeSurvey};
 use futures::future::join_all;
 use interconnect::Network;
 use model::config::ClusterConfig;
-use model::{HostId, SegmentId};
+use model::{CoordinatorId, HostId, SegmentId};
+use segment::{Backfill, Vitals};
 use serde::Serialize;
+use session::{Glance, Post, TakeGlance};
 
 use crate::folder::{ClusterFolder, HostFolder, Process};
 use crate::host::ListProcesses;
@@ -25,7 +29,8 @@ const HOST_PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Serialize)]
 pub struct Status {
     pub dsn: String,
-    pub console: Option<String>,
+    /// The leader's, or else that of any coordinator that is running.
+    pub console: String,
     /// Every process is up, and every segment has two whole copies and no third that is still standing in.
     pub healthy: bool,
     pub takes_writes: bool,
@@ -34,6 +39,8 @@ pub struct Status {
     /// Rises with each change to a segment's copies.
     pub epoch: u64,
     pub processes: Vec<ProcessStatus>,
+    #[serde(skip)]
+    leader: Option<CoordinatorId>,
 }
 
 #[derive(Serialize)]
@@ -46,6 +53,12 @@ pub struct ProcessStatus {
     pub dir: Option<PathBuf>,
     pub memory_cap_bytes: u64,
     pub state: State,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    backfill: Option<Backfill>,
+    #[serde(skip)]
+    vitals: Option<Vitals>,
+    #[serde(skip)]
+    process: Process,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -93,14 +106,33 @@ impl Status {
             processes_of(config, host, &Census::take(cluster, network, host).await, survey.as_ref(), &roster)
         });
         let processes: Vec<_> = join_all(hosts).await.into_iter().flatten().collect();
+        let is_running =
+            |id: &_| processes.iter().any(|it| it.process == Process::Coordinator(*id) && it.pid.is_some());
+        let leader = survey.as_ref().map(|survey| survey.leader);
         Status {
             dsn: config.dsn(),
-            console: None,
+            console: config
+                .console_url(leader.or_else(|| config.coordinator_ids().find(is_running)).unwrap_or_default()),
             healthy: processes.iter().all(|process| process.state == State::Up),
             takes_writes: roster.takes_writes(),
             term: survey.map(|survey| survey.term.0),
             epoch: roster.epoch.0,
             processes,
+            leader,
+        }
+    }
+
+    fn add_vitals(&mut self, config: &ClusterConfig, glance: &Glance) {
+        for seen in &glance.processes {
+            let process = match &seen.post {
+                Post::Coordinator { id, .. } => Process::Coordinator(*id),
+                Post::Copy(copy) => Process::Segment(copy.segment),
+            };
+            let is_it =
+                |status: &&mut ProcessStatus| status.process == process && status.host == config.host(seen.host).name;
+            if let Some(status) = self.processes.iter_mut().find(is_it) {
+                (status.vitals, status.backfill) = (seen.vitals, seen.vitals.and_then(|vitals| vitals.backfill));
+            }
         }
     }
 }
@@ -129,6 +161,9 @@ fn processes_of(
             dir: census.folder.as_ref().map(|folder| folder.dir_of(process)),
             memory_cap_bytes: cap.0,
             state: pid.map_or(State::Down, |_| state_if_running),
+            backfill: None,
+            vitals: None,
+            process,
         }
     };
     let coordinators = config.coordinators_on(host).map(|id| match survey {
@@ -152,34 +187,21 @@ fn state_of(copy: &CopyStatus) -> State {
 
 pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
     let cluster = ClusterFolder::open(dir)?;
-    let status = Status::of(&cluster, &cluster.network()?).await;
-    let text = if as_json { serde_json::to_string_pretty(&status)? + "\n" } else { as_table(&status) };
+    let (config, network) = (&cluster.config, cluster.network()?);
+    let mut status = Status::of(&cluster, &network).await;
+    // Programs poll the JSON, so for them the segments are asked only if there may be a backfill to tell of.
+    let is_wanted = !as_json || status.processes.iter().any(|process| process.state == State::Syncing);
+    let glance = match status.leader.filter(|_| is_wanted) {
+        Some(leader) => {
+            let address = config.motion_address(leader);
+            tokio::time::timeout(LEADER_PATIENCE, network.call(&address, &TakeGlance)).await.ok().and_then(Result::ok)
+        }
+        None => None,
+    };
+    glance.iter().for_each(|glance| status.add_vitals(config, glance));
+    let text = match as_json {
+        true => serde_json::to_string_pretty(&status)? + "\n",
+        false => table::describe(config, &status, glance.as_ref()),
+    };
     Ok(std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes())?)
-}
-
-fn as_table(status: &Status) -> String {
-    let summary = match status {
-        Status { healthy: true, .. } => "healthy",
-        Status { takes_writes: true, .. } => "degraded, but taking reads and writes",
-        Status { term: Some(_), .. } => "degraded: some segments cannot take writes",
-        _ if status.processes.iter().all(|process| process.pid.is_none()) => "stopped",
-        _ => "without a leader",
-    };
-    let width = status.processes.iter().map(|process| process.host.len()).fold("HOST".len(), usize::max);
-    let row = |cells: [&str; 5]| {
-        format!("{:width$}  {:11}  {:>7}  {:>8}  {}\n", cells[0], cells[1], cells[2], cells[3], cells[4])
-    };
-    let mut table = row(["HOST", "ROLE", "SEGMENT", "PID", "STATE"]);
-    for process in &status.processes {
-        let segment = process.segment.map(|segment| segment.to_string()).unwrap_or_default();
-        let pid = process.pid.map(|pid| pid.to_string()).unwrap_or_default();
-        let state = match process.state {
-            State::Up => "up",
-            State::Syncing => "syncing",
-            State::Silent => "silent",
-            State::Down => "down",
-        };
-        table += &row([&process.host, process.role, &segment, &pid, state]);
-    }
-    format!("{table}\nThe cluster is {summary}.\nConnect with: psql \"{}\"\n", status.dsn)
 }

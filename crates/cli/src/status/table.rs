@@ -1,0 +1,109 @@
+//! The status as a person reads it: a line for each host, then whatever is amiss, and last the verdict.
+
+use indicatif::HumanBytes;
+use itertools::Itertools;
+use model::config::ClusterConfig;
+use session::Glance;
+
+use super::{ProcessStatus, State, Status};
+
+const HEADINGS: [&str; 6] = ["HOST", "STATE", "COORDINATOR", "PRIMARIES", "MIRRORS", "FULLEST SEGMENT"];
+/// The table marks every one of them.
+const MOST_TROUBLES: usize = 12;
+
+pub(super) fn describe(config: &ClusterConfig, status: &Status, glance: Option<&Glance>) -> String {
+    let hosts: Vec<_> = status.processes.chunk_by(|a, b| a.host == b.host).collect();
+    let mut rows = vec![HEADINGS.map(str::to_owned)];
+    rows.extend(hosts.iter().map(|processes| host_row(processes)));
+    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let line = |row: &[String; 6]| row.iter().enumerate().map(|(i, cell)| format!("{cell:0$}", width(i))).join("  ");
+    let mut paragraphs = vec![rows.iter().map(|row| line(row).trim_end().to_owned()).join("\n")];
+
+    let live_hosts = hosts.iter().filter(|processes| processes[0].state == State::Up);
+    let troubles: Vec<_> = live_hosts.copied().flatten().filter_map(trouble).collect();
+    if glance.is_some() && !troubles.is_empty() {
+        let more = (troubles.len() > MOST_TROUBLES).then(|| format!("and {} more", troubles.len() - MOST_TROUBLES));
+        paragraphs.push(list("Not yet in order:", troubles.into_iter().take(MOST_TROUBLES).chain(more)));
+    }
+    if let Some(Glance { sessions, running, queued, events, .. }) = glance {
+        let when = |at| jiff::Timestamp::try_from(at).unwrap_or_default().strftime("%F %T UTC");
+        let events = events.iter().map(|event| format!("{}  {}", when(event.at), event.change.describe(config)));
+        paragraphs.push(list("The latest changes of role:", events));
+        paragraphs.push(format!("Sessions: {sessions}. Queries: {running} running, {queued} queued."));
+    }
+    let Status { dsn, console, .. } = status;
+    paragraphs.push(format!("The cluster is {}.\nConsole: {console}\nConnect with: psql \"{dsn}\"\n", verdict(status)));
+    paragraphs.join("\n\n")
+}
+
+fn list(heading: &str, mut items: impl Iterator<Item = String>) -> String {
+    format!("{heading}\n  {}", items.join("\n  "))
+}
+
+fn verdict(status: &Status) -> &'static str {
+    match status {
+        Status { healthy: true, .. } => "healthy",
+        Status { takes_writes: true, .. } => "degraded, but taking reads and writes",
+        Status { term: Some(_), .. } => "degraded: some segments cannot take writes",
+        _ if status.processes.iter().all(|process| process.pid.is_none()) => "stopped",
+        _ => "without a leader",
+    }
+}
+
+/// The host's own process comes first.
+fn host_row(processes: &[ProcessStatus]) -> [String; 6] {
+    let host = &processes[0];
+    // On a host that is down, that goes without saying.
+    let mark = |process: &ProcessStatus| match process.backfill {
+        _ if process.state == host.state => String::new(),
+        Some(backfill) => format!("({})", percent(backfill.done())),
+        None => format!("({})", state_name(process.state)),
+    };
+    let copies = |role| {
+        let copies = processes.iter().filter(|process| process.role == role);
+        copies.filter_map(|copy| Some(format!("{}{}", copy.segment?, mark(copy)))).join(" ")
+    };
+    let coordinator = |process: &ProcessStatus| match process.role {
+        "coordinator" => Some(format!("leader{}", mark(process))),
+        "standby" => Some(format!("standby{}", mark(process))),
+        _ => None,
+    };
+    let vitals = processes.iter().filter_map(|copy| Some((copy.segment.and(copy.vitals)?, copy.memory_cap_bytes)));
+    let memory = vitals.max_by_key(|(vitals, _)| vitals.resident_bytes).map(|(vitals, cap)| {
+        format!("{} of {} MiB, peak {}", vitals.resident_bytes >> 20, cap >> 20, vitals.peak_resident_bytes >> 20)
+    });
+    [
+        host.host.clone(),
+        state_name(host.state).to_owned(),
+        processes.iter().filter_map(coordinator).join(" "),
+        copies("primary"),
+        copies("mirror"),
+        memory.unwrap_or_default(),
+    ]
+}
+
+fn trouble(process: &ProcessStatus) -> Option<String> {
+    let what = match (process.backfill, process.state) {
+        (_, State::Up) => return None,
+        (Some(it), _) => format!("{} backfilled, with {} to go", percent(it.done()), HumanBytes(it.missing_bytes)),
+        (None, State::Syncing) if process.role == "primary" => "without a whole mirror".to_owned(),
+        (None, State::Syncing) => "catching up, or being checked".to_owned(),
+        (None, State::Silent) => "running, but not answering".to_owned(),
+        (None, State::Down) => "not running".to_owned(),
+    };
+    let of = process.segment.map(|segment| format!(" of segment {segment}")).unwrap_or_default();
+    Some(format!("{}: the {}{of} is {what}", process.host, process.role))
+}
+
+fn percent(share: f64) -> String {
+    format!("{}%", (100.0 * share).floor())
+}
+
+fn state_name(state: State) -> &'static str {
+    match state {
+        State::Up => "up",
+        State::Syncing => "syncing",
+        State::Silent => "silent",
+        State::Down => "down",
+    }
+}

@@ -1,0 +1,56 @@
+//! The SQL behind the page. Each row becomes a JSON object, whose values are the text that `psql` would show.
+//!
+//! Invariant: nothing of a visitor's but a number is ever put into a statement, and every answer is of bounded size.
+
+use model::config::ClusterConfig;
+use serde_json::{Value, json};
+use tokio_postgres::SimpleQueryRow;
+
+use crate::database::{APPLICATION_NAME, Session};
+use crate::routes::Refusal;
+
+const MOST_QUERIES: usize = 300;
+const MOST_EVENTS: usize = 100;
+
+async fn select(session: &Session, sql: &str) -> Result<Value, Refusal> {
+    let object = |row: &SimpleQueryRow| -> Value {
+        row.columns().iter().enumerate().map(|(position, column)| (column.name(), row.get(position))).collect()
+    };
+    Ok(session.rows(sql).await?.iter().map(object).collect())
+}
+
+pub(crate) async fn overview(session: &Session, config: &ClusterConfig) -> Result<Value, Refusal> {
+    let queries = format!(
+        "SELECT query_id, usename, state, progress, elapsed_ms, queued_ms, memory_bytes, spill_bytes, sqlstate,
+                left(query, 300) AS query
+         FROM pg_catalog.gp_stat_queries WHERE application_name <> '{APPLICATION_NAME}'
+         ORDER BY query_end DESC NULLS FIRST, query_id LIMIT {MOST_QUERIES}"
+    );
+    let history = format!(
+        "SELECT extract(epoch FROM time) AS time, content, hostname, event
+         FROM pg_catalog.gp_configuration_history ORDER BY number DESC LIMIT {MOST_EVENTS}"
+    );
+    Ok(json!({
+        "user": select(session, "SELECT current_user").await?[0]["current_user"],
+        "hosts": config.hosts.iter().map(|host| host.name.as_str()).collect::<Value>(),
+        "consoles": config.coordinator_ids().map(|id| config.console_url(id)).collect::<Value>(),
+        "processes": select(session, "SELECT * FROM pg_catalog.gp_segment_configuration").await?,
+        "queries": select(session, &queries).await?,
+        "history": select(session, &history).await?,
+    }))
+}
+
+pub(crate) async fn query(session: &Session, id: i64) -> Result<Value, Refusal> {
+    let about = |view| format!("SELECT * FROM pg_catalog.{view} WHERE query_id = {id}");
+    // In this order, the nodes of a query that has ended are final.
+    let query = select(session, &about("gp_stat_queries")).await?;
+    Ok(json!({ "query": query[0], "nodes": select(session, &about("gp_stat_query_nodes")).await? }))
+}
+
+/// By the query's id and not its session's, so that a late click does not cancel whatever that session runs next.
+pub(crate) async fn cancel(session: &Session, id: i64) -> Result<Value, Refusal> {
+    let sql = format!(
+        "SELECT pg_cancel_backend(pid) FROM pg_catalog.pg_stat_activity WHERE query_id = {id} AND state = 'active'"
+    );
+    Ok(json!({ "cancelled": !session.rows(&sql).await?.is_empty() }))
+}

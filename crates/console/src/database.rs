@@ -1,0 +1,111 @@
+//! Logs in to the cluster as the visitor, for the length of one request.
+//!
+//! Invariant: the console adds nothing to what the visitor gave. Whether that is enough is the SQL port's decision.
+
+use std::io;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use hyper::{HeaderMap, StatusCode, header};
+use model::CoordinatorId;
+use model::call::Address;
+use model::config::ClusterConfig;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{Client, NoTls, SimpleQueryMessage, SimpleQueryRow};
+use tokio_util::either::Either;
+use tokio_util::task::AbortOnDropHandle;
+use trust::{CoordinatorTls, Secrets};
+
+use crate::routes::Refusal;
+
+pub(crate) const APPLICATION_NAME: &str = "ledgerline console";
+/// The name of the database, and of the user that the cluster's own DSN gives.
+const LEDGERLINE: &str = "ledgerline";
+const SSL_REQUEST: [u32; 2] = [8, 80877103];
+
+pub(crate) struct Login {
+    user: String,
+    password: String,
+}
+
+impl Login {
+    /// From HTTP's Basic scheme. Without it, the visitor is whoever `psql` would be with the cluster's DSN alone.
+    pub(crate) fn of(headers: &HeaderMap, config: &ClusterConfig) -> Result<Login, Refusal> {
+        let given = match headers.get(header::AUTHORIZATION) {
+            Some(given) => given,
+            None if config.requires_authentication() => {
+                return Err(Refusal(StatusCode::UNAUTHORIZED, "this cluster needs a login".to_owned()));
+            }
+            None => return Ok(Login { user: LEDGERLINE.to_owned(), password: String::new() }),
+        };
+        let decode = || {
+            let text =
+                String::from_utf8(BASE64_STANDARD.decode(given.as_bytes().strip_prefix(b"Basic ")?).ok()?).ok()?;
+            let (user, password) = text.split_once(':').filter(|_| !text.contains('\0'))?;
+            Some(Login { user: user.to_owned(), password: password.to_owned() })
+        };
+        decode().ok_or_else(|| Refusal(StatusCode::UNAUTHORIZED, "the Authorization header is malformed".to_owned()))
+    }
+}
+
+pub(crate) struct Database {
+    address: Address,
+    tls: Option<CoordinatorTls>,
+}
+
+pub(crate) struct Session {
+    client: Client,
+    _connection: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
+}
+
+impl Database {
+    pub(crate) fn new(config: &ClusterConfig, me: CoordinatorId, secrets: &Secrets) -> io::Result<Database> {
+        let tls = config.encrypts_clients().then(|| secrets.connector_to_coordinators()).transpose()?;
+        Ok(Database { address: config.sql_address(me), tls })
+    }
+
+    pub(crate) async fn open(&self, login: &Login) -> Result<Session, Refusal> {
+        let mut socket = TcpStream::connect(&self.address).await?;
+        socket.set_nodelay(true)?;
+        let channel = match &self.tls {
+            Some(tls) => {
+                socket.write_all(SSL_REQUEST.map(u32::to_be_bytes).as_flattened()).await?;
+                let _consent = socket.read_u8().await?;
+                Either::Right(Box::new(tls.connect(socket).await?))
+            }
+            None => Either::Left(socket),
+        };
+        let mut config = tokio_postgres::Config::new();
+        config.user(&login.user).password(&login.password).dbname(LEDGERLINE).application_name(APPLICATION_NAME);
+        // The channel is already encrypted, if it is to be.
+        let (client, connection) = config.ssl_mode(SslMode::Disable).connect_raw(channel, NoTls).await?;
+        Ok(Session { client, _connection: AbortOnDropHandle::new(tokio::spawn(connection)) })
+    }
+}
+
+impl Session {
+    pub(crate) async fn rows(&self, sql: &str) -> Result<Vec<SimpleQueryRow>, Refusal> {
+        let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(row) } else { None };
+        Ok(self.client.simple_query(sql).await?.into_iter().filter_map(row).collect())
+    }
+}
+
+impl From<io::Error> for Refusal {
+    fn from(error: io::Error) -> Refusal {
+        Refusal(StatusCode::SERVICE_UNAVAILABLE, format!("the coordinator is unavailable: {error}"))
+    }
+}
+
+impl From<tokio_postgres::Error> for Refusal {
+    fn from(error: tokio_postgres::Error) -> Refusal {
+        let Some(error) = error.as_db_error() else { return io::Error::other(error).into() };
+        let status = match error.code().code() {
+            "28000" | "28P01" => StatusCode::UNAUTHORIZED,
+            "42501" => StatusCode::FORBIDDEN,
+            _ => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Refusal(status, error.message().to_owned())
+    }
+}

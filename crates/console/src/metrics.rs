@@ -1,0 +1,123 @@
+//! Metrics in Prometheus's text format, made from the system views at each scrape.
+//!
+//! A [`Source`] is a query. Its first columns are labels, and each of the rest is one metric. A NULL is no sample.
+
+use std::fmt::Write;
+
+use crate::database::Session;
+use crate::routes::Refusal;
+
+pub(crate) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+struct Source {
+    labels: &'static [(&'static str, &'static str)],
+    from: &'static str,
+    metrics: &'static [Metric],
+}
+
+/// Its name, its formula, and what it means. As Prometheus has it, a name that ends in `_total` is a counter's.
+type Metric = (&'static str, &'static str, &'static str);
+
+const SOURCES: &[Source] = &[
+    Source {
+        labels: &[("host", "hostname"), ("dbid", "dbid"), ("segment", "nullif(content, -1)")],
+        from: "gp_segment_configuration",
+        metrics: &[
+            ("process_up", "(status = 'u')::int", "Whether a coordinator or a copy of a segment answers."),
+            ("process_primary", "(role = 'p')::int", "Whether it is the leader, or its segment's primary."),
+            ("process_in_sync", "(mode = 's')::int", "Whether it is one of two whole copies."),
+            ("process_memory_bytes", "memory_bytes", "Its resident size."),
+            ("process_peak_memory_bytes", "peak_memory_bytes", "The most that its resident size has been."),
+            ("process_memory_cap_bytes", "memory_cap_bytes", "The most that its resident size may be."),
+            ("process_spill_bytes", "spill_bytes", "What its spill files take on disk."),
+            ("process_backfill_bytes", "backfill_bytes_left", "What it has yet to fetch from the other copy."),
+        ],
+    },
+    Source {
+        labels: &[("state", "coalesce(state, 'hidden')")],
+        from: "pg_stat_activity WHERE pid <> pg_backend_pid() GROUP BY 1",
+        metrics: &[("sessions", "count(*)", "Clients that are connected.")],
+    },
+    Source {
+        labels: &[],
+        from: "gp_stat_queries WHERE pid <> pg_backend_pid()",
+        metrics: &[
+            ("queries_queued", "count(*) FILTER (WHERE state = 'queued')", "Queries that wait to be admitted."),
+            ("queries_running", "count(*) FILTER (WHERE state = 'running')", "Queries that are running."),
+        ],
+    },
+    // Each id is a new series, so only queries that last are given one.
+    Source {
+        labels: &[("query_id", "query_id"), ("user", "usename"), ("state", "state")],
+        from: "gp_stat_queries WHERE query_end IS NULL AND elapsed_ms >= 1000 ORDER BY query_id LIMIT 300",
+        metrics: &[
+            ("query_seconds", "elapsed_ms / 1000", "The age of a query that has been open for over a second."),
+            ("query_progress_ratio", "progress", "An estimate of how far it has come."),
+            ("query_memory_bytes", "memory_bytes", "What it holds in the process where it holds most."),
+            ("query_spill_bytes", "spill_bytes", "What it has spilled in all."),
+        ],
+    },
+    Source {
+        labels: &[("outcome", "outcome")],
+        from: "gp_stat_query_totals GROUP BY 1",
+        metrics: &[
+            ("queries_total", "sum(queries)", "Queries that have ended on this leader."),
+            ("queries_queued_seconds_total", "sum(queued_ms) / 1000", "How long they waited to be admitted."),
+        ],
+    },
+    Source {
+        labels: &[("event", "event")],
+        from: "gp_configuration_history GROUP BY 1",
+        metrics: &[("last_event_timestamp_seconds", "extract(epoch FROM max(time))", "The latest failover of a kind.")],
+    },
+];
+
+const DURATION: &str = "ledgerline_queries_duration_seconds";
+const DURATIONS: &str = "SELECT up_to_seconds, sum(sum(queries)) OVER so_far, sum(sum(elapsed_ms)) OVER so_far / 1000
+    FROM gp_stat_query_totals GROUP BY 1 WINDOW so_far AS (ORDER BY up_to_seconds) ORDER BY 1";
+
+pub(crate) async fn scrape(session: &Session) -> Result<String, Refusal> {
+    let mut text = String::new();
+    for Source { labels, from, metrics } in SOURCES {
+        let formulas: Vec<_> =
+            labels.iter().map(|label| label.1).chain(metrics.iter().map(|metric| metric.1)).collect();
+        let rows = session.rows(&format!("SELECT {} FROM {from}", formulas.join(", "))).await?;
+        for (position, (name, _, help)) in metrics.iter().enumerate() {
+            let name = format!("ledgerline_{name}");
+            introduce(&mut text, &name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
+            for row in &rows {
+                let given = labels.iter().enumerate().filter_map(|(column, label)| Some((label.0, row.get(column)?)));
+                sample(&mut text, &name, given, row.get(labels.len() + position));
+            }
+        }
+    }
+
+    introduce(&mut text, DURATION, "histogram", "How long queries took, their wait included.");
+    let buckets = session.rows(DURATIONS).await?;
+    for bucket in &buckets {
+        let bound = bucket.get(0).filter(|bound| *bound != "Infinity").unwrap_or("+Inf");
+        sample(&mut text, &format!("{DURATION}_bucket"), [("le", bound)], bucket.get(1));
+    }
+    sample(&mut text, &format!("{DURATION}_count"), [], buckets.last().and_then(|all| all.get(1)));
+    sample(&mut text, &format!("{DURATION}_sum"), [], buckets.last().and_then(|all| all.get(2)));
+    Ok(text)
+}
+
+fn introduce(text: &mut String, name: &str, kind: &str, help: &str) {
+    let _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}");
+}
+
+fn sample<'a>(
+    text: &mut String,
+    name: &str,
+    labels: impl IntoIterator<Item = (&'a str, &'a str)>,
+    value: Option<&str>,
+) {
+    let Some(value) = value else { return };
+    let escape = |label: &str| label.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+    let labels: Vec<_> = labels.into_iter().map(|(name, label)| format!("{name}=\"{}\"", escape(label))).collect();
+    let _ = match labels.is_empty() {
+        true => writeln!(text, "{name} {value}"),
+        false => writeln!(text, "{name}{{{}}} {value}", labels.join(",")),
+    };
+}

@@ -1,0 +1,106 @@
+//! What each request is answered with, and which are turned away first.
+//!
+//! A browser will carry requests here from any site that its user visits. Three rules make those harmless:
+//!
+//! - The API wants a header of its own. Another site can add one only with a consent (CORS) that is never given.
+//! - Where no password is needed, the request must be addressed to this machine, and not to some name that another
+//!   site has pointed at it.
+//! - The page may load and run only what is served here, and may not be framed. It never makes HTML of a string.
+
+use std::net::IpAddr;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::header::{self, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::http::uri::Authority;
+use hyper::{Method, StatusCode};
+
+use crate::database::Login;
+use crate::{Console, api, metrics};
+
+const API_HEADER: &str = "x-ledgerline-console";
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
+    form-action 'none'; base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+const TEXT: &str = "text/plain; charset=utf-8";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+/// The page holds no figures, so anyone may have it.
+const FILES: &[(&str, &str, &str)] = &[
+    ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
+    ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
+    ("/console.css", "text/css; charset=utf-8", include_str!("../page/console.css")),
+    ("/console.js", SCRIPT, include_str!("../page/console.js")),
+    ("/elements.js", SCRIPT, include_str!("../page/elements.js")),
+    ("/map.js", SCRIPT, include_str!("../page/map.js")),
+    ("/queries.js", SCRIPT, include_str!("../page/queries.js")),
+    ("/stages.js", SCRIPT, include_str!("../page/stages.js")),
+];
+
+type Response = hyper::Response<Full<Bytes>>;
+
+pub(crate) struct Refusal(pub StatusCode, pub String);
+
+impl Console {
+    pub(crate) async fn answer(&self, request: &Parts) -> Response {
+        let mut response = self.route(request).await.unwrap_or_else(|Refusal(status, reason)| {
+            let mut response = content(TEXT, reason + "\n");
+            *response.status_mut() = status;
+            response
+        });
+        // The page has a form of its own, and a challenge would bring up the browser's.
+        let is_challenge = response.status() == StatusCode::UNAUTHORIZED && !request.headers.contains_key(API_HEADER);
+        let challenge = is_challenge.then_some((header::WWW_AUTHENTICATE, "Basic realm=\"Ledgerline\""));
+        let always = [
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (header::CACHE_CONTROL, "no-store"),
+        ];
+        for (name, value) in always.into_iter().chain(challenge) {
+            response.headers_mut().insert(name, HeaderValue::from_static(value));
+        }
+        response
+    }
+
+    async fn route(&self, request: &Parts) -> Result<Response, Refusal> {
+        if !self.config.requires_authentication() && !is_addressed_to_loopback(request) {
+            return Err(Refusal(StatusCode::FORBIDDEN, "this console answers only at a loopback address".to_owned()));
+        }
+        let path = request.uri.path();
+        if let Some((_, kind, text)) = FILES.iter().find(|file| file.0 == path && request.method == Method::GET) {
+            return Ok(content(kind, *text));
+        }
+        if path.starts_with("/api/") && !request.headers.contains_key(API_HEADER) {
+            return Err(Refusal(StatusCode::FORBIDDEN, format!("the API needs the header {API_HEADER}")));
+        }
+        let log_in = async || self.database.open(&Login::of(&request.headers, &self.config)?).await;
+        let json = match (&request.method, &path.split('/').collect::<Vec<_>>()[..]) {
+            (&Method::GET, ["", "metrics"]) => {
+                return Ok(content(metrics::CONTENT_TYPE, metrics::scrape(&log_in().await?).await?));
+            }
+            (&Method::GET, ["", "api", "overview"]) => api::overview(&log_in().await?, &self.config).await?,
+            (&Method::GET, ["", "api", "queries", id]) if let Ok(id) = id.parse() => {
+                api::query(&log_in().await?, id).await?
+            }
+            (&Method::POST, ["", "api", "queries", id, "cancel"]) if let Ok(id) = id.parse() => {
+                api::cancel(&log_in().await?, id).await?
+            }
+            _ => return Err(Refusal(StatusCode::NOT_FOUND, "there is no such page".to_owned())),
+        };
+        Ok(content("application/json", json.to_string()))
+    }
+}
+
+fn content(kind: &'static str, body: impl Into<Bytes>) -> Response {
+    let mut response = Response::new(Full::new(body.into()));
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(kind));
+    response
+}
+
+fn is_addressed_to_loopback(request: &Parts) -> bool {
+    let authority = request.headers.get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    authority.is_some_and(|authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+    })
+}

@@ -1,0 +1,95 @@
+//! The cluster's processes and its failovers, under Greenplum's names and with its columns first.
+
+use coordinator::{Change, Event};
+use model::config::ClusterConfig;
+use system::{Module, NULL, relation};
+
+use super::{Watcher, timestamp, two_places};
+use crate::live::Live;
+use crate::{Post, Process};
+
+/// The `content` of a coordinator.
+const NO_SEGMENT: i32 = -1;
+
+pub(crate) const CLUSTER: Module<Live> = Module {
+    relations: &[
+        relation!(pg_catalog.gp_segment_configuration(12220), |live|
+            for process in live.watcher.warehouse.processes(&live.watcher.view.leader).await => {
+                dbid: Int4 = dbid(process, live.watcher.config()),
+                content: Int4 = match &process.post {
+                    Post::Coordinator { .. } => NO_SEGMENT,
+                    Post::Copy(copy) => copy.segment.0.into(),
+                },
+                role: InternalChar = role(match &process.post {
+                    Post::Coordinator { leads, .. } => *leads,
+                    Post::Copy(copy) => copy.is_primary,
+                }),
+                preferred_role: InternalChar = role(match &process.post {
+                    Post::Coordinator { leads, .. } => *leads,
+                    Post::Copy(copy) => copy.is_preferred,
+                }),
+                mode: InternalChar = match &process.post {
+                    Post::Copy(copy) if !copy.is_in_sync => 'n',
+                    _ => if is_up(process) { 's' } else { 'n' },
+                },
+                status: InternalChar = if is_up(process) { 'u' } else { 'd' },
+                port: Int4 = process.address.rsplit(':').next().and_then(|port| port.parse::<u16>().ok()),
+                hostname: Text = &live.watcher.config().host(process.host).name,
+                address: Text = &live.watcher.config().host(process.host).address,
+                datadir: Text = NULL,
+                memory_bytes: Int8 = process.vitals.map(|vitals| vitals.resident_bytes),
+                peak_memory_bytes: Int8 = process.vitals.map(|vitals| vitals.peak_resident_bytes),
+                memory_cap_bytes: Int8 = process.memory_cap.0,
+                spill_bytes: Int8 = process.vitals.map(|vitals| vitals.spill_bytes),
+                backfill_progress: Float8 = process.vitals.and_then(|vitals| Some(two_places(vitals.backfill?.done()))),
+                backfill_bytes_left: Int8 = process.vitals.map(|vitals| vitals.backfill.map_or(0, |it| it.missing_bytes)),
+            }
+        ),
+        relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event) in live.watcher.events() => {
+            time: TimestampTz = timestamp(event.at),
+            desc: Text = event.change.describe(live.watcher.config()),
+            number: Int8 = *number,
+            term: Int8 = event.term.0,
+            content: Int4 = match event.change {
+                Change::Elected(_) => NO_SEGMENT,
+                Change::Copy { segment, .. } => segment.0.into(),
+            },
+            hostname: Text = &live.watcher.config().host(event.change.host(live.watcher.config())).name,
+            event: Text = event.change.kind(),
+        }),
+    ],
+    functions: &[],
+};
+
+impl Watcher {
+    fn config(&self) -> &ClusterConfig {
+        &self.warehouse.config
+    }
+
+    fn events(&self) -> Vec<(u64, Event)> {
+        self.view.leader.history().events().collect()
+    }
+}
+
+/// From 1: the coordinators, and then every host's slots.
+fn dbid(process: &Process, config: &ClusterConfig) -> u32 {
+    1 + match &process.post {
+        Post::Coordinator { id, .. } => id.0.into(),
+        Post::Copy(copy) => {
+            let slot = u32::from(copy.place.host.0) * u32::from(config.slots_per_host()) + u32::from(copy.place.slot.0);
+            config.coordinators.len() as u32 + slot
+        }
+    }
+}
+
+fn role(is_primary: bool) -> char {
+    if is_primary { 'p' } else { 'm' }
+}
+
+/// A copy is what the heartbeats say, since those decide a failover.
+fn is_up(process: &Process) -> bool {
+    match &process.post {
+        Post::Coordinator { .. } => process.vitals.is_some(),
+        Post::Copy(copy) => copy.is_up,
+    }
+}

@@ -1,0 +1,159 @@
+//! Who is connected and what they are doing, and the functions that stop them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use executor::ListJobs;
+use model::catalog::DATABASE;
+use model::{Result, SqlError, Type, Value};
+use system::{Args, Module, NULL, function, relation};
+
+use super::{Watcher, timestamp, two_places};
+use crate::activity::{Activity, CopyKind};
+use crate::live::Live;
+use crate::queries::{Course, State};
+use crate::{Handle, Status};
+
+pub(crate) const SESSIONS: Module<Live> = Module {
+    relations: &[
+        relation!(pg_catalog.pg_stat_activity(12200), |live| for backend in live.watcher.backends(|_| true).await => {
+            datid: Oid = DATABASE,
+            datname: Name = &backend.activity.database,
+            pid: Int4 = backend.handle.pid,
+            leader_pid: Int4 = NULL,
+            usesysid: Oid = backend.handle.role.0,
+            usename: Name = live.watcher.name_of(backend.handle.role),
+            application_name: Text = &backend.activity.application_name,
+            client_addr: Text = backend.shown(|it| Some(it.client?.ip().to_string())),
+            client_hostname: Text = NULL,
+            client_port: Int4 = backend.shown(|it| Some(it.client?.port())),
+            backend_start: TimestampTz = backend.shown(|it| Some(timestamp(it.backend_start))),
+            xact_start: TimestampTz = backend.shown(|it| it.transaction_start),
+            query_start: TimestampTz = backend.shown(|it| it.query_start.map(timestamp)),
+            state_change: TimestampTz = backend.shown(|it| Some(timestamp(it.state_change))),
+            wait_event_type: Text = backend.wait().map(|(kind, _)| kind),
+            wait_event: Text = backend.wait().map(|(_, event)| event),
+            state: Text = backend.shown(|it| Some(state_name(it.idle))),
+            backend_xid: Oid = NULL,
+            backend_xmin: Oid = NULL,
+            query_id: Int8 = backend.shown(|it| Some(it.query?.number())),
+            query: Text = if backend.is_shown { &backend.activity.text } else { "<insufficient privilege>" },
+            backend_type: Text = backend.shown(|_| Some("client backend")),
+            query_state: Text = backend.course.as_ref().map(|course| course.state.name()),
+            progress: Float8 = backend.course.as_ref().and_then(Course::progress).map(two_places),
+            memory_bytes: Int8 = backend.course.as_ref().map(|course| course.tally.memory_bytes),
+            spill_bytes: Int8 = backend.course.as_ref().map(|course| course.tally.spilled_bytes),
+        }),
+        relation!(pg_catalog.pg_stat_progress_copy(12201), |live|
+            for backend in live.watcher.backends(|activity| activity.copy.is_some()).await => {
+                pid: Int4 = backend.handle.pid,
+                datid: Oid = DATABASE,
+                datname: Name = &backend.activity.database,
+                relid: Oid = backend.shown(|it| Some(it.copy?.table.map_or(0, |table| table.0))),
+                command: Text =
+                    backend.shown(|it| Some(if it.copy?.kind == CopyKind::ToClient { "COPY TO" } else { "COPY FROM" })),
+                r#type: Text = backend.shown(|it| Some(if it.copy?.kind == CopyKind::FromFiles { "FILE" } else { "PIPE" })),
+                bytes_processed: Int8 =
+                    backend.shown(|it| Some(it.copy?.bytes + backend.counted(|course| course.tally.load.file_bytes))),
+                bytes_total: Int8 = backend.shown(|_| Some(backend.counted(|course| course.file_bytes))),
+                tuples_processed: Int8 =
+                    backend.shown(|it| Some(it.copy?.rows + backend.counted(|course| course.tally.load.rows))),
+                tuples_excluded: Int8 = backend.shown(|_| Some(backend.counted(|course| course.tally.load.rejected))),
+            }
+        ),
+    ],
+    functions: &[
+        function("pg_cancel_backend", &[Type::Int4], Type::Bool, |live: &Live, args| {
+            live.watcher.signal(args, Signal::Cancel)
+        })
+        .volatile(),
+        function("pg_terminate_backend", &[Type::Int4], Type::Bool, |live: &Live, args| {
+            live.watcher.signal(args, Signal::Terminate)
+        })
+        .volatile(),
+    ],
+};
+
+/// A session, as one watcher sees it.
+struct Backend {
+    handle: Arc<Handle>,
+    activity: Activity,
+    is_shown: bool,
+    /// Of its latest query, while that is open.
+    course: Option<Course>,
+}
+
+impl Backend {
+    fn shown<T>(&self, detail: impl FnOnce(&Activity) -> Option<T>) -> Option<T> {
+        Some(&self.activity).filter(|_| self.is_shown).and_then(detail)
+    }
+
+    fn counted(&self, count: fn(&Course) -> u64) -> u64 {
+        self.course.as_ref().map_or(0, count)
+    }
+
+    fn wait(&self) -> Option<(&'static str, &'static str)> {
+        let is_queued = self.course.as_ref().is_some_and(|course| course.state == State::Queued);
+        self.shown(|activity| match activity {
+            Activity { idle: Some(_), .. } => Some(("Client", "ClientRead")),
+            Activity { waits_for_lock: true, .. } => Some(("Lock", "relation")),
+            _ => is_queued.then_some(("ResourceQueue", "admission")),
+        })
+    }
+}
+
+fn state_name(idle: Option<Status>) -> &'static str {
+    match idle {
+        None => "active",
+        Some(Status::Idle) => "idle",
+        Some(Status::InTransaction) => "idle in transaction",
+        Some(Status::Failed) => "idle in transaction (aborted)",
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Signal {
+    Cancel,
+    Terminate,
+}
+
+impl Watcher {
+    async fn backends(&self, wanted: fn(&Activity) -> bool) -> Vec<Backend> {
+        let backend = |handle: Arc<Handle>| {
+            let activity = Some(handle.activity().clone()).filter(wanted)?;
+            Some(Backend { is_shown: self.may_watch(handle.role), handle, activity, course: None })
+        };
+        let mut backends: Vec<_> = self.warehouse.sessions().into_iter().filter_map(backend).collect();
+        backends.sort_by_key(|backend| backend.activity.backend_start);
+        let latest = |(position, backend): (usize, &Backend)| Some((backend.shown(|it| it.query)?.number(), position));
+        let positions: HashMap<_, _> = backends.iter().enumerate().filter_map(latest).collect();
+        let is_wanted = |course: &Course| !course.state.has_ended() && positions.contains_key(&course.id.number());
+        for course in self.warehouse.courses(&self.view.leader, ListJobs { with_nodes: false }, is_wanted).await {
+            let position = positions[&course.id.number()];
+            backends[position].course = Some(course);
+        }
+        backends
+    }
+
+    /// Whether there was such a session.
+    fn signal(&self, args: Args, signal: Signal) -> Result<Value> {
+        let Some(session) = self.warehouse.session(args.int(0) as i32) else { return Ok(Value::Bool(false)) };
+        let roles = self.view.catalog.roles();
+        let (verb, noun) = if let Signal::Cancel = signal { ("cancel", "query") } else { ("terminate", "process") };
+        if !roles.may_signal(self.role, session.role) {
+            return Err(SqlError::denied(if roles.is_superuser(session.role) {
+                format!("must be a superuser to {verb} superuser {noun}")
+            } else {
+                let done = if let Signal::Cancel = signal { "canceled" } else { "terminated" };
+                format!("must be a member of the role whose {noun} is being {done} or member of pg_signal_backend")
+            }));
+        }
+        let query_id = session.activity().query.map(|query| query.number());
+        tracing::info!(query_id, pid = session.pid, by = self.name_of(self.role), "asked to {verb} a {noun}");
+        match signal {
+            Signal::Cancel => session.cancel(),
+            Signal::Terminate => session.terminate("terminating connection due to administrator command"),
+        }
+        Ok(Value::Bool(true))
+    }
+}

@@ -1,0 +1,85 @@
+//! How large tables are, and how evenly they are spread.
+//!
+//! A size is that of the files which the statement's snapshot sees, on the primaries. The mirrors hold as much again.
+//! As in PostgreSQL anyone may know it, but only those who may read a table are told of its rows.
+
+use std::collections::HashMap;
+
+use expr::system::Pending;
+use model::catalog::{Distribution, Privileges, Table};
+use model::{Registry, Result, RoleId, StorageId, Type, Value};
+use system::{Args, Function, IntoValue, Module, function, relation};
+
+use super::{Watcher, skew};
+use crate::figures::TableSize;
+use crate::live::Live;
+
+const RELATION: &[Type] = &[Type::Reg(Registry::Class)];
+
+pub(crate) const SIZES: Module<Live> = Module {
+    relations: &[
+        relation!(pg_catalog.gp_table_size(12230), |live| for (table, size) in live.watcher.tables().await? => {
+            relid: Oid = table.id,
+            schemaname: Name = &table.name.schema,
+            relname: Name = &table.name.name,
+            rows: Int8 = size.total.rows / live.watcher.copies_of(table),
+            deleted_rows: Int8 = size.total.deleted_rows / live.watcher.copies_of(table),
+            bytes: Int8 = size.total.bytes,
+            files: Int8 = size.total.files,
+            min_rows: Int8 = size.fewest_rows,
+            max_rows: Int8 = size.most_rows.map(|(rows, _)| rows),
+            max_segment: Int4 = size.most_rows.map(|(_, segment)| segment.0),
+            skew: Float8 = size.most_rows.and_then(|(most, _)| skew(most, size.total.rows, live.watcher.view.leader.segments())),
+        }),
+    ],
+    // There are no indexes and no TOAST, so these are all one.
+    functions: &[
+        of_relation("pg_relation_size"),
+        of_relation("pg_table_size"),
+        of_relation("pg_total_relation_size"),
+        function("pg_indexes_size", RELATION, Type::Int8, |_, _| Ok(Value::Int(0))),
+        function("pg_database_size", &[Type::Name], Type::Int8, database_size).prepared_by(measure),
+        function("pg_database_size", &[Type::Oid], Type::Int8, database_size).prepared_by(measure),
+    ],
+};
+
+const fn of_relation(name: &'static str) -> Function<Live> {
+    function(name, RELATION, Type::Int8, relation_size).prepared_by(measure)
+}
+
+fn measure(live: &Live) -> Pending<'_, ()> {
+    Box::pin(async { live.watcher.sizes().await.map(drop) })
+}
+
+/// NULL if there is no such relation of a user's.
+fn relation_size(live: &Live, args: Args) -> Result<Value> {
+    let relation = live.watcher.view.catalog.get(args.object(0));
+    let size = |table: &Table| Some(live.watcher.sizes.get()?.get(&table.storage)?.total.bytes);
+    Ok(relation.and_then(|relation| relation.as_table().map_or(Some(0), |table| size(table))).into_value())
+}
+
+/// A cluster has one database, which answers to any name.
+fn database_size(live: &Live, _: Args) -> Result<Value> {
+    Ok(live.watcher.sizes.get().map(|sizes| sizes.values().map(|size| size.total.bytes).sum::<u64>()).into_value())
+}
+
+impl Watcher {
+    async fn sizes(&self) -> Result<&HashMap<StorageId, TableSize>> {
+        let storages = || self.view.catalog.tables().map(|table| table.storage).collect();
+        self.sizes.get_or_try_init(|| self.warehouse.measure(&self.view, storages())).await
+    }
+
+    async fn tables(&self) -> Result<Vec<(&Table, TableSize)>> {
+        let (sizes, catalog) = (self.sizes().await?, &self.view.catalog);
+        let reads_all_stats = catalog.roles().has_privileges_of(self.role, RoleId::READ_ALL_STATS);
+        let may_see =
+            |table: &&Table| reads_all_stats || catalog.privileges(self.role, table.id).contains(Privileges::SELECT);
+        let tables = catalog.tables().map(|table| &**table).filter(may_see);
+        Ok(tables.filter_map(|table| Some((table, *sizes.get(&table.storage)?))).collect())
+    }
+
+    /// How many segments hold each row.
+    fn copies_of(&self, table: &Table) -> u64 {
+        if table.distribution == Distribution::Replicated { self.view.leader.segments().into() } else { 1 }
+    }
+}
