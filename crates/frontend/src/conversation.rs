@@ -248,7 +248,7 @@ impl Conversation {
             }
             Outcome::Rows(mut rows, tag) => {
                 // The client will decode these bytes by the description that it was given.
-                let oids = |fields: &Fields| fields.iter().map(|(_, ty)| oids::oid(*ty)).collect::<Vec<_>>();
+                let oids = |fields: &Fields| fields.iter().map(|field| oids::oid(field.ty)).collect::<Vec<_>>();
                 if portal.prepared.fields.as_ref().map(oids) != Some(oids(&rows.fields)) {
                     return Err(SqlError::new(
                         SqlState::FEATURE_NOT_SUPPORTED,

@@ -27,7 +27,7 @@ pub fn formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
 
 pub fn description(fields: &Fields, formats: &[Format]) -> RowDescription {
     RowDescription::new(
-        fields.iter().zip(formats).map(|((name, ty), &format)| crate::oids::describe(name, *ty, format)).collect(),
+        fields.iter().zip(formats).map(|(field, &format)| crate::oids::describe(field, format)).collect(),
     )
 }
 
@@ -58,7 +58,7 @@ fn write_rows(
     out: &mut Outgoing,
 ) -> Result<()> {
     let columns = batch.columns().iter().zip(fields).zip(formats);
-    let writers = columns.map(|((array, (_, ty)), &format)| ValueWriter::new(array, *ty, format, context));
+    let writers = columns.map(|((array, field), &format)| ValueWriter::new(array, field.ty, format, context));
     let writers = writers.collect::<Result<Vec<_>>>()?;
     for row in 0..batch.rows() {
         out.send_with(b'D', |body| {
@@ -79,7 +79,8 @@ fn write_rows(
 /// COPY TO STDOUT. Returns the number of rows.
 pub async fn copy_out(session: &Session, rows: &mut Rows, options: &CopyOptions, out: &mut Outgoing) -> Result<u64> {
     let (binary, columns) = (options.format == CopyFormat::Binary, rows.fields.len());
-    let writer = copy::RowWriter::new(options, &rows.fields, session.context());
+    let fields: Vec<_> = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
+    let writer = copy::RowWriter::new(options, &fields, session.context());
     let emit = |out: &mut Outgoing, bytes: &[u8]| out.send_with(b'd', |body| body.extend_from_slice(bytes));
     out.send(CopyOutResponse::new(binary.into(), columns as i16, vec![binary.into(); columns]));
     writer.header().inspect(|header| emit(out, header));

@@ -1,7 +1,9 @@
 //! The register of a statement's columns.
 
+use std::collections::HashMap;
+
 use expr::{Column, ColumnId};
-use model::Type;
+use model::{ColumnNumber, ObjectId, Type};
 
 use crate::logical::CteId;
 
@@ -9,6 +11,8 @@ use crate::logical::CteId;
 #[derive(Clone, Debug, Default)]
 pub struct Columns {
     names: Vec<String>,
+    /// The column of a table or view that each merely repeats. Drivers are told, and ask the catalog about it.
+    pub origins: HashMap<ColumnId, (ObjectId, ColumnNumber)>,
     ctes: u32,
 }
 

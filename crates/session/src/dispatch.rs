@@ -27,7 +27,7 @@ use tokio::time::Instant;
 use crate::Warehouse;
 use crate::admission::{Demand, Ticket};
 use crate::queries::QueryRecord;
-use crate::rows::{Fields, Outlet, Rows, Spool, deliver};
+use crate::rows::{Field, Fields, Outlet, Rows, Spool, deliver};
 use crate::transaction::View;
 
 /// Failover is promised within a minute.
@@ -74,7 +74,12 @@ pub(crate) struct Finished {
 }
 
 pub(crate) fn fields(query: &Query) -> Fields {
-    query.outputs.iter().map(|(name, column)| (name.clone(), column.ty)).collect()
+    let origin = |id| query.columns.origins.get(&id).copied();
+    query
+        .outputs
+        .iter()
+        .map(|(name, column)| Field { name: name.clone(), ty: column.ty, origin: origin(column.id) })
+        .collect()
 }
 
 impl Dispatch {

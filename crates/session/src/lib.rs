@@ -35,7 +35,7 @@ pub use glance::{Glance, TakeGlance};
 pub use interrupt::Handle;
 pub use login::{Challenge, Demand, Entry, Login};
 pub use parsing::Script;
-pub use rows::{Fields, Rows};
+pub use rows::{Field, Fields, Rows};
 pub use session::{ENTRY_BYTES, Prepared, Session, Status};
 pub use statements::{Outcome, Tag};
 pub use warehouse::Warehouse;

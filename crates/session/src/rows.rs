@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use memory::{Account, OVERSIZE_BYTES, Reservation, SpillFile, SpillReader, SpillWriter};
 use model::batch::BATCH_BYTES;
-use model::{Batch, Result, SqlError, Type, Value};
+use model::{Batch, ColumnNumber, ObjectId, Result, SqlError, Type, Value};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -24,7 +24,15 @@ const RUNNING_BYTES: usize = 64 << 10;
 const STALLED_BYTES: usize = 3 * BATCH_BYTES;
 
 /// The names and types of a result's columns.
-pub type Fields = Vec<(String, Type)>;
+pub type Fields = Vec<Field>;
+
+#[derive(Clone, Debug)]
+pub struct Field {
+    pub name: String,
+    pub ty: Type,
+    /// The column of a table or view, if it merely repeats one.
+    pub origin: Option<(ObjectId, ColumnNumber)>,
+}
 
 pub(crate) enum Piece {
     Memory(Batch, Reservation),

@@ -191,7 +191,7 @@ impl Session {
                 (bound.parameter_types, self.fields_of(&bound.statement))
             }
         };
-        let names = fields.iter().flatten().map(|(name, _)| name.len() + size_of::<(String, Type)>());
+        let names = fields.iter().flatten().map(|field| field.name.len() + size_of_val(field));
         let text = self.handle.activity().text.clone();
         let description = self
             .memory

@@ -11,7 +11,7 @@ use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 use crate::activity::CopyKind;
 use crate::dispatch::{Delivery, Dispatch, Finished, fields};
 use crate::queries::QueryRecord;
-use crate::rows::{Fields, Rows, Spool};
+use crate::rows::{Field, Fields, Rows, Spool};
 use crate::session::Cursor;
 use crate::settings::{self, Settings};
 use crate::transaction::{Savepoint, View};
@@ -58,7 +58,7 @@ fn done(tag: &str) -> Result<Outcome> {
 }
 
 fn text_fields(names: &[&str]) -> Fields {
-    names.iter().map(|&name| (name.to_owned(), Type::Text)).collect()
+    names.iter().map(|&name| Field { name: name.to_owned(), ty: Type::Text, origin: None }).collect()
 }
 
 impl Session {

@@ -240,6 +240,8 @@ impl<'a> Binder<'a> {
         if let Some(&places) = self.declared_places.get(expr) {
             self.declared_places.insert(column.into(), places);
         }
+        let origin = expr.as_column().and_then(|copied| self.columns.origins.get(&copied.id).copied());
+        self.columns.origins.extend(origin.map(|origin| (column.id, origin)));
         column
     }
 

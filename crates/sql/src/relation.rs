@@ -137,6 +137,8 @@ impl Binder<'_> {
                 (plan, Source::anonymous(fields.into_iter().zip(&reference.columns).map(renamed).collect()))
             }
         };
+        let numbered = source.fields.iter().zip(&reference.columns);
+        self.columns.origins.extend(numbered.map(|(field, (number, _))| (field.column.id, (relation.id(), *number))));
         source.name = match reference.spelling.as_slice() {
             [name] => vec![relation.name().schema.clone(), name.clone()],
             qualified => qualified.to_vec(),
