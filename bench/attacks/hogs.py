@@ -146,6 +146,8 @@ SPILLS = {
 TOO_LARGE = {
     "gigabyte": query("SELECT length(repeat(name, 1000000000)) FROM shipper"),
     "string_agg": query(f"SELECT length(string_agg(pad, ',')) FROM {FAT} a"),
+    "array_agg": query(f"SELECT cardinality(array_agg(pad)) FROM {FAT} a"),
+    "long_arrays": query("SELECT max(cardinality(string_to_array(repeat('x', 5000000 + n), NULL) || ARRAY['y'])) FROM generate_series(1, 5000) n"),
     "string_aggs": query(f"SELECT max(s) FROM (SELECT string_agg(pad, ',' ORDER BY event_id) AS s FROM {FAT} a GROUP BY event_id % 32) g"),
     "long_values": query("SELECT max(md5(upper(repeat(scanner, 15000000 / length(scanner))) || event_id)) FROM shipment_event WHERE event_id % 50000 = 0 AND event_id < 2000000"),
     "long_columns": query("SELECT " + ", ".join(f"s || {c}" for c in range(40)) + " FROM hog_long ORDER BY n LIMIT 1"),

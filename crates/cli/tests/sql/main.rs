@@ -3,6 +3,7 @@
 mod clients;
 mod close;
 mod console;
+mod drivers;
 mod memory;
 mod outside;
 mod protocol;

@@ -51,6 +51,20 @@ def many_rows_go_in_by_a_pipeline_and_come_out_by_a_cursor(connection):
             assert [n for n, in cursor.execute("SELECT n FROM numbers WHERE n >= %s ORDER BY n", [10])] == list(range(10, 300))
 
 
+def lists_are_arrays_in_both_formats(connection):
+    for values in [1, None, 2**40], ["a b", None, '"\\', "NULL"], [Decimal("1.50")], [datetime.date(2025, 1, 2)], [b"\0"]:
+        cast = "::text[]" if isinstance(values[0], str) else ""
+        for placeholder, binary in ("%t", True), ("%b", False):
+            assert connection.execute(f"SELECT {placeholder}{cast}", [values], binary=binary).fetchone() == (values,)
+    connection.execute("CREATE TEMP TABLE wanted AS SELECT i, i::text AS t FROM generate_series(1, 200000) i")
+    numbers = list(range(2, 300000, 3))
+    for column, values in ("i", numbers), ("t", list(map(str, numbers))), ("i", []):
+        [count] = connection.execute(f"SELECT count(*) FROM wanted WHERE {column} = ANY (%s)", [values]).fetchone()
+        assert count == sum(int(value) <= 200000 for value in values)
+    plan = connection.execute("EXPLAIN SELECT * FROM wanted WHERE i = ANY (%s)", [[5, 7]]).fetchall()
+    assert "i IN (5, 7)" in str(plan), plan
+
+
 def a_large_result_arrives_whole_and_in_order(connection):
     rows = connection.execute("SELECT i FROM generate_series(1, 1000000) i ORDER BY i DESC").fetchall()
     assert [i for i, in rows] == list(range(1000000, 0, -1))
@@ -83,6 +97,7 @@ def a_timeout_given_at_startup_is_obeyed(_):
 for check in (
     values_of_every_type_come_back_unchanged,
     many_rows_go_in_by_a_pipeline_and_come_out_by_a_cursor,
+    lists_are_arrays_in_both_formats,
     a_large_result_arrives_whole_and_in_order,
     a_cancel_stops_the_query_and_not_the_session,
     a_timeout_given_at_startup_is_obeyed,

@@ -1,0 +1,70 @@
+//! The JDBC and ADBC drivers. Each has a program that prints what it sees, which must be what it sees of PostgreSQL.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use itertools::Itertools;
+use testbed::{Cluster, Postgres, Role};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+
+use crate::{LEDGERLINE, REPOSITORY, python};
+
+const PROGRAMS: &str = "crates/cli/tests/sql/drivers";
+/// `scripts/test` puts it there.
+const JDBC_DRIVER: &str = "target/postgresql-42.7.15.jar";
+
+fn java(program: &str, dsn: &str, options: &str) -> Command {
+    let (user, address) = dsn.trim_start_matches("postgresql://").split_once('@').unwrap();
+    let mut command = Command::new("java");
+    command.current_dir(REPOSITORY).args([
+        "-Dfile.encoding=UTF-8",
+        "-Duser.timezone=America/New_York",
+        "-cp",
+        JDBC_DRIVER,
+    ]);
+    command.arg(format!("{PROGRAMS}/{program}")).arg(format!("jdbc:postgresql://{address}?user={user}{options}"));
+    command.kill_on_drop(true);
+    command
+}
+
+async fn assert_sees_the_same_of_both(transcript: impl AsyncFn(&str) -> String) {
+    let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
+    let (ours, reference) = (cluster.dsn(), postgres.dsn());
+    let (got, expected) = tokio::join!(transcript(&ours), transcript(&reference));
+    let different = got.lines().zip(expected.lines()).filter(|(got, expected)| got != expected);
+    let report = different.map(|(got, expected)| format!("Ledgerline: {got}\nPostgreSQL: {expected}")).join("\n");
+    assert!(got == expected, "the transcripts differ:\n{report}");
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn jdbc_batches_prepares_fetches_and_reads_metadata() {
+    assert_sees_the_same_of_both(async |dsn| {
+        let output = java("Jdbc.java", dsn, "").output().await.expect("java");
+        assert!(output.status.success(), "{dsn}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn adbc_copies_arrow_both_ways_and_lists_objects() {
+    assert_sees_the_same_of_both(async |dsn| python(&format!("{PROGRAMS}/with_adbc.py"), &[dsn]).await).await;
+}
+
+#[tokio::test]
+async fn jdbc_finds_the_next_coordinator_by_its_url_and_loses_no_commit() {
+    /// The minute in which service resumes, and as long again for a busy machine to finish the batches.
+    const PATIENCE: Duration = Duration::from_secs(120);
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let mut command = java("JdbcFailover.java", &cluster.dsn(), "&targetServerType=primary");
+    let mut writer = command.stdout(Stdio::piped()).spawn().expect("java");
+    let mut said = BufReader::new(writer.stdout.take().unwrap()).lines();
+    assert_eq!(said.next_line().await.unwrap().as_deref(), Some("writing"));
+    let status = cluster.status().await;
+    status.on_host(&status.one(Role::Coordinator).host).kill();
+    let verdict = tokio::time::timeout(PATIENCE, said.next_line()).await.expect("the writer gets through again");
+    assert_eq!(verdict.unwrap().as_deref(), Some("lost: []"));
+    cluster.assert_nothing_panicked();
+}
