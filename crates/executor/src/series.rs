@@ -38,7 +38,7 @@ pub fn series(
     let generator = Arc::new(Generator {
         ty,
         bounds: [compile(&series.start)?, compile(&series.stop)?, compile(&series.step)?],
-        arrays: wanted.iter().map(|(_, array)| Ok((compile(array)?, array.ty()))).collect::<Result<_>>()?,
+        arrays: wanted.iter().map(|(_, array)| Ok((compile(array)?, array.ty(), array.columns().is_empty()))).collect::<Result<_>>()?,
         advance: if series.step.ty() == Type::Interval { Some(add_interval(ty, context)?) } else { None },
         sources: node.columns.iter().map(source).collect::<Result<_>>()?,
         share: share.map_or((0, 1), |(segment, segments)| (segment.0.into(), segments.into())),
@@ -65,7 +65,8 @@ struct Generator {
     bounds: [Evaluator; 3],
     /// Adds an interval to a timestamp.
     advance: Option<Evaluator>,
-    arrays: Vec<(Evaluator, Type)>,
+    /// Each with its type, and whether all rows share it.
+    arrays: Vec<(Evaluator, Type, bool)>,
     /// For each output.
     sources: Vec<Source>,
     /// This site makes every `.1`th block, from block `.0`.
@@ -101,7 +102,9 @@ struct Pending {
 impl Generator {
     async fn expand(&self, batch: &Batch, output: &Output) -> Result<()> {
         let bounds = self.bounds.iter().map(|bound| bound.evaluate(batch)).collect::<Result<Vec<_>>>()?;
-        let unnester = |(array, ty): &(Evaluator, Type)| Ok(Unnester::new(&array.evaluate(batch)?, *ty));
+        let unnester = |&(ref array, ty, is_shared): &(Evaluator, Type, bool)| {
+            Ok(Unnester::new(&array.evaluate(&batch.slice(0, if is_shared { 1 } else { batch.rows() }))?, ty))
+        };
         let arrays = &mut self.arrays.iter().map(unnester).collect::<Result<Vec<_>>>()?;
         let repeated = |source: &Source| if let Source::Input(i) = source { Some(batch.column(*i)) } else { None };
         let widest: usize =

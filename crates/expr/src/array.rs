@@ -10,8 +10,13 @@ use std::borrow::Cow;
 
 use model::{Interval, Layout, Numeric, Result, SqlError, Type, Value};
 
-use crate::cell::{Cell, check_size};
-use crate::spelling::without_padding;
+use crate::cell::{Cell, MAX_BATCH_BYTES, check_size};
+use crate::spelling::{text, without_padding};
+use crate::time::zone::Zone;
+
+pub const MAX_ARRAY_BYTES: usize = MAX_BATCH_BYTES;
+/// The most by which an array grows when it is spelled: a NULL takes one byte, and `NULL,` five.
+pub(crate) const SPELLING_GROWTH: usize = 5;
 
 /// The tags are in this order so that a NULL sorts after any value.
 const PRESENT: u8 = 1;
@@ -45,6 +50,8 @@ pub(crate) fn other_lower_bound() -> SqlError {
 
 /// Adds an element, rounding it to its type and checking its range.
 pub(crate) fn push(cell: Cell, element: Type, array: &mut Vec<u8>) -> Result<()> {
+    // With its blanks, or a short array could be spelled in gigabytes.
+    let cell = if let (Cell::Text(_), Type::Char(Some(_))) = (&cell, element) { text::to_string(&cell, element, &Zone::Utc).into() } else { cell };
     push_value(&cell.into_value(element)?, element.layout(), array);
     check_size(array.len())
 }
@@ -183,6 +190,7 @@ pub(crate) fn cell(element: &[u8], ty: Type) -> Cell<'_> {
             let (months, days) = (integer(&bytes[..4]) as i32, integer(&bytes[4..8]) as i32);
             Interval { months, days, micros: integer(&bytes[8..]) as i64 }.into()
         }
+        _ if let Type::Char(Some(_)) = ty => without_padding(String::from_utf8_lossy(&bytes[..bytes.len() - 1])).into(),
         Layout::Text => String::from_utf8_lossy(&bytes[..bytes.len() - 1]).into(),
         Layout::Bytes => {
             let is_escape = |at: usize| at > 0 && bytes[at - 1] == 0;
@@ -198,7 +206,7 @@ fn integer(bytes: &[u8]) -> i128 {
 
 /// Whether two elements of this type may be equal though their bytes differ.
 pub(crate) fn is_loose(element: Type) -> bool {
-    matches!(element, Type::Float4 | Type::Float8 | Type::Numeric | Type::Interval | Type::Char(None))
+    matches!(element, Type::Float4 | Type::Float8 | Type::Numeric | Type::Interval | Type::Char(_))
 }
 
 /// Bytes that are equal and in order as the elements are.

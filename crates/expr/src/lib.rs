@@ -41,7 +41,7 @@ mod typing;
 mod unnest;
 
 pub use aggregate::{Aggregate, AggregateFunction, SortKey};
-pub use array::{array_elements, array_value};
+pub use array::{MAX_ARRAY_BYTES, array_elements, array_value};
 pub use context::Context;
 pub use eval::{Evaluator, evaluate_constant};
 pub use functions::{has_function, signatures};

@@ -16,6 +16,7 @@ pub struct Unnester {
 }
 
 impl Unnester {
+    /// There is an array for each row, or one for them all.
     pub fn new(arrays: &ArrayRef, ty: Type) -> Self {
         Self { arrays: arrays.as_binary().clone(), ty, row: 0, passed: 0, passed_bytes: 0 }
     }
@@ -28,7 +29,8 @@ impl Unnester {
             if row != self.row {
                 (self.row, self.passed, self.passed_bytes) = (row, 0, 0);
             }
-            let array = if self.arrays.is_valid(row) { self.arrays.value(row) } else { &[] };
+            let held = row.min(self.arrays.len() - 1);
+            let array = if self.arrays.is_valid(held) { self.arrays.value(held) } else { &[] };
             let mut rest = Elements::like(&array[self.passed_bytes..], element_type);
             let element = rest.nth(place - self.passed);
             (self.passed, self.passed_bytes) = (place + 1, array.len() - rest.bytes().len());

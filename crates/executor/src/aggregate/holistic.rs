@@ -114,15 +114,14 @@ impl Concatenation {
         }
         let delimiter = if self.is_begun && delimiters.is_valid(row) { delimiters.value(row) } else { &[] };
         let length = self.bytes.len() + delimiter.len() + values.value(row).len();
+        if self.layout == Layout::Bytes && length - self.offsets[self.results()] as usize > expr::MAX_ARRAY_BYTES {
+            return Err(too_long(length));
+        }
         if length > self.bytes.capacity() {
             // It is copied as it grows, and again by whatever takes it next.
             let capacity = length + length / 2;
             if length > LONGEST_STRING || self.reservation.require(2 * capacity).is_err() {
-                return Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-                    .detail(format!(
-                        "A result of string_agg or array_agg has reached {length} bytes, and one value cannot spill."
-                    ))
-                    .hint("Aggregate fewer rows into each value: add a grouping column, a FILTER or DISTINCT."));
+                return Err(too_long(length));
             }
             self.bytes.reserve_exact(capacity - self.bytes.len());
         }
@@ -143,6 +142,12 @@ impl Concatenation {
         let bytes = Buffer::from_vec(std::mem::take(&mut self.bytes));
         strings_as(self.layout, BinaryArray::new(offsets, bytes, Some(nulls)))
     }
+}
+
+fn too_long(length: usize) -> SqlError {
+    SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+        .detail(format!("A result of string_agg or array_agg has reached {length} bytes, and one value cannot spill."))
+        .hint("Aggregate fewer rows into each value: add a grouping column, a FILTER or DISTINCT.")
 }
 
 struct Concatenating {

@@ -4,10 +4,12 @@ use std::any::Any;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use model::{Interval, Numeric, Result, Type};
+use arrow::array::AsArray;
+use model::{Interval, Layout, Numeric, Result, Type};
 
 use super::Datum;
 use crate::Expr;
+use crate::array::SPELLING_GROWTH;
 use crate::cell::{Builder, Cell, View};
 use crate::context::Clock;
 use crate::functions::Overload;
@@ -58,6 +60,11 @@ impl Call {
             return Ok(Datum::rows(array));
         }
 
+        if self.ty.layout() == Layout::Text {
+            let arrays = args.iter().zip(&self.argument_types).filter(|(_, ty)| ty.element().is_some());
+            let longest = |(arg, _): (&Datum, _)| arg.array.as_binary::<i32>().offsets().lengths().max();
+            memory::make_room(SPELLING_GROWTH * arrays.filter_map(longest).sum::<usize>())?;
+        }
         let (views, rows) = (self.views(args), if scalar { 1 } else { rows });
         let checks_nulls = overload.is_strict && args.iter().any(|arg| arg.array.null_count() > 0);
         let mut results = Builder::new(self.ty, rows);

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::BooleanArray;
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::array::{ArrayRef, BooleanArray};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use hashbrown::HashSet;
 use model::{Layout, Result, Type, Value};
 
@@ -19,6 +19,8 @@ const MAX_COMPARED_INTEGERS: usize = 12;
 pub enum Set {
     Integers(HashSet<i64>),
     Strings(HashSet<Vec<u8>>),
+    /// Floats, intervals and wide numbers, by their [`comparable_bits`].
+    Bits(HashSet<Vec<u8>>),
 }
 
 impl Set {
@@ -29,6 +31,7 @@ impl Set {
                 Set::Integers(HashSet::new())
             }
             Layout::Text | Layout::Bytes => Set::Strings(HashSet::new()),
+            layout if layout != Layout::Bool && items.len() > MAX_COMPARED_INTEGERS => Set::Bits(HashSet::new()),
             _ => return (None, items.iter().collect()),
         };
         let mut rest = Vec::new();
@@ -37,6 +40,9 @@ impl Set {
                 (Set::Integers(set), Expr::Literal(Value::Int(value), _)) => _ = set.insert(*value as i64),
                 (Set::Strings(set), Expr::Literal(Value::Text(value), _)) => _ = set.insert(value.clone().into()),
                 (Set::Strings(set), Expr::Literal(Value::Bytes(value), _)) => _ = set.insert(value.clone()),
+                (Set::Bits(set), Expr::Literal(value, _)) if !value.is_null() => {
+                    set.insert(comparable_bits(&value.repeat(ty.layout(), 1)).to_vec());
+                }
                 _ => rest.push(item),
             }
         }
@@ -54,6 +60,12 @@ impl Set {
             (Set::Integers(set), Layout::I16) => integers::<i16>(set, sought),
             (Set::Integers(set), Layout::I32) => integers::<i32>(set, sought),
             (Set::Integers(set), _) => integers::<i64>(set, sought),
+            (Set::Bits(set), _) => {
+                let (bits, rows) = (comparable_bits(&sought.array), sought.array.len());
+                let width = bits.len() / rows;
+                let found = BooleanBuffer::collect_bool(rows, |row| set.contains(&bits[row * width..][..width]));
+                &found & &sought.valid_rows(rows)
+            }
             (Set::Strings(set), _) => {
                 let view = View::new(&sought.array, Type::Text, false);
                 BooleanBuffer::collect_bool(sought.array.len(), |row| {
@@ -62,6 +74,13 @@ impl Set {
             }
         }
     }
+}
+
+/// The values end to end, in a form that is the same for those that are equal.
+fn comparable_bits(array: &ArrayRef) -> Buffer {
+    let data = model::batch::comparable(array).to_data();
+    let width = data.data_type().primitive_width().expect("strings have a set of their own");
+    data.buffers()[0].slice_with_length(data.offset() * width, data.len() * width)
 }
 
 /// True if any item matches; otherwise NULL if any comparison was.

@@ -33,7 +33,7 @@ pub fn fixed_scale_of(ty: Type) -> Option<u8> {
 /// Whether the cast leaves every value held as it was.
 pub fn keeps_bits(from: Type, to: Type) -> bool {
     if let (Some(from), Some(to)) = (from.element(), to.element()) {
-        return keeps_bits(from, to);
+        return keeps_bits(from, to) && (from == to || !matches!(from, Type::Char(_)));
     }
     from.layout() == to.layout() && fixed_scale_of(from) == fixed_scale_of(to) && is_lossless_cast(from, to)
 }

@@ -2,7 +2,7 @@
 //!
 //! While FROM is bound, the level's sources are the items to the left, which LATERAL and function arguments can see.
 
-use expr::Expr;
+use expr::{CompareOp, Expr};
 use model::{Result, SqlError};
 use plan::logical::{JoinKind, Logical};
 use sqlparser::ast;

@@ -1,5 +1,7 @@
 //! The syntax of arrays: `ARRAY[...]`, `ARRAY(subquery)`, subscripts, and ANY and ALL over an array.
 
+use std::cmp::Ordering;
+
 use expr::{Aggregate, AggregateFunction, Coercion, CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type, Value};
@@ -8,11 +10,14 @@ use sqlparser::ast::{self, AccessExpr, Subscript};
 
 use super::comparison::{any, compare_op, opposite};
 use super::function::wrong_use;
-use super::{Deferred, coerce_or, is_null, not, not_if, unnested};
+use super::{Deferred, coerce_or, not_if, unnested};
 use crate::binder::Binder;
 use crate::query::natural_order;
 use crate::scope::refuse;
 use crate::syntax::syntax_error;
+
+/// A list takes a few hundred bytes for each item on every segment. A longer array is joined with instead.
+const MAX_LISTED: usize = 20_000;
 
 /// `array_agg` of a value. With DISTINCT, `order_by` names nothing but that value.
 pub(super) fn array_agg(value: Expr, distinct: bool, order_by: Vec<SortKey>) -> Result<Aggregate> {
@@ -131,49 +136,60 @@ impl Binder<'_> {
             ty if ty.element().is_some() => array,
             _ => return Err(wrong_use("op ANY/ALL (array) requires array on right side".to_owned())),
         };
-        // As a list, a test for equality is hashed, prunes files, and may become a join's key.
         let is_membership = op == Some(if all { CompareOp::NotEq } else { CompareOp::Eq });
-        let items = if is_membership || op.is_none() { self.known_items(&array) } else { None };
-        match (items, op) {
-            (Some(items), Some(_)) => Ok(not_if(all, self.in_list(value, items)?)),
-            (None, Some(op)) => Ok(not_if(all, expr::compare_any(if all { opposite(op) } else { op }, value, array)?)),
-            (Some(items), None) => {
-                let value = self.evaluated_once(value);
-                let tests = items.into_iter().map(|item| expr::call(symbol, vec![self.copy_of(&value)?, item]));
-                let tests = tests.try_collect()?;
-                Ok(if all { Expr::all(tests) } else { any(tests) })
-            }
-            (None, None) => self.quantified_by_unnesting(value, symbol, array, all),
-        }
-    }
-
-    /// The elements, if they are written out or constant.
-    fn known_items(&mut self, array: &Expr) -> Option<Vec<Expr>> {
-        let (ty, element) = (array.ty(), array.ty().element()?);
-        match array {
-            Expr::Call { name, args, .. } if name == "array" => Some(args.clone()),
-            _ if array.is_volatile() => None,
-            _ => {
-                let Value::Bytes(bytes) = self.constant(array).ok()?? else { return None };
-                let item = |value| {
-                    memory::checkpoint();
-                    Expr::Literal(value, element)
+        let constant = if array.is_volatile() { None } else { self.constant(&array).ok().flatten() };
+        let items = match (&array, constant) {
+            (_, Some(Value::Bytes(bytes))) => {
+                let elements = expr::array_elements(&bytes, array.ty());
+                let elements: Vec<_> = match op {
+                    Some(_) if !is_membership => extremes(elements),
+                    _ => elements.take(MAX_LISTED + 1).collect(),
                 };
-                Some(expr::array_elements(&bytes, ty).map(item).collect())
+                if elements.len() > MAX_LISTED {
+                    return self.quantified_by_join(value, symbol, array, all);
+                }
+                let ty = array.ty().element().unwrap_or(Type::Unknown);
+                elements.into_iter().map(|element| Expr::Literal(element, ty)).collect()
             }
+            (Expr::Call { name, args, .. }, _) if name == "array" => args.clone(),
+            _ => {
+                return match op.filter(|_| !self.has_deferred(&array)) {
+                    Some(op) => Ok(not_if(all, expr::compare_any(if all { opposite(op) } else { op }, value, array)?)),
+                    None => self.quantified_by_join(value, symbol, array, all),
+                };
+            }
+        };
+        // As a list, a test for equality is hashed, prunes files, and may become a join's key.
+        if is_membership {
+            return Ok(not_if(all, self.in_list(value, items)?));
         }
+        let value = self.evaluated_once(value);
+        let test = |item| {
+            let value = self.copy_of(&value)?;
+            self.apply(symbol, vec![value], vec![item])
+        };
+        let tests = items.into_iter().map(test).try_collect()?;
+        Ok(if all { Expr::all(tests) } else { any(tests) })
     }
 
-    fn quantified_by_unnesting(&mut self, value: Expr, symbol: &str, array: Expr, all: bool) -> Result<Expr> {
+    /// As if the elements were a subquery's rows. That takes any operator, and never copies the array into each row.
+    fn quantified_by_join(&mut self, value: Expr, symbol: &str, array: Expr, all: bool) -> Result<Expr> {
         self.check_subquery_is_allowed()?;
-        let (value, array) = (self.evaluated_once(value), self.evaluated_once(array));
-        refuse(self.has_deferred(&array), &format!("{symbol} ANY or ALL of an array that comes from a subquery"))?;
-        let (element, set) = self.elements(array.clone())?;
+        // A NULL array gives NULL whatever the value is, as an array of one NULL does.
+        let one_null = Expr::Literal(expr::array_value(array.ty(), &[Value::Null]), array.ty());
+        let (element, set) = self.elements(Expr::Coalesce(vec![array, one_null]))?;
         let (plan, _) = self.plan_sets(Logical::unit(), vec![set], false)?;
-        let found = self.mark(plan, not_if(all, expr::call(symbol, vec![value, element.into()])?));
-        let branches = vec![(not(is_null(array)), not_if(all, found))];
-        Ok(Expr::Case { branches, otherwise: Box::new(Expr::null(Type::Bool)) })
+        let value = self.evaluated_once(value);
+        self.quantified_rows(vec![value], symbol, plan, vec![element], all)
     }
+}
+
+/// The least, the greatest and a NULL, as far as there are any. For all but membership, they answer as the whole would.
+fn extremes(elements: impl Iterator<Item = Value>) -> Vec<Value> {
+    let mut null = None;
+    let known = elements.filter_map(|element| if element.is_null() { null.replace(element).and(None) } else { Some(element) });
+    let ends = known.minmax_by(|a, b| a.compare(b).unwrap_or(Ordering::Equal)).into_option();
+    ends.into_iter().flat_map(<[Value; 2]>::from).chain(null).collect()
 }
 
 pub(super) fn field_name(access: &AccessExpr) -> Option<&ast::Ident> {

@@ -2,9 +2,10 @@
 //!
 //! A row is never a value here. It is a list of expressions, and a comparison of two is spelled out field by field.
 
-use expr::{CompareOp, Expr};
+use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, Type};
+use plan::logical::Logical;
 use sqlparser::ast;
 
 use super::array::array_query;
@@ -187,6 +188,10 @@ impl Binder<'_> {
             let amount = if columns.len() > value.len() { "many" } else { "few" };
             return Err(syntax_error(format!("subquery has too {amount} columns")));
         }
+        self.quantified_rows(value, symbol, plan, columns, all)
+    }
+
+    pub(super) fn quantified_rows(&mut self, value: Vec<Expr>, symbol: &str, plan: Logical, columns: Vec<Column>, all: bool) -> Result<Expr> {
         // `a op ALL (...)` is `NOT (NOT (a op b) for ANY b)`.
         let columns = columns.into_iter().map(Expr::Column).collect();
         let test = match compare_op(symbol).filter(|_| all) {
@@ -196,7 +201,7 @@ impl Binder<'_> {
         Ok(not_if(all, self.mark(plan, test)))
     }
 
-    fn apply(&mut self, symbol: &str, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
+    pub(super) fn apply(&mut self, symbol: &str, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
         match compare_op(symbol) {
             Some(op) => self.compare_rows(op, left, right),
             None => expr::call(symbol, [left, right].concat()),

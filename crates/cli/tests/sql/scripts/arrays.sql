@@ -44,6 +44,11 @@ SELECT id, id = ANY ('{}'), id = ANY (NULL), id = ANY ('{1,NULL}'), id <> ALL ('
 SELECT id FROM parcel WHERE id = ANY (ARRAY(SELECT id + 1 FROM parcel WHERE id < 3));
 SELECT id FROM parcel WHERE id = ANY ((SELECT stops FROM parcel WHERE id = 2)::int[]);
 SELECT a.id, b.id FROM parcel a JOIN parcel b ON a.id = ANY (b.stops);
+SELECT id, id > ALL ('{3,1,2}'), id <> ANY ('{2,2}'), id = ALL ('{2,NULL,2}'), id <= ANY ('{NULL,1,3}'), id < ALL ('{}') FROM parcel;
+SELECT id, id = ANY ((SELECT stops FROM parcel WHERE id = 5)::int[]), id <> ALL ((SELECT stops FROM parcel q WHERE q.id = p.id + 1)::int[]) FROM parcel p;
+SELECT id, id * 9000 = ANY (string_to_array(repeat('9000,', 30000) || '27000', ',')::int[]) FROM parcel;
+SELECT n, n / 4.0 = ANY ('{0.250,1,2,3,4,5,6,7,8,9,10,11,12,13}'), -n::float8 IN (0, -1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, NULL) FROM generate_series(0, 4) n;
+SELECT id, code::text[], code::bpchar[], code::varchar(2)[], code[1] || '|', array_to_string(code, '|'), code @> '{a}' FROM parcel;
 PREPARE some_parcels AS SELECT id FROM parcel WHERE id = ANY ($1);
 EXECUTE some_parcels('{2,4,9}');
 EXECUTE some_parcels(ARRAY[1]);
@@ -75,6 +80,7 @@ SELECT id, s, n FROM parcel, unnest(stops) WITH ORDINALITY u (s, n) ORDER BY id,
 SELECT id, t FROM parcel LEFT JOIN LATERAL unnest(tags) t ON t <> 'red';
 SELECT id, unnest(stops), unnest(tags), generate_subscripts(kg, 1), generate_series(id, 2, -1) FROM parcel;
 SELECT generate_series(1, 3), generate_series(10, 20, 10), generate_series(1, 3) + 1;
+SELECT count(*), sum(u) FROM (SELECT unnest(string_to_array(repeat('1,', 4000) || '2', ',')::int[]) u FROM generate_series(1, 1000)) s;
 SELECT unnest(array_agg(id)) FROM parcel ORDER BY 1;
 SELECT * FROM generate_subscripts('{5,6,7}'::int[], 1, true) WITH ORDINALITY;
 SELECT generate_subscripts('4 5'::int2vector, 1), unnest('4 5'::int2vector), ('4 5'::int2vector)[0], 5 = ANY ('4 5'::int2vector);
