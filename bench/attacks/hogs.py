@@ -147,7 +147,7 @@ TOO_LARGE = {
     "gigabyte": query("SELECT length(repeat(name, 1000000000)) FROM shipper"),
     "string_agg": query(f"SELECT length(string_agg(pad, ',')) FROM {FAT} a"),
     "array_agg": query(f"SELECT cardinality(array_agg(pad)) FROM {FAT} a"),
-    "padded_array": query("SELECT ARRAY(SELECT 'a'::char(10000000) FROM generate_series(1, 200))"),
+    "padded_rows": query("SELECT " + ", ".join(["'a'::char(10000000)"] * 200)),
     "spelled_array": query("SELECT length(string_to_array(repeat('x', 16000000 + n), NULL, 'x')::text) FROM generate_series(1, 2) n"),
     "string_aggs": query(f"SELECT max(s) FROM (SELECT string_agg(pad, ',' ORDER BY event_id) AS s FROM {FAT} a GROUP BY event_id % 32) g"),
     "long_values": query("SELECT max(md5(upper(repeat(scanner, 15000000 / length(scanner))) || event_id)) FROM shipment_event WHERE event_id % 50000 = 0 AND event_id < 2000000"),

@@ -38,7 +38,10 @@ pub fn series(
     let generator = Arc::new(Generator {
         ty,
         bounds: [compile(&series.start)?, compile(&series.stop)?, compile(&series.step)?],
-        arrays: wanted.iter().map(|(_, array)| Ok((compile(array)?, array.ty(), array.columns().is_empty()))).collect::<Result<_>>()?,
+        arrays: wanted
+            .iter()
+            .map(|(_, array)| Ok((compile(array)?, array.ty(), array.columns().is_empty())))
+            .collect::<Result<_>>()?,
         advance: if series.step.ty() == Type::Interval { Some(add_interval(ty, context)?) } else { None },
         sources: node.columns.iter().map(source).collect::<Result<_>>()?,
         share: share.map_or((0, 1), |(segment, segments)| (segment.0.into(), segments.into())),

@@ -51,7 +51,11 @@ pub(crate) fn other_lower_bound() -> SqlError {
 /// Adds an element, rounding it to its type and checking its range.
 pub(crate) fn push(cell: Cell, element: Type, array: &mut Vec<u8>) -> Result<()> {
     // With its blanks, or a short array could be spelled in gigabytes.
-    let cell = if let (Cell::Text(_), Type::Char(Some(_))) = (&cell, element) { text::to_string(&cell, element, &Zone::Utc).into() } else { cell };
+    let cell = if let (Cell::Text(_), Type::Char(Some(_))) = (&cell, element) {
+        text::to_string(&cell, element, &Zone::Utc).into()
+    } else {
+        cell
+    };
     push_value(&cell.into_value(element)?, element.layout(), array);
     check_size(array.len())
 }

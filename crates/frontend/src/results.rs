@@ -2,11 +2,12 @@
 
 use bytes::BufMut;
 use expr::{Format, ValueWriter};
-use model::{Batch, Result, SqlError, SqlState};
+use model::batch::BATCH_BYTES;
+use model::{Batch, Result, SqlError, SqlState, Type};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::RowDescription;
 use plan::{CopyFormat, CopyOptions};
-use session::{Fields, Rows, Session};
+use session::{Field, Fields, Rows, Session};
 
 use crate::wire::{Outgoing, protocol_violation};
 
@@ -39,15 +40,27 @@ pub async fn send_rows(
     limit: u64,
     out: &mut Outgoing,
 ) -> Result<u64> {
-    let mut sent = 0;
+    let (mut sent, at_once) = (0, rows_at_once(&rows.fields)?);
     while sent < limit
-        && let Some(batch) = session.fetch(rows, (limit - sent) as usize).await?
+        && let Some(batch) = session.fetch(rows, at_once.min((limit - sent) as usize)).await?
     {
         write_rows(&batch, &rows.fields, formats, session.context(), out)?;
         sent += batch.rows() as u64;
         out.flush_if_full().await?;
     }
     Ok(sent)
+}
+
+/// A `char(n)` is held without its blanks, so a small batch may be spelled in gigabytes.
+fn rows_at_once(fields: &Fields) -> Result<usize> {
+    const MAX_BLANKS_IN_ROW: usize = 32 << 20;
+    let length = |field: &Field| if let Type::Char(Some(length)) = field.ty { length as usize } else { 0 };
+    match fields.iter().map(length).sum() {
+        0 => Ok(usize::MAX),
+        blanks @ ..=MAX_BLANKS_IN_ROW => Ok(BATCH_BYTES.div_ceil(blanks)),
+        blanks => Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+            .detail(format!("Each row would be padded to {blanks} bytes; the limit is {MAX_BLANKS_IN_ROW}."))),
+    }
 }
 
 fn write_rows(
@@ -80,12 +93,13 @@ fn write_rows(
 pub async fn copy_out(session: &Session, rows: &mut Rows, options: &CopyOptions, out: &mut Outgoing) -> Result<u64> {
     let (binary, columns) = (options.format == CopyFormat::Binary, rows.fields.len());
     let fields: Vec<_> = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
+    let at_once = rows_at_once(&rows.fields)?;
     let writer = copy::RowWriter::new(options, &fields, session.context());
     let emit = |out: &mut Outgoing, bytes: &[u8]| out.send_with(b'd', |body| body.extend_from_slice(bytes));
     out.send(CopyOutResponse::new(binary.into(), columns as i16, vec![binary.into(); columns]));
     writer.header().inspect(|header| emit(out, header));
     let mut sent = 0;
-    while let Some(batch) = session.fetch(rows, usize::MAX).await? {
+    while let Some(batch) = session.fetch(rows, at_once).await? {
         let mut bytes = 0;
         writer.write(&batch, &mut |row| {
             bytes += row.len() as u64;

@@ -59,7 +59,7 @@ pub(crate) fn resolve(data_type: &DataType) -> Result<NamedType> {
         }
         DataType::Interval { fields: None, precision: None } => by_name("interval", &[]),
         // As in PostgreSQL, a declared size or number of dimensions means nothing.
-        DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) => {
+        DataType::Array(ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _)) => {
             let mut element = &**element;
             while let DataType::Array(ArrayElemTypeDef::SquareBracket(inner, _)) = element {
                 element = inner;

@@ -40,7 +40,7 @@ async fn wide_tables_and_long_rows_are_answered() {
 
 #[tokio::test]
 async fn values_that_cannot_fit_fail_only_their_own_queries() {
-    let hogs = "gigabyte string_agg array_agg padded_array long_values long_columns repeated_column long_join long_unread doubling";
+    let hogs = "gigabyte string_agg array_agg padded_rows long_values long_columns repeated_column long_join long_unread doubling";
     set_hogs_on_a_cluster(&format!("--rows 400000 --clients 8 {hogs} copy_long_rows copy_huge_row")).await;
 }
 

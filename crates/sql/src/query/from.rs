@@ -7,7 +7,7 @@ use model::{Result, SqlError};
 use plan::logical::{JoinKind, Logical};
 use sqlparser::ast;
 
-use super::sets::{EXPAND_ARRAY, Set, returns_set};
+use super::sets::{Set, column_names, returns_set};
 use crate::binder::Binder;
 use crate::scalar::{function_name, positional};
 use crate::scope::{Clause, Field, Source, check_distinct_names, name_parts, refuse, unqualified_fields};
@@ -126,13 +126,19 @@ impl Binder<'_> {
             (plan, columns, ordinality)
         } else {
             let value = self.scalar_function(name, args)?;
-            let (plan, mut columns) =
+            let has_effect = value.is_volatile();
+            let (mut plan, mut columns) =
                 self.project(Logical::unit(), [(name, value), ("ordinality", Expr::bigint(1))])?;
+            if has_effect {
+                // Always true. It keeps the call in `SELECT 1 FROM pg_sleep(5)`, whose value nothing uses.
+                let nulls = expr::call("num_nulls", vec![columns[0].into()])?;
+                plan = plan.filter(expr::compare(CompareOp::GtEq, nulls, Expr::bigint(0))?);
+            }
             let ordinality = columns.pop().filter(|_| with_ordinality);
             (plan, columns, ordinality)
         };
         let names = match alias {
-            _ if name == EXPAND_ARRAY => vec!["x", "n"],
+            _ if let Some(names) = column_names(name) => names.to_vec(),
             Some(alias) if columns.len() == 1 => vec![alias.name.value.as_str()],
             _ => vec![name; columns.len()],
         };

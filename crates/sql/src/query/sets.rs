@@ -11,12 +11,23 @@ use plan::logical::{Logical, Series};
 use crate::binder::Binder;
 use crate::scalar::{coerce_or, no_such_function};
 use crate::scope::{Clause, refuse};
+use crate::syntax::reserved_words;
 
-pub(crate) const EXPAND_ARRAY: &str = "information_schema._pg_expandarray";
+const EXPAND_ARRAY: &str = "information_schema._pg_expandarray";
 
 pub(crate) fn returns_set(name: &str) -> bool {
-    ["generate_series", "generate_subscripts", "unnest", "string_to_table", "regexp_split_to_table", EXPAND_ARRAY]
-        .contains(&name)
+    const OF_VALUES: [&str; 5] =
+        ["generate_series", "generate_subscripts", "unnest", "string_to_table", "regexp_split_to_table"];
+    OF_VALUES.contains(&name) || column_names(name).is_some()
+}
+
+/// Those of a function that returns records.
+pub(super) fn column_names(function: &str) -> Option<&'static [&'static str]> {
+    match function {
+        EXPAND_ARRAY => Some(&["x", "n"]),
+        "pg_get_keywords" => Some(&["word", "catcode", "catdesc"]),
+        _ => None,
+    }
 }
 
 pub(crate) enum Set {
@@ -76,6 +87,21 @@ impl Binder<'_> {
                 let places = self.series(vec![one()?, expr::call("cardinality", vec![array.clone()])?])?;
                 Ok(vec![self.elements(array)?.1, Set::Series(places)])
             }
+            // Only the reserved words, which are those that a tool must quote.
+            ("pg_get_keywords", []) => {
+                let words = reserved_words();
+                let alike = |text| vec![text; words.len()];
+                let columns = [
+                    (Type::TEXT_ARRAY, words.clone()),
+                    (Type::CHAR_ARRAY, alike("R")),
+                    (Type::TEXT_ARRAY, alike("reserved")),
+                ];
+                let set = |(ty, texts): (Type, Vec<&str>)| {
+                    let values: Vec<_> = texts.into_iter().map(|text| Value::Text(text.to_owned())).collect();
+                    Ok(self.elements(Expr::Literal(expr::array_value(ty, &values), ty))?.1)
+                };
+                columns.into_iter().map(set).collect()
+            }
             _ => Err(no_such_function(name, &args)),
         }
     }
@@ -119,6 +145,7 @@ impl Binder<'_> {
         if name == "unnest" && args.len() > 1 {
             return Err(no_such_function(name, &args));
         }
+        refuse(name != EXPAND_ARRAY && column_names(name).is_some(), &format!("{name} outside FROM"))?;
         let used: Vec<_> = args.iter().flat_map(|arg| self.columns_needed_by(arg)).collect();
         let (sets, level) = (self.sets(name, args)?, self.level());
         if level.clause != Clause::Select {

@@ -17,7 +17,7 @@ use crate::scope::refuse;
 use crate::syntax::syntax_error;
 
 /// A list takes a few hundred bytes for each item on every segment. A longer array is joined with instead.
-const MAX_LISTED: usize = 20_000;
+const MAX_LISTED: usize = 50_000;
 
 /// `array_agg` of a value. With DISTINCT, `order_by` names nothing but that value.
 pub(super) fn array_agg(value: Expr, distinct: bool, order_by: Vec<SortKey>) -> Result<Aggregate> {
@@ -187,7 +187,8 @@ impl Binder<'_> {
 /// The least, the greatest and a NULL, as far as there are any. For all but membership, they answer as the whole would.
 fn extremes(elements: impl Iterator<Item = Value>) -> Vec<Value> {
     let mut null = None;
-    let known = elements.filter_map(|element| if element.is_null() { null.replace(element).and(None) } else { Some(element) });
+    let known =
+        elements.filter_map(|element| if element.is_null() { null.replace(element).and(None) } else { Some(element) });
     let ends = known.minmax_by(|a, b| a.compare(b).unwrap_or(Ordering::Equal)).into_option();
     ends.into_iter().flat_map(<[Value; 2]>::from).chain(null).collect()
 }

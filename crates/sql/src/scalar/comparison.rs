@@ -191,7 +191,14 @@ impl Binder<'_> {
         self.quantified_rows(value, symbol, plan, columns, all)
     }
 
-    pub(super) fn quantified_rows(&mut self, value: Vec<Expr>, symbol: &str, plan: Logical, columns: Vec<Column>, all: bool) -> Result<Expr> {
+    pub(super) fn quantified_rows(
+        &mut self,
+        value: Vec<Expr>,
+        symbol: &str,
+        plan: Logical,
+        columns: Vec<Column>,
+        all: bool,
+    ) -> Result<Expr> {
         // `a op ALL (...)` is `NOT (NOT (a op b) for ANY b)`.
         let columns = columns.into_iter().map(Expr::Column).collect();
         let test = match compare_op(symbol).filter(|_| all) {

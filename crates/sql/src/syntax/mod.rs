@@ -34,6 +34,7 @@ pub(crate) use respell::{GROUPING_SETS, Marker};
 pub(crate) use roles::{RoleCommand, RoleName, RoleOption};
 use sqlparser::ast;
 use sqlparser::tokenizer::Token;
+pub(crate) use tokens::reserved_words;
 pub(crate) use tokens::{byte_range, is_reserved};
 
 use crate::Statement;

@@ -50,6 +50,10 @@ static RESERVED: LazyLock<HashSet<&str>> = LazyLock::new(|| {
         .collect()
 });
 
+pub(crate) fn reserved_words() -> Vec<&'static str> {
+    itertools::sorted(RESERVED.iter().copied()).collect()
+}
+
 pub(crate) fn is_reserved(word: &str) -> bool {
     RESERVED.contains(word)
 }

@@ -142,7 +142,7 @@ public class Jdbc {
         var database = connection.getMetaData();
         System.out.println(Arrays.asList(
             database.getDatabaseMajorVersion(), database.getMaxColumnNameLength(),
-            database.getDefaultTransactionIsolation(), database.getSQLKeywords().contains("vacuum")));
+            database.getDefaultTransactionIsolation(), database.getSQLKeywords().contains("returning")));
         print("schemas", database.getSchemas(null, "dep%"));
         print("tables", database.getTables(null, "depot", "%", new String[] {"TABLE", "VIEW"}));
         print("columns", database.getColumns(null, "depot", "%", "%"));

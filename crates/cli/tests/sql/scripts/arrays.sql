@@ -10,7 +10,7 @@ INSERT INTO parcel (id, code) VALUES (6, '{abcd}');
 INSERT INTO parcel (id, stops) VALUES (6, ARRAY['1']);
 SELECT * FROM parcel ORDER BY id;
 SELECT id, stops[1], p.stops[2:], (tags)[2], tags[9], stops[id], (stops || id)[3], cardinality(tags) FROM parcel p ORDER BY id;
-SELECT ARRAY[id, NULL], ARRAY[]::int[], ARRAY[id, 1.5], ARRAY['1', '2']::int8[], '{1}'::_int4, (ARRAY[id])[1], ('{1}'::int[])[1] FROM parcel ORDER BY id;
+SELECT ARRAY[id, NULL], ARRAY[]::int[], ARRAY[id, 1.5], ARRAY['1', '2']::int8[], '{1}'::_int4, CAST('{1}' AS int ARRAY), (ARRAY[id])[1], ('{1}'::int[])[1] FROM parcel ORDER BY id;
 SELECT ARRAY[];
 SELECT id[1] FROM parcel;
 SELECT stops['a'] FROM parcel;
@@ -115,3 +115,5 @@ SELECT '[0:1]={1,2}'::int[];
 SELECT max(kg) FROM parcel;
 -- expect: 0A000
 CREATE TABLE stale (relation regclass);
+-- expect: 53200
+SELECT cardinality(ARRAY(SELECT 'a'::char(1000000) FROM generate_series(1, 20)));
