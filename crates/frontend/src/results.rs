@@ -95,9 +95,16 @@ pub async fn copy_out(session: &Session, rows: &mut Rows, options: &CopyOptions,
     let fields: Vec<_> = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
     let at_once = rows_at_once(&rows.fields)?;
     let writer = copy::RowWriter::new(options, &fields, session.context());
-    let emit = |out: &mut Outgoing, bytes: &[u8]| out.send_with(b'd', |body| body.extend_from_slice(bytes));
+    // As in PostgreSQL, a binary header has no message of its own. ADBC looks for a row right behind it.
+    let mut prefix = writer.header().filter(|_| binary).unwrap_or_default();
+    let mut emit = |out: &mut Outgoing, bytes: &[u8]| {
+        out.send_with(b'd', |body| {
+            body.append(&mut prefix);
+            body.extend_from_slice(bytes);
+        });
+    };
     out.send(CopyOutResponse::new(binary.into(), columns as i16, vec![binary.into(); columns]));
-    writer.header().inspect(|header| emit(out, header));
+    writer.header().filter(|_| !binary).inspect(|header| emit(out, header));
     let mut sent = 0;
     while let Some(batch) = session.fetch(rows, at_once).await? {
         let mut bytes = 0;

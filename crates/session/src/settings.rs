@@ -81,6 +81,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("lc_ctype", "C", Kind::ReadOnly),
     setting("lock_timeout", "0", Kind::Milliseconds),
     setting("max_identifier_length", "63", Kind::ReadOnly),
+    setting("max_index_keys", "32", Kind::ReadOnly),
     setting("password_encryption", "scram-sha-256", Kind::Only(&["scramsha256"])),
     setting("search_path", "\"$user\", public", Kind::Text),
     reported("server_encoding", "UTF8", Kind::ReadOnly),
