@@ -101,6 +101,12 @@ SELECT e.name FROM entry e JOIN parcel p ON p.id = e.id;
 SELECT id + 1 FROM entry;
 SELECT options = options FROM entry;
 SELECT '{'::json;
+SELECT 'entry'::regclass, 'int4'::regtype, 23::regtype, 'pg_class'::regclass::oid, 'pg_catalog'::regnamespace, 0::regclass, ARRAY['entry'::regclass];
+SELECT id::regtype, (id + 15)::regtype::text, pg_typeof(id) = 'integer'::regtype FROM parcel ORDER BY id;
+SELECT 'nothing'::regclass FROM parcel WHERE false;
+PREPARE named AS SELECT relname FROM pg_class WHERE oid = $1::regclass;
+EXECUTE named('entry');
+SELECT * FROM pg_sleep(0);
 SELECT pg_sleep(0.01), pg_sleep(NULL), pg_sleep(-1);
 
 -- expect: 0A000
