@@ -59,7 +59,8 @@ fn rows_at_once(fields: &Fields) -> Result<usize> {
         0 => Ok(usize::MAX),
         blanks @ ..=MAX_BLANKS_IN_ROW => Ok(BATCH_BYTES.div_ceil(blanks)),
         blanks => Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-            .detail(format!("Each row would be padded to {blanks} bytes; the limit is {MAX_BLANKS_IN_ROW}."))),
+            .detail(format!("Each row would be padded to {blanks} bytes; the limit is {MAX_BLANKS_IN_ROW}."))
+            .hint("Cast the longest columns of type character to text.")),
     }
 }
 
