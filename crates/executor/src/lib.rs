@@ -33,6 +33,7 @@ mod run;
 mod scatter;
 mod scheduler;
 mod series;
+mod shortlist;
 pub mod sort;
 mod spool;
 mod stream;

@@ -8,7 +8,7 @@ use plan::Grid;
 use plan::physical::{Gang, Node, Operator, Plan};
 
 use crate::phases::{self, Sink};
-use crate::{Tuning, aggregate, join, sort, window};
+use crate::{Tuning, aggregate, join, shortlist, sort, window};
 
 /// What a query needs on a segment in order to finish by spilling, and what it would use if it could.
 #[derive(Clone, Copy, Debug, Default)]
@@ -118,6 +118,7 @@ impl Sizer {
                 let pages = copy.columns.len() * PARQUET_COLUMN_BYTES;
                 own = MemoryNeed { minimum: pages.min(PARQUET_MINIMUM_BYTES), wanted: pages };
             }
+            Operator::Shortlist(_) => own = at_most(shortlist::MINIMUM_BYTES),
             Operator::Aggregate { partial: true, .. } => own = at_most(aggregate::minimum_memory(node)),
             _ => *drained = drained.with(self.held(node, gang), usize::saturating_add),
         }

@@ -18,7 +18,7 @@ use crate::coalesce::coalesce;
 use crate::rowwise::{self, positions};
 use crate::run::{Prepared, Run};
 use crate::stream::{self, Rows};
-use crate::{aggregate, join, limit, load, motion, phases, recursive, series, write};
+use crate::{aggregate, join, limit, load, motion, phases, recursive, series, shortlist, write};
 
 /// Fewer rows than this are not worth waking a thread for.
 const ROWS_FOR_A_WORKER: f64 = 32_768.0;
@@ -79,6 +79,11 @@ impl Run {
                 let setup = self.setup(node, workers.len());
                 let partial = |rows| Ok(stream::transform(coalesce(rows), aggregate::partial(node, &setup)?));
                 workers.into_iter().map(partial).collect()
+            }
+            Operator::Shortlist(plan) => {
+                let workers = input(0)?;
+                let lists = shortlist::shortlist(node, plan, &self.setup(node, workers.len()))?;
+                Ok(workers.into_iter().zip(lists).map(|(rows, list)| stream::transform(coalesce(rows), list)).collect())
             }
             Operator::Aggregate { .. } | Operator::Sort { .. } | Operator::Window(_) => {
                 let (breaker, workers) = match self.take_prepared(node)? {

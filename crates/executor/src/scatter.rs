@@ -4,11 +4,9 @@
 //! as it comes, while it is still in the processor's cache. Emptying the buffer joins each target's runs.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, PrimitiveArray, UInt32Array};
-use arrow::datatypes::{Int16Type, Int32Type, Int64Type};
-use model::{Batch, Layout, Result};
+use arrow::array::UInt32Array;
+use model::{Batch, Result, copying};
 
 pub struct Scatter {
     ways: usize,
@@ -105,25 +103,7 @@ type Run<'a> = (&'a Batch, Range<usize>);
 
 fn join_runs(runs: &[Run<'_>], rows: usize) -> Result<Batch> {
     let column = |position: usize| {
-        let has_nulls = runs.iter().any(|(batch, _)| batch.column(position).null_count() > 0);
-        Ok(match Layout::of(runs[0].0.column(position)) {
-            Layout::I16 if !has_nulls => join_values::<Int16Type>(runs, position, rows),
-            Layout::I32 if !has_nulls => join_values::<Int32Type>(runs, position, rows),
-            Layout::I64 if !has_nulls => join_values::<Int64Type>(runs, position, rows),
-            _ => {
-                let slice = |(batch, run): &Run<'_>| batch.column(position).slice(run.start, run.len());
-                model::batch::concat(&runs.iter().map(slice).collect::<Vec<_>>())?
-            }
-        })
+        copying::join_runs(&runs.iter().map(|(batch, run)| (batch.column(position), run.clone())).collect::<Vec<_>>())
     };
     Ok(Batch::new((0..runs[0].0.columns().len()).map(column).collect::<Result<_>>()?, rows))
-}
-
-/// With many targets a run is a few rows, and making an array of each would cost more than copying it.
-fn join_values<T: ArrowPrimitiveType>(runs: &[Run<'_>], position: usize, rows: usize) -> ArrayRef {
-    let mut values = Vec::with_capacity(rows);
-    for (batch, run) in runs {
-        values.extend_from_slice(&batch.column(position).as_primitive::<T>().values()[run.clone()]);
-    }
-    Arc::new(PrimitiveArray::<T>::new(values.into(), None))
 }

@@ -3,7 +3,7 @@
 //! These bytes are written once and read once, so the compression must cost less than the copying it saves.
 //! Integers are stored as distances from the batch's least, in the narrowest of 0, 1, 2 or 4 bytes that holds
 //! them all; those loops vectorise. Text with few values stays a dictionary, and other text goes
-//! through LZ4 unless it is only going to the next process. The caller adds the checksum.
+//! through LZ4 unless it is only going to the next process or the page cache. The caller adds the checksum.
 
 use std::sync::Arc;
 
@@ -257,8 +257,19 @@ impl<'a> Input<'a> {
         let lengths = self.integers::<i32>(rows)?;
         let total: u64 = lengths.iter().map(|&length| u64::from(length as u32)).sum();
         let total = i32::try_from(total).map_err(|_| malformed())?;
-        let offsets = OffsetBuffer::from_lengths(lengths.iter().map(|&length| length as usize));
+        let (mut offsets, mut end) = (Vec::with_capacity(rows + 1), 0);
+        offsets.push(0);
+        offsets.extend(lengths.iter().map(|length| {
+            end += length;
+            end
+        }));
+        // SAFETY: their sum shows that no length is negative.
+        let offsets = unsafe { OffsetBuffer::new_unchecked(offsets.into()) };
         let bytes = self.compressed::<u8>(total as usize)?.into_inner();
+        if bytes.is_ascii() {
+            // SAFETY: the offsets end where the bytes do, ASCII can be cut anywhere, and `nulls` has `rows` bits.
+            return Ok(unsafe { GenericByteArray::new_unchecked(offsets, bytes, nulls) });
+        }
         GenericByteArray::try_new(offsets, bytes, nulls).map_err(|_| malformed())
     }
 }

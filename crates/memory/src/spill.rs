@@ -12,11 +12,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use model::{Batch, Result, SqlError, SqlState};
 
 use crate::broker::Meter;
-use crate::packing;
+use crate::packing::{self, Compression};
 
 const HEADER_BYTES: usize = 8;
 /// The disk's free space is looked at each time that spill files have grown by this much.
 const QUOTA_STRIDE: u64 = 64 << 20;
+/// While a process's spill files are no larger, they are likely to be gone before the kernel writes them out. Then
+/// compressing them costs more than the copies that it saves.
+const CACHED_BYTES: u64 = 512 << 20;
 
 /// The folder that a process spills in.
 pub(crate) struct SpillArea {
@@ -77,7 +80,8 @@ impl SpillWriter {
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
         let batch = batch.flatten()?;
         let mut block = vec![0; HEADER_BYTES];
-        packing::pack(&batch, packing::Compression::Lz4, &mut block)?;
+        let may_reach_disk = self.contents.area.used() > CACHED_BYTES;
+        packing::pack(&batch, if may_reach_disk { Compression::Lz4 } else { Compression::None }, &mut block)?;
         let (header, body) = block.split_at_mut(HEADER_BYTES);
         header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
         header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());

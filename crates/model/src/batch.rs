@@ -6,6 +6,7 @@ use arrow::array::*;
 use arrow::compute;
 use arrow::datatypes::*;
 
+use crate::copying::{join_runs, take};
 use crate::{Interval, Layout, Numeric, Result, Value};
 
 /// Producers aim for this many rows in a batch, so that its columns stay in the processor's cache ...
@@ -90,7 +91,10 @@ impl Batch {
 
     /// The rows at these positions; a NULL position gives a row of NULLs.
     pub fn take(&self, positions: &UInt32Array) -> Result<Self> {
-        Ok(Self::new(compute::take_arrays(&self.columns, positions, None)?, positions.len()))
+        Ok(Self::new(
+            self.columns.iter().map(|column| take(column, positions)).collect::<Result<_>>()?,
+            positions.len(),
+        ))
     }
 
     pub fn flatten(&self) -> Result<Self> {
@@ -119,30 +123,28 @@ impl Batch {
 /// Turns a [`TextDictionary`] into a `StringArray`, and leaves any other array as it is.
 pub fn flatten(array: &ArrayRef) -> Result<ArrayRef> {
     match array.as_dictionary_opt::<UInt32Type>() {
-        Some(dictionary) => Ok(compute::take(dictionary.values(), dictionary.keys(), None)?),
+        Some(dictionary) => take(dictionary.values(), dictionary.keys()),
         None => Ok(array.clone()),
     }
 }
 
 /// Joins one or more arrays end to end. Text stays a dictionary if the parts all share one.
 pub fn concat(parts: &[ArrayRef]) -> Result<ArrayRef> {
-    let dictionaries: Vec<&TextDictionary> = parts.iter().map_while(|part| part.as_dictionary_opt()).collect();
-    let shared = dictionaries.first().map(|first| first.values()).filter(|values| {
-        dictionaries.len() == parts.len() && dictionaries.iter().all(|part| Arc::ptr_eq(part.values(), values))
-    });
-    if let Some(values) = shared {
-        let keys = compute::concat(&dictionaries.iter().map(|part| part.keys() as _).collect::<Vec<_>>())?;
-        return Ok(Arc::new(TextDictionary::try_new(keys.as_primitive().clone(), values.clone())?));
+    if let [only] = parts {
+        return Ok(only.clone());
     }
-    let parts = parts.iter().map(flatten).collect::<Result<Vec<_>>>()?;
-    Ok(compute::concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+    join_runs(&parts.iter().map(|part| (part, 0..part.len())).collect::<Vec<_>>())
 }
 
 pub fn flat_bytes(array: &dyn Array) -> usize {
     let span = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize;
     let variable = if let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() {
         let offsets = dictionary.values().as_string::<i32>().value_offsets();
-        dictionary.keys().iter().flatten().map(|key| span(&offsets[key as usize..key as usize + 2])).sum()
+        let length = |key: u32| span(&offsets[key as usize..key as usize + 2]);
+        match dictionary.nulls() {
+            None => dictionary.keys().values().iter().copied().map(length).sum(),
+            Some(_) => dictionary.keys().iter().flatten().map(length).sum(),
+        }
     } else if let Some(text) = array.as_string_opt::<i32>() {
         span(text.value_offsets())
     } else if let Some(bytes) = array.as_binary_opt::<i32>() {

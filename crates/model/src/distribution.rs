@@ -2,7 +2,7 @@
 //!
 //! Each key value is hashed by xxh3 over a canonical encoding, seeded with the hash of the keys before it.
 //! Equal values of `smallint`, `integer`, `bigint` and `numeric` encode alike, so tables whose keys differ
-//! only in type still join where they lie. Jump consistent hash then picks the segment, so that a cluster
+//! only in type still join where they lie. A consistent hash then picks the segment, so that a cluster
 //! can later grow by moving only the rows that belong on the new segments.
 
 use arrow::array::{Array, ArrayRef, AsArray};
@@ -30,42 +30,62 @@ pub fn hash_values(keys: &[(Value, Type)]) -> Result<u64> {
     Ok(hash_rows(&arrays, 1)?[0])
 }
 
-/// Lamping and Veach's jump consistent hash.
+/// Ertl's JumpBackHash. Like jump hash it is even and moves the fewest keys, but it neither divides nor loops for long.
+///
+/// As a cluster grows, a key jumps now and then to the newest segment. A bit of the hash says whether it does so at
+/// all between each two powers of two. Its home is its last jump, which is found by going back from the top.
 pub fn segment_of(hash: u64, segments: u16) -> SegmentId {
-    SegmentId(jump([hash], segments)[0])
+    let (mut octaves, mut draws) = (octaves(hash, segments), hash);
+    while octaves != 0 {
+        let (floor, mut jump) = last_jump(hash, octaves);
+        while jump >= segments.into() {
+            draws = xxh3_64_with_seed(&draws.to_le_bytes(), 0);
+            jump = draws as u32 & (2 * floor - 1);
+        }
+        if jump >= floor {
+            return SegmentId(jump as u16);
+        }
+        octaves ^= floor;
+    }
+    SegmentId(0)
 }
 
-/// [`segment_of`] for many hashes, several times as fast.
+/// [`segment_of`] for many hashes, several times as fast: the first step has no branch, and is usually the last.
 pub fn segments_of(hashes: &[u64], segments: u16) -> Vec<u16> {
-    let (chunks, rest) = hashes.as_chunks::<16>();
-    let mut homes = Vec::with_capacity(hashes.len());
-    chunks.iter().for_each(|&chunk| homes.extend(jump(chunk, segments)));
-    homes.extend(rest.iter().map(|&hash| segment_of(hash, segments).0));
+    let mut homes: Vec<u16> = hashes.iter().map(|&hash| last_jump(hash, octaves(hash, segments)).1 as u16).collect();
+    if !segments.is_power_of_two() {
+        for (home, &hash) in homes.iter_mut().zip(hashes).filter(|(home, _)| **home >= segments) {
+            *home = segment_of(hash, segments).0;
+        }
+    }
     homes
 }
 
-/// Each lane jumps forward by random leaps, and its home is the last segment that it landed on. All lanes jump until
-/// the last has left the cluster, so the loop runs in vector registers and no branch depends on one hash.
-fn jump<const LANES: usize>(mut hashes: [u64; LANES], segments: u16) -> [u16; LANES] {
-    let end = f64::from(segments);
-    let (mut homes, mut places) = ([0.0; LANES], [0.0; LANES]);
-    while places.iter().fold(false, |any, &place| any | (place < end)) {
-        for ((hash, home), place) in hashes.iter_mut().zip(&mut homes).zip(&mut places) {
-            *home = if *place < end { *place } else { *home };
-            *hash = hash.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
-            let draw = f64::from((*hash >> 33) as i32) + 1.0;
-            *place = ((*place + 1.0) * (f64::from(1u32 << 31) / draw)).floor();
-        }
-    }
-    homes.map(|home| home as u16)
+/// Bit `n` says whether the key jumps to some segment from 2^n up to 2^(n+1).
+#[inline(always)]
+fn octaves(hash: u64, segments: u16) -> u32 {
+    (hash ^ hash >> 32) as u32 & (u32::from(segments).next_power_of_two() - 1)
+}
+
+/// Where the highest of these octaves begins, and the key's last jump within it. Both are 0 if there is none.
+#[inline(always)]
+fn last_jump(hash: u64, octaves: u32) -> (u32, u32) {
+    // Shifts, because vector registers can count neither leading zeros nor ones.
+    let below = [1, 2, 4, 8].into_iter().fold(octaves, |bits, shift| bits | bits >> shift) >> 1;
+    let is_odd = [8, 4, 2, 1].into_iter().fold(octaves, |bits, shift| bits ^ bits >> shift) & 1 == 1;
+    let (floor, half) = (octaves & !below, if is_odd { (hash >> 32) as u32 } else { hash as u32 });
+    (floor, floor | half & below)
 }
 
 fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
     let scale = if let Type::Decimal { scale, .. } = ty { scale } else { 0 };
     let number = |mantissa: i128, seed| hash_number(Numeric::new(mantissa, scale), seed);
+    let whole = |value: i64, seed| xxh3_64_with_seed(&value.to_le_bytes(), seed);
     let float = |value: f64, seed| xxh3_64_with_seed(&value.to_le_bytes(), seed);
     match ty.layout() {
         Layout::Bool => mix(array.as_boolean(), hashes, |v, seed| number(v.into(), seed)),
+        Layout::I32 if scale == 0 => mix(array.as_primitive::<Int32Type>(), hashes, |v, seed| whole(v.into(), seed)),
+        Layout::I64 if scale == 0 => mix(array.as_primitive::<Int64Type>(), hashes, whole),
         Layout::I16 => mix(array.as_primitive::<Int16Type>(), hashes, |v, seed| number(v.into(), seed)),
         Layout::I32 => mix(array.as_primitive::<Int32Type>(), hashes, |v, seed| number(v.into(), seed)),
         Layout::I64 => mix(array.as_primitive::<Int64Type>(), hashes, |v, seed| number(v.into(), seed)),
@@ -85,10 +105,9 @@ fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
 
 /// A NULL leaves the hash as it was.
 fn mix<A: arrow::array::ArrayAccessor>(array: A, hashes: &mut [u64], hash: impl Fn(A::Item, u64) -> u64) {
-    for (row, seed) in hashes.iter_mut().enumerate() {
-        if Array::is_valid(&array, row) {
-            *seed = hash(array.value(row), *seed);
-        }
+    match Array::nulls(&array) {
+        None => hashes.iter_mut().enumerate().for_each(|(row, seed)| *seed = hash(array.value(row), *seed)),
+        Some(nulls) => nulls.valid_indices().for_each(|row| hashes[row] = hash(array.value(row), hashes[row])),
     }
 }
 
@@ -124,28 +143,29 @@ mod tests {
     }
 
     #[test]
-    fn segments_are_those_of_the_published_algorithm() {
-        let published = |mut hash: u64, segments: u16| {
-            let (mut bucket, mut next) = (0, 0);
-            while next < i64::from(segments) {
-                bucket = next;
-                hash = hash.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
-                next = ((bucket + 1) as f64 * ((1u64 << 31) as f64 / ((hash >> 33) + 1) as f64)) as i64;
-            }
-            bucket as u16
-        };
-        let hashes: Vec<u64> = (0..10_001).map(|key| hash(Value::Int(key), Type::Int8)).collect();
-        for segments in [1, 2, 8, 192, u16::MAX] {
-            let expected: Vec<_> = hashes.iter().map(|&hash| published(hash, segments)).collect();
-            assert_eq!(segments_of(&hashes, segments), expected);
+    fn every_segment_gets_its_share_whether_hashes_come_singly_or_together() {
+        let hashes: Vec<u64> = (0..200_000u64).map(|key| xxh3_64_with_seed(&key.to_le_bytes(), 0)).collect();
+        for segments in [1, 2, 3, 5, 8, 12, 129, 192, u16::MAX] {
+            let (homes, mut counts) = (segments_of(&hashes, segments), vec![0.0; segments.into()]);
+            assert!(hashes.iter().zip(&homes).all(|(&hash, &home)| segment_of(hash, segments).0 == home));
+            homes.iter().for_each(|&home| counts[usize::from(home)] += 1.0);
+            let (n, share) = (f64::from(segments), hashes.len() as f64 / f64::from(segments));
+            let chi_square: f64 = counts.iter().map(|count| (count - share).powi(2) / share).sum();
+            assert!(chi_square < n + 4.0 * (2.0 * n).sqrt(), "{segments} segments: {chi_square}");
         }
+    }
+
+    #[test]
+    fn the_function_has_not_changed_since_data_was_stored_by_it() {
+        let homes = [1, 2, 3, 4, 5, 6].map(|key| segment_of(hash(Value::Int(key), Type::Int8), 150).0);
+        assert_eq!(homes, [30, 28, 105, 120, 42, 90]);
     }
 
     #[test]
     fn a_new_segment_takes_rows_only_for_itself() {
         for key in 0..1000 {
             let hash = hash(Value::Int(key), Type::Int8);
-            assert!([segment_of(hash, 8), SegmentId(8)].contains(&segment_of(hash, 9)));
+            assert!((1..200).all(|n| [segment_of(hash, n), SegmentId(n)].contains(&segment_of(hash, n + 1))));
         }
     }
 }

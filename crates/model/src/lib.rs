@@ -4,6 +4,7 @@ pub mod batch;
 pub mod call;
 pub mod catalog;
 pub mod config;
+pub mod copying;
 pub mod distribution;
 mod error;
 mod ids;

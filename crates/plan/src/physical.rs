@@ -84,6 +84,7 @@ pub enum Operator {
     },
     /// Needs each partition whole on one site, in any order.
     Window(Window),
+    Shortlist(Shortlist),
     /// Outputs in order. With a `limit`, only that many rows are wanted.
     Sort {
         keys: Vec<SortKey>,
@@ -146,6 +147,18 @@ pub struct Scan {
     /// Conjuncts, in the order in which to try them.
     pub filters: Vec<Expr>,
     pub runtime_filters: Vec<(RuntimeFilterId, ColumnId)>,
+}
+
+/// Drops some of the rows that cannot be among the first of their partition. It may let any row through.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Shortlist {
+    pub partition_by: Vec<Expr>,
+    /// The first of the keys that rows are ranked by.
+    pub sort_key: SortKey,
+    /// At least 1.
+    pub last_rank: u8,
+    /// Whether rows that tie count as one.
+    pub is_dense: bool,
 }
 
 /// A summary of a join's build keys, with which scans on its probe side drop rows that cannot match.

@@ -82,6 +82,11 @@ impl Writer<'_> {
                 vec![("Group Key", self.names(keys)), ("Computes", calls)]
             }
             Operator::Window(window) => self.window(window),
+            Operator::Shortlist(list) => vec![
+                ("Partition By", self.list(&list.partition_by)),
+                ("Order By", self.order(std::slice::from_ref(&list.sort_key))),
+                ("Top", list.last_rank.to_string()),
+            ],
             Operator::Sort { keys, limit } => vec![("Sort Key", self.order(keys)), ("Top", number(*limit))],
             Operator::Limit { offset, limit } => {
                 vec![("Offset", number(Some(*offset).filter(|offset| *offset > 0))), ("Rows", number(*limit))]
@@ -215,6 +220,7 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
             format!("{}{} Join", if join.keys.is_empty() { "Nested Loop" } else { "Hash" }, join_kind(&join.kind))
         }
         Operator::Aggregate { partial, .. } => if *partial { "Partial Aggregate" } else { "Aggregate" }.to_owned(),
+        Operator::Shortlist(_) => "Shortlist".to_owned(),
         Operator::Window(_) => "Window".to_owned(),
         Operator::Sort { .. } => "Sort".to_owned(),
         Operator::Limit { .. } => "Limit".to_owned(),

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::WriteSet;
 use crate::manifest::Entry;
 
-pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 2;
 const FRAME_HEADER_BYTES: u64 = 12;
 
 /// Whose folder this is.

@@ -7,6 +7,7 @@
 //! *Runs*: a bit for each row that differs from the one before, and the values of those rows, packed.
 
 use arrow::datatypes::ArrowNativeType;
+use model::copying::look_up;
 
 use super::bits::{self, put_varint, take_bytes, take_varint};
 use crate::zone::bounds;
@@ -129,7 +130,7 @@ pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: usize, positions: Opti
         Some(positions) if positions.len() * 4 < rows => decode_packed(input, runs, Some(&runs_at(&starts, positions))),
         Some(positions) => {
             let values = repeat_runs(&starts, &decode_packed::<T>(input, runs, None), rows);
-            positions.iter().map(|&row| values[row as usize]).collect()
+            look_up(&values, positions, |value| value)
         }
         None => repeat_runs(&starts, &decode_packed(input, runs, None), rows),
     }

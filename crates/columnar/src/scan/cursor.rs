@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
-use arrow::compute::take;
 use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary};
+use model::copying::take;
 use model::{Batch, Layout, Result, Value};
 
 use super::filter::FilterState;
@@ -198,7 +198,7 @@ impl Place<'_> {
             let state = &mut states[column];
             Ok(match (&state.whole, positions) {
                 (Some(whole), None) => whole.clone(),
-                (Some(whole), Some(positions)) => take(whole, &UInt32Array::new(positions.clone(), None), None)?,
+                (Some(whole), Some(positions)) => take(whole, &UInt32Array::new(positions.clone(), None))?,
                 (None, Some(positions)) => self.decode_column(state, column, Some(positions))?,
                 (None, None) => {
                     let whole = self.decode_column(state, column, None)?;

@@ -5,9 +5,8 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::compute::concat;
 use arrow::datatypes::UInt32Type;
-use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary, flat_bytes, flatten};
+use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary, concat, flat_bytes};
 use model::{Batch, Result};
 
 /// A batch of this many rows is not worth copying to make it larger.
@@ -49,7 +48,7 @@ impl Output {
         if pieces.len() <= 1 {
             return Ok(pieces.pop());
         }
-        let column = |i: usize| join(&pieces.iter().map(|piece| piece.column(i)).collect::<Vec<_>>());
+        let column = |i: usize| concat(&pieces.iter().map(|piece| piece.column(i).clone()).collect::<Vec<_>>());
         Ok(Some(Batch::new((0..pieces[0].columns().len()).map(column).collect::<Result<_>>()?, rows)))
     }
 }
@@ -72,13 +71,4 @@ fn own_bytes(array: &ArrayRef) -> usize {
         Some(values) => array.len() * flat_bytes(values) / values.len().max(1),
         None => flat_bytes(array),
     }
-}
-
-fn join(parts: &[&ArrayRef]) -> Result<ArrayRef> {
-    if let Some(values) = dictionary_of(parts[0]).filter(|_| parts.iter().all(|part| same_dictionary(parts[0], part))) {
-        let codes: Vec<&dyn Array> = parts.iter().map(|part| part.as_dictionary::<UInt32Type>().keys() as _).collect();
-        return Ok(Arc::new(TextDictionary::try_new(concat(&codes)?.as_primitive().clone(), values.clone())?));
-    }
-    let flat = parts.iter().map(|part| flatten(part)).collect::<Result<Vec<_>>>()?;
-    Ok(concat(&flat.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
 }

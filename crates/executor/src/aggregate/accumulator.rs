@@ -90,6 +90,23 @@ impl<F: Fold> States<F> {
         self.heap_bytes = heap_bytes;
     }
 
+    /// The usual case, unrolled: a loop this short is otherwise mostly its own jumps.
+    fn add_every_row(&mut self, values: &F::Values, ids: &[u32]) {
+        fn add<F: Fold>(fold: &F, states: &mut [F::State], values: &F::Values, ids: &[[u32; 8]], heap: &mut usize) {
+            for (ids, first) in ids.iter().zip((0..).step_by(8)) {
+                for (row, &id) in (first..).zip(ids) {
+                    let state = &mut states[id as usize];
+                    *heap -= F::heap_bytes(state);
+                    fold.add(state, values, row);
+                    *heap += F::heap_bytes(state);
+                }
+            }
+        }
+        let (chunks, rest) = ids.as_chunks();
+        add(&self.fold, &mut self.states, values, chunks, &mut self.heap_bytes);
+        self.add_to_groups(values, (ids.len() - rest.len()..).zip(rest.iter().copied()));
+    }
+
     /// The state is a local here, so that it stays in registers and the loop can be vectorised.
     fn add_to_only_group(&mut self, values: &F::Values, rows: impl Iterator<Item = usize>) {
         let mut state = std::mem::replace(&mut self.states[0], self.fold.empty());
@@ -115,6 +132,7 @@ impl<F: Fold> Accumulator for States<F> {
         self.grow(membership.groups);
         let values = &self.fold.values(values);
         match (membership.ids, counted) {
+            (Some(ids), None) if self.has_value.is_none() => self.add_every_row(values, ids),
             (Some(ids), None) => self.add_to_groups(values, ids.iter().copied().enumerate()),
             (Some(ids), Some(counted)) => self.add_to_groups(values, counted.set_indices().map(|row| (row, ids[row]))),
             (None, None) => self.add_to_only_group(values, 0..membership.rows),

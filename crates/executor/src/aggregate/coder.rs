@@ -11,7 +11,8 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::compute;
 use arrow::datatypes::*;
 use memory::{Account, Reservation};
-use model::batch::TextDictionary;
+use model::batch::{TextDictionary, flat_bytes};
+use model::copying::look_up;
 use model::{Layout, Result};
 
 use super::fold::strings_as;
@@ -21,6 +22,8 @@ use crate::rowset::may_hold;
 
 /// An interner this small is kept when the groups are flushed, and with it what is known of the dictionary.
 const KEPT_INTERNER_BYTES: usize = 32 << 10;
+/// A dictionary this small is interned whole, in the hope that its positions can then stand for codes.
+const SMALL_DICTIONARY: usize = 64;
 const LEAST_MEMO_BYTES: usize = 16 << 10;
 
 /// One integer for each row, no wider than it came.
@@ -29,6 +32,8 @@ pub enum Codes {
     Short(ScalarBuffer<i16>),
     Narrow(ScalarBuffer<i32>),
     Wide(ScalarBuffer<i64>),
+    /// Each is one less than its code.
+    Positions(ScalarBuffer<u32>),
 }
 
 pub enum Coder {
@@ -95,17 +100,14 @@ impl Coder {
     /// Gives the key for each group if it [`is_reversible`]. `codes(n)` is the groups' `n`th column of codes.
     /// Afterwards the same value may get other codes.
     pub fn decode(&mut self, codes: impl Fn(usize) -> Vec<i64>) -> Result<Option<ArrayRef>> {
-        let layout = match self {
+        let (layout, had_nulls) = match self {
             Self::Strings(strings) => return strings.decode(&codes(0)).map(Some),
-            Self::Fixed { layout, fillers } => {
-                fillers.clear();
-                *layout
-            }
+            Self::Fixed { layout, fillers } => (*layout, !std::mem::take(fillers).is_empty()),
         };
         if !is_reversible(layout) {
             return Ok(None);
         }
-        let (values, flags) = (codes(0), codes(1));
+        let (values, flags) = (codes(0), if had_nulls { codes(1) } else { Vec::new() });
         let nulls = nulls_where(flags.len(), |group| flags[group] == 1);
         Ok(Some(match layout {
             Layout::Bool => Arc::new(BooleanArray::new(values.iter().map(|&value| value == 1).collect(), nulls)),
@@ -135,6 +137,8 @@ struct Memo {
     rows_seen: usize,
     /// The code for each position, or 0 if that is not known or does not fit. Empty until it is worth making.
     codes: Vec<u16>,
+    /// Whether every position's code is one more than it.
+    is_in_order: bool,
 }
 
 impl StringCoder {
@@ -145,8 +149,13 @@ impl StringCoder {
         let values = as_bytes(dictionary.values());
         self.recall(&values, array.len())?;
         let (keys, nulls, known) = (dictionary.keys().values(), nulls_of(array), &mut self.memo.codes[..]);
-        let mut codes: Vec<i32> =
-            keys.iter().map(|&key| known.get(key as usize).map_or(0, |&code| code.into())).collect();
+        if self.memo.is_in_order && nulls.is_none() {
+            return Ok(Codes::Positions(keys.clone()));
+        }
+        let mut codes: Vec<i32> = match nulls {
+            None if !known.is_empty() => look_up(known, keys, i32::from),
+            _ => keys.iter().map(|&key| known.get(key as usize).map_or(0, |&code| code.into())).collect(),
+        };
         if nulls.is_some() || codes.contains(&0) {
             for (row, (code, &key)) in codes.iter_mut().zip(keys).enumerate() {
                 if nulls.is_some_and(|nulls| nulls.is_null(row)) {
@@ -171,6 +180,11 @@ impl StringCoder {
         };
         if !self.memo.values.as_ref().is_some_and(is_same) {
             self.memo = Memo { values: Some(values.clone()), ..Memo::default() };
+            if values.len() <= SMALL_DICTIONARY.min(rows) && flat_bytes(values) <= 32 * SMALL_DICTIONARY {
+                let codes = self.interner.intern_all(values);
+                self.memo.is_in_order = codes.iter().zip(1..).all(|(&code, next)| code == next);
+                self.memo.codes = codes.into_iter().map(|code| u16::try_from(code).unwrap_or(0)).collect();
+            }
         }
         self.memo.rows_seen += rows;
         let is_worth_it = self.memo.codes.is_empty() && self.memo.rows_seen >= values.len() / 16;
@@ -185,7 +199,7 @@ impl StringCoder {
             self.interner.clone()
         } else {
             self.memo = Memo::default();
-            std::mem::take(&mut self.interner)
+            self.interner.restart()
         };
         let nulls = nulls_where(codes.len(), |group| codes[group] == 0);
         let keys = UInt32Array::new(codes.iter().map(|&code| code as u32).collect(), nulls);

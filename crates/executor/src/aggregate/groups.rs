@@ -10,6 +10,7 @@
 
 use arrow::array::ArrayRef;
 use memory::Account;
+use model::copying::look_up;
 use model::{Layout, Result};
 
 use super::coder::{Coder, Codes};
@@ -46,6 +47,35 @@ impl Field {
             *word |= distance << self.shift;
         }
         all_bits <= self.mask()
+    }
+
+    /// The same in half the width, which is twice as fast. It also says no if distances could wrap around there.
+    fn pack_narrowly(self, codes: &Codes, words: &mut [u32]) -> bool {
+        fn pack<T: Copy>(codes: &[T], words: &mut [u32], shift: u32, distance: impl Fn(T) -> u32) -> u32 {
+            let mut all_bits = 0;
+            for (word, &code) in words.iter_mut().zip(codes) {
+                all_bits |= distance(code);
+                *word |= distance(code) << shift;
+            }
+            all_bits
+        }
+        let origin =
+            || i32::try_from(self.origin).ok().filter(|origin| origin.checked_add(self.mask() as i32).is_some());
+        let all_bits = match (codes, origin()) {
+            (Codes::Zeros, _) => 0,
+            (Codes::Positions(codes), _) => pack(codes, words, self.shift, |position| position + 1),
+            (Codes::Short(codes), Some(origin)) => {
+                pack(codes, words, self.shift, |code| i32::from(code).wrapping_sub(origin) as u32)
+            }
+            (Codes::Narrow(codes), Some(origin)) => {
+                pack(codes, words, self.shift, |code| code.wrapping_sub(origin) as u32)
+            }
+            (Codes::Wide(codes), _) => pack(codes, words, self.shift, |code| {
+                (code.wrapping_sub(self.origin) as u64).min(u32::MAX.into()) as u32
+            }),
+            _ => return false,
+        };
+        u64::from(all_bits) <= self.mask()
     }
 
     fn unpack(self, words: &[Vec<u64>]) -> Vec<i64> {
@@ -112,6 +142,15 @@ impl Groups {
         let mut codes = Vec::with_capacity(self.fields.len());
         self.coders.iter_mut().zip(keys).try_for_each(|(coder, key)| coder.encode(key, &mut codes))?;
         let rows = keys[0].len();
+        ids.clear();
+        if self.is_direct && !self.slots.is_empty() {
+            ids.resize(rows, 0);
+            if self.fields.iter().zip(&codes).all(|(field, codes)| field.pack_narrowly(codes, ids)) {
+                self.find_directly(ids);
+                return Ok(());
+            }
+            ids.clear();
+        }
         let misfits = self.pack(&codes, rows);
         if !misfits.is_empty() {
             self.widen(&misfits, &codes);
@@ -123,9 +162,11 @@ impl Groups {
         {
             self.index(rows);
         }
-        ids.clear();
         match self.words.len() {
-            1 if self.is_direct => self.find_directly(ids),
+            1 if self.is_direct => {
+                ids.extend(self.packed[0].iter().map(|&word| word as u32));
+                self.find_directly(ids);
+            }
             1 => self.find_by_one_word(ids),
             _ => self.find_by_many_words(ids),
         }
@@ -159,6 +200,7 @@ impl Groups {
                 Codes::Short(codes) => field.pack(codes, &mut packed[field.word]),
                 Codes::Narrow(codes) => field.pack(codes, &mut packed[field.word]),
                 Codes::Wide(codes) => field.pack(codes, &mut packed[field.word]),
+                Codes::Positions(codes) => Field { origin: -1, ..field }.pack(codes, &mut packed[field.word]),
             }
         };
         (0..codes.len()).filter(|index| !fits(index, &mut self.packed)).collect()
@@ -172,6 +214,7 @@ impl Groups {
                 Codes::Short(codes) => range_of(codes),
                 Codes::Narrow(codes) => range_of(codes),
                 Codes::Wide(codes) => range_of(codes),
+                Codes::Positions(codes) => (0, range_of(codes).1 + 1),
             };
             let old = range_of(&before[index].unpack(&self.words));
             self.fields[index].widen((old.0.min(new.0), old.1.max(new.1)), groups);
@@ -210,17 +253,21 @@ impl Groups {
         }
     }
 
+    /// Replaces each row's word by its group.
     fn find_directly(&mut self, ids: &mut Vec<u32>) {
-        let (packed, slots, words) = (&self.packed[0], &mut self.slots[..], &mut self.words[0]);
-        ids.extend(packed.iter().map(|&word| {
-            let slot = &mut slots[word as usize];
-            if *slot == VACANT {
-                std::hint::cold_path();
-                *slot = words.len() as u32;
-                words.push(word);
+        let (slots, words) = (&mut self.slots[..], &mut self.words[0]);
+        let found = look_up(slots, ids, |group| group);
+        let packed = std::mem::replace(ids, found);
+        if ids.iter().fold(false, |any, &id| any | (id == VACANT)) {
+            for (id, word) in ids.iter_mut().zip(packed).filter(|(id, _)| **id == VACANT) {
+                let slot = &mut slots[word as usize];
+                if *slot == VACANT {
+                    *slot = words.len() as u32;
+                    words.push(word.into());
+                }
+                *id = *slot;
             }
-            *slot
-        }));
+        }
     }
 
     /// The first pass only loads each row's first slot. It has no branch, so its cache misses overlap.

@@ -33,6 +33,7 @@ use plan::physical::{Node, Operator};
 
 pub(crate) use self::accumulator::counted_rows;
 use self::fold::Signature;
+pub(crate) use self::groups::Groups;
 use self::hashed::{Hashed, HashedParts};
 pub(crate) use self::holistic::Concatenation;
 use self::partial::Partial;

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use model::{Batch, Result};
+use model::{Batch, Layout, Result};
 
 use super::Aggregation;
 use super::table::Table;
@@ -61,7 +61,9 @@ impl Partial {
         let is_stale = before >= CACHED_GROUPS && self.table.rows_in_first(before) * RAREST_HIT < batch.rows();
         if is_stale || !self.table.may_keep(self.sharers)? {
             let rows = std::mem::take(&mut self.rows_in_table);
-            if self.table.groups() > rows - rows / 8 {
+            // A table that left the cache, or that copies strings, costs about as much as moving a row does.
+            let least_saving = if is_stale && !self.aggregation.shape.keys.contains(&Layout::Text) { 4 } else { 2 };
+            if self.table.groups() > rows - rows / least_saving {
                 self.rows_to_bypass = BYPASS_FACTOR * rows;
             }
             self.output = self.table.drain()?;

@@ -1,74 +1,196 @@
 //! How a join's columns are stored, measured and gathered.
 //!
-//! Text leaves a join as a [`TextDictionary`] over the build side's column, so no byte of it is copied for each match.
+//! Each match reads each of the build side's columns at a random place, so what counts is whether they stay in the
+//! processor's cache. Text with few values, and integers with a short range, are therefore held in a byte or two.
+//! Text leaves a join as a [`TextDictionary`], so no byte of it is copied for each match.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringArray, UInt32Array};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::array::{Array, ArrayRef, AsArray, Int32Array, Int64Array, StringArray, UInt32Array};
+use arrow::buffer::NullBuffer;
 use arrow::datatypes::UInt32Type;
-use model::Result;
 use model::batch::TextDictionary;
+use model::copying::{look_up, take, take_nulls};
+use model::{Layout, Result};
+
+use super::keys::{Extent, widened};
+use crate::rowset::block::{longest_string, offsets};
+use crate::rowset::interner::Interner;
+use crate::rowset::key::as_bytes;
 
 /// A text column with more distinct values than this is left as it is.
 const FEW_VALUES: usize = 1024;
+const MOST_VALUES_BYTES: usize = 256 << 10;
+/// With fewer rows, integers are in the cache as they are.
+const FEW_ROWS: usize = 8192;
 
-/// Makes repetitive text a small dictionary, which whatever groups or filters by it can handle once for each value.
-pub fn deduplicate(column: ArrayRef) -> ArrayRef {
-    let Some(text) = column.as_string_opt::<i32>() else { return column };
-    let most = FEW_VALUES.min(text.len() / 2);
-    let (mut numbers, mut values) = (hashbrown::HashMap::new(), Vec::new());
-    let mut keys = Vec::with_capacity(text.len());
-    for value in text {
-        keys.push(value.map_or(0, |value| {
-            *numbers.entry(value).or_insert_with(|| {
-                values.push(value);
-                values.len() as u32 - 1
-            })
-        }));
-        if values.len() > most {
-            return column.clone();
+/// One column of a table's payload.
+pub enum BuildColumn {
+    Plain(ArrayRef),
+    Narrow { codes: Codes, nulls: Option<NullBuffer>, meaning: Meaning },
+}
+
+pub enum Codes {
+    Bytes(Vec<u8>),
+    Words(Vec<u16>),
+}
+
+pub enum Meaning {
+    /// A position among these strings. Whatever groups or filters by it can handle each just once.
+    Text(ArrayRef),
+    Above(i64, Layout),
+}
+
+impl BuildColumn {
+    pub fn new(column: ArrayRef, is_read_often: bool) -> Self {
+        let narrowed = match Layout::of(&column) {
+            Layout::Text => number_strings(&column),
+            Layout::I32 | Layout::I64 if is_read_often && column.len() > FEW_ROWS => measure_from_least(&column),
+            _ => None,
+        };
+        let Some((codes, meaning)) = narrowed else { return Self::Plain(column) };
+        let codes = match codes.iter().max() {
+            Some(256..) => Codes::Words(codes),
+            _ => Codes::Bytes(codes.into_iter().map(|code| code as u8).collect()),
+        };
+        Self::Narrow { codes, nulls: column.nulls().cloned(), meaning }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        let Self::Narrow { codes, nulls, meaning } = self else {
+            return self.plain().map_or(0, Array::get_buffer_memory_size);
+        };
+        let values = if let Meaning::Text(values) = meaning { values.get_buffer_memory_size() } else { 0 };
+        let codes = match codes {
+            Codes::Bytes(codes) => codes.capacity(),
+            Codes::Words(codes) => 2 * codes.capacity(),
+        };
+        codes + values + nulls.as_ref().map_or(0, |nulls| nulls.buffer().capacity())
+    }
+
+    pub fn plain(&self) -> Option<&ArrayRef> {
+        if let Self::Plain(array) = self { Some(array) } else { None }
+    }
+
+    pub fn widest_value(&self) -> usize {
+        match self {
+            Self::Plain(values) | Self::Narrow { meaning: Meaning::Text(values), .. } => widest_value(values),
+            Self::Narrow { meaning: Meaning::Above(..), .. } => size_of::<i64>(),
         }
     }
-    if values.is_empty() {
-        return column.clone();
+
+    /// No less than what one value takes when it is flat.
+    pub fn value_bytes(&self, row: usize) -> usize {
+        let (values, at) = match self {
+            Self::Plain(values) => (values, row),
+            Self::Narrow { codes, meaning: Meaning::Text(values), .. } => (values, codes.get(row)),
+            Self::Narrow { .. } => return size_of::<i64>(),
+        };
+        let fixed = || values.data_type().primitive_width().unwrap_or(1);
+        offsets(values).map_or_else(fixed, |offsets| (offsets[at + 1] - offsets[at]) as usize)
     }
-    let keys = UInt32Array::new(keys.into(), text.nulls().cloned());
-    Arc::new(TextDictionary::new(keys, Arc::new(StringArray::from(values))))
-}
 
-/// The values of a build column at these rows. A NULL row gives NULL, but must still hold a valid position.
-pub fn gather(column: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
-    if column.as_string_opt::<i32>().is_none() {
-        return Ok(arrow::compute::take(column, rows, None)?);
+    pub fn reordered(self, order: &UInt32Array) -> Result<Self> {
+        Ok(match self {
+            Self::Plain(array) => Self::Plain(take(&array, order)?),
+            Self::Narrow { codes, nulls, meaning } => {
+                let codes = match codes {
+                    Codes::Bytes(_) => Codes::Bytes(codes.at(order.values(), |code| code as u8)),
+                    Codes::Words(_) => Codes::Words(codes.at(order.values(), |code| code)),
+                };
+                Self::Narrow { codes, nulls: take_nulls(nulls.as_ref(), order), meaning }
+            }
+        })
     }
-    let nulls = column.nulls().map(|nulls| {
-        NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), |i| nulls.is_valid(rows.value(i) as usize)))
-    });
-    let keys = UInt32Array::new(rows.values().clone(), NullBuffer::union(rows.nulls(), nulls.as_ref()));
-    Ok(Arc::new(TextDictionary::try_new(keys, column.clone())?))
-}
 
-fn offsets(array: &dyn Array) -> Option<&[i32]> {
-    let text = array.as_string_opt::<i32>().map(|text| text.value_offsets());
-    text.or_else(|| array.as_binary_opt::<i32>().map(|bytes| bytes.value_offsets()))
-}
-
-/// The bytes that one value takes when it is flat.
-pub fn value_bytes(array: &dyn Array, row: usize) -> usize {
-    match (array.as_dictionary_opt::<UInt32Type>(), offsets(array)) {
-        (Some(dictionary), _) => dictionary.key(row).map_or(0, |key| value_bytes(dictionary.values(), key)),
-        (_, Some(offsets)) => (offsets[row + 1] - offsets[row]) as usize,
-        _ => array.data_type().primitive_width().unwrap_or(1),
+    /// The values at these rows. A NULL row gives NULL, but must still hold a valid position.
+    pub fn gather(&self, rows: &UInt32Array) -> Result<ArrayRef> {
+        match self {
+            Self::Plain(array) if Layout::of(array) == Layout::Text => {
+                let keys = UInt32Array::new(rows.values().clone(), take_nulls(array.nulls(), rows));
+                Ok(Arc::new(TextDictionary::try_new(keys, array.clone())?))
+            }
+            Self::Plain(array) => take(array, rows),
+            Self::Narrow { codes, nulls, meaning } => {
+                let (nulls, rows) = (take_nulls(nulls.as_ref(), rows), rows.values());
+                match *meaning {
+                    Meaning::Text(ref values) => {
+                        let keys = UInt32Array::new(codes.at(rows, u32::from).into(), nulls);
+                        // SAFETY: each code was the number of one of these values.
+                        Ok(Arc::new(unsafe { TextDictionary::new_unchecked(keys, values.clone()) }))
+                    }
+                    Meaning::Above(least, Layout::I32) => {
+                        let values = codes.at(rows, |code| least as i32 + i32::from(code));
+                        Ok(Arc::new(Int32Array::new(values.into(), nulls)))
+                    }
+                    Meaning::Above(least, _) => {
+                        Ok(Arc::new(Int64Array::new(codes.at(rows, |code| least + i64::from(code)).into(), nulls)))
+                    }
+                }
+            }
+        }
     }
 }
 
-/// No less than the greatest [`value_bytes`].
+impl Codes {
+    fn get(&self, row: usize) -> usize {
+        match self {
+            Codes::Bytes(codes) => codes[row].into(),
+            Codes::Words(codes) => codes[row].into(),
+        }
+    }
+
+    fn at<T>(&self, rows: &[u32], widen: impl Fn(u16) -> T) -> Vec<T> {
+        match self {
+            Codes::Bytes(codes) => look_up(codes, rows, |code| widen(code.into())),
+            Codes::Words(codes) => look_up(codes, rows, widen),
+        }
+    }
+}
+
+fn number_strings(column: &ArrayRef) -> Option<(Vec<u16>, Meaning)> {
+    let (strings, most) = (as_bytes(column), FEW_VALUES.min(column.len() / 2));
+    let (mut interner, mut codes) = (Interner::default(), Vec::new());
+    // The interner copies what is new, and nothing has been reserved for that.
+    let step = MOST_VALUES_BYTES / longest_string(strings.value_offsets()).clamp(256, MOST_VALUES_BYTES);
+    for first in (0..strings.len()).step_by(step) {
+        let numbered = interner.intern_all(&strings.slice(first, step.min(strings.len() - first)));
+        codes.extend(numbered.into_iter().map(|code| (code as u16).saturating_sub(1)));
+        if interner.codes() > most + 1 || interner.held_bytes() > MOST_VALUES_BYTES {
+            return None;
+        }
+    }
+    if interner.codes() == 1 {
+        return None;
+    }
+    let values = interner.into_values();
+    let values = StringArray::try_from_binary(values.slice(1, values.len() - 1)).ok()?;
+    Some((codes, Meaning::Text(Arc::new(values))))
+}
+
+fn measure_from_least(column: &ArrayRef) -> Option<(Vec<u16>, Meaning)> {
+    let mut extent = Extent::EMPTY;
+    extent.include(column);
+    let span = u16::try_from(extent.max.checked_sub(extent.min)?).ok()?;
+    let code = |value: i64| (value.wrapping_sub(extent.min) as u16).min(span);
+    let mut codes = Vec::with_capacity(column.len());
+    for first in (0..column.len()).step_by(FEW_ROWS) {
+        codes.extend(widened(&column.slice(first, FEW_ROWS.min(column.len() - first))).into_iter().map(code));
+    }
+    Some((codes, Meaning::Above(extent.min, Layout::of(column))))
+}
+
+/// No less than the bytes that any one value takes when it is flat.
 pub fn widest_value(array: &dyn Array) -> usize {
-    match (array.as_dictionary_opt::<UInt32Type>(), offsets(array)) {
-        (Some(dictionary), _) if dictionary.values().len() <= 8 * array.len() => widest_value(dictionary.values()),
-        (Some(_), _) => (0..array.len()).map(|row| value_bytes(array, row)).max().unwrap_or(0),
-        (_, Some(offsets)) => offsets.windows(2).map(|ends| ends[1] - ends[0]).max().unwrap_or(0) as usize,
-        _ => array.data_type().primitive_width().unwrap_or(1),
+    let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() else {
+        let fixed = || array.data_type().primitive_width().unwrap_or(1);
+        return offsets(array).map_or_else(fixed, |offsets| longest_string(offsets));
+    };
+    match offsets(dictionary.values()) {
+        Some(offsets) if offsets.len() > 8 * array.len() => {
+            let length = |key: u32| (offsets[key as usize + 1] - offsets[key as usize]) as usize;
+            dictionary.keys().iter().flatten().map(length).max().unwrap_or(0)
+        }
+        _ => widest_value(dictionary.values()),
     }
 }

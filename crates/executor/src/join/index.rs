@@ -17,6 +17,10 @@ pub enum Index {
     Hashed(Vec<Slot>),
     /// One bit for each code, and a last word of zeroes. It tells only whether a key is present: all are group 0.
     Bits(Vec<u64>),
+    /// Such bits, for a table whose rows have been laid out by code. A code's group is the code itself.
+    Placed(Vec<u64>),
+    /// The same, where every code below this one is present.
+    Complete(u64),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -72,7 +76,8 @@ impl Index {
             Index::Direct(groups) => size_of_val(groups.as_slice()),
             Index::Ranked(blocks) => size_of_val(blocks.as_slice()),
             Index::Hashed(slots) => size_of_val(slots.as_slice()),
-            Index::Bits(words) => size_of_val(words.as_slice()),
+            Index::Bits(words) | Index::Placed(words) => size_of_val(words.as_slice()),
+            Index::Complete(_) => 0,
         }
     }
 
@@ -135,6 +140,24 @@ impl Index {
         (index, group_of, groups as usize)
     }
 
+    /// Makes each code its own group, which saves a cache miss on every look-up. Returns the old group of each code,
+    /// and any one for a code that is absent. `None` unless the codes are dense.
+    pub fn number_by_code(&mut self, rows: usize) -> Option<Vec<u32>> {
+        let Index::Direct(direct) = self else { return None };
+        if direct.len() * 2 > rows * 3 {
+            return None;
+        }
+        let mut old = std::mem::take(direct);
+        old.pop();
+        let word = |codes: &[u32]| codes.iter().rev().fold(0, |word, &group| word << 1 | u64::from(group != NONE));
+        *self = match old.contains(&NONE) {
+            false => Index::Complete(old.len() as u64),
+            true => Index::Placed(old.chunks(64).map(word).chain([0]).collect()),
+        };
+        old.iter_mut().for_each(|group| *group = if *group == NONE { 0 } else { *group });
+        Some(old)
+    }
+
     /// Appends each code's group, or [`NONE`]. The array forms do it without a branch.
     pub fn find(&self, codes: &[u64], groups: &mut Vec<u32>) {
         match self {
@@ -148,6 +171,13 @@ impl Index {
                 let is_present = clamped(words, code / 64) >> (code % 64) & 1;
                 (is_present as u32).wrapping_sub(1)
             })),
+            Index::Placed(words) => groups.extend(codes.iter().map(|&code| {
+                let is_present = clamped(words, code / 64) >> (code % 64) & 1;
+                code as u32 | (is_present as u32).wrapping_sub(1)
+            })),
+            Index::Complete(span) => {
+                groups.extend(codes.iter().map(|code| if code < span { *code as u32 } else { NONE }));
+            }
             Index::Hashed(slots) => {
                 let is_large = self.bytes() > CACHED_BYTES;
                 groups.extend(codes.iter().enumerate().map(|(row, &code)| {

@@ -6,23 +6,28 @@
 //! Invariant: however many matches a row has, and however wide they are, no step handles more than a batch of them.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use memory::Account;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::copying::take;
 use model::{Batch, Result, SqlError, SqlState};
 use plan::physical::JoinKind;
 
-use super::columns::{gather, value_bytes, widest_value};
+use super::columns::widest_value;
 use super::keys::NONE;
 use super::pairs::{Candidates, Pairs, Unmatched};
 use super::shape::{Shape, Source};
 use super::table::{Members, Table};
+use crate::rowset::block::Widths;
 use crate::rowwise::keep;
 use crate::stream::Output;
+
+/// The loop for each row is no worse once groups are larger than this.
+const LOCKSTEP_ROUNDS: usize = 4;
 
 /// One worker's.
 pub struct Prober<'a> {
@@ -108,7 +113,8 @@ impl<'a> Prober<'a> {
     ) -> Result<()> {
         let span = |group: u32| starts[group as usize] as usize..starts[group as usize + 1] as usize;
         let grouped = (0..).zip(groups).filter(|(_, group)| **group != NONE);
-        let mut spans: Vec<(u32, Range<usize>)> = grouped.map(|(row, &group)| (row, span(group))).collect();
+        let mut spans: Vec<(u32, Range<usize>)> = Vec::with_capacity(groups.len());
+        spans.extend(grouped.map(|(row, &group)| (row, span(group))));
         if !self.shape.outputs_pairs() && self.shape.residual.is_none() {
             // A group's rows all match together, so a group is marked only the first time.
             for (_, span) in spans {
@@ -135,6 +141,20 @@ impl<'a> Prober<'a> {
             }
             return self.offer(batch, candidates.take(), widest_probe_row, output).await;
         }
+        // While most rows have a candidate left, each is paired with just its next one. That takes no loop for each row.
+        for _ in 0..LOCKSTEP_ROUNDS {
+            spans.retain(|(row, span)| {
+                !(span.is_empty() || self.shape.needs_one_match() && self.matched[*row as usize])
+            });
+            if spans.len() * 2 < batch.rows() {
+                break;
+            }
+            let probe =
+                (spans.len() < batch.rows()).then(|| spans.iter().map(|(row, _)| *row).collect::<Vec<_>>().into());
+            let build: Vec<u32> = spans.iter().map(|(_, span)| members[span.start]).collect();
+            spans.iter_mut().for_each(|(_, span)| span.start += 1);
+            self.offer(batch, Pairs { probe, build: build.into() }, 0, output).await?;
+        }
         // If one match settles a probe row, it is tried with a few members first, and with more only while it has none.
         let mut quota = if self.shape.needs_one_match() { 2 } else { usize::MAX };
         while !spans.is_empty() {
@@ -158,11 +178,12 @@ impl<'a> Prober<'a> {
 
     /// Handles candidates, in as many steps as their width calls for. `widest_probe_row` is 0 if no row repeats.
     async fn offer(&mut self, batch: &Batch, pairs: Pairs, widest_probe_row: usize, output: &Output) -> Result<()> {
-        let (table, mut done, mut most) = (self.table, 0, usize::MAX);
+        let (table, payload, mut done, mut most) = (self.table, self.payload(batch), 0, usize::MAX);
+        // Rows that do not repeat already fit in a batch.
+        let probe_widths = LazyLock::new(|| Widths::of(if widest_probe_row == 0 { &[] } else { payload }));
         while done < pairs.build.len() {
             let pair_bytes = |pair: usize| {
-                row_bytes(self.payload(batch), pairs.probe_row(pair))
-                    + row_bytes(&table.columns, pairs.build.value(pair))
+                probe_widths.row(pairs.probe_row(pair) as usize) + table.row_bytes(pairs.build.value(pair))
             };
             let count = fitting(done..pairs.build.len(), widest_probe_row + table.widest_row, pair_bytes).min(most);
             let matches = match self.matches(batch, pairs.slice(done, count)) {
@@ -224,8 +245,8 @@ impl<'a> Prober<'a> {
     fn assemble(&self, sources: &[Source], batch: &Batch, pairs: &Pairs) -> Result<Batch> {
         let column = |source: &Source| match (*source, &pairs.probe) {
             (Source::Probe(position), None) => Ok(batch.column(position).clone()),
-            (Source::Probe(position), Some(rows)) => Ok(arrow::compute::take(batch.column(position), rows, None)?),
-            (Source::Build(position), _) => gather(&self.table.columns[position], &pairs.build),
+            (Source::Probe(position), Some(rows)) => take(batch.column(position), rows),
+            (Source::Build(position), _) => self.table.columns[position].gather(&pairs.build),
             (Source::Mark, _) => Err(SqlError::internal("a mark is not a column of a pair")),
         };
         Ok(Batch::new(sources.iter().map(column).collect::<Result<_>>()?, pairs.build.len()))
@@ -266,10 +287,6 @@ fn found(mut groups: Vec<u32>) -> (Option<Vec<u32>>, Vec<u32>) {
     (Some(rows), groups)
 }
 
-fn row_bytes(columns: &[ArrayRef], row: u32) -> usize {
-    columns.iter().map(|column| value_bytes(column, row as usize)).sum()
-}
-
 /// How many of these items make one batch: at least one. They are measured only if the widest might not fit.
 fn fitting(items: Range<usize>, widest: usize, bytes: impl Fn(usize) -> usize) -> usize {
     if items.len() * widest <= BATCH_BYTES {
@@ -290,9 +307,9 @@ pub async fn emit_build_rows(shape: &Shape, table: &Table, output: &Output) -> R
         let flagged = (first..).zip(flags).filter(|(_, flag)| flag.load(Relaxed) == wanted);
         let (rows, mut done) = (UInt32Array::from_iter_values(flagged.map(|(row, _)| row).collect::<Vec<_>>()), 0);
         while done < rows.len() {
-            let count = fitting(done..rows.len(), table.widest_row, |i| row_bytes(&table.columns, rows.value(i)));
+            let count = fitting(done..rows.len(), table.widest_row, |i| table.row_bytes(rows.value(i)));
             let column = |source: &Source| match *source {
-                Source::Build(position) => gather(&table.columns[position], &rows.slice(done, count)),
+                Source::Build(position) => table.columns[position].gather(&rows.slice(done, count)),
                 Source::Probe(position) => Ok(new_null_array(&shape.probe.layouts[position].data_type(), count)),
                 Source::Mark => unreachable!("a mark join outputs no build rows"),
             };

@@ -3,20 +3,25 @@
 //! Invariant: the rows of a group have equal keys. If two keys ever share a hash the table is built again with
 //! another seed, so a probe row is compared with one row of its group rather than with each.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use arrow::array::{ArrayRef, new_empty_array};
+use arrow::array::{ArrayRef, UInt32Array, new_empty_array};
 use memory::Reservation;
 use model::{Batch, Result};
 
 use super::band::Bounds;
-use super::columns::{deduplicate, widest_value};
+use super::columns::BuildColumn;
 use super::index::Index;
 use super::key_set::KeySet;
 use super::keys::{self, Coding, Extent, NONE};
 use super::shape::Shape;
+use crate::rowset::block::offsets;
 use crate::rowwise::pieces;
 use crate::spool::compact;
+
+/// A table that will be probed this many times for each of its rows is worth laying out for that.
+const OFTEN: f64 = 3.0;
 
 /// Flat, arranged batches of the build side.
 pub struct BuildRows {
@@ -42,7 +47,7 @@ pub struct Table {
     /// Present if the join has a band, and there was memory for it.
     pub bounds: Option<Bounds>,
     /// The build side's payload.
-    pub columns: Vec<ArrayRef>,
+    pub columns: Vec<BuildColumn>,
     /// Kept only to confirm hashed matches.
     keys: Vec<ArrayRef>,
     pub rows: usize,
@@ -140,24 +145,37 @@ impl BuildRows {
 
     pub fn into_table(self, shape: &Shape, mut held: Reservation) -> Result<Table> {
         let rows = self.rows;
-        let Grouped { whole, keys, coding, index, mut members } = self.group(shape)?;
+        let Grouped { whole, keys, coding, mut index, mut members } = self.group(shape)?;
         let keys = if matches!(coding, Coding::Hashed { .. }) { keys } else { Vec::new() };
-        let payload = whole.into_columns().into_iter().take(shape.build.payload_columns());
-        let columns: Vec<ArrayRef> = payload.map(deduplicate).collect();
-        let matched: Vec<_> = (0..if shape.tracks_build_rows() { rows } else { 0 }).map(|_| false.into()).collect();
-        let unshared_keys = keys.iter().filter(|key| !columns.iter().any(|column| std::sync::Arc::ptr_eq(column, key)));
-        let arrays: usize = columns.iter().chain(unshared_keys).map(|array| array.get_buffer_memory_size()).sum();
-        let bytes = arrays + index.bytes() + members.bytes() + matched.len();
-        held.require(bytes)?;
+        let mut payload = whole.into_columns();
+        payload.truncate(shape.build.payload_columns());
+        let bytes = held.size();
         let bounds = match (&shape.band, &mut members) {
             // The bounds, and as much again while they are made.
             (Some(band), Members::Many { starts, rows: members }) if held.try_resize(bytes + 32 * rows) => {
-                band.arrange(&Batch::new(columns.clone(), rows), &starts[..starts.len() - 1], members)
+                band.arrange(&Batch::new(payload.clone(), rows), &starts[..starts.len() - 1], members)
             }
             _ => None,
         };
-        held.require(bytes + bounds.as_deref().map_or(0, size_of_val))?;
-        let widest_row = columns.iter().map(|column| widest_value(column)).sum();
+        let is_read_often = shape.probes_per_row >= OFTEN;
+        let mut columns: Vec<_> = payload.into_iter().map(|column| BuildColumn::new(column, is_read_often)).collect();
+        // Gaps repeat a row, which must not be a long one. Each column is held twice while it is put in order.
+        if is_read_often
+            && keys.is_empty()
+            && !shape.tracks_build_rows()
+            && columns.iter().filter_map(BuildColumn::plain).all(|column| offsets(column).is_none())
+            && held.try_resize(held.size() + 2 * columns.iter().map(BuildColumn::held_bytes).sum::<usize>())
+            && let Some(order) = members.order_for_reading(&mut index, rows)
+        {
+            columns = columns.into_iter().map(|column| column.reordered(&order)).collect::<Result<_>>()?;
+        }
+        let matched: Vec<_> = (0..if shape.tracks_build_rows() { rows } else { 0 }).map(|_| false.into()).collect();
+        let is_payload = |key: &ArrayRef| columns.iter().filter_map(BuildColumn::plain).any(|it| Arc::ptr_eq(it, key));
+        let key_bytes: usize = keys.iter().filter(|key| !is_payload(key)).map(|key| key.get_buffer_memory_size()).sum();
+        let column_bytes: usize = columns.iter().map(BuildColumn::held_bytes).sum();
+        let bounds_bytes = bounds.as_deref().map_or(0, size_of_val);
+        held.require(key_bytes + column_bytes + index.bytes() + members.bytes() + matched.len() + bounds_bytes)?;
+        let widest_row = columns.iter().map(BuildColumn::widest_value).sum();
         Ok(Table { coding, index, members, bounds, columns, keys, rows, widest_row, matched, _held: held })
     }
 }
@@ -197,6 +215,21 @@ impl Members {
             *place += 1;
         }
         Members::Many { starts, rows }
+    }
+
+    /// An order for the table's rows in which a match is found with fewer cache misses. The index and the members are
+    /// changed to suit it.
+    fn order_for_reading(&mut self, index: &mut Index, rows: usize) -> Option<UInt32Array> {
+        let order = match self {
+            Members::Identity => index.number_by_code(rows)?,
+            Members::One(rows) => {
+                let order = std::mem::take(rows);
+                *self = Members::Identity;
+                order
+            }
+            Members::Many { rows, .. } => std::mem::replace(rows, (0..rows.len() as u32).collect()),
+        };
+        Some(order.into())
     }
 
     fn bytes(&self) -> usize {
@@ -254,6 +287,11 @@ impl Table {
 
     pub fn is_empty(&self) -> bool {
         self.rows == 0
+    }
+
+    /// No less than what a row's payload takes when it is flat.
+    pub fn row_bytes(&self, row: u32) -> usize {
+        self.columns.iter().map(|column| column.value_bytes(row as usize)).sum()
     }
 
     /// Sets `groups` to the group of each row of an arranged probe batch, or [`NONE`]. `codes` is scratch space.

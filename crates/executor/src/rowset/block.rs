@@ -38,7 +38,7 @@ impl Widths {
     }
 
     #[inline]
-    fn row(&self, row: usize) -> usize {
+    pub fn row(&self, row: usize) -> usize {
         let length = |(offsets, keys): &(OffsetBuffer<i32>, Option<UInt32Array>)| match keys {
             Some(keys) if keys.is_null(row) => 0,
             _ => {

@@ -11,6 +11,7 @@ use super::{CACHED_ROWS, mix, prefetch};
 
 /// With no more strings than this, everything is in the cache anyway.
 const CACHED_CODES: usize = 2048;
+const KEPT_CODES: usize = 8192;
 const LONG: u128 = 0xff << 120;
 /// For each length, the bits of a tag that hold the string.
 const MASKS: [u128; 16] = {
@@ -68,6 +69,12 @@ impl Interner {
     #[inline]
     pub fn value(&self, code: u32) -> &[u8] {
         &self.bytes[self.offsets[code as usize] as usize..self.offsets[code as usize + 1] as usize]
+    }
+
+    /// Leaves an empty interner that expects as many strings again, and returns this one.
+    pub fn restart(&mut self) -> Self {
+        let slots = vec![0; self.slots.len().min(4 * KEPT_CODES)];
+        std::mem::replace(self, Self { slots, ..Self::default() })
     }
 
     /// The strings, each at its code.

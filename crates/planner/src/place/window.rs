@@ -2,12 +2,13 @@
 //!
 //! When only the first few ranks of each partition are wanted, each segment can first drop the rows that are not
 //! even among the first few of its own share: a row's rank in the whole partition is never better than that.
+//! And wherever they are ranked, a [`Shortlist`] first drops most of them without sorting.
 
 use expr::{CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, Value};
 use plan::logical::Logical;
-use plan::physical::{HotKeys, Operator};
+use plan::physical::{HotKeys, Operator, Shortlist};
 use plan::{Window, WindowFunction};
 
 use super::Planner;
@@ -16,6 +17,9 @@ use crate::estimate::combinations;
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
 use crate::scalar::{as_bound, widened_column};
+
+/// So few rows on a site are sorted in the cache.
+const LEAST_SHORTLISTED_ROWS: f64 = 10_000.0;
 
 impl Planner<'_> {
     /// `filter` is what will be applied to the result.
@@ -40,9 +44,19 @@ impl Planner<'_> {
             let serves = path.locus.keeps_together(&terms) && !(is_forced && path.locus.sites == Sites::Spread);
             if serves { placed.push(path) } else { apart.push(path) }
         }
-        if let (Some(last_rank), Some(cheapest)) = (last_wanted_rank(&window, filter), apart.first()) {
-            let rows = (partitions * last_rank as f64 * self.cluster.segments).min(cheapest.rows);
-            apart.push(self.first_ranks(cheapest.clone(), &window, last_rank, rows, width));
+        let last_rank = last_wanted_rank(&window, filter);
+        let wanted = partitions * last_rank.unwrap_or(i64::MAX) as f64;
+        // A scan in the order of the partitions is ranked a range at a time, if the window reads it directly.
+        let is_clustered = key_profiles.iter().any(|key| key.clustering > 0.5);
+        let shortlist = |planner: &Self, path: Path, rows: f64| match shortlist_for(&window, last_rank) {
+            Some(list) if !(is_clustered && matches!(path.operator, Operator::Scan(_))) => {
+                planner.shortlist(path, list, rows, width)
+            }
+            _ => path,
+        };
+        if let (Some(last_rank), Some(cheapest)) = (last_rank, apart.first()) {
+            let rows = (wanted * self.cluster.segments).min(cheapest.rows);
+            apart.push(self.first_ranks(shortlist(self, cheapest.clone(), rows), &window, last_rank, rows, width));
         }
         for path in apart {
             if hash_keys.is_empty() || !is_forced {
@@ -54,8 +68,11 @@ impl Planner<'_> {
         }
         let computed = placed.into_iter().map(|path| {
             let (rows, share) = (path.rows, self.cluster.share(path.locus.sites).max(largest_share));
-            path.then(Operator::Window(window.clone()), rows, cost::sort(Flow { rows: rows * share, width }))
+            let path = shortlist(self, path, wanted);
+            let cost = cost::sort(Flow { rows: path.rows * share, width });
+            path.then(Operator::Window(window.clone()), rows, cost)
         });
+        let computed = computed.collect();
         for (column, call) in &window.calls {
             if is_rank(&call.function) {
                 profile.add_ordinal(*column, profile.rows / partitions);
@@ -63,7 +80,17 @@ impl Planner<'_> {
                 profile.add_unknown([*column]);
             }
         }
-        Ok(Choices::new(profile, computed.collect()))
+        Ok(Choices::new(profile, computed))
+    }
+
+    /// Puts a shortlist on top, if there are enough rows to be worth it and more than the `wanted` that it will leave.
+    fn shortlist(&self, input: Path, list: Shortlist, wanted: f64, width: f64) -> Path {
+        let (flow, kept) = (self.flow(&input, width), wanted / input.rows);
+        if (flow.rows < LEAST_SHORTLISTED_ROWS || kept > 0.75) && self.environment.options.exaggeration == 0 {
+            return input;
+        }
+        let (rows, standings) = (wanted.min(input.rows), Flow { rows: flow.rows * kept.min(1.0), width: 16.0 });
+        input.then(Operator::Shortlist(list), rows, cost::aggregate(flow, standings) + cost::copy(flow))
     }
 
     /// Keeps the rows that are ranked no lower than `last_rank` among those of their own site.
@@ -76,6 +103,15 @@ impl Planner<'_> {
         let is_wanted = Expr::Compare(CompareOp::LtEq, Box::new(rank.into()), Box::new(last_rank));
         self.filter(input.then(Operator::Window(local), input_rows, cost), &is_wanted, rows / input_rows)
     }
+}
+
+fn shortlist_for(window: &Window, last_rank: Option<i64>) -> Option<Shortlist> {
+    Some(Shortlist {
+        last_rank: u8::try_from(last_rank?).ok().filter(|&rank| rank > 0)?,
+        sort_key: window.order_by.first()?.clone(),
+        partition_by: window.partition_by.clone(),
+        is_dense: window.calls[0].1.function == WindowFunction::DenseRank,
+    })
 }
 
 fn is_rank(function: &WindowFunction) -> bool {

@@ -136,7 +136,7 @@ fn a_fixed_distribution_key_sends_the_query_to_one_segment() {
     let sql = "SELECT e.event_id, s.lane_id FROM shipment_event e JOIN shipment s USING (shipment_id) WHERE
                e.shipment_id = 42";
     insta::assert_snapshot!(freight().explain(sql), @"
-    Gather Motion 1:1  (stage 1 on segment 3)
+    Gather Motion 1:1  (stage 1 on segment 0)
       ->  Hash Join
             Hash Cond: e.shipment_id = s.shipment_id
             ->  Scan on shipment_event e
@@ -261,7 +261,11 @@ fn each_segment_ranks_its_own_rows_before_the_first_few_are_sent() {
                               ->  Window
                                     Partition By: shipment.service_id
                                     Order By: shipment.weight_kg
-                                    ->  Scan on shipment
+                                    ->  Shortlist
+                                          Partition By: shipment.service_id
+                                          Order By: shipment.weight_kg
+                                          Top: 3
+                                          ->  Scan on shipment
     ");
 }
 

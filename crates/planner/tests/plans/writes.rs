@@ -8,7 +8,7 @@ use crate::freight::freight;
 fn one_row_goes_straight_to_its_segment() {
     let sql = "INSERT INTO lane VALUES (7, 1, 2, 300)";
     insta::assert_snapshot!(freight().explain(sql), @"
-    Gather Motion 1:1  (stage 1 on segment 1)
+    Gather Motion 1:1  (stage 1 on segment 4)
       ->  Aggregate
             ->  Insert on lane
                   ->  Values (1 row)
@@ -66,7 +66,7 @@ fn rows_for_a_replicated_table_are_made_once_and_counted_once() {
 fn an_update_that_keeps_the_key_moves_nothing() {
     let sql = "UPDATE shipment SET weight_kg = 1 WHERE shipment_id = 42";
     insta::assert_snapshot!(freight().explain(sql), @"
-    Gather Motion 1:1  (stage 1 on segment 3)
+    Gather Motion 1:1  (stage 1 on segment 0)
       ->  Aggregate
             ->  Insert on shipment
                   ->  Project

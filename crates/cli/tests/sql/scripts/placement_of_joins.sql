@@ -45,3 +45,15 @@ SELECT c.b, count(*) FROM hashed h JOIN copied c ON c.a = h.a GROUP BY c.b;
 DELETE FROM hashed h USING wide w WHERE w.a = h.b;
 UPDATE hashed SET a = a + 1 WHERE a = 19;
 SELECT h.a, count(*) FROM hashed h JOIN wide w ON w.a = h.a GROUP BY h.a;
+
+-- A table that is probed often is laid out by key, and its narrow columns are held in a byte or two.
+CREATE TABLE often_built (k int, kind text, size int, big bigint, rate float8) DISTRIBUTED REPLICATED;
+CREATE TABLE often_probing (k int) DISTRIBUTED RANDOMLY;
+INSERT INTO often_built
+SELECT i * 7 % 10000, nullif('kind ' || i % 300, 'kind 4'), nullif(2147483647 - i % 200, 2147483640), -9223372036854775807 + i, i FROM generate_series(0, 9999) g(i);
+INSERT INTO often_built VALUES (NULL, NULL, NULL, NULL, NULL);
+INSERT INTO often_probing SELECT nullif(i % 10100 - 50, 9) FROM generate_series(1, 400000) g(i);
+SELECT count(*), count(kind), sum(length(kind) * p.k), sum(size::numeric * p.k), sum(big), sum(rate) FROM often_probing p JOIN often_built b ON b.k = p.k;
+SELECT count(*), count(kind), sum(size::numeric * p.k), sum(big), sum(rate) FROM often_probing p LEFT JOIN often_built b ON b.k = p.k AND b.rate <> 77;
+SELECT count(*), count(kind), sum(size::numeric * p.k), sum(big), sum(rate) FROM often_probing p JOIN often_built b ON b.k * 9 = p.k;
+SELECT count(*), count(kind), sum(size::numeric * p.k), sum(big), sum(rate) FROM often_probing p JOIN often_built b ON b.k / 6 = p.k / 6 AND b.k <> p.k;

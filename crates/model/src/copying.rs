@@ -1,0 +1,241 @@
+//! Copies values from arrays into a new one: those at some positions, or some runs of rows end to end.
+//!
+//! Arrow can do both, but pays a call for each string and an array for each run. Motions, buckets and sorts move most
+//! of their rows in short strings and short runs, and then those calls cost more than the copying.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::compute;
+use arrow::datatypes::*;
+
+use crate::batch::{TextDictionary, flatten};
+use crate::{Result, SqlError, SqlState};
+
+/// A string up to this long is copied as if it were this long, and the next one overwrites the excess.
+const STRIDE: usize = 64;
+
+pub type Run<'a> = (&'a ArrayRef, Range<usize>);
+
+/// The values at these positions; a NULL position gives NULL.
+pub fn take(array: &ArrayRef, positions: &UInt32Array) -> Result<ArrayRef> {
+    match array.data_type() {
+        DataType::Utf8 => take_strings(array.as_string::<i32>(), positions),
+        DataType::Binary => take_strings(array.as_binary::<i32>(), positions),
+        // The position under a NULL may be out of bounds.
+        _ if positions.null_count() > 0 => Ok(compute::take(array, positions, None)?),
+        DataType::Int16 => Ok(Arc::new(take_values::<Int16Type>(array.as_primitive(), positions))),
+        DataType::Int32 => Ok(Arc::new(take_values::<Int32Type>(array.as_primitive(), positions))),
+        DataType::Int64 => Ok(Arc::new(take_values::<Int64Type>(array.as_primitive(), positions))),
+        DataType::Float64 => Ok(Arc::new(take_values::<Float64Type>(array.as_primitive(), positions))),
+        DataType::Decimal128(..) => Ok(Arc::new(take_values::<Decimal128Type>(array.as_primitive(), positions))),
+        DataType::Dictionary(..) => {
+            let text: &TextDictionary = array.as_dictionary();
+            // SAFETY: these were keys of the same values.
+            Ok(Arc::new(unsafe {
+                TextDictionary::new_unchecked(take_values(text.keys(), positions), text.values().clone())
+            }))
+        }
+        _ => Ok(compute::take(array, positions, None)?),
+    }
+}
+
+/// What `convert` makes of the entry at each position. Checking the bounds once, and not in the loop, lets that be
+/// unrolled, which makes it up to three times as fast.
+#[inline]
+pub fn look_up<T: Copy, U>(entries: &[T], positions: &[u32], convert: impl Fn(T) -> U) -> Vec<U> {
+    let greatest = positions.iter().fold(0, |greatest, &position| greatest.max(position));
+    assert!(positions.is_empty() || (greatest as usize) < entries.len(), "a position is out of bounds");
+    // SAFETY: no position is above the greatest.
+    positions.iter().map(|&position| convert(unsafe { *entries.get_unchecked(position as usize) })).collect()
+}
+
+fn take_values<T: ArrowPrimitiveType>(array: &PrimitiveArray<T>, positions: &UInt32Array) -> PrimitiveArray<T> {
+    let values = look_up(array.values(), positions.values(), |value| value);
+    PrimitiveArray::new(values.into(), take_nulls(array.nulls(), positions))
+}
+
+/// Which of the values at these positions are NULL.
+pub fn take_nulls(nulls: Option<&NullBuffer>, positions: &UInt32Array) -> Option<NullBuffer> {
+    let taken = nulls.filter(|nulls| nulls.null_count() > 0).map(|nulls| {
+        let (bits, first, last) = (nulls.validity(), nulls.offset(), nulls.len() - 1);
+        let bit = |&position: &u32| {
+            let at = first + last.min(position as usize);
+            u64::from(bits[at / 8] >> (at % 8) & 1)
+        };
+        let word = |chunk: &[u32]| chunk.iter().rev().fold(0, |word, position| word << 1 | bit(position));
+        let words: Vec<u64> = positions.values().chunks(64).map(word).collect();
+        NullBuffer::new(arrow::buffer::BooleanBuffer::new(words.into(), 0, positions.len()))
+    });
+    NullBuffer::union(taken.as_ref(), positions.nulls()).filter(|nulls| nulls.null_count() > 0)
+}
+
+fn take_strings<T: ByteArrayType<Offset = i32>>(
+    strings: &GenericByteArray<T>,
+    positions: &UInt32Array,
+) -> Result<ArrayRef> {
+    let (offsets, mut total) = (strings.value_offsets(), 0usize);
+    let (mut starts, mut ends) = (Vec::with_capacity(positions.len()), Vec::with_capacity(positions.len() + 1));
+    let span = |position: u32| (offsets[position as usize], offsets[position as usize + 1]);
+    let mut place = |(start, end): (i32, i32)| {
+        starts.push(start);
+        total += (end - start) as usize;
+        total as i32
+    };
+    ends.push(0);
+    match positions.nulls() {
+        None => ends.extend(positions.values().iter().map(|&position| place(span(position)))),
+        Some(_) => ends.extend(positions.iter().map(|position| place(position.map_or((0, 0), span)))),
+    }
+    check_length(total)?;
+
+    // A small dictionary's strings are all near its end, where no whole stride could be read.
+    let is_small = strings.value_data().len() <= 16 * STRIDE;
+    let padded = is_small.then(|| [strings.value_data(), &[0; STRIDE]].concat());
+    let source = padded.as_deref().unwrap_or(strings.value_data());
+    let mut bytes = Vec::with_capacity(total + STRIDE);
+    for (&start, &end) in starts.iter().zip(&ends[1..]) {
+        let (onward, length) = (&source[start as usize..], end as usize - bytes.len());
+        match onward.first_chunk::<STRIDE>() {
+            Some(stride) if length <= STRIDE / 4 => bytes.extend_from_slice(&stride[..STRIDE / 4]),
+            Some(stride) if length <= STRIDE => bytes.extend_from_slice(stride),
+            _ => bytes.extend_from_slice(&onward[..length]),
+        }
+        bytes.truncate(end as usize);
+    }
+    // SAFETY: each pair of `ends` marks off one whole string of `strings`, or none.
+    Ok(unsafe { whole_strings::<T>(ends, bytes, take_nulls(strings.nulls(), positions)) })
+}
+
+/// Joins one or more runs. Text stays a dictionary if they all share one.
+pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
+    let (first, rows) = (runs[0].0, runs.iter().map(|(_, run)| run.len()).sum());
+    fn dictionary<'a>(run: &Run<'a>) -> Option<&'a TextDictionary> {
+        run.0.as_dictionary_opt()
+    }
+    if let Some(values) = runs.iter().find_map(dictionary).map(TextDictionary::values) {
+        if runs.iter().all(|run| dictionary(run).is_some_and(|other| Arc::ptr_eq(other.values(), values))) {
+            let keys = join_values(runs, rows, |array| array.as_dictionary::<UInt32Type>().keys());
+            // SAFETY: these were keys of the same values.
+            return Ok(Arc::new(unsafe { TextDictionary::new_unchecked(keys, values.clone()) }));
+        }
+        let flat = runs.iter().map(|(array, run)| flatten(&array.slice(run.start, run.len())));
+        let flat = flat.collect::<Result<Vec<_>>>()?;
+        return join_runs(&flat.iter().map(|array| (array, 0..array.len())).collect::<Vec<_>>());
+    }
+    Ok(match first.data_type() {
+        DataType::Int16 => Arc::new(join_values::<Int16Type>(runs, rows, AsArray::as_primitive)),
+        DataType::Int32 => Arc::new(join_values::<Int32Type>(runs, rows, AsArray::as_primitive)),
+        DataType::Int64 => Arc::new(join_values::<Int64Type>(runs, rows, AsArray::as_primitive)),
+        DataType::Float64 => Arc::new(join_values::<Float64Type>(runs, rows, AsArray::as_primitive)),
+        DataType::Decimal128(..) => Arc::new(join_values::<Decimal128Type>(runs, rows, AsArray::as_primitive)),
+        DataType::Utf8 => join_strings::<Utf8Type>(runs, rows)?,
+        _ => {
+            let slices: Vec<_> = runs.iter().map(|(array, run)| array.slice(run.start, run.len())).collect();
+            compute::concat(&slices.iter().map(AsRef::as_ref).collect::<Vec<_>>())?
+        }
+    })
+}
+
+fn join_values<T: ArrowPrimitiveType>(
+    runs: &[Run],
+    rows: usize,
+    primitives: impl Fn(&ArrayRef) -> &PrimitiveArray<T>,
+) -> PrimitiveArray<T> {
+    let mut values = Vec::with_capacity(rows);
+    runs.iter().for_each(|(array, run)| values.extend_from_slice(&primitives(array).values()[run.clone()]));
+    PrimitiveArray::new(values.into(), join_nulls(runs, rows))
+}
+
+fn join_strings<T: ByteArrayType<Offset = i32>>(runs: &[Run], rows: usize) -> Result<ArrayRef> {
+    let part = |(array, run): &Run<'_>| {
+        let offsets = array.as_bytes::<T>().value_offsets();
+        offsets[run.start] as usize..offsets[run.end] as usize
+    };
+    let total = runs.iter().map(|run| part(run).len()).sum();
+    check_length(total)?;
+    let (mut ends, mut bytes) = (Vec::with_capacity(rows + 1), Vec::with_capacity(total));
+    ends.push(0);
+    for (array, run) in runs {
+        let strings = array.as_bytes::<T>();
+        let offsets = &strings.value_offsets()[run.start..=run.end];
+        let shift = bytes.len() as i32 - offsets[0];
+        ends.extend(offsets[1..].iter().map(|end| end + shift));
+        bytes.extend_from_slice(&strings.value_data()[offsets[0] as usize..offsets[run.len()] as usize]);
+    }
+    // SAFETY: the offsets have moved with the bytes that they mark off.
+    Ok(unsafe { whole_strings::<T>(ends, bytes, join_nulls(runs, rows)) })
+}
+
+fn join_nulls(runs: &[Run], rows: usize) -> Option<NullBuffer> {
+    runs.iter().find_map(|(array, _)| array.nulls())?;
+    let mut valid = BooleanBufferBuilder::new(rows);
+    for (array, run) in runs {
+        match array.nulls() {
+            Some(nulls) => {
+                valid.append_packed_range(nulls.offset() + run.start..nulls.offset() + run.end, nulls.validity());
+            }
+            None => valid.append_n(run.len(), true),
+        }
+    }
+    Some(NullBuffer::new(valid.finish())).filter(|nulls| nulls.null_count() > 0)
+}
+
+fn check_length(bytes: usize) -> Result<()> {
+    match i32::try_from(bytes) {
+        Ok(_) => Ok(()),
+        Err(_) => Err(SqlError::new(SqlState::OUT_OF_MEMORY, "a batch is too large")),
+    }
+}
+
+/// # Safety
+/// The offsets ascend from 0 to the length of `bytes`, and each string between two of them is a valid `T`.
+unsafe fn whole_strings<T: ByteArrayType<Offset = i32>>(
+    offsets: Vec<i32>,
+    bytes: Vec<u8>,
+    nulls: Option<NullBuffer>,
+) -> ArrayRef {
+    // SAFETY: the caller's promise.
+    Arc::new(unsafe {
+        GenericByteArray::<T>::new_unchecked(OffsetBuffer::new_unchecked(offsets.into()), bytes.into(), nulls)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of every length around the strides, with NULLs, and not at the start of its buffers.
+    fn strings(rows: usize) -> ArrayRef {
+        let string = |row: usize| (row % 7 != 3).then(|| "é".repeat(row % 3) + &"x".repeat(row % 80));
+        Arc::new(StringArray::from_iter((0..rows + 5).map(string)).slice(5, rows))
+    }
+
+    #[test]
+    fn strings_are_taken_as_arrow_takes_them() {
+        for rows in [1, 9, 300] {
+            let positions = (0..500).map(|n| (n % 11 != 0).then_some(n * 37 % rows as u32));
+            for positions in [UInt32Array::from_iter(positions.clone()), positions.flatten().collect()] {
+                let taken = take(&strings(rows), &positions).unwrap();
+                taken.to_data().validate_full().unwrap();
+                assert_eq!(&taken, &compute::take(&strings(rows), &positions, None).unwrap());
+            }
+        }
+    }
+
+    #[test]
+    fn runs_are_joined_as_arrow_joins_their_slices() {
+        let numbers: ArrayRef = Arc::new(Int64Array::from_iter((0..99).map(|n| (n % 5 > 0).then_some(n))).slice(3, 90));
+        let coded: ArrayRef = Arc::new(TextDictionary::new((0..90).map(|n| Some(n % 3)).collect(), strings(3)));
+        for (first, second) in
+            [(&strings(90), &strings(91)), (&numbers, &numbers), (&coded, &coded), (&strings(90), &coded)]
+        {
+            let runs = [(first, 3..40), (second, 0..0), (second, 17..90)];
+            let slices = runs.clone().map(|(array, run)| flatten(&array.slice(run.start, run.len())).unwrap());
+            let expected = compute::concat(&slices.each_ref().map(AsRef::as_ref)).unwrap();
+            assert_eq!(&flatten(&join_runs(&runs).unwrap()).unwrap(), &expected);
+        }
+    }
+}
