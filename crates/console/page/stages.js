@@ -41,7 +41,7 @@ function branch(nodes, stages, longest) {
   const feeders = [...stages.values()].filter(([head]) => head.stage > 0 && nodes.some((it) => it.node === head.parent));
   return make("div.branch", {},
     motion && make(isSkewed(motion) ? "div.motion.warn" : "div.motion", { title: describe(motion) },
-      `↑ ${motion.operator.replace(/ Motion| +\(stage.*/g, "")} · ${count(motion.rows)} rows`,
+      `↑ ${motion.operator.replace(/ Motion| +\(stage.*/g, "")} · ${count(motion.rows)} rows · ${duration(motion.max_busy_ms)}`,
       isSkewed(motion) && ` · skew ${skew(motion)}`),
     stage(nodes, operators, longest),
     feeders.length > 0 && make("div.feeders", {}, feeders.map((feeder) => branch(feeder, stages, longest))));

@@ -20,7 +20,7 @@ pub const MECHANISM: &str = "SCRAM-SHA-256";
 pub const MOST_PASSWORD_BYTES: usize = 1024;
 /// PostgreSQL's.
 const ITERATIONS: u32 = 4096;
-/// A role chooses its own verifier, and the coordinator does this much work to check a password given in the clear.
+/// A role chooses its own verifier, and the console does this much work to log in with its password.
 const MOST_ITERATIONS: u32 = 1 << 20;
 const MOST_SALT_BYTES: usize = 256;
 
@@ -55,11 +55,6 @@ impl Verifier {
         let salt = hmac(&secret.stored_key, format!("decoy {name}").as_bytes());
         let salt = salt[..size_of::<Salt>()].to_vec();
         Self { iterations: ITERATIONS, salt, stored_key: Key::default(), server_key: Key::default() }
-    }
-
-    #[cfg(test)]
-    fn matches(&self, password: &str) -> bool {
-        Self::derive(password, &self.salt, self.iterations).stored_key.ct_eq(&self.stored_key).into()
     }
 
     /// Checks a client's proof of the messages so far. If it is good, returns the server's own.
@@ -127,8 +122,8 @@ mod tests {
     }
 
     #[test]
-    fn a_verifier_read_back_from_its_text_matches_only_its_password() {
+    fn a_verifier_is_read_back_from_its_text() {
         let verifier: Verifier = Verifier::new("pencil", [7; 16]).to_string().parse().unwrap();
-        assert!(verifier.matches("pencil") && !verifier.matches("pen"));
+        assert!(verifier == Verifier::new("pencil", [7; 16]) && verifier != Verifier::new("pen", [7; 16]));
     }
 }

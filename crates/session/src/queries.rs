@@ -85,9 +85,9 @@ pub(crate) struct Course {
 pub(crate) struct Tally {
     /// The segments that are counted in.
     pub segments: RoaringBitmap,
-    has_coordinator: bool,
-    /// The sum of the segments' progress, and the coordinator's.
-    done: (f64, f64),
+    segments_progress: f64,
+    /// `None` until it is counted in.
+    coordinators_progress: Option<f64>,
     /// On the site where it is most.
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
@@ -129,11 +129,14 @@ impl Course {
 
     /// An estimate, from 0 to 1. `None` if there is nothing to go by.
     pub(crate) fn progress(&self) -> Option<f64> {
+        let running = match self.segments {
+            _ if self.file_bytes > 0 => self.tally.load.file_bytes as f64 / self.file_bytes as f64,
+            0 => self.tally.coordinators_progress.unwrap_or(0.0),
+            segments => self.tally.segments_progress / segments as f64,
+        };
         match self.state {
             State::Planning | State::Queued => Some(0.0),
-            State::Running if self.file_bytes > 0 => Some(self.tally.load.file_bytes as f64 / self.file_bytes as f64),
-            State::Running if self.segments == 0 => Some(self.tally.done.1),
-            State::Running => Some(self.tally.done.0 / self.segments as f64),
+            State::Running => Some(running.min(0.99)),
             State::Finished => Some(1.0),
             State::Cancelled | State::Failed => None,
         }
@@ -144,8 +147,8 @@ impl Course {
         let tally = &mut self.tally;
         match site {
             _ if job.query != self.id => return,
-            Site::Segment(segment) if tally.segments.insert(segment.0.into()) => tally.done.0 += job.done,
-            Site::Coordinator if !tally.has_coordinator => (tally.has_coordinator, tally.done.1) = (true, job.done),
+            Site::Segment(segment) if tally.segments.insert(segment.0.into()) => tally.segments_progress += job.done,
+            Site::Coordinator if tally.coordinators_progress.is_none() => tally.coordinators_progress = Some(job.done),
             _ => return,
         }
         tally.memory_bytes = tally.memory_bytes.max(job.memory_bytes);

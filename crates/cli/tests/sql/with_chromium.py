@@ -8,6 +8,7 @@ import http.server
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -110,7 +111,7 @@ def the_map_has_every_copy(page):
 def stages_show_rows_spill_and_skew(page, admin):
     admin.execute(f"SET ledgerline.force_spill = on; EXPLAIN ANALYZE {SKEWED}; RESET ALL")
     page.locator("#ended tr", has_text="PARTITION BY").click()
-    expect(page.locator(".motion", has_text="Redistribute")).to_have_text("\u2191 Redistribute 4:4 \u00b7 30K rows \u00b7 skew 4.0\u00d7")
+    expect(page.locator(".motion", has_text="Redistribute")).to_have_text(re.compile("4:4 . 30K rows .* skew 4.0"))
     window = page.locator(".stage", has_text="Window")
     expect(window.locator("dl .warn dt")).to_have_text(["Spill", "Skew"])
     expect(page.locator(".stage")).to_have_count(3)
