@@ -1,4 +1,6 @@
 // One query drawn as a tree of stages, from the rows of gp_stat_query_nodes. Rows flow upwards, through motions.
+//
+// A time is the processor time of the site that took longest, since that is the one that a query waits for.
 
 import { bar, bytes, count, duration, figure, make, percent, sum } from "./elements.js";
 import { stateBadge } from "./queries.js";
@@ -13,7 +15,7 @@ const skew = (node) => (node?.skew == null ? "–" : `${Number(node.skew).toFixe
 export function queryDetail(query, nodes) {
   const longest = Math.max(0.001, ...nodes.map((node) => node.max_busy_ms));
   // The coordinator is drawn even if all that it does is pass rows on.
-  const client = { stage: "0", node: null, sites: 1, rows: nodes[0]?.rows, busy_ms: 0, spill_bytes: 0 };
+  const client = { stage: "0", node: null, sites: 1, rows: nodes[0]?.rows, max_busy_ms: 0, spill_bytes: 0 };
   const stages = Map.groupBy(nodes[0]?.stage > 0 ? [client, ...nodes] : nodes, (node) => node.stage);
   return [
     make("h2", {}, `Query ${query.query_id}`, stateBadge(query)),
@@ -64,7 +66,7 @@ function stage(nodes, operators, longest) {
     make("div.head", {},
       make("h3", {}, `Stage ${number}`, make("small", {}, sites > 1 ? `${sites} segments` : number > 0 ? "1 site" : "coordinator")),
       make("dl", {},
-        figure("Time", duration(sum(nodes, "busy_ms") / sites)),
+        figure("Time", duration(sum(operators, "max_busy_ms"))),
         figure("Rows", count(operators[0]?.rows ?? 0)),
         figure("Spill", bytes(spilled), spilled > 0 ? "warn" : ""),
         figure("Skew", skew(largest), largest && isSkewed(largest) ? "warn" : ""))),

@@ -1,7 +1,7 @@
 //! How far the jobs on this site have come, for whoever asks.
 //!
 //! Progress is an estimate. Each phase weighs as much as the rows that the planner expects to pass through its nodes,
-//! and is as far along as its sources are: a scan by the rows that it has taken, and anything else by its output
+//! and is as far along as its sources are: a scan by the rows that it has read, and anything else by its output
 //! against the planner's estimate.
 //!
 //! Invariant: a job pays only for an entry in a map. All else is worked out from its meters when somebody looks.
@@ -69,12 +69,12 @@ pub struct Odometer {
 
 impl Odometer {
     pub fn follow(&self, node: NodeId, scan: &Arc<columnar::Scan>) {
-        self.scans.lock().insert(node, (Arc::downgrade(scan), scan.rows_left()));
+        self.scans.lock().insert(node, (Arc::downgrade(scan), scan.rows_unread()));
     }
 
     fn scanned(&self, node: NodeId) -> Option<f64> {
         let (scan, rows) = self.scans.lock().get(&node)?.clone();
-        Some(1.0 - scan.upgrade().map_or(0, |scan| scan.rows_left()) as f64 / rows.max(1) as f64)
+        Some(1.0 - scan.upgrade().map_or(0, |scan| scan.rows_unread()) as f64 / rows.max(1) as f64)
     }
 }
 

@@ -18,7 +18,7 @@ const NAME_BYTES: usize = 63;
 
 #[derive(Clone)]
 pub(crate) struct Activity {
-    pub database: String,
+    pub database: Arc<str>,
     pub application_name: String,
     pub client: Option<SocketAddr>,
     pub backend_start: SystemTime,
@@ -57,7 +57,7 @@ impl Activity {
     pub(crate) fn new() -> Activity {
         let now = SystemTime::now();
         Activity {
-            database: String::new(),
+            database: Arc::default(),
             application_name: String::new(),
             client: None,
             backend_start: now,

@@ -37,7 +37,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A query that holds more than this on a segment does not keep it for the sake of a slow client.
 const SMALL_HOLDING_BYTES: usize = 16 << 20;
 /// A streamed query's record waits for the segments' reports, behind the client's back, for this part of its time.
-const GRACE_DIVISOR: u32 = 20;
+const GRACE_DIVISOR: u32 = 5;
 const LONGEST_GRACE: Duration = Duration::from_millis(100);
 /// A shorter plan fits in a socket's buffer.
 const LONG_PLAN_BYTES: usize = 256 << 10;

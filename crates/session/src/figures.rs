@@ -9,8 +9,9 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use coordinator::{CopyStatus, Leader};
-use executor::ListJobs;
+use executor::{JobProgress, ListJobs};
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use model::call::{Address, Call};
 use model::config::ByteSize;
@@ -98,27 +99,27 @@ impl Warehouse {
         question: ListJobs,
         wanted: impl Fn(&Course) -> bool,
     ) -> Vec<Course> {
-        let mut records = self.queries.records();
-        let mut needs_segments = false;
-        records.retain(|record| {
-            let course = Some(record.course()).filter(&wanted);
-            needs_segments |= course.as_ref().is_some_and(|it| it.state == State::Running && it.segments > 0);
-            course.is_some()
-        });
-        let copies = if needs_segments { leader.roster().copies } else { Vec::new() };
-        let answers = copies.iter().filter(|copy| copy.is_primary && copy.is_up).map(|copy| async move {
-            let address = self.config.slot_address(copy.place.host, copy.place.slot);
-            (Site::Segment(copy.segment), self.ask(&address, &question).await.unwrap_or_default())
-        });
-        let mut answers = join_all(answers.collect::<Vec<_>>()).await;
-        answers.push((Site::Coordinator, self.executor.jobs(question)));
-        // Read only now, so that a site that finished while it was being asked is counted by its report.
-        let mut courses: Vec<_> = records.iter().map(|record| record.course()).collect();
+        // Every node of every job is megabytes from a large cluster, so such looks take turns.
+        let _turn = if question.with_nodes { Some(self.detailed_look.lock().await) } else { None };
+        let mut courses: Vec<_> = self.queries.records().iter().map(|record| record.course()).filter(wanted).collect();
         courses.sort_by_key(|course| course.id);
         let running = courses.iter_mut().filter(|course| course.state == State::Running);
         let mut running: HashMap<_, _> = running.map(|course| (course.id, course)).collect();
-        for (site, jobs) in answers {
+
+        let copies =
+            if running.values().any(|course| course.segments > 0) { leader.roster().copies } else { Vec::new() };
+        let mut answers = FuturesUnordered::new();
+        for copy in copies.iter().filter(|copy| copy.is_primary && copy.is_up) {
+            let (site, address) =
+                (Site::Segment(copy.segment), self.config.slot_address(copy.place.host, copy.place.slot));
+            answers.push(async move { (site, self.ask(&address, &question).await.unwrap_or_default()) });
+        }
+        let mut count = |site, jobs: Vec<JobProgress>| {
             jobs.iter().for_each(|job| running.get_mut(&job.query).into_iter().for_each(|it| it.count(site, job)));
+        };
+        count(Site::Coordinator, self.executor.jobs(question));
+        while let Some((site, jobs)) = answers.next().await {
+            count(site, jobs);
         }
         courses
     }

@@ -2,6 +2,9 @@
 //!
 //! A statement reads top to bottom through `session` (parse, bind, lock), `statements` (what each kind does),
 //! `dispatch` (plan, admit, send to the segments, run again if one is lost) and `rows` (reply).
+//!
+//! On the way it notes what it is doing in `activity` and `queries`. `figures` asks the segments for the rest, and
+//! `watching` and `glance` show it all to operators.
 
 mod activity;
 mod admission;

@@ -92,8 +92,8 @@ pub(crate) struct Tally {
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
     pub load: LoadTally,
-    /// Those of the outline.
-    pub nodes: BTreeMap<NodeId, NodeTally>,
+    /// Those of the outline. Shared, so that a copy of a course is small.
+    pub nodes: Arc<BTreeMap<NodeId, NodeTally>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -132,7 +132,8 @@ impl Course {
         let running = match self.segments {
             _ if self.file_bytes > 0 => self.tally.load.file_bytes as f64 / self.file_bytes as f64,
             0 => self.tally.coordinators_progress.unwrap_or(0.0),
-            segments => self.tally.segments_progress / segments as f64,
+            // Of the others, some have not begun, and some are done but their reports are on the way.
+            _ => self.tally.segments_progress / self.tally.segments.len().max(1) as f64,
         };
         match self.state {
             State::Planning | State::Queued => Some(0.0),
@@ -157,7 +158,7 @@ impl Course {
         tally.load.rows += job.load.rows;
         tally.load.rejected += job.load.rejected;
         for metrics in &job.nodes {
-            tally.nodes.get_mut(&metrics.node).into_iter().for_each(|node| node.add(site, metrics));
+            Arc::make_mut(&mut tally.nodes).get_mut(&metrics.node).into_iter().for_each(|node| node.add(site, metrics));
         }
     }
 
@@ -203,7 +204,7 @@ impl QueryRecord {
             }
         });
         let mut course = self.0.lock();
-        course.tally.nodes = outline.iter().map(|node| (node.id, NodeTally::default())).collect();
+        course.tally.nodes = Arc::new(outline.iter().map(|node| (node.id, NodeTally::default())).collect());
         (course.outline, course.segments, course.file_bytes) = (outline.into(), segments, file_bytes);
         course.enter(State::Queued);
     }

@@ -90,7 +90,7 @@ impl Session {
         let settings = Settings::at_startup(&role, settings)?;
         warehouse.tidy_once_a_term(&leader);
         let handle = warehouse.register(&role)?;
-        handle.activity().database.clone_from(&database);
+        handle.activity().database = database.as_str().into();
         Ok(Session {
             temp_schema: crate::temporary::schema_name(handle.pid),
             guard: handle.arm(None),

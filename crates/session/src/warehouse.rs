@@ -46,6 +46,8 @@ pub struct Warehouse {
     pub(crate) parse_queue: ParseQueue,
     pub(crate) statistics: Statistics,
     pub(crate) queries: Queries,
+    /// Held by the one statement that is asking the segments about the nodes of their jobs.
+    pub(crate) detailed_look: tokio::sync::Mutex<()>,
     sessions: Mutex<HashMap<i32, Arc<Handle>>>,
     sequence: AtomicU64,
     tidied_term: AtomicU64,
@@ -74,6 +76,7 @@ impl Warehouse {
             broker,
             address,
             queries: Queries::default(),
+            detailed_look: tokio::sync::Mutex::default(),
             sessions: Mutex::default(),
             sequence: AtomicU64::new(1),
             tidied_term: AtomicU64::new(0),

@@ -4,6 +4,7 @@
 //! all on the query's account.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
 use memory::Reservation;
@@ -145,6 +146,9 @@ impl ScanCursor {
         self.done += 1;
         let ahead = Ahead { blocks: &morsel.blocks[self.done..], bytes: self.read_bytes() };
         let place = Place { scan, morsel, block, ahead };
+        if self.range.is_none() {
+            scan.rows_unread.fetch_sub(place.rows().into(), Relaxed);
+        }
 
         let mut selection =
             Selection::live(place.first_row(), place.rows(), scan.files[morsel.file].deleted.as_deref());

@@ -57,8 +57,8 @@ pub struct Scan {
     filters: Vec<Filter>,
     memory: Account,
     queue: Mutex<Queue>,
-    /// Follows the queue, whose lock may be held while a disk is read.
-    rows_left: AtomicU64,
+    /// Not under the queue's lock, which may be held while a disk is read.
+    rows_unread: AtomicU64,
 }
 
 enum Source {
@@ -115,15 +115,15 @@ impl Scan {
             filters: Filter::compile(&request.plan.filters, request.key_filters, &columns, request.context)?,
             memory: request.memory.clone(),
             queue: Mutex::default(),
-            rows_left: AtomicU64::new(0),
+            rows_unread: AtomicU64::new(0),
         };
         scan.start()
     }
 
     fn unfiltered(files: Arc<[VisibleFile]>, columns: Vec<(Type, Source)>, memory: &Account) -> Result<Arc<Scan>> {
         let output = (0..columns.len()).collect();
-        let (filters, queue, rows_left) = Default::default();
-        Scan { files, columns, output, filters, memory: memory.clone(), queue, rows_left }.start()
+        let (filters, queue, rows_unread) = Default::default();
+        Scan { files, columns, output, filters, memory: memory.clone(), queue, rows_unread }.start()
     }
 
     fn start(mut self) -> Result<Arc<Scan>> {
@@ -141,13 +141,18 @@ impl Scan {
                 queue.files.push_back(queued);
             }
         }
-        (self.rows_left, self.queue) = (queue.rows.into(), Mutex::new(queue));
+        (self.rows_unread, self.queue) = (queue.rows.into(), Mutex::new(queue));
         Ok(Arc::new(self))
     }
 
     /// About how many rows, before filters, no cursor has taken yet.
     pub fn rows_left(&self) -> u64 {
-        self.rows_left.load(Relaxed)
+        self.queue.lock().rows
+    }
+
+    /// The same, with those that cursors have taken and not yet come to. It never waits.
+    pub fn rows_unread(&self) -> u64 {
+        self.rows_unread.load(Relaxed)
     }
 
     /// About how many more cursors could find work.
@@ -168,12 +173,13 @@ impl Scan {
         let file = &self.files[queued.position];
         let (footer, stored) = (Footer::load(file)?, self.stored_positions(file)?);
         queue.rows -= queued.rows;
+        let before_pruning = queued.rows;
         self.choose_blocks(queued, &footer, &stored);
+        self.rows_unread.fetch_sub(before_pruning - queued.rows, Relaxed);
         let left = queued.blocks.get_or_insert_default();
         let blocks: Vec<u32> = left.drain(..left.len().min(MORSEL_BLOCKS)).collect();
         queued.rows -= rows_of(&footer, &blocks);
         queue.rows += queued.rows;
-        self.rows_left.store(queue.rows, Relaxed);
         let morsel = Morsel { file: queued.position, footer, stored, blocks };
         if queued.rows == 0 {
             queue.files.pop_front();

@@ -18,7 +18,7 @@ pub(crate) const SESSIONS: Module<Live> = Module {
     relations: &[
         relation!(pg_catalog.pg_stat_activity(12200), |live| for backend in live.watcher.backends(|_| true).await => {
             datid: Oid = DATABASE,
-            datname: Name = &backend.activity.database,
+            datname: Name = &*backend.activity.database,
             pid: Int4 = backend.handle.pid,
             leader_pid: Int4 = NULL,
             usesysid: Oid = backend.handle.role.0,
@@ -48,7 +48,7 @@ pub(crate) const SESSIONS: Module<Live> = Module {
             for backend in live.watcher.backends(|activity| activity.copy.is_some()).await => {
                 pid: Int4 = backend.handle.pid,
                 datid: Oid = DATABASE,
-                datname: Name = &backend.activity.database,
+                datname: Name = &*backend.activity.database,
                 relid: Oid = backend.shown(|it| Some(it.copy?.table.map_or(0, |table| table.0))),
                 command: Text =
                     backend.shown(|it| Some(if it.copy?.kind == CopyKind::ToClient { "COPY TO" } else { "COPY FROM" })),
