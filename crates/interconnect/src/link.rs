@@ -2,14 +2,15 @@
 //!
 //! A frame is a length, a CRC-32, a [`Header`] and a payload. Whoever reads a link never waits for anything but
 //! the socket, so one slow query cannot hold up the others on it: credit bounds what may be sent instead.
-//! The one exception is a long frame, which may wait for other sockets' long frames to finish arriving.
+//! The one exception is a long frame, which may wait for other sockets' long frames to finish arriving, and
+//! for the process to have room for it.
 //!
 //! Invariant: however many peers are in the middle of long frames, those take no more memory than the longest may.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use model::{QueryId, Site};
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
-use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot, watch};
 
 use crate::Channel;
 use crate::cipher::Cipher;
@@ -29,6 +30,7 @@ const MAX_FRAME_BYTES: usize = 65 << 20;
 const SHORT_FRAME_BYTES: usize = 64 << 10;
 /// A peer that stops for this long in the middle of a long frame is hung up on, if others are waiting for its room.
 const STALL: Duration = Duration::from_secs(2);
+const ROOM_POLL: Duration = Duration::from_millis(10);
 const PREFIX_BYTES: usize = 8;
 /// The kernel gives up on a peer that has acknowledged nothing for this long.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -72,6 +74,21 @@ impl Default for Arrivals {
     }
 }
 
+impl Arrivals {
+    /// Admission and credit have made room for an honest peer's frame. For any other, the cap comes before the link.
+    async fn make_room(&self, length: usize) -> io::Result<SemaphorePermit<'_>> {
+        let permit = self.0.acquire_many(length as u32).await.map_err(io::Error::other)?;
+        let deadline = Instant::now() + SILENCE / 2;
+        while length > memory::OVERSIZE_BYTES && !memory::has_room_for(length) {
+            if Instant::now() > deadline {
+                return Err(io::Error::other(format!("there is no memory for a frame of {length} bytes")));
+            }
+            tokio::time::sleep(ROOM_POLL).await;
+        }
+        Ok(permit)
+    }
+}
+
 pub struct FrameReader {
     source: Box<dyn AsyncRead + Send + Unpin>,
     arrivals: Arrivals,
@@ -93,10 +110,7 @@ impl FrameReader {
     }
 
     async fn read_body(&mut self, length: usize) -> io::Result<Vec<u8>> {
-        let room = match length > SHORT_FRAME_BYTES {
-            true => Some(self.arrivals.0.acquire_many(length as u32).await.map_err(io::Error::other)?),
-            false => None,
-        };
+        let room = if length > SHORT_FRAME_BYTES { Some(self.arrivals.make_room(length).await?) } else { None };
         let (mut body, mut rest) = (Vec::with_capacity(length), (&mut self.source).take(length as u64));
         while body.len() < length {
             tokio::select! {

@@ -103,6 +103,11 @@ pub(crate) fn excess_after(about_to_take: usize) -> usize {
     near.map_or(0, |watch| watch.shed(&watch.take_turn(), about_to_take))
 }
 
+/// For what no account covers: whether the process could take so much more, and still have a quarter of its margin.
+pub fn has_room_for(bytes: usize) -> bool {
+    WATCH.get().is_none_or(|watch| excess_after(bytes) <= margin(watch.cap_bytes) / 4 * 3)
+}
+
 #[cold]
 fn look() {
     heap::FRESH_BYTES.set(0);

@@ -22,7 +22,7 @@ mod step;
 mod weighing;
 
 pub use broker::{Account, Broker, Pace, Reservation, is_refusal, lendable_bytes};
-pub use guard::share_thread_caches;
+pub use guard::{has_room_for, share_thread_caches};
 pub use owners::on_the_house;
 pub use spill::{SpillFile, SpillReader, SpillWriter};
 pub use step::{OVERSIZE_BYTES, make_room};
