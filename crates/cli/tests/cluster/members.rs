@@ -202,6 +202,38 @@ async fn a_copy_that_is_ahead_of_the_leader_is_not_called_healthy_and_comes_back
     }
 }
 
+/// One of Raft's heartbeats, as it is on the wire.
+#[derive(Serialize, Deserialize)]
+struct Heartbeat {
+    term: u64,
+    leader: Option<CoordinatorId>,
+    is_elected: bool,
+    /// No previous entry, no entries and no commit.
+    rest: [u8; 3],
+}
+
+impl Call for Heartbeat {
+    type Reply = Result<Option<()>, ()>;
+    const NAME: &'static str = "raft.append";
+    const LANE: Lane = Lane::Control;
+}
+
+#[tokio::test]
+async fn a_raft_message_that_no_coordinator_could_have_sent_is_refused() {
+    let (cluster, config, credentials) = start(&[]).await;
+    let (status, member) = (cluster.status().await, Network::new(credentials));
+    let id_of = |role| CoordinatorId(status.one(role).host[1..].parse().unwrap());
+    let (leader, standby, term) = (id_of(Role::Coordinator), id_of(Role::Standby), status.term.unwrap() + 10);
+    for (sender, is_elected, is_possible) in
+        [(standby, true, false), (CoordinatorId(3), true, false), (leader, false, false), (leader, true, true)]
+    {
+        let heartbeat = Heartbeat { term, leader: Some(sender), is_elected, rest: [0; 3] };
+        assert_eq!(member.call(&config.coordinator_address(standby), &heartbeat).await.is_ok(), is_possible);
+    }
+    cluster.await_status("that term has a leader", |status| status.healthy && status.term >= Some(term)).await;
+    cluster.assert_nothing_panicked();
+}
+
 #[tokio::test]
 async fn beyond_loopback_a_host_refuses_to_start_without_authentication() {
     let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;

@@ -68,6 +68,11 @@ impl Machine {
         Ok((machine, subscription))
     }
 
+    /// A snapshot that fails to install stops Raft, so one from a peer is tried first.
+    pub fn check_snapshot(state: &Bytes) -> io::Result<()> {
+        decode::<(ClusterState, History)>(state).map(drop)
+    }
+
     fn restore(&mut self, snapshot: &StoredSnapshot) -> io::Result<()> {
         let term = snapshot.meta.last_log_id.map_or(Term(0), term_of);
         let log_bytes = self.applied.borrow().log_bytes;

@@ -2,12 +2,15 @@
 //!
 //! Invariant: no message is answered before [`super::rejoin`] has finished. One that comes early waits, which to its
 //! sender is no different from a slow network.
+//!
+//! openraft believes whatever it is told, so a message that no coordinator could have sent is refused here.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use model::call::{Call, Lane};
+use model::config::COORDINATORS;
 use model::{CoordinatorId, Result, SqlError};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -19,6 +22,7 @@ use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2, Snapshot};
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
+use super::machine::Machine;
 use super::store::StoredSnapshot;
 use super::{LogId, Peers, Raft, Types, Vote};
 
@@ -61,16 +65,39 @@ impl Call for InstallSnapshot {
 }
 
 pub fn serve(peers: &Peers, raft: &Arc<SetOnce<Raft>>) {
-    handle(peers, raft, async |raft, Append(request)| {
+    let me = peers.me;
+    handle(peers, raft, move |raft, Append(request)| async move {
+        check_sender(me, &request.vote, Sender::Leader)?;
         Ok(raft.append_entries(request).await.map_err(stopped)?.map_err(StreamAppendError::from))
     });
-    handle(peers, raft, async |raft, ask| match ask {
-        AskForVote::Poll(request) => raft.pre_vote(request).await.map_err(stopped),
-        AskForVote::Binding(request) => raft.vote(request).await.map_err(stopped),
+    handle(peers, raft, move |raft, ask| async move {
+        let (AskForVote::Poll(request) | AskForVote::Binding(request)) = &ask;
+        check_sender(me, &request.vote, Sender::Candidate)?;
+        match ask {
+            AskForVote::Poll(request) => raft.pre_vote(request).await.map_err(stopped),
+            AskForVote::Binding(request) => raft.vote(request).await.map_err(stopped),
+        }
     });
-    handle(peers, raft, async |raft, InstallSnapshot(vote, StoredSnapshot { meta, state })| {
+    handle(peers, raft, move |raft, InstallSnapshot(vote, StoredSnapshot { meta, state })| async move {
+        check_sender(me, &vote, Sender::Leader)?;
+        Machine::check_snapshot(&state)?;
         raft.install_full_snapshot(vote, Snapshot { meta, snapshot: state }).await.map_err(stopped)
     });
+}
+
+#[derive(PartialEq)]
+enum Sender {
+    Leader,
+    Candidate,
+}
+
+/// One heartbeat in the leader's name, of a later term that it has not won, would stop the cluster for good: the leader
+/// becomes a candidate in that term, and yet its old heartbeats go on, so nobody can be elected.
+fn check_sender(me: CoordinatorId, vote: &Vote, sender: Sender) -> Result<()> {
+    let named = vote.leader_id.voted_for;
+    let is_possible =
+        named != me && usize::from(named.0) < COORDINATORS && vote.committed == (sender == Sender::Leader);
+    if is_possible { Ok(()) } else { Err(SqlError::corrupted(format!("no peer sends this with the vote {vote}"))) }
 }
 
 /// Answers a kind of call, each once Raft is running.
