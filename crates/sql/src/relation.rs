@@ -7,9 +7,9 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use expr::system::Heading;
-use expr::{Column, ColumnId};
+use expr::{Column, ColumnId, Expr};
 use model::catalog::{Privileges, QualifiedName, Relation, Table, View, ViewReference};
-use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type};
+use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
@@ -54,7 +54,7 @@ impl Binder<'_> {
 
     pub fn current_database(&self) -> String {
         match self.environment.session_function("current_database", &[]) {
-            Some(Ok((model::Value::Text(name), _))) => name,
+            Some(Ok((Value::Text(name), _))) => name,
             _ => String::new(),
         }
     }
@@ -69,8 +69,17 @@ impl Binder<'_> {
         Ok(schemas.into_iter().map(move |schema| QualifiedName { schema, name: name.clone() }))
     }
 
+    /// For any purpose but to read it, so a system relation is refused.
     pub fn find_relation(&self, name: &[String]) -> Result<Option<Relation>> {
-        Ok(self.candidates(name)?.find_map(|candidate| self.catalog.find(&candidate).cloned()))
+        for candidate in self.candidates(name)? {
+            if let Some(relation) = self.catalog.find(&candidate) {
+                return Ok(Some(relation.clone()));
+            }
+            if self.system_relation(&candidate).is_some() {
+                return Err(SqlError::denied(format!("permission denied: \"{}\" is a system catalog", candidate.name)));
+            }
+        }
+        Ok(None)
     }
 
     pub fn table(&self, name: &[String]) -> Result<Arc<Table>> {
@@ -116,7 +125,10 @@ impl Binder<'_> {
         let columns = fields.iter().map(|field| field.column).zip(0..).collect();
         let scan = SystemScan { relation: heading.id, name: heading.name.to_owned(), columns };
         let name = vec![heading.schema.to_owned(), heading.name.to_owned()];
-        (Logical::SystemScan(scan), Source { name, ..Source::anonymous(fields) })
+        let own_id = self.field("tableoid".to_owned(), Type::Oid);
+        let plan = Logical::SystemScan(scan)
+            .extend(vec![(own_id.column, Expr::Literal(Value::Int(heading.id.0.into()), Type::Oid))]);
+        (plan, Source { name, hidden: vec![own_id], ..Source::anonymous(fields) })
     }
 
     fn read_as_referenced(

@@ -1,5 +1,6 @@
 //! Tests of what clients get from a healthy cluster, most of them by comparison with a real PostgreSQL.
 
+mod catalogs;
 mod clients;
 mod close;
 mod console;

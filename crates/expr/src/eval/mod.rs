@@ -312,10 +312,7 @@ impl Compiler<'_> {
                 Kind::Call(Call::new(overload, args, *ty, self.clock), self.compile_all(args)?)
             }
             Expr::Inquiry { function, args, .. } => {
-                let elsewhere = || {
-                    SqlError::unsupported(format_args!("calling {} on a table's rows, in this place,", function.name))
-                        .hint("Call it in the select list of a subquery that ends with OFFSET 0.")
-                };
+                let elsewhere = || SqlError::unsupported(format_args!("calling {} on a segment", function.name));
                 let system = self.clock.system.clone().ok_or_else(elsewhere)?;
                 Kind::Inquiry(Inquiry { system, function: (**function).clone() }, self.compile_all(args)?)
             }

@@ -89,6 +89,8 @@ pub struct Rules {
     pub options: Options,
     /// The rows to delete from a replicated table are being found, which each segment must do by itself.
     stays_replicated: bool,
+    /// A condition calls a function that only the coordinator has.
+    needs_coordinator: bool,
     /// Whether rows may be moved even though the join could run where they are.
     may_move: bool,
 }
@@ -99,13 +101,18 @@ impl Rules {
         let mut paths = graph.relations.iter().flat_map(|relation| &relation.paths);
         let stays_replicated =
             paths.any(|path| path.locus.sites == Sites::Replicated && !path.resident_row_ids.is_empty());
-        Self { cluster: planner.cluster, options: planner.environment.options, stays_replicated, may_move }
+        let needs_coordinator = graph.conditions.iter().any(|condition| condition.expr.needs_coordinator());
+        let (cluster, options) = (planner.cluster, planner.environment.options);
+        Self { cluster, options, stays_replicated, needs_coordinator, may_move }
     }
 
     /// Replaces the contents of `found`, and always finds at least one.
     pub fn placements(&self, split: &Split, inputs: [&Locus; 2], found: &mut Vec<Placement>) {
         found.clear();
         let sites = inputs.map(|input| input.sites);
+        if self.needs_coordinator {
+            return found.push(Placement::new([Move::Gather; 2], Sites::Coordinator));
+        }
         if self.stays_replicated {
             let moves = sites.map(|sites| if sites.has_copies() { Move::Stay } else { Move::Broadcast });
             return found.push(Placement::new(moves, Sites::Replicated));

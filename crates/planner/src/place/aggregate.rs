@@ -50,7 +50,7 @@ impl Planner<'_> {
         let mut wanted = columns_of(aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()));
         wanted.extend(ids(&keys));
         let may_be_early = self.environment.options.early_aggregation
-            && aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
+            && aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable() && !needs_coordinator(aggregate));
         let early = may_be_early.then(|| combine(&aggregates, keys.is_empty(), self.columns));
         let summary = early.as_ref().map(|early| Summary { keys: &keys, aggregates: &early.partial });
         let Joined { plain: Choices { profile: input, paths }, summarised } =
@@ -76,6 +76,9 @@ impl Planner<'_> {
             && keys.iter().all(|key| equal_means_same(key.ty));
         if !same_on_every_copy {
             input = self.pin(input);
+        }
+        if aggregates.iter().any(|(_, aggregate)| needs_coordinator(aggregate)) {
+            input = self.gather(input, Sites::Coordinator, input_width);
         }
         let terms: Vec<Term> = keys.iter().map(|key| key.id.into()).collect();
         let is_forced = self.environment.options.force_motions && input.locus.sites == Sites::Spread;
@@ -179,6 +182,10 @@ impl Planner<'_> {
 /// The key with the most values.
 fn widest<'a>(keys: &[Column], grouped: &'a Profile) -> Option<&'a ColumnProfile> {
     keys.iter().map(|key| &grouped.columns[&key.id]).max_by(|a, b| a.distinct.total_cmp(&b.distinct))
+}
+
+fn needs_coordinator(aggregate: &Aggregate) -> bool {
+    aggregate.exprs().any(Expr::needs_coordinator)
 }
 
 /// Whether the result is the same in whatever order the rows come.

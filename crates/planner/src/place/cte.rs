@@ -111,6 +111,10 @@ impl Planner<'_> {
         let depth = self.changing.len();
         self.changing.push(cte);
         self.lift_unchanging(&mut step)?;
+        let asks = |node: &Logical| node.exprs().into_iter().any(expr::Expr::needs_coordinator);
+        if site != Sites::Coordinator && contains(&step, &asks) {
+            return Err(model::SqlError::unsupported("a system function in the recursive term of a query on tables"));
+        }
         let (_, step) = self.plan(step)?.into_best();
         let step = self.pin(step);
         self.changing.truncate(depth);

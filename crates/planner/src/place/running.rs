@@ -43,7 +43,7 @@ impl Planner<'_> {
             || self.is_in_recursion()
             || contains(input, &is_costly)
             || input.is_volatile()
-            || window.exprs().into_iter().any(Expr::is_volatile)
+            || window.exprs().into_iter().any(|expr| expr.is_volatile() || expr.needs_coordinator())
             || window.calls.iter().any(|(_, call)| total_of(call).is_none())
         {
             return Ok(None);

@@ -40,7 +40,7 @@ impl Planner<'_> {
         let is_forced = self.environment.options.force_motions;
 
         let (mut placed, mut apart) = (Vec::new(), Vec::new());
-        for path in paths.into_iter().map(|path| self.pin(path)) {
+        for path in paths.into_iter().map(|path| self.pin(self.fit_to_evaluate(path, window.exprs()))) {
             let serves = path.locus.keeps_together(&terms) && !(is_forced && path.locus.sites == Sites::Spread);
             if serves { placed.push(path) } else { apart.push(path) }
         }
