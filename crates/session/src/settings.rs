@@ -69,6 +69,8 @@ const DEFINITIONS: &[Definition] = &[
     reported("client_encoding", "UTF8", Kind::Only(&["utf8", "unicode", "sqlascii"])),
     setting("client_min_messages", "notice", Kind::Text),
     reported("DateStyle", "ISO, MDY", Kind::Only(&["iso", "isomdy", "mdy", "isous", "us"])),
+    setting("default_table_access_method", "columnar", Kind::Only(&["columnar", "heap", "aocolumn", "aorow"])),
+    setting("default_tablespace", "", Kind::Only(&["", "pgdefault"])),
     setting("default_transaction_isolation", "read committed", Kind::Isolation),
     reported("default_transaction_read_only", "off", Kind::Bool),
     // Any value above zero asks for the shortest text that reads back exactly.
@@ -83,6 +85,8 @@ const DEFINITIONS: &[Definition] = &[
     setting("max_identifier_length", "63", Kind::ReadOnly),
     setting("max_index_keys", "32", Kind::ReadOnly),
     setting("password_encryption", "scram-sha-256", Kind::Only(&["scramsha256"])),
+    // There are no policies for it to turn off.
+    setting("row_security", "on", Kind::Bool),
     setting("search_path", "\"$user\", public", Kind::Text),
     reported("server_encoding", "UTF8", Kind::ReadOnly),
     reported("server_version", SERVER_VERSION, Kind::ReadOnly),

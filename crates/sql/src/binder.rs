@@ -195,6 +195,7 @@ impl<'a> Binder<'a> {
             }
             Command::GiveSchema { name, owner } => self.give_schema(name, owner)?,
             Command::CreateTable(create) => self.create_table(create)?,
+            Command::CreateIndex { table, columns } => self.skip_index(table, columns)?,
             Command::CreateView(create) => self.create_view(create)?,
             Command::Alter { kind, name, if_exists, actions } => self.alter(*kind, name, *if_exists, actions)?,
             Command::Drop { kind, names, if_exists, cascade } => {

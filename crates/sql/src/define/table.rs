@@ -15,7 +15,7 @@ use crate::syntax::{
     CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, byte_range,
     parse_expr, syntax_error,
 };
-use crate::write::{check_distinct_columns, row_of};
+use crate::write::{check_distinct_columns, column_position, row_of};
 use crate::{Statement, WriteVerb};
 
 const MAX_COLUMNS: u16 = 1600;
@@ -262,6 +262,15 @@ impl Binder<'_> {
         let table = Arc::new(table);
         self.create_relation(Relation::Table(table.clone()))?;
         Ok(table)
+    }
+
+    /// An index that is not unique changes no answer, and tools such as pandas ask for one out of habit.
+    pub fn skip_index(&mut self, table: &[String], columns: &[String]) -> Result<Statement> {
+        let table = self.table(table)?;
+        self.require_owner(table.id)?;
+        columns.iter().try_for_each(|name| column_position(&table, name).map(drop))?;
+        self.notice(SqlState::SUCCESSFUL_COMPLETION, "Ledgerline has no indexes, skipping".to_owned());
+        Ok(self.defined("CREATE INDEX"))
     }
 
     pub fn truncate(&mut self, names: &[Name]) -> Result<Statement> {

@@ -49,6 +49,7 @@ pub(crate) enum Command {
     },
     CreateTable(CreateTable),
     CreateView(CreateView),
+    CreateIndex { table: Name, columns: Vec<String> },
     Alter {
         kind: ObjectKind,
         name: Name,

@@ -78,6 +78,9 @@ impl Cursor<'_> {
     }
 
     pub fn create(&mut self) -> Result<Command> {
+        if self.eat("index") {
+            return self.create_index();
+        }
         let replace = self.eat("or replace");
         self.eat_any(&["global", "local"]);
         let temporary = self.eat_any(&["temporary", "temp"]).is_some();
@@ -102,6 +105,30 @@ impl Cursor<'_> {
             }
             kind => Err(syntax_error(format!("syntax error at or near \"{}\"", kind.noun()))),
         }
+    }
+
+    /// Only one over plain columns, of which nothing is kept.
+    fn create_index(&mut self) -> Result<Command> {
+        self.eat("concurrently");
+        if self.eat("if not exists") || !self.at("on") {
+            self.identifier()?;
+        }
+        self.expect("on")?;
+        let table = self.table_name()?;
+        if self.eat("using") {
+            self.word()?;
+        }
+        let column = |cursor: &mut Self| {
+            if *cursor.peek(0) == Token::LParen || *cursor.peek(1) == Token::LParen {
+                return Err(SqlError::unsupported("an index on an expression"));
+            }
+            let name = cursor.identifier()?;
+            while cursor.eat_any(&["asc", "desc", "nulls first", "nulls last"]).is_some() {}
+            Ok(name)
+        };
+        let columns = self.parenthesized(|cursor| cursor.list(column))?;
+        self.refuse("CREATE INDEX ... ", &["include", "with", "tablespace", "where"])?;
+        Ok(Command::CreateIndex { table, columns })
     }
 
     fn create_table(&mut self, temporary: bool) -> Result<CreateTable> {

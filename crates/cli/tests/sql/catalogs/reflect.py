@@ -52,7 +52,7 @@ def frames_go_in_and_come_out():
         "at": pandas.to_datetime(["2025-01-01 10:00", None, "2025-12-31 23:59"], utc=True),
         "day": [datetime.date(2025, 1, 1), None, datetime.date(1999, 2, 3)],
     })
-    print(frame.to_sql("frame", engine, index=False))
+    print(frame.to_sql("frame", engine))
     print(frame.to_sql("frame", engine, index=False, if_exists="replace", chunksize=2))
     print(frame.to_sql("frame", engine, index=False, if_exists="append", method="multi"))
     query = sqlalchemy.text("SELECT id, kg, sent FROM shipment WHERE kg > :least")
