@@ -8,7 +8,7 @@ use sql::quote_identifier;
 
 use crate::Snapshot;
 use crate::listing::{PG_CATALOG, Routine};
-use crate::pg_catalog::spell_type;
+use crate::pg_catalog::{in_signature, spell_type_with_oid};
 
 fn invalid_name() -> SqlError {
     SqlError::new(SqlState::INVALID_NAME, "invalid name syntax")
@@ -132,7 +132,7 @@ impl Snapshot {
             Registry::Class => self.spell_relation(self.relation(id)?),
             Registry::Namespace => quote_identifier(self.schema_name(id)?),
             Registry::Role => quote_identifier(&self.catalog.roles().get(RoleId(id.0))?.name),
-            Registry::Type => spell_type(Type::from_oid(id.0)?, None),
+            Registry::Type => spell_type_with_oid(id.0, None)?,
             Registry::Proc => {
                 let name = &self.listing.routine(id)?.name;
                 let is_overloaded = self.listing.routines().filter(|routine| routine.name == *name).count() > 1;
@@ -155,5 +155,5 @@ impl Snapshot {
 }
 
 pub(crate) fn spell_parameters(routine: &Routine, separator: &str) -> String {
-    routine.parameters.iter().map(|&ty| spell_type(ty, None)).collect::<Vec<_>>().join(separator)
+    routine.parameters.iter().map(|&ty| in_signature(ty).1).collect::<Vec<_>>().join(separator)
 }

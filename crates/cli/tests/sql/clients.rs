@@ -1,6 +1,8 @@
 //! Real clients, doing what their users do.
 
-use testbed::Cluster;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use testbed::{Cluster, eventually};
 use tokio::io::AsyncWriteExt;
 
 use crate::{LEDGERLINE, python};
@@ -39,4 +41,21 @@ async fn psql_loads_and_is_told_the_line_and_column_of_a_bad_row() {
     assert!(printed.starts_with("CREATE TABLE\nCOPY 2\n1|2.50\n2|\n2.50\n"), "{printed}\n{complained}");
     assert!(printed.contains("Gather Motion 3:1"), "{printed}");
     assert!(complained.contains("COPY parcel, line 2, column kg: \"heavy\""), "{complained}");
+}
+
+#[tokio::test]
+async fn ctrl_c_in_psql_cancels_the_query() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let endless = "SELECT count(*) FROM generate_series(1, 1000000000000) a WHERE a % 7 = 8";
+    let mut psql = tokio::process::Command::new("psql");
+    let psql = psql.args(["-X", "-c", endless, &cluster.dsn()]).stderr(std::process::Stdio::piped()).kill_on_drop(true);
+    let psql = psql.spawn().expect("psql");
+    let watcher = cluster.session().await;
+    let running = format!("SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND query = '{endless}'");
+    eventually("the query runs", async || watcher.rows(&running).await.unwrap().pop()).await;
+
+    kill(Pid::from_raw(psql.id().unwrap() as i32), Signal::SIGINT).unwrap();
+    let complained = String::from_utf8(psql.wait_with_output().await.unwrap().stderr).unwrap();
+    assert!(complained.contains("canceling statement due to user request"), "{complained}");
+    eventually("it has ended", async || watcher.rows(&running).await.unwrap().is_empty().then_some(())).await;
 }

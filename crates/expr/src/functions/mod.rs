@@ -17,7 +17,6 @@ mod like;
 mod math;
 mod regex;
 mod regex_dialect;
-mod sizes;
 mod string;
 mod submatch;
 
@@ -46,7 +45,6 @@ const FAMILIES: &[&[Overload]] = &[
     like::FUNCTIONS,
     math::FUNCTIONS,
     regex::FUNCTIONS,
-    sizes::FUNCTIONS,
     string::FUNCTIONS,
 ];
 

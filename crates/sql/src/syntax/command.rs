@@ -49,7 +49,10 @@ pub(crate) enum Command {
     },
     CreateTable(CreateTable),
     CreateView(CreateView),
-    CreateIndex { table: Name, columns: Vec<String> },
+    CreateIndex {
+        table: Name,
+        columns: Vec<String>,
+    },
     Alter {
         kind: ObjectKind,
         name: Name,

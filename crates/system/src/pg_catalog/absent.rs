@@ -7,8 +7,21 @@ use crate::{Module, Snapshot};
 
 pub const MODULE: Module<Snapshot> = Module {
     relations: empty_relations! {
+        pg_catalog.pg_aggregate(2600) {
+            aggfnoid: Reg(Registry::Proc), aggkind: InternalChar, aggnumdirectargs: Int2,
+            aggtransfn: Reg(Registry::Proc), aggfinalfn: Reg(Registry::Proc), aggcombinefn: Reg(Registry::Proc),
+            aggserialfn: Reg(Registry::Proc), aggdeserialfn: Reg(Registry::Proc), aggmtransfn: Reg(Registry::Proc),
+            aggminvtransfn: Reg(Registry::Proc), aggmfinalfn: Reg(Registry::Proc), aggfinalextra: Bool,
+            aggmfinalextra: Bool, aggfinalmodify: InternalChar, aggmfinalmodify: InternalChar, aggsortop: Oid,
+            aggtranstype: Oid, aggtransspace: Int4, aggmtranstype: Oid, aggmtransspace: Int4, agginitval: Text,
+            aggminitval: Text,
+        }
         pg_catalog.pg_available_extensions(12081) {
             name: Name, default_version: Text, installed_version: Text, comment: Text,
+        }
+        pg_catalog.pg_conversion(2607) {
+            oid: Oid, conname: Name, connamespace: Oid, conowner: Oid, conforencoding: Int4, contoencoding: Int4,
+            conproc: Reg(Registry::Proc), condefault: Bool,
         }
         pg_catalog.pg_enum(3501) {
             oid: Oid, enumtypid: Oid, enumsortorder: Float4, enumlabel: Name,
@@ -94,6 +107,11 @@ pub const MODULE: Module<Snapshot> = Module {
         pg_catalog.pg_statistic_ext(3381) {
             oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid, stxstattarget: Int4,
             stxkeys: Int2Vector, stxkind: CHAR_ARRAY, stxexprs: Text,
+        }
+        pg_catalog.pg_subscription(6100) {
+            oid: Oid, subdbid: Oid, subskiplsn: Text, subname: Name, subowner: Oid, subenabled: Bool, subbinary: Bool,
+            substream: Bool, subtwophasestate: InternalChar, subdisableonerr: Bool, subconninfo: Text,
+            subslotname: Name, subsynccommit: Text, subpublications: TEXT_ARRAY,
         }
         pg_catalog.pg_trigger(2620) {
             oid: Oid, tgrelid: Oid, tgparentid: Oid, tgname: Name, tgfoid: Oid, tgtype: Int2, tgenabled: InternalChar,

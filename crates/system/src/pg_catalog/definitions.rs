@@ -2,7 +2,7 @@
 //!
 //! PostgreSQL rebuilds it from a tree. Ledgerline kept the text, and gives that back as it was written.
 
-use model::Type::{Bool, Int4, Oid, Text};
+use model::Type::{Bool, Int4, Int8, Oid, Text};
 use model::catalog::{CheckConstraint, Distribution, Relation, Table};
 use model::{Result, Value};
 use sql::quote_identifier;
@@ -36,6 +36,7 @@ pub const MODULE: Module<Snapshot> = Module {
         // NULL is PostgreSQL's answer for an oid that is no such thing, and here none is.
         function("pg_get_indexdef", &[Oid], Text, nothing),
         function("pg_get_indexdef", &[Oid, Int4, Bool], Text, nothing),
+        function("pg_stat_get_numscans", &[Oid], Int8, nothing),
         function("pg_get_triggerdef", &[Oid], Text, nothing),
         function("pg_get_triggerdef", &[Oid, Bool], Text, nothing),
         function("pg_get_partkeydef", &[Oid], Text, nothing),

@@ -14,7 +14,7 @@ mod routines;
 mod types;
 
 pub(crate) use definitions::{check_clause, view_definition};
-pub(crate) use types::{spell_type, type_name, type_routines};
+pub(crate) use types::{in_signature, spell_type, spell_type_with_oid, type_name, type_routines};
 
 use crate::{Module, Snapshot};
 

@@ -4,6 +4,7 @@ use model::Registry::{self, Class, Namespace, Proc, Procedure, Role};
 use model::Type::{self, Bool, Oid, Reg, Text};
 use model::{ObjectId, Result, SqlState, Value};
 
+use super::spell_type_with_oid;
 use crate::{Args, IntoValue, Module, NULL, Snapshot, array, function};
 
 pub const MODULE: Module<Snapshot> = Module {
@@ -42,7 +43,7 @@ pub const MODULE: Module<Snapshot> = Module {
         }),
         // All of these are in `pg_catalog`, which is always searched.
         function("pg_type_is_visible", &[Oid], Bool, |_, args| {
-            Ok(Type::from_oid(args.object(0).0).map(|_| true).into_value())
+            Ok(spell_type_with_oid(args.object(0).0, None).map(|_| true).into_value())
         }),
         function("pg_function_is_visible", &[Oid], Bool, is_routine),
         function("pg_operator_is_visible", &[Oid], Bool, is_routine),

@@ -24,6 +24,7 @@ pub const MODULE: Module<Snapshot> = Module {
         PG_DEPEND,
         PG_TABLES,
         PG_VIEWS,
+        PG_STAT_USER_TABLES,
         GP_DISTRIBUTION_POLICY,
     ],
     functions: &[],
@@ -218,6 +219,35 @@ const PG_VIEWS: System = relation!(pg_catalog.pg_views(12028), |snapshot|
         viewname: Name = &view.name().name,
         viewowner: Name = snapshot.role_name(snapshot.owner(view.id())),
         definition: Text = view_definition(snapshot, view),
+    }
+);
+
+/// Nothing is counted, so every count is unknown. Tools join to it to learn a table's size, if they can.
+const PG_STAT_USER_TABLES: System = relation!(pg_catalog.pg_stat_user_tables(12157), |snapshot|
+    for table in snapshot.catalog.tables() => {
+        relid: Oid = table.id,
+        schemaname: Name = &table.name.schema,
+        relname: Name = &table.name.name,
+        seq_scan: Int8 = NULL,
+        seq_tup_read: Int8 = NULL,
+        idx_scan: Int8 = NULL,
+        idx_tup_fetch: Int8 = NULL,
+        n_tup_ins: Int8 = NULL,
+        n_tup_upd: Int8 = NULL,
+        n_tup_del: Int8 = NULL,
+        n_tup_hot_upd: Int8 = NULL,
+        n_live_tup: Int8 = NULL,
+        n_dead_tup: Int8 = NULL,
+        n_mod_since_analyze: Int8 = NULL,
+        n_ins_since_vacuum: Int8 = NULL,
+        last_vacuum: TimestampTz = NULL,
+        last_autovacuum: TimestampTz = NULL,
+        last_analyze: TimestampTz = NULL,
+        last_autoanalyze: TimestampTz = NULL,
+        vacuum_count: Int8 = NULL,
+        autovacuum_count: Int8 = NULL,
+        analyze_count: Int8 = NULL,
+        autoanalyze_count: Int8 = NULL,
     }
 );
 

@@ -3,7 +3,7 @@
 use model::{ObjectId, Registry, RoleId, Type};
 
 use super::types::no_routine;
-use super::{NO_OID, spell_type};
+use super::{NO_OID, in_signature};
 use crate::listing::{PG_CATALOG, Routine};
 use crate::names::spell_parameters;
 use crate::{Args, IntoValue, Module, NULL, Snapshot, array, function, relation};
@@ -22,7 +22,7 @@ pub const MODULE: Module<Snapshot> = Module {
             Ok(parameters(snapshot, args).into_value())
         }),
         function("pg_get_function_result", &[Type::Oid], Type::Text, |snapshot, args| {
-            Ok(snapshot.listing.routine(args.object(0)).map(|routine| spell_type(routine.returns, None)).into_value())
+            Ok(snapshot.listing.routine(args.object(0)).map(|routine| in_signature(routine.returns).1).into_value())
         }),
     ],
 };
@@ -51,8 +51,8 @@ const PG_PROC: System = relation!(pg_catalog.pg_proc(1255), |snapshot|
         proparallel: InternalChar = 's',
         pronargs: Int2 = routine.parameters.len(),
         pronargdefaults: Int2 = 0,
-        prorettype: Oid = routine.returns.oid(),
-        proargtypes: OidVector = array(Type::OidVector, routine.parameters.iter().map(|ty| ty.oid())),
+        prorettype: Oid = in_signature(routine.returns).0,
+        proargtypes: OidVector = array(Type::OidVector, routine.parameters.iter().map(|&ty| in_signature(ty).0)),
         proallargtypes: OID_ARRAY = NULL,
         proargmodes: CHAR_ARRAY = NULL,
         proargnames: TEXT_ARRAY = NULL,
@@ -68,7 +68,7 @@ const PG_PROC: System = relation!(pg_catalog.pg_proc(1255), |snapshot|
 
 /// A prefix operator has only a right operand.
 fn operand(operator: &Routine, from_right: usize) -> u32 {
-    operator.parameters.iter().rev().nth(from_right).map_or(NO_OID, |ty| ty.oid())
+    operator.parameters.iter().rev().nth(from_right).map_or(NO_OID, |&ty| in_signature(ty).0)
 }
 
 const PG_OPERATOR: System = relation!(pg_catalog.pg_operator(2617), |snapshot|
@@ -82,7 +82,7 @@ const PG_OPERATOR: System = relation!(pg_catalog.pg_operator(2617), |snapshot|
         oprcanhash: Bool = false,
         oprleft: Oid = operand(operator, 1),
         oprright: Oid = operand(operator, 0),
-        oprresult: Oid = operator.returns.oid(),
+        oprresult: Oid = in_signature(operator.returns).0,
         oprcom: Oid = NO_OID,
         oprnegate: Oid = NO_OID,
         oprcode: Reg(Registry::Proc) = no_routine(),

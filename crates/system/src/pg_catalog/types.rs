@@ -2,7 +2,7 @@
 
 use expr::system::Signature;
 use model::oids::TYPES;
-use model::{Registry, RoleId, Type, Value};
+use model::{Element, Registry, RoleId, Type, Value};
 
 use super::NO_OID;
 use super::database::{C_COLLATION, DEFAULT_COLLATION};
@@ -13,18 +13,36 @@ pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_TYPE],
     functions: &[function("format_type", &[Type::Oid, Type::Int4], Type::Text, |_, args| {
         let modifier = args.values[1].as_int().map(|modifier| modifier as i32);
-        let spell = |oid: i128| match Type::from_oid(oid as u32) {
-            Some(ty) => spell_type(ty, modifier),
-            None if oid == 0 => "-".to_owned(),
-            None => "???".to_owned(),
-        };
+        let unknown = |oid| if oid == 0 { "-" } else { "???" }.to_owned();
+        let spell = |oid: i128| spell_type_with_oid(oid as u32, modifier).unwrap_or_else(|| unknown(oid));
         Ok(args.values[0].as_int().map(spell).into_value())
     })
     .sees_nulls()],
 };
 
-fn all_types() -> impl Iterator<Item = Type> {
-    TYPES.iter().flat_map(|known| [Some(known.ty), known.ty.array()]).flatten()
+/// No value has these types. They are for the parameters and results of functions that take any.
+const POLYMORPHIC: [(u32, &str); 2] = [(2283, "anyelement"), (2277, "anyarray")];
+
+/// With the oid and name that each is listed by.
+fn all_types() -> impl Iterator<Item = (u32, String, Type)> {
+    let own = TYPES.iter().flat_map(|known| [Some(known.ty), known.ty.array()]).flatten();
+    own.map(|ty| (ty.oid(), type_name(ty), ty)).chain(POLYMORPHIC.map(|(oid, name)| (oid, name.to_owned(), Type::Void)))
+}
+
+/// The oid and spelling of a type in a function's signature.
+pub fn in_signature(ty: Type) -> (u32, String) {
+    let polymorphic = |(oid, name): (u32, &str)| (oid, name.to_owned());
+    match ty {
+        Type::Unknown => polymorphic(POLYMORPHIC[0]),
+        Type::Array(Element::ANY) => polymorphic(POLYMORPHIC[1]),
+        _ => (ty.oid(), spell_type(ty, None)),
+    }
+}
+
+/// As `format_type` spells it, if there is such a type.
+pub fn spell_type_with_oid(oid: u32, modifier: Option<i32>) -> Option<String> {
+    let polymorphic = || Some(POLYMORPHIC.into_iter().find(|(listed, _)| *listed == oid)?.1.to_owned());
+    Type::from_oid(oid).map(|ty| spell_type(ty, modifier)).or_else(polymorphic)
 }
 
 /// Its `typname`.
@@ -129,9 +147,9 @@ pub fn no_routine() -> Value {
 }
 
 const PG_TYPE: crate::Relation<Snapshot> = relation!(pg_catalog.pg_type(1247), |snapshot|
-    for &ty in all_types() => {
-        oid: Oid = ty.oid(),
-        typname: Name = type_name(ty),
+    for &(oid, ref name, ty) in all_types() => {
+        oid: Oid = oid,
+        typname: Name = name,
         typnamespace: Oid = PG_CATALOG.1,
         typowner: Oid = RoleId::BOOTSTRAP,
         typlen: Int2 = if ty == Type::Unknown { -2 } else { ty.size() },

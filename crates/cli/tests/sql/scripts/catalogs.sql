@@ -50,7 +50,7 @@ SELECT name, max(format_type(ty, NULL)), count(*) FILTER (WHERE has_table_privil
 SELECT weight, rank() OVER (PARTITION BY name ORDER BY format_type(ty, NULL)) FROM watched;
 SELECT name, weight FROM watched ORDER BY format_type(ty, NULL), name, weight LIMIT 4;
 SELECT count(*) FROM watched a JOIN watched b ON format_type(a.ty, NULL) = format_type(b.ty, NULL) AND a.name::regclass <> b.id;
-SELECT count(*) FROM watched a LEFT JOIN watched b ON a.weight = b.weight AND format_type(a.ty, b.weight) = 'bigint';
+SELECT count(*) FROM watched a LEFT JOIN watched b ON a.weight = b.weight AND format_type(a.ty, b.weight * 0 - 1) = 'bigint';
 SELECT w.name, c.relkind, count(*) FROM watched w JOIN pg_class c ON c.oid = w.name::regclass GROUP BY 1, 2;
 SELECT name FROM watched WHERE weight = 1 AND EXISTS (SELECT 1 FROM pg_views WHERE viewname = name AND schemaname = 'script_catalogs');
 UPDATE watched SET name = format_type(ty, NULL) WHERE id::regclass::text = 'light';

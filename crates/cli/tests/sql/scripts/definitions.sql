@@ -11,7 +11,9 @@ CREATE TABLE u (select integer);
 -- expect: 0A000
 CREATE TABLE keyed (x integer PRIMARY KEY);
 -- expect: 0A000
-CREATE INDEX ON t (id);
+CREATE UNIQUE INDEX ON t (id);
+CREATE INDEX ON t (id DESC, n);
+CREATE INDEX ON t (nothing);
 INSERT INTO t VALUES (1), (2);
 INSERT INTO t (d, id, n) VALUES ('2020-01-01', 3.6, DEFAULT), (NULL, '5', 2) RETURNING *, id + 1;
 INSERT INTO t AS x (id, d) SELECT id + 10, '2021-01-01' FROM t RETURNING x.id;
