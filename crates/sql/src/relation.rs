@@ -153,7 +153,7 @@ impl Binder<'_> {
         self.columns.origins.extend(numbered.map(|(field, (number, _))| (field.column.id, (relation.id(), *number))));
         source.name = match reference.spelling.as_slice() {
             [name] => vec![relation.name().schema.clone(), name.clone()],
-            qualified => qualified.to_vec(),
+            qualified => qualified[qualified.len() - 2..].to_vec(),
         };
         Ok((plan, source))
     }

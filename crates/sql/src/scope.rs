@@ -209,6 +209,7 @@ impl Binder<'_> {
     /// The FROM item of this name, and its level.
     pub fn source(&self, name: &[String]) -> Result<(usize, &Source)> {
         let table = &name[name.len() - 1];
+        let name = if name.len() == 3 && name[0] == self.current_database() { &name[1..] } else { name };
         for (depth, level) in self.levels.iter().enumerate().rev() {
             let mut matches = level.sources.iter().filter(|source| source.name.ends_with(name));
             match (matches.next(), matches.next()) {

@@ -50,12 +50,12 @@ async fn ctrl_c_in_psql_cancels_the_query() {
     let mut psql = tokio::process::Command::new("psql");
     let psql = psql.args(["-X", "-c", endless, &cluster.dsn()]).stderr(std::process::Stdio::piped()).kill_on_drop(true);
     let psql = psql.spawn().expect("psql");
-    let watcher = cluster.session().await;
+    let watcher = cluster.connect().await;
     let running = format!("SELECT 1 FROM pg_stat_activity WHERE state = 'active' AND query = '{endless}'");
-    eventually("the query runs", async || watcher.rows(&running).await.unwrap().pop()).await;
+    eventually("the query runs", async || watcher.rows(&running).await.pop()).await;
 
     kill(Pid::from_raw(psql.id().unwrap() as i32), Signal::SIGINT).unwrap();
     let complained = String::from_utf8(psql.wait_with_output().await.unwrap().stderr).unwrap();
     assert!(complained.contains("canceling statement due to user request"), "{complained}");
-    eventually("it has ended", async || watcher.rows(&running).await.unwrap().is_empty().then_some(())).await;
+    eventually("it has ended", async || watcher.rows(&running).await.is_empty().then_some(())).await;
 }

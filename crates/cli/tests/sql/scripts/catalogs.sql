@@ -55,7 +55,8 @@ SELECT w.name, c.relkind, count(*) FROM watched w JOIN pg_class c ON c.oid = w.n
 SELECT name FROM watched WHERE weight = 1 AND EXISTS (SELECT 1 FROM pg_views WHERE viewname = name AND schemaname = 'script_catalogs');
 UPDATE watched SET name = format_type(ty, NULL) WHERE id::regclass::text = 'light';
 DELETE FROM watched WHERE id NOT IN (SELECT oid FROM pg_class WHERE relkind = 'v');
-SELECT name, weight FROM watched;
+UPDATE ledgerline.script_catalogs.watched SET ty = 0 WHERE ledgerline.script_catalogs.watched.weight = 1;
+SELECT name, ledgerline.script_catalogs.watched.weight FROM watched;
 CREATE VIEW own_tables AS SELECT relname, pg_get_userbyid(relowner) FROM pg_class WHERE relnamespace = 'script_catalogs'::regnamespace;
 SELECT * FROM own_tables;
 CREATE TABLE inventory AS SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'script_catalogs';
