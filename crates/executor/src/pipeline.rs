@@ -8,9 +8,9 @@
 use std::sync::Arc;
 
 use columnar::ScanRequest;
-use expr::system::Request;
+use expr::system::{Allowed, Request};
 use futures::StreamExt;
-use model::{Result, Site, SqlError, Value};
+use model::{Result, Site, SqlError};
 use plan::logical::SystemScan;
 use plan::physical::{Gang, Node, Operator, Scan};
 
@@ -45,7 +45,7 @@ impl Run {
         match &node.operator {
             Operator::Scan(scan) => self.open_scan(node, scan, width),
             Operator::Values { columns, rows } => Ok(vec![rowwise::values(node, columns, rows, context)?]),
-            Operator::SystemScan { scan, fixed } => self.open_system_scan(node, scan, fixed),
+            Operator::SystemScan { scan, allowed } => self.open_system_scan(node, scan, allowed),
             Operator::ClientData => self.open_client_data(),
             Operator::SplitFiles { files, options } => Ok(vec![load::split_files(self, files, options)?]),
             Operator::ParseCopy(copy) => {
@@ -167,11 +167,11 @@ impl Run {
         Ok((0..workers).map(|_| scan.cursor()).map(|mut cursor| stream::pull(move || cursor.next())).collect())
     }
 
-    fn open_system_scan(&self, node: &Node, scan: &SystemScan, fixed: &[(usize, Value)]) -> Result<Vec<Rows>> {
+    fn open_system_scan(&self, node: &Node, scan: &SystemScan, allowed: &Allowed) -> Result<Vec<Rows>> {
         let system = self.context.system.clone().ok_or_else(|| SqlError::internal("no system relations to read"))?;
         let scanned: Vec<_> = scan.columns.iter().map(|(column, _)| column.id).collect();
         let columns = positions(&node.columns, &scanned)?.into_iter().map(|i| scan.columns[i].1).collect();
-        let (relation, request) = (scan.relation, Request { columns, fixed: fixed.to_vec() });
+        let (relation, request) = (scan.relation, Request { columns, allowed: allowed.clone() });
         Ok(vec![stream::generate(move |output| async move {
             for batch in system.scan(relation, &request).await? {
                 output.emit(batch).await;

@@ -44,12 +44,13 @@ pub struct Heading {
 }
 
 /// What a scan wants of a relation. Columns go by their positions in its heading.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Request {
     pub columns: Vec<usize>,
-    /// Rows that have another value in any of these columns are not worth making.
-    pub fixed: Vec<(usize, Value)>,
+    /// Some columns, each with the few values that are wanted of it. Other rows are not worth making.
+    pub allowed: Allowed,
 }
+
+pub type Allowed = Vec<(usize, Vec<Value>)>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FunctionId(pub u16);

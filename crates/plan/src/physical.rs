@@ -4,8 +4,9 @@
 //! on that motion's senders, and the root runs on the coordinator. All sites go through the stages in one order,
 //! each join's build side before its probe side, so none waits for rows that another has not begun to make.
 
+use expr::system::Allowed;
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
-use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId, Value};
+use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId};
 use serde::{Deserialize, Serialize};
 
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
@@ -39,10 +40,10 @@ pub struct Node {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operator {
     Scan(Scan),
-    /// On the coordinator. It may leave out rows that lack the `fixed` values, which go by position in the relation.
+    /// On the coordinator. It may leave out rows whose values are not `allowed`.
     SystemScan {
         scan: SystemScan,
-        fixed: Vec<(usize, Value)>,
+        allowed: Allowed,
     },
     /// Every site that runs it outputs all the rows, in order.
     Values {

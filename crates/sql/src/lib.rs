@@ -25,6 +25,5 @@ mod write;
 pub use binder::{Bound, Parameters, bind};
 pub use environment::Environment;
 pub use in_memory::InMemory;
-pub use scope::quote_identifier;
 pub use statement::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 pub use syntax::{Parsed, parse, parse_type, respell_relations, without_passwords};

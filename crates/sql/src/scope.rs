@@ -253,14 +253,3 @@ pub(crate) fn simple_name(name: &ast::ObjectName) -> Result<String> {
 pub(crate) fn refuse(present: bool, what: &str) -> Result<()> {
     if present { Err(SqlError::unsupported(what)) } else { Ok(()) }
 }
-
-/// Spells a name so that it is not folded or split when read back.
-pub fn quote_identifier(name: &str) -> String {
-    let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase() || first == '_')
-        && name.chars().all(|rest| rest.is_ascii_lowercase() || rest.is_ascii_digit() || rest == '_');
-    if is_plain && !crate::syntax::is_reserved(name) {
-        name.to_owned()
-    } else {
-        format!("\"{}\"", name.replace('"', "\"\""))
-    }
-}

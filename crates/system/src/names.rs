@@ -2,9 +2,9 @@
 //!
 //! Invariant: a name that is spelled here finds the same object when the same session reads it back.
 
+use expr::quote_identifier;
 use model::catalog::{Privileges, QualifiedName, Relation, no_such_schema};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type};
-use sql::quote_identifier;
 
 use crate::Snapshot;
 use crate::listing::{PG_CATALOG, Routine};

@@ -71,7 +71,7 @@ pub fn batches<'a, Item>(
         let (mut rows, mut bytes, mut has_seen_any) = (Vec::new(), 0, false);
         for item in items.by_ref().take(BATCH_ROWS) {
             has_seen_any = true;
-            if request.fixed.iter().all(|(position, value)| formula(&item, *position) == *value) {
+            if request.allowed.iter().all(|(position, values)| values.contains(&formula(&item, *position))) {
                 let row: Vec<Value> = request.columns.iter().map(|&position| formula(&item, position)).collect();
                 bytes += row.iter().map(|value| size_of::<Value>() + value.heap_bytes()).sum::<usize>();
                 rows.push(row);

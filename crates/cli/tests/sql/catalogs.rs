@@ -24,11 +24,10 @@ async fn both_with_freight() -> (Cluster, Postgres) {
 }
 
 fn assert_same_lines(ours: &str, reference: &str) {
-    let mut lines = ours.lines().zip(reference.lines());
-    if let Some((ours_first, theirs_first)) = lines.find(|(ours, theirs)| ours != theirs) {
-        panic!("Ledgerline: {ours_first}\nPostgreSQL: {theirs_first}\n\nin all of:\n{ours}");
-    }
-    assert_eq!(ours.lines().count(), reference.lines().count(), "{ours}");
+    let only_in = |one: &str, other: &str| {
+        one.lines().filter(|line| other.lines().all(|another| another != *line)).collect::<Vec<_>>().join("\n")
+    };
+    assert!(ours == reference, "Ledgerline:\n{}\nPostgreSQL:\n{}", only_in(ours, reference), only_in(reference, ours));
 }
 
 #[tokio::test]

@@ -38,8 +38,9 @@ pub const FUNCTIONS: &[Overload] = &[
     function("format", &[Text], Text, format),
     function("format", &[Text, ANY], Text, format).variadic().sees_nulls(),
     function("pg_size_pretty", &[Int8], Text, |r| ok(pretty_size(r.int(0).into()))),
-    function("pg_size_pretty", &[Numeric], Text, |r| {
-        ok(pretty_size(round(r.numeric(0), 0, Rounding::TowardsZero)?.mantissa))
+    function("pg_size_pretty", &[Numeric], Text, |r| match round(r.numeric(0), 0, Rounding::TowardsZero)?.mantissa {
+        -10_239..=10_239 => ok(format!("{} bytes", spelled(r, 0).unwrap_or_default())),
+        bytes => ok(pretty_size(bytes)),
     }),
     function("quote_ident", &[Text], Text, |r| ok(quote_identifier(r.text(0)))),
     function("quote_literal", &[ANY], Text, |r| ok(quote_literal(as_text(r).as_deref()))),
@@ -91,7 +92,8 @@ fn pretty_size(bytes: i128) -> String {
     format!("{} {}", count(power), units[power])
 }
 
-fn quote_identifier(name: &str) -> String {
+/// Spells a name so that it is not folded, split or taken for a keyword when read back.
+pub fn quote_identifier(name: &str) -> String {
     let is_plain = name.starts_with(|c: char| !c.is_ascii_digit())
         && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !KEYWORDS.split(' ').any(|keyword| keyword == name);

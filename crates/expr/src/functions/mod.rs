@@ -26,6 +26,7 @@ use arrow::array::ArrayRef;
 use hashbrown::HashMap;
 use model::{Element, Result, Type};
 
+pub use self::formatting::quote_identifier;
 use crate::Expr;
 use crate::cell::Cell;
 use crate::eval::Datum;

@@ -18,7 +18,7 @@ use crate::cost::{self, Flow};
 use crate::estimate::{ColumnProfile, Origin, Profile, position};
 use crate::locus::{Locus, Sites};
 use crate::path::{Choices, Path};
-use crate::scalar::{as_bound, as_literal, equal_means_same, size, uncast, widened_column};
+use crate::scalar::{as_bound, as_literal, size, uncast, widened_column};
 
 /// Guesses at sizes that cannot be known.
 const UNKNOWN_TABLE_ROWS: f64 = 1000.0;
@@ -130,16 +130,15 @@ impl Planner<'_> {
     /// The predicate is only a hint, and is still to be applied.
     pub(super) fn system_scan(&self, scan: SystemScan, predicate: &Expr) -> Choices {
         let filters = predicate.clone().into_conjuncts();
-        let fixed = |&(column, position): &(Column, usize)| {
-            let (value, ty) = fixed_value(column, &filters)?;
-            (equal_means_same(ty) && !matches!(ty, Type::Decimal { .. } | Type::Char(_))).then_some((position, value))
+        let allowed = |&(column, position): &(Column, usize)| {
+            Some((position, filters.iter().find_map(|filter| allowed_values(column, filter))?))
         };
-        let fixed = scan.columns.iter().filter_map(fixed).collect();
+        let allowed = scan.columns.iter().filter_map(allowed).collect();
         let system = self.environment.context.system.as_ref();
         let rows = system.map_or(UNKNOWN_TABLE_ROWS, |system| system.expected_rows(scan.relation));
         let profile = Profile::unknown(&scan.columns.iter().map(|(column, _)| *column).collect_vec(), rows);
         let cost = cost::evaluate(rows, 20 * scan.columns.len());
-        let path = Path::new(Operator::SystemScan { scan, fixed }, Vec::new(), Sites::Coordinator.into(), rows, cost);
+        let path = Path::new(Operator::SystemScan { scan, allowed }, Vec::new(), Sites::Coordinator.into(), rows, cost);
         Choices::only(profile, path)
     }
 
@@ -218,6 +217,26 @@ fn fixed_value(column: Column, filters: &[Expr]) -> Option<(Value, Type)> {
     filters.iter().filter_map(as_bound).find_map(|(subject, op, value)| {
         (op == CompareOp::Eq && uncast(subject).as_column() == Some(column)).then(|| (value.clone(), subject.ty()))
     })
+}
+
+/// The few values that a filter allows a column of names or numbers, as the column holds them.
+fn allowed_values(column: Column, filter: &Expr) -> Option<Vec<Value>> {
+    const FEW: usize = 64;
+    let (subject, values) = match (filter, as_bound(filter)) {
+        (_, Some((subject, CompareOp::Eq, value))) => (subject, vec![value.clone()]),
+        (Expr::InList(subject, items), _) if items.len() <= FEW => {
+            (&**subject, items.iter().map(|item| as_literal(item).cloned()).collect::<Option<_>>()?)
+        }
+        _ => return None,
+    };
+    let is_plain = |ty: Type| {
+        ty.is_integer() || matches!(ty, Type::Oid | Type::Name | Type::InternalChar | Type::Text | Type::Varchar(_))
+    };
+    let bare = match subject {
+        Expr::Cast { input, to: Type::Text, .. } if input.ty().is_string() => input,
+        _ => uncast(subject),
+    };
+    (bare.as_column() == Some(column) && is_plain(column.ty) && is_plain(subject.ty())).then_some(values)
 }
 
 /// Whether these rows should travel as rows, to the segments that need them, and not in every segment's plan.

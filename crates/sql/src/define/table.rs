@@ -295,7 +295,7 @@ pub(super) fn respell_columns(sql: &str, rename: Option<(&str, &str)>) -> Result
         };
         if let (Some(first), Some(last)) = (parts.first(), parts.last()) {
             let spelling = match rename {
-                Some((old, new)) if old == last.value => crate::quote_identifier(new),
+                Some((old, new)) if old == last.value => expr::quote_identifier(new),
                 _ => sql[byte_range(last.span)].to_owned(),
             };
             edits.push((byte_range(first.span).start..byte_range(last.span).end, spelling));

@@ -6,8 +6,8 @@ use std::ops::{ControlFlow, Range};
 use sqlparser::ast::{self, Visit, Visitor};
 
 use super::{BYTES_PER_DROP, Command, Name, byte_range, parse, with_stack};
-use crate::quote_identifier;
 use crate::scope::name_parts;
+use expr::quote_identifier;
 
 /// Each pair is a name as the query spells it, and the text to put in its place.
 pub fn respell_relations(sql: &str, renames: &[(&[String], String)]) -> String {

@@ -136,7 +136,7 @@ impl Cursor<'_> {
         }
         let mut values = self.list(Self::option_value)?;
         if name == "search_path" {
-            values = values.iter().map(|schema| crate::quote_identifier(schema)).collect();
+            values = values.iter().map(|schema| expr::quote_identifier(schema)).collect();
         }
         Ok(Statement::Set { name, value: Some(values.join(", ")), local })
     }

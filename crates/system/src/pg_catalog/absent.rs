@@ -66,6 +66,9 @@ pub const MODULE: Module<Snapshot> = Module {
             oid: Oid, opcmethod: Oid, opcname: Name, opcnamespace: Oid, opcowner: Oid, opcfamily: Oid, opcintype: Oid,
             opcdefault: Bool, opckeytype: Oid,
         }
+        pg_catalog.pg_opfamily(2753) {
+            oid: Oid, opfmethod: Oid, opfname: Name, opfnamespace: Oid, opfowner: Oid,
+        }
         pg_catalog.pg_partitioned_table(3350) {
             partrelid: Oid, partstrat: InternalChar, partnatts: Int2, partdefid: Oid, partattrs: Int2Vector,
             partclass: OidVector, partcollation: OidVector, partexprs: Text,

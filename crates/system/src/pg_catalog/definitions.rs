@@ -2,10 +2,10 @@
 //!
 //! PostgreSQL rebuilds it from a tree. Ledgerline kept the text, and gives that back as it was written.
 
+use expr::quote_identifier;
 use model::Type::{Bool, Int4, Int8, Oid, Text};
 use model::catalog::{CheckConstraint, Distribution, Relation, Table};
 use model::{Result, Value};
-use sql::quote_identifier;
 
 use crate::listing::as_users_view;
 use crate::{Args, IntoValue, Module, NULL, Snapshot, function};

@@ -49,6 +49,7 @@ pub const MODULE: Module<Snapshot> = Module {
         function("pg_operator_is_visible", &[Oid], Bool, is_routine),
         function("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into_value())),
         function("pg_opclass_is_visible", &[Oid], Bool, |_, _| Ok(NULL)),
+        function("pg_opfamily_is_visible", &[Oid], Bool, |_, _| Ok(NULL)),
         function("pg_statistics_obj_is_visible", &[Oid], Bool, |_, _| Ok(NULL)),
     ],
 };

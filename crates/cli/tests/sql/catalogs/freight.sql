@@ -16,6 +16,7 @@ CREATE TABLE billing.invoice (id integer NOT NULL, total numeric);
 CREATE TABLE billing.secret (pin integer);
 CREATE VIEW heavy AS SELECT id, kg, kg * 2 AS doubled, route FROM shipment WHERE kg > 100;
 ALTER TABLE billing.invoice OWNER TO loader;
+ALTER SCHEMA public OWNER TO ledgerline;
 GRANT USAGE ON SCHEMA billing TO analysts;
 GRANT SELECT ON shipment, billing.invoice TO analysts;
 GRANT INSERT, UPDATE ON shipment TO loader;

@@ -11,6 +11,7 @@ SELECT * FROM information_schema.constraint_column_usage WHERE table_schema = 's
 SELECT constraint_type, check_clause FROM information_schema.table_constraints JOIN information_schema.check_constraints USING (constraint_schema, constraint_name) WHERE table_schema = 'script_catalogs';
 SELECT conname, contype, conkey, pg_get_constraintdef(oid), pg_get_constraintdef(oid, true) FROM pg_constraint WHERE conrelid = 'parcel'::regclass;
 SELECT adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'parcel'::regclass;
+SELECT attname FROM pg_attribute WHERE attrelid::int8 = 'parcel'::regclass::int8 AND attname::text IN ('kg', 'day', NULL) AND attnum IN (2.0, 13) AND attnum::text IN ('2', '3');
 SELECT * FROM pg_tables WHERE schemaname = current_schema;
 SELECT DISTINCT r.ev_class::regclass, d.refobjid::regclass FROM pg_rewrite r JOIN pg_depend d ON d.objid = r.oid AND d.classid = 'pg_rewrite'::regclass WHERE d.deptype = 'n' AND d.refobjid = 'parcel'::regclass;
 BEGIN;
