@@ -177,7 +177,7 @@ struct Node {
 enum Kind {
     Column(usize),
     Literal(ArrayRef),
-    Call(Call, Vec<Node>),
+    Call(Box<Call>, Vec<Node>),
     Inquiry(Inquiry, Vec<Node>),
     Compare(CompareOp, Box<[Node; 2]>),
     And(Vec<Node>),
@@ -304,12 +304,12 @@ impl Compiler<'_> {
             Expr::Cast { input, to, explicit } => {
                 let overload = if *explicit { &cast::EXPLICIT } else { &cast::ASSIGNMENT };
                 let args = std::slice::from_ref(&**input);
-                Kind::Call(Call::new(overload, args, *to, self.clock), self.compile_all(args)?)
+                Kind::Call(Call::new(overload, args, *to, self.clock).into(), self.compile_all(args)?)
             }
             Expr::Call { name, args, ty } => {
                 let overload = functions::resolved(name, args)
                     .ok_or_else(|| SqlError::internal(format!("no overload of {name} takes its arguments")))?;
-                Kind::Call(Call::new(overload, args, *ty, self.clock), self.compile_all(args)?)
+                Kind::Call(Call::new(overload, args, *ty, self.clock).into(), self.compile_all(args)?)
             }
             Expr::Inquiry { function, args, .. } => {
                 let elsewhere = || SqlError::unsupported(format_args!("calling {} on a segment", function.name));

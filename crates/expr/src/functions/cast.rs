@@ -109,7 +109,7 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
 
 fn to_oid(value: i64, from: Type) -> Result<u32> {
     match from {
-        Type::Int8 => u32::try_from(value).or_else(|_| fail!(NUMERIC_VALUE_OUT_OF_RANGE, "OID out of range")),
+        Type::Int8 => u32::try_from(value).map_err(|_| error!(NUMERIC_VALUE_OUT_OF_RANGE, "OID out of range")),
         _ => Ok(value as u32),
     }
 }
