@@ -231,7 +231,11 @@ impl<'a> Binder<'a> {
     }
 
     pub fn note_declared(&mut self, expr: &Expr, second_digits: Option<u8>) {
-        let places = if let Type::Decimal { scale, .. } = expr.ty() { Some(scale) } else { second_digits };
+        let places = if let Type::Decimal { scale, .. } = expr.ty().element().unwrap_or(expr.ty()) {
+            Some(scale)
+        } else {
+            second_digits
+        };
         self.declared_places.extend(places.map(|places| (expr.clone(), places)));
     }
 

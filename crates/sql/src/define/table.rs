@@ -122,10 +122,11 @@ impl Binder<'_> {
     /// The type of a table's or view's column that is made from a query's, and its digits of a second. PostgreSQL limits
     /// the digits only of a number that is copied from a column, or cast.
     pub(super) fn declared_type(&self, column: expr::Column) -> (Type, Option<u8>) {
-        match (column.ty, self.declared_places.get(&column.into())) {
-            (Type::Decimal { .. }, None) => (Type::Numeric, None),
-            (ty @ Type::Decimal { .. }, _) => (ty, None),
-            (ty, places) => (ty, places.copied()),
+        let ty = column.ty;
+        match (ty.element().unwrap_or(ty), self.declared_places.get(&column.into())) {
+            (Type::Decimal { .. }, None) => (ty.unconstrained(), None),
+            (Type::Decimal { .. }, _) => (ty, None),
+            (_, places) => (ty, places.copied()),
         }
     }
 

@@ -20,6 +20,17 @@ SELECT id FROM parcel WHERE id = ANY (tags);
 UPDATE parcel SET tags = array_remove(tags, NULL) || 'new'::text WHERE stops @> '{3}' RETURNING id, tags;
 COPY (SELECT * FROM parcel ORDER BY id) TO STDOUT (FORMAT csv);
 
+CREATE TABLE made AS SELECT ARRAY[1.5] AS free, '{1.5}'::numeric(4,1)[] AS fixed;
+ALTER TABLE made ADD COLUMN codes int[] DEFAULT ARRAY[1, 2] NOT NULL;
+INSERT INTO made VALUES ('{12.345}', '{12.345}', DEFAULT);
+SELECT * FROM made;
+CREATE TABLE graded (grade text CHECK (grade = ANY (ARRAY['a', 'b'])), marks int[] DEFAULT '{}' CHECK (0 < ALL (marks)));
+INSERT INTO graded VALUES ('a', '{1,NULL}'), ('b', DEFAULT);
+INSERT INTO graded VALUES ('c', '{1}');
+INSERT INTO graded VALUES ('a', '{1,0}');
+CREATE VIEW first_stop AS SELECT id, stops[1], stops[:2] AS early, ARRAY(SELECT unnest(tags)) AS again FROM parcel;
+SELECT * FROM first_stop;
+
 -- Order, equality and grouping go by the elements' values, whatever they look like.
 SELECT id FROM parcel ORDER BY stops, id;
 SELECT id FROM parcel ORDER BY kg DESC, id;
@@ -71,6 +82,13 @@ SELECT ARRAY(SELECT 1, 2);
 SELECT parcel, array_agg(step ORDER BY step) FROM scan WHERE step < 9 GROUP BY ROLLUP (parcel);
 WITH RECURSIVE walk (at, path) AS (SELECT 1, ARRAY[1] UNION ALL SELECT s, path || s FROM walk, unnest('{1,2,3}'::int[]) s WHERE s <> ALL (path))
 SELECT * FROM walk ORDER BY path;
+
+SELECT array_agg(n), array_agg(n) FILTER (WHERE n > 2) FROM (SELECT step AS n FROM scan ORDER BY (SELECT -step) LIMIT 4) s;
+SELECT parcel, array_agg(step) FROM (SELECT * FROM scan ORDER BY step DESC) s GROUP BY parcel;
+SELECT parcel, array_agg(step) FROM (SELECT * FROM scan WHERE step < 9 ORDER BY step DESC) s GROUP BY ROLLUP (parcel) HAVING parcel > 1;
+SELECT id, (SELECT string_agg(n::text, ',') FROM generate_series(id * 2, 1, -id) n) FROM parcel;
+SELECT parcel, array_agg(step) @> '{8}', 8 = ANY (array_agg(step)), 'p1' LIKE ANY (array_agg(place)) FROM scan GROUP BY parcel;
+SELECT ARRAY(SELECT max(step) FROM scan GROUP BY parcel ORDER BY 1), ARRAY(VALUES (3), (1), (2)), ARRAY(SELECT 2 UNION SELECT 1 ORDER BY 1);
 
 -- Sets.
 SELECT * FROM unnest(ARRAY['b', NULL, 'a']) WITH ORDINALITY;
