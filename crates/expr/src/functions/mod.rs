@@ -160,9 +160,13 @@ pub(crate) fn overloads(name: &str) -> &'static [&'static Overload] {
 
 /// Every overload that a client can call, with all of its optional parameters.
 pub fn signatures() -> impl Iterator<Item = Signature> {
-    FAMILIES.iter().copied().flatten().flat_map(|overload| {
+    // The binder's own, such as `=any`, mix letters and marks.
+    let is_callable = |name: &&str| {
+        name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_') || !name.contains(char::is_alphabetic)
+    };
+    FAMILIES.iter().copied().flatten().flat_map(move |overload| {
         let &Overload { names, parameters, returns, is_volatile, is_strict, .. } = overload;
-        let callable = names.split(' ').filter(|name| !name.starts_with('('));
+        let callable = names.split(' ').filter(is_callable);
         callable.map(move |name| Signature { name, parameters, returns, is_volatile, is_strict })
     })
 }

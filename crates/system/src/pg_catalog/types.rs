@@ -20,29 +20,30 @@ pub const MODULE: Module<Snapshot> = Module {
     .sees_nulls()],
 };
 
-/// No value has these types. They are for the parameters and results of functions that take any.
-const POLYMORPHIC: [(u32, &str); 2] = [(2283, "anyelement"), (2277, "anyarray")];
+/// No value has these types. They stand only in the signatures of functions.
+const PSEUDO_TYPES: [(u32, &str); 3] = [(2283, "anyelement"), (2277, "anyarray"), (2281, "internal")];
 
 /// With the oid and name that each is listed by.
 fn all_types() -> impl Iterator<Item = (u32, String, Type)> {
     let own = TYPES.iter().flat_map(|known| [Some(known.ty), known.ty.array()]).flatten();
-    own.map(|ty| (ty.oid(), type_name(ty), ty)).chain(POLYMORPHIC.map(|(oid, name)| (oid, name.to_owned(), Type::Void)))
+    own.map(|ty| (ty.oid(), type_name(ty), ty))
+        .chain(PSEUDO_TYPES.map(|(oid, name)| (oid, name.to_owned(), Type::Void)))
 }
 
 /// The oid and spelling of a type in a function's signature.
 pub fn in_signature(ty: Type) -> (u32, String) {
-    let polymorphic = |(oid, name): (u32, &str)| (oid, name.to_owned());
+    let pseudo = |(oid, name): (u32, &str)| (oid, name.to_owned());
     match ty {
-        Type::Unknown => polymorphic(POLYMORPHIC[0]),
-        Type::Array(Element::ANY) => polymorphic(POLYMORPHIC[1]),
+        Type::Unknown => pseudo(PSEUDO_TYPES[0]),
+        Type::Array(Element::ANY) => pseudo(PSEUDO_TYPES[1]),
         _ => (ty.oid(), spell_type(ty, None)),
     }
 }
 
 /// As `format_type` spells it, if there is such a type.
 pub fn spell_type_with_oid(oid: u32, modifier: Option<i32>) -> Option<String> {
-    let polymorphic = || Some(POLYMORPHIC.into_iter().find(|(listed, _)| *listed == oid)?.1.to_owned());
-    Type::from_oid(oid).map(|ty| spell_type(ty, modifier)).or_else(polymorphic)
+    let pseudo = || Some(PSEUDO_TYPES.into_iter().find(|(listed, _)| *listed == oid)?.1.to_owned());
+    Type::from_oid(oid).map(|ty| spell_type(ty, modifier)).or_else(pseudo)
 }
 
 /// Its `typname`.
