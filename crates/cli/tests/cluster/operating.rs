@@ -234,6 +234,7 @@ async fn sizes_and_skew_are_those_of_the_segments() {
     let on_disk: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
     let both = "SELECT pg_relation_size('t') + pg_total_relation_size('lopsided'::regclass)";
     assert_eq!(admin.value(both).await, on_disk.to_string());
+    assert!(admin.value("SELECT pg_size_pretty(pg_table_size('t'))").await.ends_with(" kB"));
     let all = "SELECT sum(pg_table_size(oid)) = pg_database_size(current_database()) FROM pg_class";
     assert_eq!(admin.value(all).await, "t");
 }

@@ -79,7 +79,7 @@ struct Backend {
     handle: Arc<Handle>,
     activity: Activity,
     is_shown: bool,
-    /// Of its latest query, while that is open.
+    /// Of its latest query, while that is open, or its statement is still sending rows or committing.
     course: Option<Course>,
 }
 
@@ -127,7 +127,10 @@ impl Watcher {
         backends.sort_by_key(|backend| backend.activity.backend_start);
         let latest = |(position, backend): (usize, &Backend)| Some((backend.shown(|it| it.query)?.number(), position));
         let positions: HashMap<_, _> = backends.iter().enumerate().filter_map(latest).collect();
-        let is_wanted = |course: &Course| !course.state.has_ended() && positions.contains_key(&course.id.number());
+        let is_wanted = |course: &Course| {
+            let backend = positions.get(&course.id.number()).map(|&position| &backends[position]);
+            backend.is_some_and(|backend| backend.activity.idle.is_none() || !course.state.has_ended())
+        };
         for course in self.warehouse.courses(&self.view.leader, ListJobs { with_nodes: false }, is_wanted).await {
             let position = positions[&course.id.number()];
             backends[position].course = Some(course);
