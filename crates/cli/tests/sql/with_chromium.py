@@ -202,7 +202,8 @@ with sync_playwright() as playwright, connect("ledgerline") as admin:
     query_id = row.locator(".id").inner_text()
     row.locator(".id").click()
     expect(operators.locator("#detail pre")).to_have_text(ENDLESS)
-    expect(row.locator(".number").first).to_contain_text(" s")
+    # Metrics name a query once its time is in seconds.
+    expect(row.locator(".number").first).to_have_text(re.compile(r"\d s$"))
     assert operators.evaluate("window.hacked") is None and operators.locator("main img, main script").count() == 0
     metrics_name_the_query(query_id)
 
