@@ -80,7 +80,9 @@ impl Odometer {
 
 /// The jobs that are running on this site.
 #[derive(Default)]
-pub struct Jobs(Mutex<HashMap<QueryId, (Arc<Run>, Arc<Plan>)>>);
+pub struct Jobs(Mutex<HashMap<QueryId, Running>>);
+
+type Running = (Arc<Run>, Arc<Plan>);
 
 /// Keeps a job in [`Jobs`]. When it is dropped, it logs the job if that failed or was slow.
 pub struct Listed<'a> {
@@ -99,7 +101,7 @@ impl Jobs {
 
     pub fn list(&self, ListJobs { with_nodes }: ListJobs) -> Vec<JobProgress> {
         let jobs = self.0.lock().clone();
-        let progress = |(query, (run, plan)): (QueryId, (Arc<Run>, Arc<Plan>))| {
+        let progress = |(query, (run, plan)): (QueryId, Running)| {
             let nodes = run.metrics();
             JobProgress {
                 query,

@@ -88,7 +88,8 @@ async fn queries_are_seen_to_queue_run_and_spill_and_are_logged_under_one_id() {
         assert_eq!(analyst.outcome().await, Err("57014".to_owned()));
     }
     await_value(&admin, &format!("SELECT state FROM gp_stat_queries WHERE query_id = {id}"), "cancelled").await;
-    let names_it = |line: &str| serde_json::from_str::<serde_json::Value>(line).unwrap()["query_id"].to_string() == id;
+    let number: u64 = id.parse().unwrap();
+    let names_it = |line: &str| serde_json::from_str::<serde_json::Value>(line).unwrap()["query_id"] == number;
     let is_logged = async || {
         let logs = cluster.logs().into_iter().filter(|(_, text)| text.lines().any(names_it));
         (logs.count() == 4).then_some(())
