@@ -32,7 +32,7 @@ use trust::{Secrets, SecretsFolder};
 
 pub const CONFIG_FILE: &str = "cluster.toml";
 const TRASH: &str = "trash";
-/// A log of this size is set aside, in place of the one before, when its process next starts.
+/// A log of this size is set aside, in place of the one before.
 const LOG_BYTES: u64 = 16 << 20;
 
 /// One of a host's processes.
@@ -150,11 +150,20 @@ impl HostFolder {
     }
 
     pub fn open_log(&self, process: Process) -> io::Result<File> {
-        let path = self.log_path(process);
-        if fs::metadata(&path).is_ok_and(|metadata| metadata.len() > LOG_BYTES) {
-            fs::rename(&path, path.with_extension("log.old"))?;
+        File::options().create(true).append(true).open(self.log_path(process))
+    }
+
+    /// A log is copied and emptied, since its process keeps it open. A line written between the two is lost.
+    pub fn set_long_logs_aside(&self) -> io::Result<()> {
+        for entry in fs::read_dir(self.0.join("logs"))? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "log") && path.metadata()?.len() > LOG_BYTES {
+                // On a full disk it matters more that the log is emptied.
+                let copied = fs::copy(&path, path.with_extension("log.old"));
+                File::options().write(true).open(&path)?.set_len(0).and(copied)?;
+            }
         }
-        File::options().create(true).append(true).open(path)
+        Ok(())
     }
 
     /// The segments that have a folder here, whether or not they are running.

@@ -199,6 +199,19 @@ mod tests {
     }
 
     #[test]
+    fn files_that_take_more_than_they_leave_free_are_refused_until_some_are_gone() {
+        let (area, batch) = (SpillArea::new(std::env::temp_dir()), Batch::from_rows(&[Layout::I64], &[vec![Value::Int(1)]]));
+        let write_beside = |others_bytes| {
+            area.used.store(others_bytes, Relaxed);
+            let outcome = SpillWriter::new(area.clone(), Arc::default()).write(&batch);
+            assert_eq!(area.used(), others_bytes);
+            outcome
+        };
+        assert_eq!(write_beside((1 << 60) - 1).unwrap_err().state, SqlState::DISK_FULL);
+        write_beside(QUOTA_STRIDE - 1).unwrap();
+    }
+
+    #[test]
     fn a_damaged_block_is_an_error() {
         let file = spill(7..8);
         file.0.file.as_ref().unwrap().write_all_at(&[0xff], file.0.bytes - 2).unwrap();

@@ -31,6 +31,7 @@ use crate::{leader, secrets, server};
 
 /// A question to the leader is put afresh this often, in case its connection has silently died.
 const ASSIGNMENT_PATIENCE: Duration = Duration::from_secs(5);
+const LOOK_AT_LOGS_EVERY: Duration = Duration::from_secs(2);
 
 /// Lets `status` on one machine show the processes of another.
 #[derive(Serialize, Deserialize)]
@@ -100,6 +101,7 @@ pub async fn run(options: Options) -> Result<()> {
 
     let start = |id| Child::start(&folder, Process::Coordinator(id), vec!["coordinator".into(), format!("--id={id}")]);
     let coordinators: Vec<_> = config.coordinators_on(host).map(start).collect();
+    tokio::spawn(keep_logs_short(folder.clone()));
     let mut copies = Copies { folder, running: BTreeMap::new() };
     tokio::select! {
         followed = copies.follow_the_leader(&network, &config, host) => followed?,
@@ -109,6 +111,16 @@ pub async fn run(options: Options) -> Result<()> {
     let children = coordinators.into_iter().chain(copies.running.into_values());
     join_all(children.map(Child::stop)).await;
     Ok(())
+}
+
+async fn keep_logs_short(folder: HostFolder) {
+    loop {
+        let folder = folder.clone();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || folder.set_long_logs_aside()).await {
+            tracing::warn!("cannot shorten the logs: {error}");
+        }
+        tokio::time::sleep(LOOK_AT_LOGS_EVERY).await;
+    }
 }
 
 pub async fn told_to_stop() -> std::io::Result<()> {
