@@ -68,14 +68,18 @@ def add_cluster_options(parser):
     parser.add_argument("--secure", action="store_true", help="with passwords and TLS, as on real machines")
 
 
+def up(args, folder):
+    layout = ["--hosts", args.hosts, "--segments-per-host", args.segments_per_host, "--port", args.port]
+    layout += ["--authentication", "--tls"] if args.secure else []
+    subprocess.run([args.ledgerline, "up", "--dir", folder, *layout, "--detach"], check=True, stdout=subprocess.DEVNULL)
+
+
 @contextmanager
 def ledgerline(args):
     """Starts the cluster that `add_cluster_options` describes."""
     with tempfile.TemporaryDirectory(prefix="ledgerline-") as scratch:
         folder = args.dir or f"{scratch}/cluster"
-        layout = ["--hosts", args.hosts, "--segments-per-host", args.segments_per_host, "--port", args.port]
-        layout += ["--authentication", "--tls"] if args.secure else []
-        subprocess.run([args.ledgerline, "up", "--dir", folder, *layout, "--detach"], check=True, stdout=subprocess.DEVNULL)
+        up(args, folder)
         try:
             yield Cluster(args.ledgerline, folder)
         finally:

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use memory::{PageFile, Pageable};
 use model::{ColumnNumber, Result, SqlError, Type};
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Deleted;
 use crate::zone::Zone;
 
 /// Where a file's bytes are: on disk, or inline in the log.
@@ -21,13 +22,15 @@ pub trait FileBytes: Send + Sync {
     fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes>;
 }
 
-/// What the log records about a file, and a segment keeps in memory for each: small, and enough to skip the file.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// What the log records about a file, and a segment keeps at hand for each: enough to skip the file.
+#[derive(Debug, Serialize, Deserialize)]
 pub struct FileSummary {
     pub rows: u32,
     pub bytes: u64,
+    /// Whether its writer would have put no more rows in it, however few bytes it has.
+    pub is_full: bool,
     pub(crate) footer: Extent,
-    pub(crate) columns: Box<[ColumnSummary]>,
+    pub(crate) columns: Pageable<Vec<ColumnSummary>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,14 +41,18 @@ pub(crate) struct ColumnSummary {
 }
 
 impl FileSummary {
-    /// The file's columns, in the order in which they were written.
-    pub fn columns(&self) -> Vec<(ColumnNumber, Type)> {
-        self.columns.iter().map(|column| (column.number, column.ty)).collect()
+    /// The file's columns, in the order in which they were written. May read the disk.
+    pub fn columns(&self) -> Result<Vec<(ColumnNumber, Type)>> {
+        Ok(self.columns.get()?.iter().map(|column| (column.number, column.ty)).collect())
     }
 
-    /// Where a column is among the file's, unless it was added to the table later.
-    pub(crate) fn position(&self, number: ColumnNumber) -> Option<usize> {
-        self.columns.iter().position(|column| column.number == number)
+    pub fn is_placed(&self) -> bool {
+        self.columns.is_placed()
+    }
+
+    /// Lets the part that grows with the table's width leave memory.
+    pub fn place(&self, pages: &Arc<PageFile>) {
+        self.columns.place(pages, |columns| (columns.capacity() + 2) * size_of::<ColumnSummary>());
     }
 }
 
@@ -54,12 +61,12 @@ impl FileSummary {
 pub struct VisibleFile {
     pub summary: Arc<FileSummary>,
     pub bytes: Arc<dyn FileBytes>,
-    pub deleted: Option<Arc<RoaringBitmap>>,
+    pub deleted: Deleted,
 }
 
 impl VisibleFile {
     pub fn live_rows(&self) -> u64 {
-        u64::from(self.summary.rows).saturating_sub(self.deleted.as_ref().map_or(0, |deleted| deleted.len()))
+        u64::from(self.summary.rows).saturating_sub(self.deleted.count())
     }
 }
 

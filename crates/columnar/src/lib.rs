@@ -16,6 +16,7 @@
 #[cfg(target_endian = "big")]
 compile_error!("column files are little-endian, and their bitmaps are used in place");
 
+mod deleted;
 mod encoding;
 mod file;
 mod footer;
@@ -26,6 +27,7 @@ mod sketch;
 mod writer;
 mod zone;
 
+pub use deleted::{Deleted, SettledDeletes};
 pub use file::{FileBytes, FileSummary, VisibleFile};
 pub use key_filter::{KeyFilter, KeyFilterBuilder};
 pub use scan::{KeyRanges, Scan, ScanCursor, ScanRequest, live_rows, live_rows_as_written};

@@ -7,7 +7,7 @@
 
 use std::io::Write;
 
-use memory::{Account, Reservation};
+use memory::{Account, Pageable, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS, flat_bytes};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 
@@ -33,6 +33,7 @@ pub struct FileWriter<W> {
     out: W,
     written: usize,
     columns: Vec<ColumnWriter>,
+    most_rows: u32,
     block_rows: usize,
     block_starts: Vec<u32>,
     /// The first block of the row group that is not written yet.
@@ -73,6 +74,7 @@ impl<W: Write> FileWriter<W> {
             out,
             written: 0,
             columns: columns.iter().map(column).collect(),
+            most_rows: u32::MAX,
             block_rows: (BLOCK_FIXED_BYTES / row_width.max(1)).clamp(1, BATCH_ROWS),
             block_starts: vec![0],
             group_start: 0,
@@ -80,6 +82,12 @@ impl<W: Write> FileWriter<W> {
             sketch: SketchBuilder::new(columns),
             reservation: memory.reservation(),
         })
+    }
+
+    /// Has the file be full at so many rows, so that a test can have many files without much data.
+    #[must_use]
+    pub fn full_at(self, most_rows: u32) -> Self {
+        Self { most_rows, ..self }
     }
 
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
@@ -107,18 +115,24 @@ impl<W: Write> FileWriter<W> {
 
     /// Whether the file is as large as files should be, and the next rows should begin another.
     pub fn is_full(&self) -> bool {
-        self.written >= FILE_BYTES || self.blocks() * self.columns.len().max(1) >= FILE_BLOCK_ENTRIES
+        self.written >= FILE_BYTES
+            || self.blocks() * self.columns.len().max(1) >= FILE_BLOCK_ENTRIES
+            || self.block_starts[self.blocks()] as usize + self.waiting.rows >= self.most_rows as usize
     }
 
     pub fn finish(mut self) -> Result<(W, FileSummary)> {
         self.encode_block()?;
         self.write_group()?;
+        let is_full = self.is_full();
         let sketch = if self.blocks() > 1 { Some(self.append(&self.sketch.encode()?)?) } else { None };
         let (summaries, columns): (Vec<_>, Vec<_>) = self.columns.drain(..).map(ColumnWriter::finish).unzip();
         let rows = self.block_starts[self.blocks()];
         let footer = Footer { block_starts: std::mem::take(&mut self.block_starts), columns, sketch };
         let footer = self.append(&footer.encode()?)?;
-        Ok((self.out, FileSummary { rows, bytes: self.written as u64, footer, columns: summaries.into() }))
+        Ok((
+            self.out,
+            FileSummary { rows, bytes: self.written as u64, is_full, footer, columns: Pageable::new(summaries) },
+        ))
     }
 
     fn blocks(&self) -> usize {

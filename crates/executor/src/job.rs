@@ -33,6 +33,8 @@ pub struct Tuning {
     pub force_spill: bool,
     /// What each motion may buffer at each end.
     pub motion_buffer_bytes: usize,
+    /// For tests: a new file is full at so many rows.
+    pub file_rows: u32,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -140,7 +140,12 @@ impl Run {
     }
 
     pub fn write_target(&self, storage: model::StorageId) -> Result<write::Target> {
-        Ok(write::Target { tables: self.segment()?.1, storage, wrote: self.wrote.clone() })
+        Ok(write::Target {
+            tables: self.segment()?.1,
+            storage,
+            file_rows: self.tuning.file_rows,
+            wrote: self.wrote.clone(),
+        })
     }
 
     pub fn scan(&self, node: &Node, plan: &Scan) -> Result<Arc<columnar::Scan>> {

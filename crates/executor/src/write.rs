@@ -29,6 +29,7 @@ use crate::{NewFile, Tables};
 pub struct Target {
     pub tables: Arc<dyn Tables>,
     pub storage: StorageId,
+    pub file_rows: u32,
     pub wrote: Arc<AtomicBool>,
 }
 
@@ -116,7 +117,7 @@ impl Appender {
             Some(file) => file,
             None => {
                 let new = self.target.tables.create_file(self.target.storage)?;
-                self.file.insert(FileWriter::new(new, &self.columns, &self.memory)?)
+                self.file.insert(FileWriter::new(new, &self.columns, &self.memory)?.full_at(self.target.file_rows))
             }
         };
         file.write(batch)?;

@@ -10,6 +10,8 @@
 //! | batches between operators, and operators' mistakes | `owners`: the allocator charges each large block |
 //! | copies of one oversize value | `step`: [`make_room`], before they are made |
 //! | syntax trees and plans | `weighing`: measured as they grow |
+//!
+//! What a segment knows of its files belongs to no query, and `paging` holds it to a budget of its own.
 
 mod broker;
 mod guard;
@@ -17,6 +19,7 @@ mod heap;
 mod ledger;
 mod owners;
 pub mod packing;
+mod paging;
 mod spill;
 mod step;
 mod weighing;
@@ -24,6 +27,7 @@ mod weighing;
 pub use broker::{Account, Broker, Pace, Reservation, is_refusal, lendable_bytes};
 pub use guard::{has_room_for, share_thread_caches};
 pub use owners::on_the_house;
+pub use paging::{PageFile, Pageable};
 pub use spill::{SpillFile, SpillReader, SpillWriter};
 pub use step::{OVERSIZE_BYTES, make_room};
 pub use weighing::checkpoint;

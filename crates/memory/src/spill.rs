@@ -200,7 +200,8 @@ mod tests {
 
     #[test]
     fn files_that_take_more_than_they_leave_free_are_refused_until_some_are_gone() {
-        let (area, batch) = (SpillArea::new(std::env::temp_dir()), Batch::from_rows(&[Layout::I64], &[vec![Value::Int(1)]]));
+        let (area, batch) =
+            (SpillArea::new(std::env::temp_dir()), Batch::from_rows(&[Layout::I64], &[vec![Value::Int(1)]]));
         let write_beside = |others_bytes| {
             area.used.store(others_bytes, Relaxed);
             let outcome = SpillWriter::new(area.clone(), Arc::default()).write(&batch);

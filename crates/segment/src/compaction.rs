@@ -42,7 +42,7 @@ pub async fn bundle_if_crowded(server: &Arc<Server>, broker: Arc<Broker>, stamp:
     let tables = SegmentTables::at(server, stamp).await?;
     let Some((storage, files)) = tables.statement.begin_bundling()? else { return Ok(()) };
     blocking(move || {
-        let (columns, memory) = (files[0].summary.columns(), broker.account(0, false));
+        let (columns, memory) = (files[0].summary.columns()?, broker.account(0, false));
         let rows = columnar::live_rows_as_written(files, &memory)?;
         write_anew(rows, &tables, storage, &columns, &memory, &CancellationToken::new())?;
         tables.statement.finish().map(drop)

@@ -77,8 +77,8 @@ impl Fetcher {
             let is_last = chunk.len() < CHUNK_BYTES;
             draft = self.append(draft, chunk).await?;
             if is_last {
-                let identity = self.store.identity();
-                return blocking(move || Recovered::from_log(draft.path(), identity)).await;
+                let store = self.store.clone();
+                return blocking(move || Recovered::from_log(draft.path(), &store)).await;
             }
         }
     }

@@ -11,7 +11,7 @@ use model::config::ClusterConfig;
 use model::{Result, SegmentId, SqlError, StorageId};
 use parking_lot::Mutex;
 use protocol::{Directive, Incarnation, Layout, Member, Place, Readiness, Replica, Report};
-use storage::{Condition, Identity, Recovered, Store};
+use storage::{Identity, Recovered, Store};
 use tokio::sync::watch;
 
 use crate::fetch::Fetcher;
@@ -86,9 +86,8 @@ impl Server {
             return Err(SqlError::interrupted(format!("segment {} follows a later leader or epoch", self.segment)));
         }
         let epoch = replica.membership().epoch;
-        let unsound = self.store.unsound_files();
-        let count = |wanted| unsound.iter().filter(|(_, condition)| *condition == wanted).count() as u64;
-        let awaits_scrub = count(Condition::Unverified) > 0 && !self.sample_is_sound.load(Ordering::Relaxed);
+        let files = self.store.census();
+        let awaits_scrub = files.unverified > 0 && !self.sample_is_sound.load(Ordering::Relaxed);
         let disk = self.store.files().disk();
         let slowest_flush = disk.slowest_flush_lately();
         Ok(Report {
@@ -96,8 +95,8 @@ impl Server {
             epoch,
             applied: self.store.applied(),
             durable: self.store.durable(),
-            missing_files: count(Condition::Missing),
-            is_suspect: awaits_scrub || count(Condition::Damaged) > 0,
+            missing_files: files.missing,
+            is_suspect: awaits_scrub || files.damaged > 0,
             sweep: self.store.sweep(),
             disk_stall: self.store.disk_stall(),
             slow_streak: disk.slow_streak(),

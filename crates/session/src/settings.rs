@@ -104,6 +104,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.broadcast", "on", Kind::Bool),
     setting("ledgerline.early_aggregation", "on", Kind::Bool),
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
+    setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
     setting("ledgerline.force_motions", "off", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
@@ -271,6 +272,7 @@ impl Settings {
 
     pub(crate) fn tuning(&self) -> executor::Tuning {
         executor::Tuning {
+            file_rows: self.text("ledgerline.file_rows").parse().expect("it was checked when set"),
             force_spill: self.is_on("ledgerline.force_spill"),
             motion_buffer_bytes: self.text("ledgerline.motion_buffer_bytes").parse().expect("it was checked when set"),
         }

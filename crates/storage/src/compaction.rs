@@ -6,12 +6,15 @@
 use std::ops::Range;
 
 use columnar::VisibleFile;
-use model::ColumnNumber;
+use model::{ColumnNumber, Result};
 
 use crate::manifest::Entry;
 
 /// A file this large is left alone until many of its rows are deleted.
 const LARGE_BYTES: u64 = 4 << 20;
+/// In a table of many files, each of which takes some memory, only a larger one is.
+const LARGE_AMONG_MANY_BYTES: u64 = 16 << 20;
+const MANY_FILES: usize = 256;
 /// A file this small costs more to open than to rewrite.
 const TINY_BYTES: u64 = 64 << 10;
 const FILES_WORTH_MERGING: usize = 8;
@@ -26,6 +29,7 @@ pub(crate) struct Weight {
     bytes: u64,
     rows: u64,
     live_rows: u64,
+    is_full: bool,
     holds_dropped_column: bool,
 }
 
@@ -35,6 +39,7 @@ impl From<&Entry> for Weight {
             bytes: entry.file.summary.bytes,
             rows: entry.file.summary.rows.into(),
             live_rows: entry.live_rows(),
+            is_full: entry.file.summary.is_full,
             holds_dropped_column: false,
         }
     }
@@ -42,14 +47,15 @@ impl From<&Entry> for Weight {
 
 impl Weight {
     /// `columns` are those that the table has now.
-    pub(crate) fn of(file: &VisibleFile, columns: &[ColumnNumber]) -> Weight {
-        let holds_dropped_column = file.summary.columns().iter().any(|(number, _)| !columns.contains(number));
-        Weight {
+    pub(crate) fn of(file: &VisibleFile, columns: &[ColumnNumber]) -> Result<Weight> {
+        let holds_dropped_column = file.summary.columns()?.iter().any(|(number, _)| !columns.contains(number));
+        Ok(Weight {
             bytes: file.summary.bytes,
             rows: file.summary.rows.into(),
             live_rows: file.live_rows(),
+            is_full: file.summary.is_full,
             holds_dropped_column,
-        }
+        })
     }
 
     fn live_bytes(&self) -> u64 {
@@ -65,7 +71,9 @@ impl Weight {
 
 /// The neighbours to rewrite next, if any are worth it.
 pub(crate) fn choose(files: &[Weight], thorough: bool) -> Option<Range<usize>> {
-    let is_small = |file: &Weight| file.live_bytes() < LARGE_BYTES;
+    let large = if files.len() < MANY_FILES { LARGE_BYTES } else { LARGE_AMONG_MANY_BYTES };
+    // Full files of a wide table can be light. Merging them would yield as many again, for ever.
+    let is_small = |file: &Weight| file.live_bytes() < large && !(file.is_full && 2 * file.live_rows > file.rows);
     let mut start = 0;
     for run in files.chunk_by(|a, b| is_small(a) && is_small(b)) {
         let skipped = if thorough { 0 } else { outweighing_prefix(run) };
@@ -104,7 +112,7 @@ mod tests {
     use super::*;
 
     fn file(bytes: u64) -> Weight {
-        Weight { bytes, rows: 1000, live_rows: 1000, holds_dropped_column: false }
+        Weight { bytes, rows: 1000, live_rows: 1000, is_full: false, holds_dropped_column: false }
     }
 
     #[test]
@@ -121,6 +129,17 @@ mod tests {
         let files = [vec![file(100); 5], vec![file(40 << 20)], vec![file(100); 5]].concat();
         assert_eq!(choose(&files, false), None);
         assert_eq!(choose(&files, true), Some(0..5));
+    }
+
+    #[test]
+    fn full_files_are_not_merged_however_light_they_are() {
+        assert_eq!(choose(&[Weight { is_full: true, ..file(500_000) }; 20], true), None);
+    }
+
+    #[test]
+    fn a_table_of_many_files_merges_larger_ones() {
+        assert_eq!(choose(&[file(5 << 20); MANY_FILES - 1], false), None);
+        assert_eq!(choose(&[file(5 << 20); MANY_FILES], false), Some(0..12));
     }
 
     #[test]

@@ -6,11 +6,11 @@
 //!
 //! Invariant: of two transactions that delete one row, the second fails.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use columnar::VisibleFile;
-use model::{Result, SqlError, SqlState, StorageId};
+use model::{CommitNumber, Result, SqlError, SqlState, StorageId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,7 @@ impl Move {
         let outputs: Arc<[_]> = outputs.iter().map(|file| (file.id, file.summary.rows)).collect();
         let (mut moves, mut start) = (BTreeMap::new(), 0);
         for (id, input) in ids.iter().zip(inputs) {
-            moves.insert(*id, Move { left_behind: input.deleted.clone(), start, outputs: outputs.clone() });
+            moves.insert(*id, Move { left_behind: input.deleted.load()?, start, outputs: outputs.clone() });
             start += input.live_rows();
         }
         let written: u64 = outputs.iter().map(|(_, rows)| u64::from(*rows)).sum();
@@ -66,12 +66,9 @@ pub(crate) fn rows_at(files: &[(FileId, u32)], positions: impl Iterator<Item = u
 
 /// Fails if a committed row that these writes delete has been deleted since.
 pub(crate) fn check(manifest: &Manifest, storage: StorageId, writes: &TableWrites) -> Result<()> {
-    if !writes.deleted.is_empty() {
-        let entries = manifest.by_id(storage);
-        let committed = writes.deleted.iter().filter(|(file, _)| entries.contains_key(file));
-        find_live(&entries, committed.map(|(file, rows)| (*file, rows.clone())).collect())?;
-    }
-    Ok(())
+    let committed = writes.deleted.iter().filter(|(file, _)| manifest.entry(storage, **file).is_some());
+    let since = Since { manifest, storage, read_at: writes.read_at };
+    since.find_live(committed.map(|(file, rows)| (*file, rows.clone())).collect()).map(drop)
 }
 
 /// Makes a whole transaction's writes to a table apply to the manifest as it is now, or fails if they cannot.
@@ -79,13 +76,13 @@ pub(crate) fn reconcile(manifest: &Manifest, storage: StorageId, writes: &mut Ta
     if writes.deleted.is_empty() && writes.replaced.is_empty() {
         return Ok(());
     }
-    let entries = manifest.by_id(storage);
+    let since = Since { manifest, storage, read_at: writes.read_at };
     let own: HashSet<_> = writes.added.iter().map(|file| file.id).collect();
     let committed = writes.deleted.extract_if(.., |file, _| !own.contains(file)).collect();
-    let mut deleted: Vec<_> = find_live(&entries, committed)?.into_iter().collect();
+    let mut deleted: Vec<_> = since.find_live(committed)?.into_iter().collect();
     for (file, moved) in &writes.replaced {
-        let entry = entries.get(file).filter(|entry| entry.moved.is_none()).ok_or_else(concurrent_update)?;
-        deleted.extend(entry.deleted_at(manifest.applied).iter().flat_map(|rows| moved.follow(rows)));
+        let entry = since.entry(*file).filter(|entry| entry.moved.is_none()).ok_or_else(concurrent_update)?;
+        deleted.extend(entry.deleted_at(manifest.applied).recent.iter().flat_map(|rows| moved.follow(rows)));
     }
     for (file, rows) in deleted {
         *writes.deleted.entry(file).or_default() |= rows;
@@ -94,17 +91,32 @@ pub(crate) fn reconcile(manifest: &Manifest, storage: StorageId, writes: &mut Ta
     Ok(())
 }
 
-/// Follows rows through any number of compactions to the files that hold them now.
-fn find_live(entries: &HashMap<FileId, &Entry>, mut sought: Vec<(FileId, RoaringBitmap)>) -> Result<Rows> {
-    let mut found = Rows::new();
-    while let Some((file, rows)) = sought.pop() {
-        let is_live = |entry: &&&Entry| entry.deletes.iter().all(|(_, deleted)| deleted.is_disjoint(&rows));
-        match &entries.get(&file).filter(is_live).ok_or_else(concurrent_update)?.moved {
-            Some(moved) => sought.extend(moved.follow(&rows)),
-            None => *found.entry(file).or_default() |= rows,
-        }
+/// What has happened to a table since a transaction read it.
+struct Since<'a> {
+    manifest: &'a Manifest,
+    storage: StorageId,
+    read_at: Option<CommitNumber>,
+}
+
+impl Since<'_> {
+    /// An entry whose settled deletes, which may be on the disk, need no look because the transaction saw them all.
+    /// So it is with any, while the transaction either pins its snapshot or holds the table's lock.
+    fn entry(&self, file: FileId) -> Option<&Entry> {
+        self.manifest.entry(self.storage, file).filter(|entry| entry.settled_through() <= self.read_at)
     }
-    Ok(found)
+
+    /// Follows rows through any number of compactions to the files that hold them now.
+    fn find_live(&self, mut sought: Vec<(FileId, RoaringBitmap)>) -> Result<Rows> {
+        let mut found = Rows::new();
+        while let Some((file, rows)) = sought.pop() {
+            let is_live = |entry: &&Entry| entry.deletes.iter().all(|(_, deleted)| deleted.is_disjoint(&rows));
+            match &self.entry(file).filter(is_live).ok_or_else(concurrent_update)?.moved {
+                Some(moved) => sought.extend(moved.follow(&rows)),
+                None => *found.entry(file).or_default() |= rows,
+            }
+        }
+        Ok(found)
+    }
 }
 
 pub(crate) fn concurrent_update() -> SqlError {

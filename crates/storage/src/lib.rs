@@ -11,6 +11,7 @@
 //! horizon. Damage to the log or a lost file is never fatal: the folder opens as an older or less complete copy, which
 //! is a case that the protocol has to handle anyway.
 
+mod census;
 mod compaction;
 mod conflicts;
 mod disk;
@@ -19,11 +20,13 @@ mod log;
 mod log_writer;
 mod manifest;
 mod recovery;
+mod settling;
 mod statement;
 mod store;
 mod transaction;
 mod write_set;
 
+pub use census::Census;
 pub use disk::Disk;
 pub use files::{Condition, Draft, Files, OtherCopy};
 pub use log::Identity;

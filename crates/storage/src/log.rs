@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::WriteSet;
 use crate::manifest::Entry;
 
-pub(crate) const FORMAT_VERSION: u32 = 2;
+pub(crate) const FORMAT_VERSION: u32 = 3;
 const FRAME_HEADER_BYTES: u64 = 12;
 
 /// Whose folder this is.
@@ -39,7 +39,12 @@ pub(crate) enum Record {
         horizon: CommitNumber,
     },
     Prepared(Arc<WriteSet>),
-    Committed(CommitNumber, TxnId),
+    Committed {
+        commit: CommitNumber,
+        txn: TxnId,
+        /// So that a replay need not hold what had already been reclaimed or settled.
+        horizon: CommitNumber,
+    },
     Dropped {
         horizon: CommitNumber,
         storages: Vec<StorageId>,

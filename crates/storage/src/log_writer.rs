@@ -169,7 +169,7 @@ fn write_records<'a>(file: &File, end: &mut End, records: impl IntoIterator<Item
 fn next_batch(jobs: &mpsc::Receiver<Job>) -> Option<Vec<Job>> {
     let mut batch = vec![jobs.recv().ok()?];
     let deadline = Instant::now() + LINGER;
-    let can_wait = |job: &Job| matches!(job.work, Work::Append(Record::Committed(..) | Record::Dropped { .. }));
+    let can_wait = |job: &Job| matches!(job.work, Work::Append(Record::Committed { .. } | Record::Dropped { .. }));
     while batch.last().is_some_and(can_wait)
         && let Ok(job) = jobs.recv_timeout(deadline.saturating_duration_since(Instant::now()))
     {

@@ -3,12 +3,14 @@
 //! Each file knows the commits that added and removed it, and each batch of deleted rows the commit that deleted it.
 //! So a version of a table costs only its change, and a snapshot is a filter.
 //!
-//! Invariant: the manifest is a function of the segment's chain and the horizon alone, so copies agree on it.
+//! Deletes that the horizon has passed are [`crate::settling`]'s to merge, and to move out of memory.
+//!
+//! Invariant: what the manifest shows is a function of the segment's chain and the horizon alone, so copies agree on it.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use columnar::VisibleFile;
+use columnar::{Deleted, SettledDeletes, VisibleFile};
 use model::{CommitNumber, StorageId};
 use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
@@ -17,29 +19,49 @@ use crate::conflicts::Move;
 use crate::write_set::TableWrites;
 use crate::{FileId, FileRecord, Files, WriteSet};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub file: Arc<FileRecord>,
     pub added: CommitNumber,
     /// When it was replaced, or its last row deleted.
     pub removed: Option<CommitNumber>,
     /// Where its rows went, if it was replaced.
-    pub moved: Option<Move>,
-    /// Oldest first, and disjoint.
+    pub moved: Option<Box<Move>>,
+    pub settled: Option<Box<Settled>>,
+    /// The deletes after those. Oldest first, and disjoint.
     pub deletes: Vec<(CommitNumber, Arc<RoaringBitmap>)>,
+}
+
+/// All of a file's deletes up to one that the horizon has passed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Settled {
+    pub through: CommitNumber,
+    pub rows: Arc<SettledDeletes>,
 }
 
 impl Entry {
     pub fn live_rows(&self) -> u64 {
-        u64::from(self.file.summary.rows).saturating_sub(self.deletes.iter().map(|(_, rows)| rows.len()).sum())
+        let recent: u64 = self.deletes.iter().map(|(_, rows)| rows.len()).sum();
+        let settled = self.settled.as_ref().map_or(0, |settled| settled.rows.count());
+        u64::from(self.file.summary.rows).saturating_sub(settled + recent)
     }
 
-    pub fn deleted_at(&self, snapshot: CommitNumber) -> Option<Arc<RoaringBitmap>> {
-        match &self.deletes[..self.deletes.partition_point(|(commit, _)| *commit <= snapshot)] {
+    pub fn deletes_through(&self, commit: CommitNumber) -> &[(CommitNumber, Arc<RoaringBitmap>)] {
+        &self.deletes[..self.deletes.partition_point(|(deleted, _)| *deleted <= commit)]
+    }
+
+    /// The snapshot is no older than the horizon.
+    pub fn deleted_at(&self, snapshot: CommitNumber) -> Deleted {
+        let recent = match self.deletes_through(snapshot) {
             [] => None,
             [(_, only)] => Some(only.clone()),
             several => Some(Arc::new(several.iter().map(|(_, rows)| &**rows).union())),
-        }
+        };
+        Deleted { settled: self.settled.as_ref().map(|settled| settled.rows.clone()), recent }
+    }
+
+    pub fn settled_through(&self) -> Option<CommitNumber> {
+        self.settled.as_ref().map(|settled| settled.through)
     }
 
     fn is_visible_at(&self, snapshot: CommitNumber) -> bool {
@@ -57,6 +79,8 @@ pub(crate) struct Listing {
 #[derive(Default)]
 struct Table {
     entries: Vec<Entry>,
+    /// Where each file is among those, so that a small commit costs the same in any table.
+    positions: HashMap<FileId, u32>,
     last_change: CommitNumber,
     /// What every snapshot since `last_change` sees.
     latest: Option<Listing>,
@@ -78,8 +102,9 @@ impl Manifest {
         self.tables.get(&storage).map_or(&[], |table| &table.entries)
     }
 
-    pub fn by_id(&self, storage: StorageId) -> HashMap<FileId, &Entry> {
-        self.entries_of(storage).iter().map(|entry| (entry.file.id, entry)).collect()
+    pub fn entry(&self, storage: StorageId, file: FileId) -> Option<&Entry> {
+        let table = self.tables.get(&storage)?;
+        Some(&table.entries[table.position(file)?])
     }
 
     /// Every file that some snapshot can see.
@@ -88,7 +113,7 @@ impl Manifest {
     }
 
     pub fn listing(&mut self, storage: StorageId, snapshot: CommitNumber, files: &Arc<Files>) -> Listing {
-        let Some(Table { entries, last_change, latest }) = self.tables.get_mut(&storage) else {
+        let Some(Table { entries, last_change, latest, .. }) = self.tables.get_mut(&storage) else {
             return Listing::default();
         };
         let list = || {
@@ -106,9 +131,20 @@ impl Manifest {
     /// Adds an entry of a checkpoint.
     pub fn restore(&mut self, storage: StorageId, entry: Entry) {
         let table = self.tables.entry(storage).or_default();
-        let last_delete = entry.deletes.last().map(|(commit, _)| *commit);
+        let last_delete = entry.deletes.last().map(|(commit, _)| *commit).or(entry.settled_through());
         table.last_change = table.last_change.max(entry.removed.or(last_delete).unwrap_or(entry.added));
-        table.entries.push(entry);
+        table.push(entry);
+    }
+
+    /// Puts merged deletes in place of their parts, unless the file has gone or has been settled further meanwhile.
+    pub fn settle(&mut self, storage: StorageId, file: FileId, settled: Settled) {
+        let Some(table) = self.tables.get_mut(&storage) else { return };
+        let Some(entry) = table.position(file).map(|position| &mut table.entries[position]) else { return };
+        if entry.settled_through() < Some(settled.through) {
+            entry.deletes.retain(|(commit, _)| *commit > settled.through);
+            entry.deletes.shrink_to_fit();
+            (entry.settled, table.latest) = (Some(Box::new(settled)), None);
+        }
     }
 
     pub fn apply(&mut self, commit: CommitNumber, writes: &WriteSet) {
@@ -128,36 +164,59 @@ impl Manifest {
             return;
         }
         self.horizon = horizon;
-        for table in self.tables.values_mut() {
-            table.entries.retain(|entry| entry.removed.is_none_or(|removed| removed > horizon));
-            for entry in &mut table.entries {
-                let old = entry.deletes.partition_point(|(commit, _)| *commit <= horizon);
-                if old > 1 {
-                    let merged = entry.deleted_at(horizon).map(|rows| (entry.deletes[old - 1].0, rows));
-                    entry.deletes.splice(..old, merged);
-                }
-            }
-        }
+        self.tables.values_mut().for_each(|table| table.forget_removed(horizon));
     }
 }
 
 impl Table {
-    fn apply(&mut self, commit: CommitNumber, writes: &TableWrites) {
-        self.last_change = commit;
-        self.latest = None;
-        let is_replaced = |entry: &Entry| entry.removed.is_none() && writes.replaced.contains_key(&entry.file.id);
-        let position = self.entries.iter().position(is_replaced).unwrap_or(self.entries.len());
-        let added = writes.added.iter().cloned();
-        let added = added.map(|file| Entry { file, added: commit, removed: None, moved: None, deletes: Vec::new() });
-        self.entries.splice(position..position, added);
+    fn position(&self, file: FileId) -> Option<usize> {
+        self.positions.get(&file).map(|position| *position as usize)
+    }
 
-        for entry in &mut self.entries {
-            let deleted = writes.deleted.get(&entry.file.id);
-            entry.deletes.extend(deleted.map(|rows| (commit, Arc::new(rows.clone()))));
-            if is_replaced(entry) || (deleted.is_some() && entry.live_rows() == 0) {
-                entry.removed = Some(commit);
-                entry.moved = writes.replaced.get(&entry.file.id).cloned();
+    fn push(&mut self, entry: Entry) {
+        self.positions.insert(entry.file.id, self.entries.len() as u32);
+        self.entries.push(entry);
+    }
+
+    fn renumber_from(&mut self, first: usize) {
+        self.positions.extend(self.entries[first..].iter().map(|entry| entry.file.id).zip(first as u32..));
+    }
+
+    fn apply(&mut self, commit: CommitNumber, writes: &TableWrites) {
+        (self.last_change, self.latest) = (commit, None);
+        let end = self.entries.len();
+        for file in writes.added.iter().cloned() {
+            self.push(Entry { file, added: commit, removed: None, moved: None, settled: None, deletes: Vec::new() });
+        }
+        let mut first_replaced = end;
+        for (file, moved) in &writes.replaced {
+            if let Some(position) = self.position(*file).filter(|position| self.entries[*position].removed.is_none()) {
+                let entry = &mut self.entries[position];
+                (entry.removed, entry.moved) = (Some(commit), Some(Box::new(moved.clone())));
+                first_replaced = first_replaced.min(position);
             }
+        }
+        for (file, rows) in &writes.deleted {
+            let Some(entry) = self.position(*file).map(|position| &mut self.entries[position]) else { continue };
+            entry.deletes.push((commit, Arc::new(rows.clone())));
+            if entry.live_rows() == 0 {
+                entry.removed = Some(commit);
+            }
+        }
+        // New files take the place of those that they replace.
+        if first_replaced < end {
+            self.entries[first_replaced..].rotate_right(writes.added.len());
+            self.renumber_from(first_replaced);
+        }
+    }
+
+    fn forget_removed(&mut self, horizon: CommitNumber) {
+        let is_gone = |entry: &Entry| entry.removed.is_some_and(|removed| removed <= horizon);
+        if let Some(first) = self.entries.iter().position(is_gone) {
+            for gone in self.entries.extract_if(first.., |entry| is_gone(entry)) {
+                self.positions.remove(&gone.file.id);
+            }
+            self.renumber_from(first);
         }
     }
 }

@@ -8,11 +8,16 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
+use memory::PageFile;
 use model::{CommitNumber, Result, SqlError, SqlState, TxnId};
 
 use crate::log::{End, FORMAT_VERSION, Reader, Record};
 use crate::manifest::Manifest;
-use crate::{Identity, WriteSet};
+use crate::settling::Unsettled;
+use crate::{Identity, Store, WriteSet};
+
+/// So much of a log is read, at most, before what it describes is settled.
+const SETTLE_EVERY_BYTES: u64 = 2 << 20;
 
 /// Everything that the log holds.
 #[derive(Default)]
@@ -29,15 +34,15 @@ pub(crate) struct Extent {
 
 impl Recovered {
     /// Reads a log that was fetched from another copy. `None` if it has no sound checkpoint.
-    pub fn from_log(path: &Path, identity: Identity) -> Result<Option<Recovered>> {
-        Ok(Self::read(path, identity)?.map(|(recovered, _)| recovered))
+    pub fn from_log(path: &Path, for_store: &Store) -> Result<Option<Recovered>> {
+        Ok(Self::read(path, for_store.identity(), for_store.pages())?.map(|(recovered, _)| recovered))
     }
 
     pub fn applied(&self) -> CommitNumber {
         self.manifest.applied
     }
 
-    pub(crate) fn read(path: &Path, identity: Identity) -> Result<Option<(Recovered, Extent)>> {
+    pub(crate) fn read(path: &Path, identity: Identity, pages: &Arc<PageFile>) -> Result<Option<(Recovered, Extent)>> {
         let mut reader = match File::open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             file => Reader::new(file?)?,
@@ -48,7 +53,7 @@ impl Recovered {
             return Ok(None);
         }
         let mut recovered = Recovered::default();
-        let mut checkpoint_bytes = None;
+        let (mut checkpoint_bytes, mut last_horizon, mut settled_at) = (None, CommitNumber(0), 0);
         while let Some(record) = reader.next() {
             match record {
                 Record::Header { .. } => return Err(SqlError::corrupted("the log has two headers")),
@@ -58,18 +63,29 @@ impl Recovered {
                     checkpoint_bytes = Some(reader.end.offset);
                 }
                 Record::Prepared(writes) => drop(recovered.prepared.insert(writes.txn, writes)),
-                Record::Committed(commit, txn) => {
+                Record::Committed { commit, txn, horizon } => {
+                    last_horizon = horizon;
                     if !recovered.commit(commit, txn) {
                         return Err(SqlError::corrupted(format!("the log commits {txn}, which it never prepared")));
                     }
                 }
                 Record::Dropped { horizon, storages } => recovered.manifest.reclaim(horizon, &storages),
             }
+            if reader.end.offset - settled_at > SETTLE_EVERY_BYTES {
+                recovered.settle(last_horizon, pages)?;
+                settled_at = reader.end.offset;
+            }
         }
+        recovered.settle(last_horizon, pages)?;
         if reader.end.offset < reader.length {
             tracing::warn!(log = %path.display(), "only {} of {} bytes are sound", reader.end.offset, reader.length);
         }
         Ok(checkpoint_bytes.map(|checkpoint_bytes| (recovered, Extent { checkpoint_bytes, end: reader.end })))
+    }
+
+    fn settle(&mut self, horizon: CommitNumber, pages: &Arc<PageFile>) -> Result<()> {
+        self.manifest.reclaim(horizon, &[]);
+        Unsettled::of(&self.manifest).settle(pages, |storage, file, rows| self.manifest.settle(storage, file, rows))
     }
 
     pub(crate) fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use columnar::{FileSummary, VisibleFile};
+use columnar::{Deleted, FileSummary, VisibleFile};
 use model::{ColumnNumber, OwnWrites, Result, SegmentStamp, SqlError, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -70,11 +70,13 @@ impl Statement {
         for (position, mut rows) in rows.into_iter().filter(|(_, rows)| !rows.is_empty()) {
             let file = files.get(position as usize).filter(|file| rows.max() < Some(file.summary.rows));
             let file = file.ok_or_else(|| SqlError::internal("a deleted row is not in the table"))?;
-            if file.deleted.as_ref().is_some_and(|deleted| !deleted.is_disjoint(&rows)) {
+            if file.deleted.load()?.is_some_and(|deleted| !deleted.is_disjoint(&rows)) {
                 return Err(SqlError::internal("a row was deleted twice"));
             }
             rows.optimize();
-            *writes.entry(storage).or_default().deleted.entry(ids[position as usize]).or_default() |= rows;
+            let table = writes.entry(storage).or_default();
+            table.read_at = Some(self.stamp.snapshot);
+            *table.deleted.entry(ids[position as usize]).or_default() |= rows;
         }
         Ok(())
     }
@@ -88,7 +90,7 @@ impl Statement {
         thorough: bool,
     ) -> Result<Option<Arc<[VisibleFile]>>> {
         let files = self.files(storage)?;
-        let weights: Vec<_> = files.iter().map(|file| Weight::of(file, columns)).collect();
+        let weights = files.iter().map(|file| Weight::of(file, columns)).collect::<Result<Vec<_>>>()?;
         let Some(range) = compaction::choose(&weights, thorough) else { return Ok(None) };
         *self.purpose.lock() = Purpose::Compaction(storage, range.clone());
         Ok(Some(files[range].into()))
@@ -112,6 +114,7 @@ impl Statement {
             Purpose::Compaction(storage, range) => {
                 let Listing { ids, files } = self.listing(storage)?;
                 let writes = tables.entry(storage).or_default();
+                writes.read_at = Some(self.stamp.snapshot);
                 writes.replaced = Move::plan(&ids[range.clone()], &files[range], &writes.added)?;
             }
             Purpose::Bundling(crowd) => {
@@ -137,7 +140,11 @@ impl Statement {
     }
 
     fn view(&self, file: &Arc<FileRecord>) -> VisibleFile {
-        VisibleFile { summary: file.summary.clone(), bytes: self.store.files().reader(file), deleted: None }
+        VisibleFile {
+            summary: file.summary.clone(),
+            bytes: self.store.files().reader(file),
+            deleted: Deleted::default(),
+        }
     }
 
     fn listing(&self, storage: StorageId) -> Result<Listing> {
@@ -162,7 +169,7 @@ impl Statement {
             committed.files.iter().cloned().chain(own.added.iter().map(|file| self.view(file))).collect();
         for (file, id) in files.iter_mut().zip(ids.iter()) {
             if let Some(rows) = own.deleted.remove(id) {
-                file.deleted = Some(Arc::new(file.deleted.iter().fold(rows, |rows, committed| rows | &**committed)));
+                file.deleted.add(rows);
             }
         }
         // The rows would come back, in whichever file replaced theirs.

@@ -15,19 +15,22 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use memory::PageFile;
 use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId};
 use parking_lot::Mutex;
 use protocol::{Ledger, LiveStorages, OpenTransactions};
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
+use crate::census::{Census, LastCensus};
 use crate::compaction::{self, Weight};
 use crate::conflicts;
 use crate::log::Record;
 use crate::log_writer::{LogWriter, Progress, Work};
 use crate::manifest::{Listing, Manifest};
+use crate::settling::{self, Unsettled};
 use crate::transaction::{Transaction, work_lost};
-use crate::{Condition, FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet};
+use crate::{Condition, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet};
 
 /// Inline files take this much memory at most. Past it, even the smallest file goes to the disk.
 const INLINE_BUDGET_BYTES: usize = 8 << 20;
@@ -37,6 +40,7 @@ pub struct Store {
     identity: Identity,
     log_path: PathBuf,
     files: Arc<Files>,
+    pages: Arc<PageFile>,
     file_numbers: AtomicU32,
     /// Dropped before `state`, which tells a log thread that is waiting for space to give up.
     progress: watch::Receiver<Progress>,
@@ -54,8 +58,7 @@ struct State {
     open: OpenTransactions,
     sweep: u64,
     inline_bytes: usize,
-    /// Set while every file that the manifest names is sound, to [`Files::doubts`] then. Spares each heartbeat a look.
-    all_sound_at: Option<u64>,
+    last_census: Option<LastCensus>,
 }
 
 /// Opening, and what the copy knows of itself.
@@ -63,7 +66,8 @@ impl Store {
     /// Refuses a folder of another cluster or segment, before changing anything in it.
     pub fn open(folder: &Path, identity: Identity, other_copy: OtherCopy) -> Result<Arc<Store>> {
         let log_path = folder.join("log");
-        let (logged, from) = match Recovered::read(&log_path, identity)? {
+        let pages = PageFile::new(folder.to_owned(), settling::BUDGET_BYTES);
+        let (logged, from) = match Recovered::read(&log_path, identity, &pages)? {
             Some((logged, extent)) => (logged, Ok(extent)),
             None => (Recovered::default(), Err(Recovered::default().checkpoint(identity))),
         };
@@ -78,12 +82,12 @@ impl Store {
             open,
             sweep: 0,
             inline_bytes: 0,
-            all_sound_at: None,
+            last_census: None,
             last_rewrite_job: 0,
             refreshed_at: None,
         };
         let (state, file_numbers) = (Mutex::new(state), AtomicU32::new(0));
-        Ok(Arc::new(Store { identity, log_path, files, file_numbers, progress, state }))
+        Ok(Arc::new(Store { identity, log_path, files, pages, file_numbers, progress, state }))
     }
 
     pub fn identity(&self) -> Identity {
@@ -92,6 +96,10 @@ impl Store {
 
     pub fn files(&self) -> &Arc<Files> {
         &self.files
+    }
+
+    pub(crate) fn pages(&self) -> &Arc<PageFile> {
+        &self.pages
     }
 
     pub fn applied(&self) -> CommitNumber {
@@ -120,17 +128,11 @@ impl Store {
         self.state.lock().work.values().map(|transaction| transaction.age()).max()
     }
 
-    /// The files that the manifest names and that are not known to be sound, oldest first within a table.
-    pub fn unsound_files(&self) -> Vec<(Arc<FileRecord>, Condition)> {
-        let (mut state, doubts) = (self.state.lock(), self.files.doubts());
-        if state.all_sound_at == Some(doubts) {
-            return Vec::new();
-        }
-        let files = state.logged.manifest.files().map(|file| (file, self.files.condition(file)));
-        let unsound: Vec<_> =
-            files.filter(|(_, it)| *it != Condition::Sound).map(|(file, it)| (file.clone(), it)).collect();
-        state.all_sound_at = unsound.is_empty().then_some(doubts);
-        unsound
+    /// Of the files that the manifest names.
+    pub fn census(&self) -> Census {
+        let state = &mut *self.state.lock();
+        state.last_census.take_if(|last| !last.will_do(&self.files));
+        state.last_census.get_or_insert_with(|| LastCensus::take(&state.logged.manifest, &self.files)).census
     }
 
     /// The length of all the files that the manifest names, whether or not they are here.
@@ -138,8 +140,14 @@ impl Store {
         self.state.lock().logged.manifest.files().map(|file| file.length).sum()
     }
 
+    /// Oldest first within a table.
     pub fn files_that_are(&self, wanted: Condition) -> Vec<Arc<FileRecord>> {
-        self.unsound_files().into_iter().filter(|(_, condition)| *condition == wanted).map(|(file, _)| file).collect()
+        if self.census().rules_out(wanted) {
+            return Vec::new();
+        }
+        let mut files: Vec<_> = self.state.lock().logged.manifest.files().cloned().collect();
+        files.retain(|file| self.files.condition(file) == wanted);
+        files
     }
 
     /// Returns when the log can no longer be written.
@@ -274,7 +282,7 @@ impl Store {
             let horizon = state.logged.manifest.horizon;
             state.logged.manifest = other.manifest;
             state.logged.manifest.reclaim(horizon, &[]);
-            (state.sweep, state.all_sound_at) = (0, None);
+            (state.sweep, state.last_census) = (0, None);
             state.rewrite_log(self.identity);
         }
     }
@@ -294,21 +302,32 @@ impl Store {
         }
     }
 
-    /// Removes garbage files and shortens the log. It uses the disk, and fails if the folder has gone from under it.
+    /// Removes garbage files, and shrinks the manifest and the log. It uses the disk, and fails if that has.
     pub fn tidy(&self) -> Result<()> {
         self.log_path.metadata().map_err(|error| SqlError::from(error).context("looking for the log"))?;
+        self.pages.check()?;
         self.files.disk().examine(&self.log_path);
-        let mut garbage = self.files.present();
+        self.remove_garbage();
+        let unsettled = Unsettled::of(&self.state.lock().logged.manifest);
+        unsettled
+            .settle(&self.pages, |storage, file, rows| self.state.lock().logged.manifest.settle(storage, file, rows))?;
         let mut state = self.state.lock();
-        let named: HashSet<_> = state.logged.manifest.files().map(|file| file.id).collect();
-        garbage.retain(|file| !named.contains(file) && state.open.has_ended(file.txn));
         state.inline_bytes = state.count_inline_bytes();
         if !self.is_rewriting(&state) && self.progress.borrow().is_due_for_rewrite {
             state.rewrite_log(self.identity);
         }
-        drop(state);
-        garbage.into_iter().for_each(|file| self.files.remove(file));
         Ok(())
+    }
+
+    fn remove_garbage(&self) {
+        let present = self.files.present();
+        let state = self.state.lock();
+        let mut named: Vec<_> = state.logged.manifest.files().map(|file| file.id).collect();
+        let open = state.open.clone();
+        drop(state);
+        named.sort_unstable();
+        let is_garbage = |file: &FileId| open.has_ended(file.txn) && named.binary_search(file).is_err();
+        present.into_iter().filter(is_garbage).for_each(|file| self.files.remove(file));
     }
 
     /// The tables that compaction would improve.
@@ -331,13 +350,14 @@ impl Ledger for &Store {
         let mut state = self.state.lock();
         let is_unsound = |file: &Arc<FileRecord>| self.files.condition(file) != Condition::Sound;
         if state.logged.prepared.get(&txn).is_some_and(|writes| writes.files().any(is_unsound)) {
-            state.all_sound_at = None;
+            state.last_census = None;
         }
         let was_prepared = state.logged.commit(commit, txn);
         if was_prepared {
             state.work.remove(&txn);
             // Nobody waits for this record: the coordinators keep the outcome until it is reported durable.
-            state.append(Record::Committed(commit, txn));
+            let horizon = state.logged.manifest.horizon;
+            state.append(Record::Committed { commit, txn, horizon });
         }
         was_prepared
     }

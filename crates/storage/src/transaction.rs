@@ -92,7 +92,7 @@ impl Transaction {
         // A table whose creation was rolled back must not reach the manifest.
         tables.retain(|_, writes| {
             writes.drop_emptied_files();
-            *writes != TableWrites::default()
+            !writes.is_empty()
         });
         Ok(tables)
     }
@@ -112,8 +112,9 @@ impl Transaction {
                 && deleted.is_empty()
                 && file.length <= TINY_BYTES
                 && !with_deletes.contains(&file.id)
+                && let Ok(columns) = file.summary.columns()
             {
-                crowds.entry((*storage, file.summary.columns())).or_default().push((*statement, file.clone()));
+                crowds.entry((*storage, columns)).or_default().push((*statement, file.clone()));
             }
         }
         let ((storage, _), files) = crowds.into_iter().max_by_key(|(_, files)| files.len())?;

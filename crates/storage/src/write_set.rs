@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use columnar::FileSummary;
-use model::{Epoch, Result, SqlError, SqlState, StorageId, Term, TxnId};
+use model::{CommitNumber, Epoch, Result, SqlError, SqlState, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,7 @@ impl FileId {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FileRecord {
     pub id: FileId,
     pub length: u64,
@@ -52,17 +52,24 @@ pub struct FileRecord {
     pub inline: Option<Bytes>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TableWrites {
     pub added: Vec<Arc<FileRecord>>,
     /// May name files in `added`.
     pub deleted: BTreeMap<FileId, RoaringBitmap>,
     /// For compaction: the files whose rows, and whose place in the table's order, `added` takes.
     pub replaced: BTreeMap<FileId, Move>,
+    /// The oldest snapshot in which rows were chosen to be deleted or replaced.
+    pub read_at: Option<CommitNumber>,
 }
 
 impl TableWrites {
+    pub fn is_empty(&self) -> bool {
+        self.added.is_empty() && self.deleted.is_empty() && self.replaced.is_empty()
+    }
+
     pub fn extend(&mut self, later: &TableWrites) {
+        self.read_at = self.read_at.into_iter().chain(later.read_at).min();
         self.added.extend_from_slice(&later.added);
         self.replaced.extend(later.replaced.clone());
         for (file, rows) in &later.deleted {
@@ -83,7 +90,7 @@ impl TableWrites {
 }
 
 /// A prepared transaction.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WriteSet {
     pub txn: TxnId,
     pub(crate) statements: RoaringBitmap,

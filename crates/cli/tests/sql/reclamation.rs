@@ -1,11 +1,11 @@
-//! Disk comes back by itself, and small commits do not pile up.
+//! Disk comes back by itself, and neither small commits nor logs pile up.
 
 use std::path::Path;
 
 use futures::future::join_all;
 use testbed::{Cluster, eventually};
 
-use crate::LEDGERLINE;
+use crate::{LEDGERLINE, python};
 
 /// The number and total size of the column files under a folder.
 fn column_files(folder: &Path) -> (usize, u64) {
@@ -50,4 +50,26 @@ async fn single_row_commits_do_not_leave_a_file_each() {
     join_all((1..=16).map(clerk)).await;
     assert_eq!(session.value("SELECT count(*), sum(n) FROM t").await, "2000|17000");
     assert!(column_files(&cluster.dir()).0 < 40);
+}
+
+#[tokio::test]
+async fn a_running_process_has_its_long_text_log_set_aside_and_writes_on() {
+    let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
+    let log = cluster.dir().join("h0/logs/host.log");
+    let length = |path: &Path| path.metadata().map_or(0, |found| found.len());
+    std::fs::File::options().write(true).open(&log).unwrap().set_len(17 << 20).unwrap();
+    eventually("the log is emptied", async || (length(&log) < 1 << 20).then_some(())).await;
+    assert!(length(&log.with_extension("log.old")) >= 17 << 20);
+    cluster.down().await;
+    assert!(length(&log) < 1 << 20 && std::fs::read_to_string(&log).unwrap().contains("stopping"));
+}
+
+/// Its bitmaps alone are over the budget for manifests, so the copies page both those and zones.
+#[tokio::test]
+async fn a_segment_whose_manifest_is_on_the_disk_is_changed_restarted_and_failed_over() {
+    let reserved = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    let (port, dir) = (reserved.port(), reserved.dir().display().to_string());
+    let size = "--files 60 --columns 20 --tables 5 --holed-rows 24000000";
+    let arguments = format!("files --ledgerline {LEDGERLINE} --port {port} --dir {dir} {size}");
+    python("bench/depth.py", &arguments.split_whitespace().collect::<Vec<_>>()).await;
 }

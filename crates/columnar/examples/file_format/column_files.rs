@@ -57,7 +57,7 @@ impl ColumnFiles {
             }
             let (file, summary) = writer.finish().unwrap();
             let bytes = Arc::new(OnDisk { key: NEXT_KEY.fetch_add(1, Ordering::Relaxed), file });
-            files.push(VisibleFile { summary: Arc::new(summary), bytes, deleted: None });
+            files.push(VisibleFile { summary: Arc::new(summary), bytes, deleted: Default::default() });
         }
         self.files = files.into();
         self.files.iter().map(|file| file.summary.bytes).sum()

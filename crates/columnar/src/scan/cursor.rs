@@ -150,8 +150,7 @@ impl ScanCursor {
             scan.rows_unread.fetch_sub(place.rows().into(), Relaxed);
         }
 
-        let mut selection =
-            Selection::live(place.first_row(), place.rows(), scan.files[morsel.file].deleted.as_deref());
+        let mut selection = Selection::live(place.first_row(), place.rows(), morsel.deleted.as_deref());
         if let Some(range) = self.range.as_ref().filter(|range| !range.has_all_of(place.zone(range.column))) {
             selection.keep(range.select(place.decode(&mut self.columns, &[range.column], &selection)?.column(0)));
         }
@@ -218,7 +217,8 @@ impl Place<'_> {
         let Morsel { file, footer, stored, .. } = self.morsel;
         Ok(match self.scan.origin(stored, column) {
             Origin::File(position) => {
-                state.reader.read(&self.scan.files[*file], footer, position, self.block, self.ahead)?.decode(positions)
+                let column = (position, self.scan.columns[column].0.layout());
+                state.reader.read(&self.scan.files[*file], footer, column, self.block, self.ahead)?.decode(positions)
             }
             Origin::Constant(value) => {
                 let rows = positions.map_or(self.rows() as usize, <[u32]>::len);

@@ -17,20 +17,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use expr::{Column, ColumnId, Context};
-use memory::Account;
+use memory::{Account, Reservation};
 use model::catalog::TableColumn;
 use model::{ColumnNumber, Result, SegmentId, SqlError, Type, Value};
 use parking_lot::Mutex;
 use plan::logical::ScanColumn;
+use roaring::RoaringBitmap;
 
 pub use cursor::ScanCursor;
 use filter::Filter;
 pub use ranges::KeyRanges;
 pub(crate) use reader::BlockReader;
 
+use crate::file::ColumnSummary;
 use crate::footer::Footer;
 use crate::zone::{Verdict, Zone};
-use crate::{KeyFilter, VisibleFile};
+use crate::{KeyFilter, VisibleFile, deleted};
 
 const MORSEL_BLOCKS: usize = 8;
 const MORSEL_ROWS: u64 = (MORSEL_BLOCKS * model::batch::BATCH_ROWS) as u64;
@@ -59,6 +61,14 @@ pub struct Scan {
     queue: Mutex<Queue>,
     /// Not under the queue's lock, which may be held while a disk is read.
     rows_unread: AtomicU64,
+    last_deletes: Mutex<Option<LoadedDeletes>>,
+}
+
+/// The deleted rows of one file, so that they are not loaded again for each of its morsels.
+struct LoadedDeletes {
+    file: usize,
+    rows: Option<Arc<RoaringBitmap>>,
+    _held: Reservation,
 }
 
 enum Source {
@@ -96,11 +106,12 @@ struct Morsel {
     footer: Arc<Footer>,
     /// For each of the scan's columns, its position among the file's if it is there.
     stored: Vec<Option<usize>>,
+    deleted: Option<Arc<RoaringBitmap>>,
     blocks: Vec<u32>,
 }
 
 impl Scan {
-    /// Prunes by what is in memory, and reads nothing.
+    /// Prunes by the files' summaries, and opens none.
     pub fn new(request: ScanRequest<'_>) -> Result<Arc<Scan>> {
         let columns: Vec<Column> = request.plan.columns.iter().map(|(column, _)| *column).collect();
         let source = |(column, source): &(Column, ScanColumn)| match source {
@@ -116,33 +127,42 @@ impl Scan {
             memory: request.memory.clone(),
             queue: Mutex::default(),
             rows_unread: AtomicU64::new(0),
+            last_deletes: Mutex::default(),
         };
         scan.start()
     }
 
     fn unfiltered(files: Arc<[VisibleFile]>, columns: Vec<(Type, Source)>, memory: &Account) -> Result<Arc<Scan>> {
         let output = (0..columns.len()).collect();
-        let (filters, queue, rows_unread) = Default::default();
-        Scan { files, columns, output, filters, memory: memory.clone(), queue, rows_unread }.start()
+        let (filters, queue, rows_unread, last_deletes) = Default::default();
+        Scan { files, columns, output, filters, memory: memory.clone(), queue, rows_unread, last_deletes }.start()
     }
 
     fn start(mut self) -> Result<Arc<Scan>> {
         let mut queue = Queue::default();
         for (position, file) in self.files.iter().enumerate().filter(|(_, file)| file.live_rows() > 0) {
-            let stored = self.stored_positions(file)?;
-            let verdict = self.judge(&stored, file.summary.rows, |column| file.summary.columns[column].zone);
-            let mut queued = QueuedFile { position, blocks: None, rows: file.summary.rows.into() };
-            // Knowing early that a look-up needs one block saves starting workers for it.
-            if let Some(footer) = (verdict == Verdict::Unknown).then(|| Footer::cached(file)).flatten() {
-                self.choose_blocks(&mut queued, &footer, &stored);
-            }
-            if verdict != Verdict::NoRow && queued.rows > 0 {
+            if let Some(queued) = self.prune(position, file)?.filter(|queued| queued.rows > 0) {
                 queue.rows += queued.rows;
                 queue.files.push_back(queued);
             }
         }
         (self.rows_unread, self.queue) = (queue.rows.into(), Mutex::new(queue));
         Ok(Arc::new(self))
+    }
+
+    fn prune(&self, position: usize, file: &VisibleFile) -> Result<Option<QueuedFile>> {
+        let mut queued = QueuedFile { position, blocks: None, rows: file.summary.rows.into() };
+        if self.filters.is_empty() {
+            return Ok(Some(queued));
+        }
+        let columns = file.summary.columns.get()?;
+        let stored = self.positions_among(&columns)?;
+        let verdict = self.judge(&stored, file.summary.rows, |column| columns[column].zone);
+        // Knowing early that a look-up needs one block saves starting workers for it.
+        if let Some(footer) = (verdict == Verdict::Unknown).then(|| Footer::cached(file)).flatten() {
+            self.choose_blocks(&mut queued, &footer, &stored);
+        }
+        Ok((verdict != Verdict::NoRow).then_some(queued))
     }
 
     /// About how many rows, before filters, no cursor has taken yet.
@@ -180,11 +200,32 @@ impl Scan {
         let blocks: Vec<u32> = left.drain(..left.len().min(MORSEL_BLOCKS)).collect();
         queued.rows -= rows_of(&footer, &blocks);
         queue.rows += queued.rows;
-        let morsel = Morsel { file: queued.position, footer, stored, blocks };
+        let deleted = if blocks.is_empty() { None } else { self.deleted_in(queued.position)? };
+        let morsel = Morsel { file: queued.position, footer, stored, deleted, blocks };
         if queued.rows == 0 {
             queue.files.pop_front();
         }
         Ok(Some(morsel))
+    }
+
+    fn deleted_in(&self, file: usize) -> Result<Option<Arc<RoaringBitmap>>> {
+        let deleted = &self.files[file].deleted;
+        if deleted.settled.is_none() {
+            return deleted.load();
+        }
+        let mut last = self.last_deletes.lock();
+        let loaded = match last.take().filter(|loaded| loaded.file == file) {
+            Some(loaded) => loaded,
+            None => {
+                let rows = deleted.load()?;
+                LoadedDeletes {
+                    file,
+                    _held: self.memory.require(rows.as_deref().map_or(0, deleted::held_bytes))?,
+                    rows,
+                }
+            }
+        };
+        Ok(last.insert(loaded).rows.clone())
     }
 
     fn choose_blocks(&self, queued: &mut QueuedFile, footer: &Footer, stored: &[Option<usize>]) {
@@ -204,10 +245,15 @@ impl Scan {
     }
 
     fn stored_positions(&self, file: &VisibleFile) -> Result<Vec<Option<usize>>> {
+        self.positions_among(&file.summary.columns.get()?)
+    }
+
+    /// Where each of the scan's columns is among a file's, unless it was added to the table later.
+    fn positions_among(&self, stored: &[ColumnSummary]) -> Result<Vec<Option<usize>>> {
         let position = |(ty, source): &(Type, Source)| {
             let Source::Stored(number, _) = source else { return Ok(None) };
-            let position = file.summary.position(*number);
-            if position.is_some_and(|position| file.summary.columns[position].ty.layout() != ty.layout()) {
+            let position = stored.iter().position(|column| column.number == *number);
+            if position.is_some_and(|position| stored[position].ty.layout() != ty.layout()) {
                 return Err(SqlError::internal(format!("a file does not hold column {number} as {ty}")));
             }
             Ok(position)
@@ -258,9 +304,11 @@ pub fn live_rows(files: Arc<[VisibleFile]>, columns: &[TableColumn], memory: &Ac
 /// Like [`live_rows`], for a caller without the catalog: the batches have the [`crate::FileSummary::columns`] of the
 /// files, which must all have the same.
 pub fn live_rows_as_written(files: Arc<[VisibleFile]>, memory: &Account) -> Result<ScanCursor> {
-    let columns = files.first().map(|file| file.summary.columns()).unwrap_or_default();
-    if files.iter().any(|file| file.summary.columns() != columns) {
-        return Err(SqlError::internal("files with different columns cannot be read as they were written"));
+    let columns = files.first().map(|file| file.summary.columns()).transpose()?.unwrap_or_default();
+    for file in files.iter() {
+        if file.summary.columns()? != columns {
+            return Err(SqlError::internal("files with different columns cannot be read as they were written"));
+        }
     }
     let columns = columns.into_iter().map(|(number, ty)| (ty, Source::Stored(number, Value::Null)));
     Ok(Scan::unfiltered(files, columns.collect(), memory)?.cursor())

@@ -152,7 +152,7 @@ impl KeyRange {
         let blocks = self.blocks.drain(..count).map(|address| address.block).collect();
         let visible = &scan.files[file as usize];
         let (footer, stored) = (Footer::load(visible)?, scan.stored_positions(visible)?);
-        Ok(Some(Morsel { file: file as usize, footer, stored, blocks }))
+        Ok(Some(Morsel { file: file as usize, footer, stored, deleted: scan.deleted_in(file as usize)?, blocks }))
     }
 
     pub fn has_all_of(&self, zone: Zone) -> bool {

@@ -1,6 +1,6 @@
 //! Fetches one column's blocks, several in one read while they are being asked for in order.
 
-use model::Result;
+use model::{Layout, Result};
 
 use crate::VisibleFile;
 use crate::encoding::{EncodedBlock, SLACK};
@@ -42,7 +42,7 @@ impl BlockReader {
         &'a mut self,
         file: &VisibleFile,
         footer: &'a Footer,
-        column: usize,
+        column: (usize, Layout),
         block: u32,
     ) -> Result<EncodedBlock<'a>> {
         self.forget();
@@ -53,7 +53,7 @@ impl BlockReader {
         &'a mut self,
         file: &VisibleFile,
         footer: &'a Footer,
-        column: usize,
+        (column, layout): (usize, Layout),
         block: u32,
         ahead: Ahead,
     ) -> Result<EncodedBlock<'a>> {
@@ -76,7 +76,7 @@ impl BlockReader {
             (self.last, self.streak) = (Some(block), self.streak + 1);
         }
         Ok(EncodedBlock {
-            layout: file.summary.columns[column].ty.layout(),
+            layout,
             rows: footer.block_rows(block as usize) as usize,
             zone: entry.zone,
             bytes: if extent.length > 0 { &self.buffer[(extent.offset - self.start) as usize..] } else { &[] },

@@ -70,10 +70,12 @@ impl Sketch {
             let rows_read: u64 = sample.iter().map(|(file, _)| file.live_rows()).sum();
             sketch.extrapolate_distinct(&half, sketch.rows / rows_read as f64);
         }
-        for column in files.iter().flat_map(|file| &file.summary.columns).filter(|column| column.zone.has_values()) {
-            let Some(sketch) = sketch.columns.get_mut(&column.number) else { continue };
-            let ends = [column.zone.min, column.zone.max].map(|key| value_of_key(column.ty.layout(), key));
-            ends.iter().flatten().for_each(|value| widen(&mut sketch.bounds, value));
+        for file in files {
+            for column in file.summary.columns.get()?.iter().filter(|column| column.zone.has_values()) {
+                let Some(sketch) = sketch.columns.get_mut(&column.number) else { continue };
+                let ends = [column.zone.min, column.zone.max].map(|key| value_of_key(column.ty.layout(), key));
+                ends.iter().flatten().for_each(|value| widen(&mut sketch.bounds, value));
+            }
         }
         Ok(sketch)
     }
@@ -84,11 +86,11 @@ impl Sketch {
             return postcard::from_bytes(&extent.read(&*file.bytes)?)
                 .map_err(|error| SqlError::corrupted(format!("invalid statistics in a table's file: {error}")));
         }
-        let mut reader = BlockReader::default();
-        let column = |position| Ok(reader.read_alone(file, &footer, position, 0)?.decode(None));
-        let columns = (0..footer.columns.len()).map(column).collect::<Result<_>>()?;
+        let (mut reader, stored) = (BlockReader::default(), file.summary.columns()?);
+        let column = |column| Ok(reader.read_alone(file, &footer, column, 0)?.decode(None));
+        let columns = stored.iter().map(|(_, ty)| ty.layout()).enumerate().map(column).collect::<Result<_>>()?;
         let block = Batch::new(columns, file.summary.rows as usize).flatten()?;
-        let mut builder = SketchBuilder::new(&file.summary.columns());
+        let mut builder = SketchBuilder::new(&stored);
         (0..).zip(block.columns()).for_each(|(position, array)| builder.count(position, &PlainBlock::new(array)));
         builder.sample(&block);
         Ok(builder.sketch())

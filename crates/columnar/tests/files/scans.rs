@@ -51,7 +51,7 @@ fn check_random_scans(rng: &mut StdRng) {
             row.extend([Value::Int(position << 32 | i128::from(number)), Value::Int(7)]);
             live.push(row);
         }
-        file.deleted = Some(Arc::new(deleted));
+        file.deleted.add(deleted);
         files.push(file);
     }
     let types = [&types[..], &[Type::Int8, Type::Int4]].concat();
@@ -110,7 +110,7 @@ fn a_filter_that_can_fail_sees_no_row_that_was_deleted_or_rejected_before_it() {
     assert_eq!(unguarded.rows(&[file.clone()]).unwrap_err().state, SqlState::DIVISION_BY_ZERO);
     let not_zero = compare(column(0, Type::Int8), CompareOp::NotEq, Value::Int(0));
     assert_eq!(Query::of(&[Type::Int8]).filter(not_zero).filter(divides).rows(&[file.clone()]).unwrap(), ints([1; 20]));
-    file.deleted = Some(Arc::new((0..100_000).step_by(5000).collect()));
+    file.deleted.add((0..100_000).step_by(5000).collect());
     assert_eq!(unguarded.rows(&[file]).unwrap(), ints([1; 20]));
 }
 
@@ -164,7 +164,7 @@ fn a_file_of_one_row_is_tiny() {
 #[test]
 fn rewriting_keeps_the_live_rows_in_order() {
     let mut files = [write(&[Type::Int8], &ints(0..10_000)).0, write(&[Type::Int8], &ints(10_000..10_003)).0];
-    files[0].deleted = Some(Arc::new((0..9000).collect()));
+    files[0].deleted.add((0..9000).collect());
     let batches = drain(ledgerline_columnar::live_rows_as_written(files.into(), &account()).unwrap()).unwrap();
     let rewritten = write_batches(&[Type::Int8], batches).0;
     assert!(Query::of(&[Type::Int8]).rows(&[rewritten]).unwrap() == ints(9000..10_003));

@@ -1,5 +1,3 @@
-use std::sync::Arc;
-
 use ledgerline_columnar::{Sketch, VisibleFile};
 use model::statistics::{ColumnStatistics, TableStatistics};
 use model::{ColumnNumber, Type, Value};
@@ -60,8 +58,8 @@ fn statistics_add_up_over_files_and_segments() {
 #[test]
 fn deleted_rows_leave_the_counts() {
     let mut files = files(0, 2, 50_000);
-    files[0].deleted = Some(Arc::new((0..50_000).collect()));
-    files[1].deleted = Some(Arc::new((0..50_000).filter(|row| row % 5 > 0).collect()));
+    files[0].deleted.add((0..50_000).collect());
+    files[1].deleted.add((0..50_000).filter(|row| row % 5 > 0).collect());
     let table = Sketch::of_files(&files).unwrap().statistics();
     assert_eq!(table.rows, 10_000.0);
     assert_near(column(&table, 0).distinct, 10_000.0, 0.06);

@@ -61,7 +61,7 @@ pub fn write_batches(types: &[Type], batches: impl IntoIterator<Item = Batch>) -
     let (bytes, summary) = writer.finish().unwrap();
     assert_eq!(summary.bytes, bytes.len() as u64);
     let copies = Copies::new(bytes.clone(), bytes);
-    (VisibleFile { summary: Arc::new(summary), bytes: copies.clone(), deleted: None }, copies)
+    (VisibleFile { summary: Arc::new(summary), bytes: copies.clone(), deleted: Default::default() }, copies)
 }
 
 pub fn write(types: &[Type], rows: &[Row]) -> (VisibleFile, Arc<Copies>) {

@@ -17,8 +17,8 @@ use roaring::RoaringBitmap;
 use crate::build::{Row, fresh_id};
 
 pub const SEGMENTS: u16 = 3;
-pub const ROOMY: Tuning = Tuning { force_spill: false, motion_buffer_bytes: 1 << 20 };
-pub const CRAMPED: Tuning = Tuning { force_spill: true, motion_buffer_bytes: 1 };
+pub const ROOMY: Tuning = Tuning { force_spill: false, motion_buffer_bytes: 1 << 20, file_rows: u32::MAX };
+pub const CRAMPED: Tuning = Tuning { force_spill: true, motion_buffer_bytes: 1, ..ROOMY };
 
 pub struct Cluster {
     /// The coordinator is last.
@@ -129,7 +129,7 @@ impl Tables for OneTable {
 
     fn delete(&self, _: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
         for (file, rows) in rows {
-            *Arc::make_mut(self.files.lock()[file as usize].deleted.get_or_insert_default()) |= rows;
+            self.files.lock()[file as usize].deleted.add(rows);
         }
         Ok(())
     }
@@ -148,7 +148,11 @@ impl std::io::Write for File {
 impl NewFile for File {
     fn finish(mut self: Box<Self>, summary: FileSummary) -> Result<()> {
         let table = std::mem::take(&mut self.table);
-        table.lock().push(VisibleFile { summary: Arc::new(summary), bytes: Arc::new(*self), deleted: None });
+        table.lock().push(VisibleFile {
+            summary: Arc::new(summary),
+            bytes: Arc::new(*self),
+            deleted: Default::default(),
+        });
         Ok(())
     }
 }

@@ -152,9 +152,9 @@ pub fn insert(statement: &Arc<Statement>, rows: &[i64]) {
 pub fn delete(statement: &Arc<Statement>, is_deleted: impl Fn(i64) -> bool) {
     let mut deleted = BTreeMap::new();
     for (position, file) in (0..).zip(statement.files(TABLE).unwrap().iter()) {
-        let all = rows_of([VisibleFile { deleted: None, ..file.clone() }].into()).unwrap();
+        let all = rows_of([VisibleFile { deleted: Default::default(), ..file.clone() }].into()).unwrap();
         let rows: RoaringBitmap = (0..).zip(all).filter(|(_, value)| is_deleted(*value)).map(|(row, _)| row).collect();
-        deleted.insert(position, file.deleted.iter().fold(rows, |rows, gone| rows - &**gone));
+        deleted.insert(position, file.deleted.load().unwrap().iter().fold(rows, |rows, gone| rows - &**gone));
     }
     statement.delete(TABLE, deleted).unwrap();
 }

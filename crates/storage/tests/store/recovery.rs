@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use ledgerline_storage::{Condition, Identity, Recovered, Store};
+use ledgerline_storage::{Census, Condition, Identity, Recovered, Store};
 use model::{ClusterId, CommitNumber, SegmentId, SqlState};
 use protocol::Ledger;
 
@@ -119,7 +119,7 @@ fn an_old_copy_adopts_a_newer_manifest_and_lacks_only_the_new_files() {
     current.autocommit(|it| insert(it, &many_rows(2)));
     let current = current.restart_after(|_| {});
 
-    old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), IDENTITY).unwrap().unwrap());
+    old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), &old.store).unwrap().unwrap());
     let old = old.restart_after(|_| {});
     let [missing] = &old.store.files_that_are(Condition::Missing)[..] else { panic!("exactly one file is new") };
     let mut draft = old.store.files().draft().unwrap();
@@ -129,7 +129,7 @@ fn an_old_copy_adopts_a_newer_manifest_and_lacks_only_the_new_files() {
     assert_eq!(old.rows(), current.rows());
 
     old.autocommit(|it| compact(it, 50_000));
-    old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), IDENTITY).unwrap().unwrap());
+    old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), &old.store).unwrap().unwrap());
     assert_eq!(old.store.applied(), CommitNumber(4), "a manifest never goes back");
 }
 
@@ -150,7 +150,7 @@ fn a_file_lost_between_prepare_and_commit_counts_as_missing() {
     folder.store.prepare(txn.own.txn, &txn.own.earlier).unwrap();
     let file = folder.data_files().remove(0);
     let folder = folder.restart_after(|_| fs::remove_file(file).unwrap());
-    assert!(folder.store.unsound_files().is_empty());
+    assert_eq!(folder.store.census(), Census::default());
     folder.commit(txn).unwrap();
     assert_eq!(folder.store.files_that_are(Condition::Missing).len(), 1);
 }
@@ -164,5 +164,5 @@ async fn a_log_damaged_under_a_running_copy_is_made_sound_before_another_reads_i
     fs::write(&log, b"damaged").unwrap();
     folder.store.refresh_log();
     folder.store.flushed().await.unwrap();
-    assert_eq!(Recovered::from_log(&log, IDENTITY).unwrap().unwrap().applied(), commit);
+    assert_eq!(Recovered::from_log(&log, &folder.store).unwrap().unwrap().applied(), commit);
 }

@@ -185,3 +185,14 @@ fn a_dropped_table_gives_its_disk_back_and_is_not_missed_after_a_restart() {
     assert!(folder.store.files_that_are(Condition::Missing).is_empty());
     assert!(folder.files_at(commit).is_err());
 }
+
+#[test]
+fn a_transaction_that_the_horizon_has_passed_still_cannot_delete_a_row_twice() {
+    let folder = Folder::new();
+    folder.autocommit(|it| insert(it, &[1, 2]));
+    let mut late = folder.begin();
+    folder.run(&mut late, |it| delete(it, |row| row == 1)).unwrap();
+    folder.store.reclaim(folder.autocommit(|it| delete(it, |row| row == 1)), None);
+    folder.store.tidy().unwrap();
+    assert_eq!(folder.commit(late).unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
+}

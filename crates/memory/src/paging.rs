@@ -1,0 +1,209 @@
+//! Values that never change, of which a process has more the more data it stores.
+//!
+//! A [`Pageable`] begins in memory. Its owner later *places* it, from a thread that may wait for the disk: it stays
+//! if the [`PageFile`]'s budget has room, and otherwise is written there and read again at each use. That file has no
+//! name and is never flushed, so it lives in the kernel's cache while it is in use, and dies with the process.
+//!
+//! Invariant: the values that have been placed take no more memory than the budget.
+
+use std::fmt;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use model::{Result, SqlError};
+use parking_lot::{Mutex, RwLock};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+pub struct PageFile {
+    dir: PathBuf,
+    /// What is left of the budget.
+    room: AtomicUsize,
+    /// Made at the first write, which most segments never come to.
+    file: OnceLock<File>,
+    space: Mutex<Space>,
+    failure: OnceLock<SqlError>,
+}
+
+/// Slots are powers of two long, so that one which is freed will fit another value.
+#[derive(Default)]
+struct Space {
+    end: u64,
+    /// Offsets, by the logarithm of the length.
+    free: [Vec<u64>; 32],
+}
+
+fn size_class(length: u32) -> usize {
+    length.next_power_of_two().ilog2() as usize
+}
+
+impl PageFile {
+    pub fn new(dir: PathBuf, budget_bytes: usize) -> Arc<PageFile> {
+        let (file, space, failure) = Default::default();
+        Arc::new(PageFile { dir, room: AtomicUsize::new(budget_bytes), file, space, failure })
+    }
+
+    /// Fails once a value could not be read back. Its owner must then rebuild it from wherever it first came from.
+    pub fn check(&self) -> Result<()> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    fn keep(self: &Arc<Self>, bytes: usize) -> Option<Share> {
+        self.room.try_update(Relaxed, Relaxed, |room| room.checked_sub(bytes)).ok()?;
+        Some(Share { owner: self.clone(), bytes })
+    }
+
+    fn write(self: &Arc<Self>, bytes: &[u8]) -> io::Result<Slot> {
+        let length = i32::try_from(bytes.len()).map_err(io::Error::other)? as u32;
+        let file = match self.file.get() {
+            Some(file) => file,
+            None => tempfile::tempfile_in(&self.dir).map(|file| self.file.get_or_init(|| file))?,
+        };
+        let offset = self.space.lock().take(size_class(length));
+        let slot = Slot { owner: self.clone(), offset, length, checksum: crc32fast::hash(bytes) };
+        file.write_all_at(bytes, offset).map(|()| slot)
+    }
+}
+
+impl Space {
+    fn take(&mut self, class: usize) -> u64 {
+        self.free[class].pop().unwrap_or_else(|| {
+            self.end += 1 << class;
+            self.end - (1 << class)
+        })
+    }
+}
+
+/// A part of the budget.
+struct Share {
+    owner: Arc<PageFile>,
+    bytes: usize,
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.owner.room.fetch_add(self.bytes, Relaxed);
+    }
+}
+
+/// A part of the file.
+struct Slot {
+    owner: Arc<PageFile>,
+    offset: u64,
+    length: u32,
+    checksum: u32,
+}
+
+impl Slot {
+    fn read<T: DeserializeOwned>(&self) -> io::Result<T> {
+        let mut bytes = vec![0; self.length as usize];
+        self.owner.file.get().expect("a slot has been written").read_exact_at(&mut bytes, self.offset)?;
+        if crc32fast::hash(&bytes) != self.checksum {
+            return Err(io::Error::other("a temporary file failed its checksum"));
+        }
+        postcard::from_bytes(&bytes).map_err(io::Error::other)
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.owner.space.lock().free[size_class(self.length)].push(self.offset);
+    }
+}
+
+/// It is encoded as its value, wherever that is.
+pub struct Pageable<T>(RwLock<Place<T>>);
+
+enum Place<T> {
+    Unplaced(Arc<T>),
+    Kept { value: Arc<T>, _share: Share },
+    Paged(Slot),
+}
+
+impl<T> Pageable<T> {
+    pub fn new(value: T) -> Self {
+        Self(RwLock::new(Place::Unplaced(Arc::new(value))))
+    }
+
+    pub fn is_placed(&self) -> bool {
+        !matches!(*self.0.read(), Place::Unplaced(_))
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Pageable<T> {
+    /// May read the disk.
+    pub fn get(&self) -> Result<Arc<T>> {
+        match &*self.0.read() {
+            Place::Unplaced(value) | Place::Kept { value, .. } => Ok(value.clone()),
+            Place::Paged(slot) => {
+                slot.read().map(Arc::new).map_err(|error| slot.owner.failure.get_or_init(|| error.into()).clone())
+            }
+        }
+    }
+
+    /// If the disk will not take it, it stays unplaced.
+    pub fn place(&self, pages: &Arc<PageFile>, held_bytes: impl FnOnce(&T) -> usize) {
+        let value = match &*self.0.read() {
+            Place::Unplaced(value) => value.clone(),
+            _ => return,
+        };
+        let place = match pages.keep(held_bytes(&value)) {
+            Some(share) => Some(Place::Kept { value, _share: share }),
+            None => postcard::to_stdvec(&*value).ok().and_then(|bytes| pages.write(&bytes).ok()).map(Place::Paged),
+        };
+        if let Some(place) = place {
+            *self.0.write() = place;
+        }
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Serialize for Pageable<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.get().map_err(serde::ser::Error::custom)?.serialize(serializer)
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Pageable<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::deserialize(deserializer).map(Self::new)
+    }
+}
+
+impl<T> fmt::Debug for Pageable<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Pageable").finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn placed(pages: &Arc<PageFile>, byte: u8) -> Pageable<Vec<u8>> {
+        let value = Pageable::new(vec![byte; 100]);
+        value.place(pages, Vec::len);
+        value
+    }
+
+    #[test]
+    fn values_beyond_the_budget_come_back_from_the_disk_and_both_kinds_of_room_are_used_again() {
+        let pages = PageFile::new(std::env::temp_dir(), 250);
+        for _ in 0..3 {
+            let values: Vec<_> = (0..5).map(|byte| placed(&pages, byte)).collect();
+            assert!((0..).zip(&values).all(|(byte, value)| *value.get().unwrap() == [byte; 100]));
+            assert_eq!((pages.room.load(Relaxed), pages.space.lock().end), (50, 3 * 128));
+        }
+    }
+
+    #[test]
+    fn damage_is_an_error_that_the_owner_hears_of_too() {
+        let pages = PageFile::new(std::env::temp_dir(), 0);
+        let value = placed(&pages, 1);
+        pages.file.get().unwrap().write_all_at(&[2], 50).unwrap();
+        assert!(pages.check().is_ok() && value.get().is_err() && pages.check().is_err());
+    }
+}

@@ -1,0 +1,56 @@
+//! Moves out of memory the two parts of a manifest that could outgrow it: zones, and deleted rows.
+//!
+//! A file's summary has a zone for each column, and its deletes can come to a bit for each row. Both are [`Pageable`].
+//! Deletes are first *settled*: those that the horizon has passed are the same to every snapshot, so they become one
+//! bitmap. What is left in memory for each file is some hundreds of bytes, whatever its width and its history.
+//!
+//! Invariant: settling changes nothing that any snapshot sees, and uses the disk only while it holds no lock.
+//!
+//! [`Pageable`]: memory::Pageable
+
+use std::sync::Arc;
+
+use columnar::SettledDeletes;
+use memory::PageFile;
+use model::{CommitNumber, Result, StorageId};
+
+use crate::FileId;
+use crate::manifest::{Entry, Manifest, Settled};
+
+/// What a copy's zones and settled deletes may take in memory: enough for 150 GB of a table of twenty columns.
+pub(crate) const BUDGET_BYTES: usize = 2 << 20;
+
+/// The entries that need attention, as they were at one moment.
+pub(crate) struct Unsettled {
+    horizon: CommitNumber,
+    entries: Vec<(StorageId, Entry)>,
+}
+
+impl Unsettled {
+    pub fn of(manifest: &Manifest) -> Unsettled {
+        let needs_attention = |entry: &&Entry| {
+            !entry.file.summary.is_placed()
+                || !entry.deletes_through(manifest.horizon).is_empty()
+                || entry.settled.as_ref().is_some_and(|settled| !settled.rows.is_placed())
+        };
+        let of_table = |storage| {
+            manifest.entries_of(storage).iter().filter(needs_attention).map(move |entry| (storage, entry.clone()))
+        };
+        Unsettled { horizon: manifest.horizon, entries: manifest.storages().flat_map(of_table).collect() }
+    }
+
+    /// Gives `record` what it should pass to [`Manifest::settle`].
+    pub fn settle(self, pages: &Arc<PageFile>, mut record: impl FnMut(StorageId, FileId, Settled)) -> Result<()> {
+        for (storage, entry) in self.entries {
+            entry.file.summary.place(pages);
+            if let Some(&(through, _)) = entry.deletes_through(self.horizon).last() {
+                let rows = Arc::new(SettledDeletes::of(&entry.deleted_at(through))?);
+                rows.place(pages);
+                record(storage, entry.file.id, Settled { through, rows });
+            } else if let Some(settled) = &entry.settled {
+                settled.rows.place(pages);
+            }
+        }
+        Ok(())
+    }
+}
