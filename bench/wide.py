@@ -15,6 +15,7 @@ import json
 import os
 import random
 import re
+import socket
 import subprocess
 import sys
 import time
@@ -41,7 +42,9 @@ class Machine:
     def __init__(self, args):
         status = json.loads(subprocess.check_output([args.ledgerline, "status", "--dir", args.dir, "--json"]))
         self.dsn = status["dsn"]
-        self.roles = {process["pid"]: process["role"] for process in status["processes"] if process["pid"]}
+        # Separate machines are taken to be named as their hosts are. Otherwise this one plays them all.
+        here = [process for process in status["processes"] if process["host"] == socket.gethostname()] or status["processes"]
+        self.roles = {process["pid"]: process["role"] for process in here if process["pid"]}
         # `ss` now and then misses a socket, so each is remembered as it was last seen.
         self.traffic = {}
 
