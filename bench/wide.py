@@ -30,8 +30,8 @@ from closebench import Query
 
 QUERIES = Path(__file__).with_name("kestrel") / "queries"
 REDISTRIBUTE = {"broadcast": "off", "early_aggregation": "off", "runtime_filters": "off"}
-# Two ends of two legs, at 1 MiB each, and the batches on their way into them.
-MOST_MOTION_KB = 6 << 10
+# Each of two legs has 1 MiB at its receiving end and up to 4 at the other, besides the batches on their way in.
+MOST_MOTION_KB = 12 << 10
 # The plan, the rows, the report and perhaps a cancellation; and the leader's round of the standbys.
 MOST_ONE_KEY_MESSAGES = 12
 

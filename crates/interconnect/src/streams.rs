@@ -70,7 +70,7 @@ impl Network {
         let allowance = allowance(budget, most_senders);
         let machines: HashSet<_> =
             routes.iter().map(|(_, address)| address.rsplit_once(':').map(|(machine, _)| machine)).collect();
-        let compression = if machines.len() > 1 { Compression::Lz4 } else { Compression::None };
+        let compression = if machines.len() > 1 { Compression::Tight } else { Compression::None };
         mailbox.state.lock().routes = routes.into_iter().collect();
         Streams(Arc::new(Ends { network: self.clone(), mailbox, budget, allowance, compression, memory }))
     }

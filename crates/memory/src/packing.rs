@@ -1,9 +1,9 @@
 //! A batch as bytes, for a spill file or the wire.
 //!
 //! These bytes are written once and read once, so the compression must cost less than the copying it saves.
-//! Integers are stored as distances from the batch's least, in the narrowest of 0, 1, 2 or 4 bytes that holds
-//! them all; those loops vectorise. Text with few values stays a dictionary, and other text goes
-//! through LZ4 unless it is only going to the next process or the page cache. The caller adds the checksum.
+//! Integers are stored as distances from the batch's least, and text with few values stays a dictionary. Bytes that
+//! are going to a disk or another machine are dear, so distances are cut to the bit and other text goes through LZ4.
+//! For the next process or the page cache they take 0, 1, 2 or 4 whole bytes. The caller adds the checksum.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use model::batch::TextDictionary;
-use model::{Batch, Layout, Result, SqlError};
+use model::{Batch, Layout, Result, SqlError, bits};
 
 use crate::make_room;
 
@@ -22,16 +22,18 @@ const LAYOUTS: [Layout; 11] = {
 };
 /// In place of a width: the values follow as they are in memory.
 const VERBATIM: u8 = 0xff;
+/// So many distances are cut to the bit at a time. They fill whole bytes at any width.
+const STRIDE: usize = 512;
 /// No batch is longer, so a damaged count cannot ask for the moon.
 const MAX_ROWS: usize = 1 << 26;
 
 /// In place of a layout: keys, and then the strings that they stand for.
 const DICTIONARY: u8 = 0xfe;
 
-/// What is done with bytes that are not integers.
+/// How much work to spend on saving bytes.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Compression {
-    Lz4,
+    Tight,
     /// Over loopback, copying is several times cheaper.
     None,
 }
@@ -53,17 +55,17 @@ pub fn pack(batch: &Batch, compression: Compression, out: &mut Vec<u8>) -> Resul
             pack_bits(nulls.inner(), out);
         }
         if let Some(dictionary) = dictionary {
-            pack_integers(dictionary.keys().values(), out);
+            pack_integers(dictionary.keys().values(), compression, out);
             out.extend((dictionary.values().len() as u32).to_le_bytes());
             pack_strings(dictionary.values().as_string::<i32>(), compression, out);
             continue;
         }
         match layout {
             Layout::Bool => pack_bits(column.as_boolean().values(), out),
-            Layout::I16 => pack_integers(column.as_primitive::<Int16Type>().values(), out),
-            Layout::I32 => pack_integers(column.as_primitive::<Int32Type>().values(), out),
-            Layout::I64 => pack_integers(column.as_primitive::<Int64Type>().values(), out),
-            Layout::I128 => pack_integers(column.as_primitive::<Decimal128Type>().values(), out),
+            Layout::I16 => pack_integers(column.as_primitive::<Int16Type>().values(), compression, out),
+            Layout::I32 => pack_integers(column.as_primitive::<Int32Type>().values(), compression, out),
+            Layout::I64 => pack_integers(column.as_primitive::<Int64Type>().values(), compression, out),
+            Layout::I128 => pack_integers(column.as_primitive::<Decimal128Type>().values(), compression, out),
             Layout::F32 => out.extend_from_slice(column.as_primitive::<Float32Type>().values().inner()),
             Layout::F64 => out.extend_from_slice(column.as_primitive::<Float64Type>().values().inner()),
             Layout::Numeric => compress(column.as_primitive::<Decimal256Type>().values().inner(), compression, out),
@@ -113,25 +115,42 @@ macro_rules! integer {
 }
 integer!(i16, i32, u32, i64, i128);
 
-fn pack_integers<T: Integer>(values: &[T], out: &mut Vec<u8>) {
+fn pack_integers<T: Integer>(values: &[T], compression: Compression, out: &mut Vec<u8>) {
     let first = values.first().copied().unwrap_or_default();
     let (least, most) = values.iter().fold((first, first), |(least, most), &value| (least.min(value), most.max(value)));
-    let width = match most.into().abs_diff(least.into()) {
-        0 => 0,
-        1..=0xff => 1,
-        0x100..=0xffff => 2,
-        0x1_0000..=0xffff_ffff => 4,
-        _ => VERBATIM,
+    let width = match u128::BITS - most.into().abs_diff(least.into()).leading_zeros() {
+        33.. => VERBATIM,
+        needed if needed == 0 || compression == Compression::Tight => needed as u8,
+        needed => needed.next_power_of_two().max(8) as u8,
     };
     out.push(width);
     out.extend(least.into().to_le_bytes());
     match width {
         0 => {}
-        1 => narrow::<T, 1>(values, least, out),
-        2 => narrow::<T, 2>(values, least, out),
-        4 => narrow::<T, 4>(values, least, out),
-        _ => out.extend_from_slice(values.to_byte_slice()),
+        8 => narrow::<T, 1>(values, least, out),
+        16 => narrow::<T, 2>(values, least, out),
+        32 => narrow::<T, 4>(values, least, out),
+        VERBATIM => out.extend_from_slice(values.to_byte_slice()),
+        _ => {
+            let mut distances = [0; STRIDE];
+            for stride in values.chunks(STRIDE) {
+                distances.iter_mut().zip(stride).for_each(|(distance, value)| *distance = value.distance(least).into());
+                bits::pack(&distances[..stride.len()], 0, width.into(), out);
+            }
+        }
     }
+}
+
+fn widen_bits<T: Integer>(packed: &[u8], width: usize, rows: usize, least: T) -> Vec<T> {
+    let (mut values, mut distances) = (Vec::with_capacity(rows), [[0; 8]; STRIDE / 8]);
+    let mut with_slack = [0; 4 * STRIDE + bits::SLACK];
+    for stride in packed.chunks(bits::packed_bytes(STRIDE, width)) {
+        let count = STRIDE.min(rows - values.len());
+        with_slack[..stride.len()].copy_from_slice(stride);
+        bits::unpack(&with_slack, width, &mut distances[..count.div_ceil(8)]);
+        values.extend(distances.as_flattened()[..count].iter().map(|&distance| least.plus(distance)));
+    }
+    values
 }
 
 fn narrow<T: Integer, const WIDTH: usize>(values: &[T], least: T, out: &mut Vec<u8>) {
@@ -162,12 +181,12 @@ fn pack_strings<T: ByteArrayType<Offset = i32>>(
 ) {
     let offsets = strings.value_offsets();
     let lengths: Vec<i32> = offsets.iter().zip(&offsets[1..]).map(|(start, end)| end - start).collect();
-    pack_integers(&lengths, out);
+    pack_integers(&lengths, compression, out);
     compress(&strings.value_data()[offsets[0] as usize..offsets[lengths.len()] as usize], compression, out);
 }
 
 fn compress(bytes: &[u8], compression: Compression, out: &mut Vec<u8>) {
-    let compressed = (compression == Compression::Lz4).then(|| lz4_flex::block::compress(bytes));
+    let compressed = (compression == Compression::Tight).then(|| lz4_flex::block::compress(bytes));
     // The reader knows how long the bytes are, and takes that length to mean that they are as they were.
     let stored = compressed.as_deref().filter(|compressed| compressed.len() < bytes.len()).unwrap_or(bytes);
     out.extend((stored.len() as u32).to_le_bytes());
@@ -225,9 +244,10 @@ impl<'a> Input<'a> {
         let least = T::wrap(i128::from_le_bytes(self.fixed()?));
         Ok(match width {
             0 => vec![least; rows].into(),
-            1 => widen::<T, 1>(self.take(rows)?, least).into(),
-            2 => widen::<T, 2>(self.take(rows * 2)?, least).into(),
-            4 => widen::<T, 4>(self.take(rows * 4)?, least).into(),
+            8 => widen::<T, 1>(self.take(rows)?, least).into(),
+            16 => widen::<T, 2>(self.take(rows * 2)?, least).into(),
+            32 => widen::<T, 4>(self.take(rows * 4)?, least).into(),
+            1..32 => widen_bits(self.take(bits::packed_bytes(rows, width.into()))?, width.into(), rows, least).into(),
             _ => self.verbatim(rows)?,
         })
     }
@@ -303,7 +323,7 @@ mod tests {
         let skip = skip.min(rows.len());
         let batch = Batch::from_rows(&LAYOUTS, &rows).slice(skip, rows.len() - skip);
         let mut bytes = Vec::new();
-        pack(&batch, if skip.is_multiple_of(2) { Compression::Lz4 } else { Compression::None }, &mut bytes).unwrap();
+        pack(&batch, if skip.is_multiple_of(2) { Compression::Tight } else { Compression::None }, &mut bytes).unwrap();
         (batch, bytes)
     }
 
@@ -315,6 +335,15 @@ mod tests {
         pack(&batch, Compression::None, &mut bytes).unwrap();
         assert_eq!(unpack(&bytes).unwrap().columns(), batch.columns());
         assert!(bytes.len() < 200);
+    }
+
+    #[test]
+    fn between_machines_a_number_takes_only_the_bits_that_it_needs() {
+        let numbers = Int64Array::from_iter_values((0..2001).map(|row| row * 7919 % (1 << 18) - 5));
+        let (batch, mut bytes) = (Batch::new(vec![Arc::new(numbers)], 2001), Vec::new());
+        pack(&batch, Compression::Tight, &mut bytes).unwrap();
+        assert_eq!(unpack(&bytes).unwrap().columns(), batch.columns());
+        assert!(bytes.len() < 2001 * 18 / 8 + 40);
     }
 
     proptest! {

@@ -81,7 +81,7 @@ impl SpillWriter {
         let batch = batch.flatten()?;
         let mut block = vec![0; HEADER_BYTES];
         let may_reach_disk = self.contents.area.used() > CACHED_BYTES;
-        packing::pack(&batch, if may_reach_disk { Compression::Lz4 } else { Compression::None }, &mut block)?;
+        packing::pack(&batch, if may_reach_disk { Compression::Tight } else { Compression::None }, &mut block)?;
         let (header, body) = block.split_at_mut(HEADER_BYTES);
         header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
         header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());

@@ -1,6 +1,7 @@
 //! The vocabulary that every other crate shares. Nothing here touches a socket or a clock.
 
 pub mod batch;
+pub mod bits;
 pub mod call;
 pub mod catalog;
 pub mod config;

@@ -9,8 +9,8 @@
 use arrow::datatypes::ArrowNativeType;
 use model::copying::look_up;
 
-use super::bits::{self, put_varint, take_bytes, take_varint};
 use crate::zone::bounds;
+use model::bits::{self, put_varint, take_bytes, take_varint};
 
 pub(super) const FRAME_ROWS: usize = 256;
 

@@ -6,7 +6,6 @@
 //!
 //! Decoding trusts its input, which has passed its checksum.
 
-mod bits;
 mod integers;
 mod text;
 
@@ -18,7 +17,8 @@ use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::*;
 use model::{Layout, Numeric};
 
-pub(crate) use bits::SLACK;
+use model::bits;
+pub(crate) use model::bits::SLACK;
 pub(crate) use text::{Strings, SymbolTable, TextEncoder};
 
 use crate::footer::ColumnIndex;

@@ -17,8 +17,8 @@ use model::batch::TextDictionary;
 use serde::{Deserialize, Serialize};
 
 use super::EncodedBlock;
-use super::bits::{put_varint, take_bytes, take_varint};
 use super::integers::{self, FRAME_ROWS, take_below};
+use model::bits::{put_varint, take_bytes, take_varint};
 
 const CODES: u8 = 0;
 const PLAIN: u8 = 1;

@@ -4,7 +4,7 @@
 //! the sender of its second.
 //!
 //! Invariant: a leg's senders on one site buffer about `Tuning::motion_buffer_bytes` between them, however many
-//! receivers there are.
+//! receivers there are. In a large cluster they borrow a few times that, while it is spare.
 
 mod in_step;
 mod receive;

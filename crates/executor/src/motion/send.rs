@@ -27,6 +27,10 @@ use crate::stream::Rows;
 
 /// A message costs system calls and wakes threads at both ends, so one of narrow rows holds several batches.
 const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
+/// In a cluster of more segments than this, a buffer is cut into so many messages that it is worth making it larger ...
+const FEW_SEGMENTS: u16 = 8;
+/// ... by up to this factor, with memory that nobody else wants.
+const STRETCH: usize = 4;
 /// A large message waits a round trip for credit. A deal does not stop for that, since the next is for someone else.
 const DEALT_AT_ONCE: usize = 4;
 /// How long a gather lets rows collect, so that a client sees a slow query's rows as they are found.
@@ -47,6 +51,8 @@ struct Outlet {
     most_under_way: usize,
     /// One worker's part of the buffer.
     buffer_bytes: usize,
+    /// Whether to make messages as large as can be, at some cost in memory.
+    is_thrifty: bool,
     /// Whether the input may be left unread once every receiver has hung up.
     may_stop: bool,
     /// The workers that have yet to send their last rows.
@@ -102,7 +108,8 @@ async fn send_leg(
     workers: Vec<Rows>,
 ) -> Result<()> {
     // A buffer's rows are mixed with those of other senders, so a load keeps its order better with a small one.
-    let parts = if run.loading.contains(&node.id) { 4 } else { workers.len() };
+    let is_loading = run.loading.contains(&node.id);
+    let parts = if is_loading { 4 } else { workers.len() };
     let outlet = Arc::new(Outlet {
         sender: run.streams.sender((motion.id, leg), stops),
         receivers: stops.len() as u16,
@@ -112,6 +119,7 @@ async fn send_leg(
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
         most_under_way: if matches!(motion.routing, Routing::Deal) { DEALT_AT_ONCE.min(stops.len()) } else { 1 },
         buffer_bytes: run.tuning.motion_buffer_bytes / parts,
+        is_thrifty: run.grid.segments() > FEW_SEGMENTS && !is_loading,
         may_stop: !phases::writes(node),
         at_work: AtomicUsize::new(workers.len()),
         meter: run.meter(node),
@@ -160,14 +168,25 @@ impl Outlet {
         let mut rows = coalesce(rows);
         let (mut buffer, mut held) =
             (Scatter::keeping_dictionaries(usize::from(self.receivers) + 1), self.meter.memory.reservation());
+        let mut borrowed = self.meter.memory.reservation();
         while let Some(batch) = self.next(&mut rows).await? {
             self.meter.time(|| router.route(&batch).and_then(|(batch, stops)| buffer.push(&batch, &stops)))?;
-            grow(&mut held, buffer.bytes())?;
-            if buffer.bytes() >= self.buffer_bytes {
+            grow(&mut held, buffer.bytes().saturating_sub(borrowed.size()))?;
+            if buffer.bytes() >= self.buffer_bytes + borrowed.size() && !self.stretch(&mut borrowed) {
                 self.flush(&mut buffer, false).await?;
+                borrowed = self.meter.memory.reservation();
             }
         }
         self.flush(&mut buffer, self.is_alone()).await
+    }
+
+    /// Borrows as much again as the buffer is sure of.
+    fn stretch(&self, borrowed: &mut Reservation) -> bool {
+        let wanted = borrowed.size() + self.buffer_bytes;
+        self.is_thrifty
+            && wanted < STRETCH * self.buffer_bytes
+            && !borrowed.should_yield()
+            && borrowed.try_resize(wanted)
     }
 
     async fn flush(&self, buffer: &mut Scatter, is_final: bool) -> Result<()> {
@@ -199,6 +218,10 @@ impl Outlet {
     async fn send_by_batch(&self, sent: Option<&[usize]>, mut rows: Rows) -> Result<()> {
         let mut held = self.meter.memory.reservation();
         let (mut buffer, mut buffered_rows, mut buffered_bytes) = (Vec::new(), 0, 0);
+        let (full_rows, full_bytes) = match self.is_broadcast && self.is_thrifty {
+            true => (MESSAGE_ROWS, self.buffer_bytes.min(BATCH_BYTES)),
+            false => (BATCH_ROWS, self.buffer_bytes.min(BATCH_BYTES / 4)),
+        };
         let mut turn = self.home;
         let mut due: Option<Instant> = None;
         let mut under_way = FuturesUnordered::new();
@@ -221,7 +244,7 @@ impl Outlet {
                     buffered_bytes += batch.flat_bytes();
                     buffer.push(batch);
                     grow(&mut held, buffered_bytes * (1 + under_way.len()))?;
-                    buffered_rows >= BATCH_ROWS * 3 / 4 || buffered_bytes >= self.buffer_bytes.min(BATCH_BYTES / 4)
+                    buffered_rows >= full_rows * 3 / 4 || buffered_bytes >= full_bytes
                 }
             };
             if is_full {

@@ -3,22 +3,22 @@
 //! Any one of them is a load, a shift and a mask away, and eight at a time are not much more. Those loads overshoot,
 //! so whatever is unpacked must be followed by [`SLACK`] bytes, which may hold anything.
 
-pub(crate) const SLACK: usize = 40;
+pub const SLACK: usize = 40;
 
 /// The width that holds every number up to `max`. It is never 58 to 63, which one load could not reach.
-pub(super) fn width_of(max: u64) -> usize {
+pub fn width_of(max: u64) -> usize {
     match 64 - max.leading_zeros() as usize {
         58.. => 64,
         width => width,
     }
 }
 
-pub(super) fn packed_bytes(count: usize, width: usize) -> usize {
+pub fn packed_bytes(count: usize, width: usize) -> usize {
     (count * width).div_ceil(8)
 }
 
 /// Appends each number less `base`.
-pub(super) fn pack(numbers: &[u64], base: u64, width: usize, out: &mut Vec<u8>) {
+pub fn pack(numbers: &[u64], base: u64, width: usize, out: &mut Vec<u8>) {
     match width {
         0 => {}
         // Joining neighbours first is vectorised, and leaves fewer trips through the serial loop.
@@ -48,7 +48,7 @@ fn pack_by<const N: usize>(numbers: &[u64], base: u64, width: usize, out: &mut V
 }
 
 #[inline]
-pub(super) fn get(packed: &[u8], width: usize, index: usize) -> u64 {
+pub fn get(packed: &[u8], width: usize, index: usize) -> u64 {
     let bit = index * width;
     let word = u64::from_le_bytes(packed[bit / 8..bit / 8 + 8].try_into().expect("eight bytes"));
     (word >> (bit % 8)) & !u64::MAX.unbounded_shl(width as u32)
@@ -56,7 +56,7 @@ pub(super) fn get(packed: &[u8], width: usize, index: usize) -> u64 {
 
 /// Fills `out` with the first numbers, whose width is at most 32.
 #[inline]
-pub(super) fn unpack(packed: &[u8], width: usize, out: &mut [[u32; 8]]) {
+pub fn unpack(packed: &[u8], width: usize, out: &mut [[u32; 8]]) {
     #[cfg(target_feature = "avx2")]
     avx2::unpack(packed, width, out);
     #[cfg(not(target_feature = "avx2"))]
@@ -108,7 +108,7 @@ mod avx2 {
 }
 
 /// Seven bits in each byte, lowest first.
-pub(super) fn put_varint(mut number: u64, out: &mut Vec<u8>) {
+pub fn put_varint(mut number: u64, out: &mut Vec<u8>) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
         number >>= 7;
@@ -117,7 +117,7 @@ pub(super) fn put_varint(mut number: u64, out: &mut Vec<u8>) {
 }
 
 #[inline]
-pub(super) fn take_varint(input: &mut &[u8]) -> u64 {
+pub fn take_varint(input: &mut &[u8]) -> u64 {
     let (mut number, mut shift) = (0, 0);
     loop {
         let byte = take_bytes(input, 1)[0];
@@ -130,7 +130,7 @@ pub(super) fn take_varint(input: &mut &[u8]) -> u64 {
 }
 
 #[inline]
-pub(super) fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> &'a [u8] {
+pub fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> &'a [u8] {
     let (taken, rest) = input.split_at(length);
     *input = rest;
     taken
