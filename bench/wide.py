@@ -21,6 +21,7 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
@@ -51,7 +52,7 @@ class Machine:
     def holdings(self):
         """The most that any primary has of each."""
         primaries = [pid for pid, role in self.roles.items() if role == "primary"]
-        return {"sockets": max(map(sockets, primaries)), "threads": max(map(lasting_threads, primaries))}
+        return {"sockets": max(map(sockets, primaries)), "threads": max(map(query_threads, primaries))}
 
     def counters(self):
         """So far, in all and for the coordinator alone. A message is a TCP segment that carries data."""
@@ -88,14 +89,21 @@ class Machine:
         return cost
 
 
+def count_in(folder, is_wanted):
+    count = 0
+    for entry in os.scandir(folder):
+        with suppress(OSError):
+            count += is_wanted(entry.path)
+    return count
+
+
 def sockets(pid):
-    return sum(os.path.realpath(fd).count("socket:") for fd in Path(f"/proc/{pid}/fd").iterdir())
+    return count_in(f"/proc/{pid}/fd", lambda fd: os.readlink(fd).startswith("socket:"))
 
 
-def lasting_threads(pid):
-    """Those that run queries. Others come and go with the disk's work."""
-    names = subprocess.run(["ps", "-Lo", "comm=", "-p", str(pid)], capture_output=True, text=True).stdout
-    return names.split().count("worker")
+def query_threads(pid):
+    """Others come and go with the disk's work."""
+    return count_in(f"/proc/{pid}/task", lambda task: Path(task, "comm").read_text() == "worker\n")
 
 
 def figures(cost):

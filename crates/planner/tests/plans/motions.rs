@@ -50,13 +50,13 @@ fn in_a_large_cluster_the_hubs_combine_groups_on_their_way_to_the_coordinator() 
     let sql = "SELECT carrier_id, count(*) FROM shipment_event GROUP BY carrier_id";
     insta::assert_snapshot!(freight().with(|it| it.segments = 192).explain(sql), @"
     Aggregate
-      Group Key: carrier_id
+      Group Key: shipment_event.carrier_id
       ->  Gather Motion 12:1  (stage 1 on the hubs)
             ->  Partial Aggregate
-                  Group Key: carrier_id
+                  Group Key: shipment_event.carrier_id
                   ->  Gather Motion 192:12  (stage 2 on all segments)
                         ->  Partial Aggregate
-                              Group Key: carrier_id
+                              Group Key: shipment_event.carrier_id
                               ->  Scan on shipment_event
     ");
 }
