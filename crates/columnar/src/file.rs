@@ -17,6 +17,8 @@ pub trait FileBytes: Send + Sync {
     fn cache_key(&self) -> u64;
     /// Fills `buffer`, or fails.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()>;
+    /// Says that these bytes will soon be read. It does not wait for them.
+    fn prefetch(&self, _offset: u64, _length: u64) {}
     /// Called when these bytes could not be read or failed their checksum: fetches the other copy's, blocking.
     /// The reader checks those too.
     fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes>;

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use columnar::FileBytes;
 use model::{Result, SqlError};
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 
 use crate::{Disk, FileId, FileRecord, disk};
@@ -106,12 +107,7 @@ impl Files {
     }
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let cached = self.open.lock().get(&id).cloned();
-        let file = match cached {
-            Some(file) => file,
-            None => self.open_and_cache(id)?,
-        };
-        file.read_exact_at(buffer, offset)
+        self.descriptor(id)?.read_exact_at(buffer, offset)
     }
 
     /// Reads a whole file, and notes whether it matches its checksum.
@@ -161,10 +157,17 @@ impl Files {
         Arc::new(Reader { files: self.clone(), record: record.clone() })
     }
 
+    fn descriptor(&self, id: FileId) -> io::Result<Arc<File>> {
+        let cached = self.open.lock().get(&id).cloned();
+        cached.map_or_else(|| self.open_and_cache(id), Ok)
+    }
+
     fn open_and_cache(&self, id: FileId) -> io::Result<Arc<File>> {
         // Opened under the lock, so that a descriptor of a file that has just been replaced is never left cached.
         let mut open = self.open.lock();
         let file = Arc::new(File::open(self.path(id))?);
+        // A scan knows which parts it will want next, and the kernel does not.
+        let _ = posix_fadvise(&*file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
         if open.len() >= MOST_OPEN_FILES
             && let Some(any) = open.keys().next().copied()
         {
@@ -268,6 +271,14 @@ impl FileBytes for Reader {
             buffer.copy_from_slice(&self.read_other_copy(offset, buffer.len())?);
         }
         Ok(())
+    }
+
+    fn prefetch(&self, offset: u64, length: u64) {
+        if self.record.inline.is_none()
+            && let Ok(file) = self.files.descriptor(self.record.id)
+        {
+            let _ = posix_fadvise(&*file, offset as i64, length as i64, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
+        }
     }
 
     fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes> {
