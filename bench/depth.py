@@ -219,6 +219,8 @@ def cold(cluster, args):
     paths = [path for copy in primaries for path in data_files(copy)]
     bytes_read = lambda: sum(int(re.search(r"read_bytes: (\d+)", Path(f"/proc/{p['pid']}/io").read_text())[1]) for p in primaries)
 
+    ticks = lambda: sum(int(field) for p in primaries for field in Path(f"/proc/{p['pid']}/stat").read_text().split()[13:15])
+
     def evict():
         for path in paths:
             with suppress(FileNotFoundError), open(path) as file:
@@ -236,15 +238,15 @@ def cold(cluster, args):
         for is_cold in (True, False) * 3:
             if is_cold:
                 evict()
-            over, before = threading.Event(), bytes_read()
+            over, before, ticks_before = threading.Event(), bytes_read(), ticks()
             with ThreadPoolExecutor(1) as pool:
                 longest_wait = pool.submit(neighbour, over)
                 try:
                     seconds = client.seconds(sql, (rows * (rows + 1) // 2, True))
                 finally:
                     over.set()
-            read = (bytes_read() - before) // MIB
-            print(f"{columns + 1} of 9 columns, {'cold' if is_cold else 'warm'}: {seconds:.2f} s, {read} MiB from the disk;", end=" ")
+            read, cpu = (bytes_read() - before) // MIB, (ticks() - ticks_before) / os.sysconf("SC_CLK_TCK")
+            print(f"{columns + 1} of 9 columns, {'cold' if is_cold else 'warm'}: {seconds:.2f} s, {cpu:.2f} s of CPU, {read} MiB from the disk;", end=" ")
             print(f"the neighbour waited {longest_wait.result() * 1000:.0f} ms at most", flush=True)
     assert cluster.status()["epoch"] == epoch, "a copy was taken for dead"
     assert cluster.check_processes()

@@ -32,6 +32,7 @@ mod rowwise;
 mod run;
 mod scatter;
 mod scheduler;
+mod seen;
 mod series;
 mod shortlist;
 pub mod sort;

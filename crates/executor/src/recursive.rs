@@ -1,27 +1,21 @@
 //! `WITH RECURSIVE`: runs the step over the last round's rows until a round is empty.
 //!
 //! Rounds run only as their rows are wanted, so a `LIMIT` above ends an endless recursion, as in PostgreSQL.
-//! Rounds spill. The rows that a `UNION` has seen do not: if they outgrow memory the query fails with 53200.
+//! Rounds spill, and so does a `UNION`'s record of the rows that it has [`Seen`].
 
 use std::collections::{HashMap, HashSet};
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use arrow::buffer::BooleanBuffer;
-use arrow::row::{RowConverter, SortField};
-use foldhash::fast::RandomState;
 use futures::TryStreamExt;
-use hashbrown::hash_table::{Entry, HashTable};
-use memory::Reservation;
-use model::batch::comparable;
-use model::{Batch, Result};
+use model::Result;
 use plan::logical::CteId;
 use plan::physical::{Gang, Node, NodeId, Operator};
 
 use crate::operator::Writer;
 use crate::phases::{self, Sink};
-use crate::rowwise::{ids, keep, positions};
+use crate::rowwise::{ids, positions};
 use crate::run::{Prepared, Run};
+use crate::seen::Seen;
 use crate::spool::{Spool, SpoolWriter};
 use crate::stream::{self, Rows};
 
@@ -30,7 +24,7 @@ pub fn recursive(run: &Arc<Run>, node: &Node, gang: Gang) -> Result<Rows> {
     let (run, columns) = (run.clone(), ids(columns));
     let outputs = positions(&node.columns, &columns)?;
     let memory = run.meter(node).memory.clone();
-    let mut seen = distinct.then(|| Seen::new(memory.reservation()));
+    let mut seen = distinct.then(|| Seen::new(&memory));
     let mut round = run.open(&node.inputs[0], gang, 1)?.remove(0);
     let mut step = Step::new(&run, node.inputs[1].clone(), cte, gang);
     Ok(stream::generate(|output| async move {
@@ -102,54 +96,5 @@ impl Step {
             _ => false,
         };
         !varies && node.inputs.iter().all(|input| self.is_constant(input))
-    }
-}
-
-/// The rows that a `UNION` has output.
-struct Seen {
-    /// Each row's encoding is in one of the `blocks`.
-    rows: HashTable<Place>,
-    blocks: Vec<Box<[u8]>>,
-    block_bytes: usize,
-    hasher: RandomState,
-    held: Reservation,
-}
-
-#[derive(Clone, Copy)]
-struct Place {
-    block: u32,
-    start: u32,
-    end: u32,
-}
-
-impl Seen {
-    fn new(held: Reservation) -> Self {
-        Self { rows: HashTable::new(), blocks: Vec::new(), block_bytes: 0, hasher: RandomState::default(), held }
-    }
-
-    fn keep_new(&mut self, batch: Batch) -> Result<Batch> {
-        let keys: Vec<_> = batch.flatten()?.columns().iter().map(comparable).collect();
-        let converter = RowConverter::new(keys.iter().map(|key| SortField::new(key.data_type().clone())).collect())?;
-        let encoded = converter.convert_columns(&keys)?;
-        // A table that grows is held beside one of twice its size.
-        let copies = if self.rows.len() + batch.rows() > self.rows.capacity() { 3 } else { 1 };
-        self.held.require(self.block_bytes + encoded.size() + copies * self.rows.allocation_size())?;
-        let mut block = Vec::new();
-        let is_new = BooleanBuffer::collect_bool(batch.rows(), |row| {
-            let key = if keys.is_empty() { &[] } else { encoded.row(row).data() };
-            let bytes = |place: &Place| {
-                let block = self.blocks.get(place.block as usize).map_or(block.as_slice(), |block| block);
-                &block[place.start as usize..place.end as usize]
-            };
-            let (hash, rehash) = (self.hasher.hash_one(key), |place: &Place| self.hasher.hash_one(bytes(place)));
-            let Entry::Vacant(entry) = self.rows.entry(hash, |place| bytes(place) == key, rehash) else { return false };
-            let start = block.len() as u32;
-            block.extend_from_slice(key);
-            entry.insert(Place { block: self.blocks.len() as u32, start, end: block.len() as u32 });
-            true
-        });
-        self.block_bytes += block.len() + size_of::<Box<[u8]>>();
-        self.blocks.push(block.into());
-        keep(batch, is_new)
     }
 }

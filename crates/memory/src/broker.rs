@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use crate::guard;
 use crate::ledger::{Holding, Ledger, Purpose};
 use crate::owners::Tab;
-use crate::spill::{SpillArea, SpillWriter};
+use crate::spill::{SpillArea, SpillPages, SpillWriter};
 
 /// The ledger hears of a query's large blocks when they have changed by this much.
 const REPORT_STRIDE: usize = 1 << 20;
@@ -294,6 +294,10 @@ impl Account {
 
     pub fn spill(&self) -> Result<SpillWriter> {
         Ok(SpillWriter::new(self.holder.broker.spill_area.clone(), self.meter.clone()))
+    }
+
+    pub fn spill_pages(&self, pages: u64) -> Result<SpillPages> {
+        SpillPages::new(self.holder.broker.spill_area.clone(), &self.meter, pages)
     }
 
     pub(crate) fn tab(&self) -> Option<&Arc<Tab>> {

@@ -28,6 +28,6 @@ pub use broker::{Account, Broker, Pace, Reservation, is_refusal, lendable_bytes}
 pub use guard::{has_room_for, share_thread_caches};
 pub use owners::on_the_house;
 pub use paging::{PageFile, Pageable};
-pub use spill::{SpillFile, SpillReader, SpillWriter};
+pub use spill::{SpillFile, SpillPages, SpillReader, SpillWriter};
 pub use step::{OVERSIZE_BYTES, make_room};
 pub use weighing::checkpoint;

@@ -2,6 +2,7 @@
 //!
 //! A spill file has no name, so the kernel frees it when its last descriptor closes: after success, error,
 //! cancel and crash alike. It is a run of blocks, each a length, a checksum and a [`packing`] of one batch.
+//! [`SpillPages`] is for the rare operator that has to change what it has written.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -60,6 +61,37 @@ struct Contents {
     flat_bytes: u64,
 }
 
+impl Contents {
+    fn new(area: Arc<SpillArea>) -> Self {
+        Self { area, file: None, bytes: 0, rows: 0, flat_bytes: 0 }
+    }
+
+    fn count(&mut self, more_bytes: u64, meter: &Meter) -> Result<()> {
+        self.bytes += more_bytes;
+        meter.spilled.fetch_add(more_bytes, Relaxed);
+        let before = self.area.used.fetch_add(more_bytes, Relaxed);
+        self.area.check_quota(before, before + more_bytes)
+    }
+}
+
+/// Fills in the header at the start of a block.
+fn seal(block: &mut [u8]) {
+    let (header, body) = block.split_at_mut(HEADER_BYTES);
+    header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+}
+
+fn body_length(header: &[u8]) -> usize {
+    u32::from_le_bytes([header[0], header[1], header[2], header[3]]) as usize
+}
+
+/// Splits what follows a header into its block's body, checked, and the rest.
+fn unseal<'a>(header: &[u8], bytes: &'a [u8]) -> Result<(&'a [u8], &'a [u8])> {
+    (bytes.split_at_checked(body_length(header)))
+        .filter(|(body, _)| crc32fast::hash(body).to_le_bytes() == header[4..])
+        .ok_or_else(|| SqlError::corrupted("a temporary file failed its checksum"))
+}
+
 impl Drop for Contents {
     fn drop(&mut self) {
         self.area.used.fetch_sub(self.bytes, Relaxed);
@@ -74,7 +106,7 @@ pub struct SpillWriter {
 
 impl SpillWriter {
     pub(crate) fn new(area: Arc<SpillArea>, meter: Arc<Meter>) -> Self {
-        Self { contents: Contents { area, file: None, bytes: 0, rows: 0, flat_bytes: 0 }, meter }
+        Self { contents: Contents::new(area), meter }
     }
 
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
@@ -82,9 +114,7 @@ impl SpillWriter {
         let mut block = vec![0; HEADER_BYTES];
         let may_reach_disk = self.contents.area.used() > CACHED_BYTES;
         packing::pack(&batch, if may_reach_disk { Compression::Tight } else { Compression::None }, &mut block)?;
-        let (header, body) = block.split_at_mut(HEADER_BYTES);
-        header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-        header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+        seal(&mut block);
 
         let contents = &mut self.contents;
         let file = match &mut contents.file {
@@ -92,13 +122,9 @@ impl SpillWriter {
             none => none.insert(tempfile::tempfile_in(&contents.area.dir)?),
         };
         file.write_all_at(&block, contents.bytes)?;
-        let written = block.len() as u64;
-        contents.bytes += written;
         contents.rows += batch.rows() as u64;
         contents.flat_bytes += batch.flat_bytes() as u64;
-        self.meter.spilled.fetch_add(written, Relaxed);
-        let before = contents.area.used.fetch_add(written, Relaxed);
-        contents.area.check_quota(before, before + written)
+        contents.count(block.len() as u64, &self.meter)
     }
 
     /// Where the next batch will begin, for [`SpillFile::reader_at`].
@@ -150,14 +176,11 @@ impl SpillReader {
         if self.header.is_none() {
             file.read_exact_at(&mut header, self.offset)?;
         }
-        let word = |at: usize| u32::from_le_bytes([header[at], header[at + 1], header[at + 2], header[at + 3]]);
-        let (length, start) = (word(0) as usize, self.offset + HEADER_BYTES as u64);
+        let (length, start) = (body_length(&header), self.offset + HEADER_BYTES as u64);
         crate::make_room(length)?;
         let mut block = vec![0; (length + HEADER_BYTES).min((self.contents.bytes - start) as usize)];
         file.read_exact_at(&mut block, start)?;
-        let (body, next) = (block.split_at_checked(length))
-            .filter(|(body, _)| crc32fast::hash(body) == word(4))
-            .ok_or_else(|| SqlError::corrupted("a temporary file failed its checksum"))?;
+        let (body, next) = unseal(&header, &block)?;
         self.header = next.try_into().ok();
         self.offset = start + length as u64;
         packing::unpack(body)
@@ -169,6 +192,40 @@ impl Iterator for SpillReader {
 
     fn next(&mut self) -> Option<Result<Batch>> {
         (self.offset < self.contents.bytes).then(|| self.read_block())
+    }
+}
+
+/// A fixed number of small pages, all empty at first, that can be read and rewritten in any order.
+pub struct SpillPages {
+    file: File,
+    _counted: Contents,
+}
+
+impl SpillPages {
+    const PAGE_BYTES: usize = 1024;
+    /// The most that a page holds.
+    pub const CAPACITY: usize = Self::PAGE_BYTES - HEADER_BYTES;
+
+    pub(crate) fn new(area: Arc<SpillArea>, meter: &Meter, pages: u64) -> Result<Self> {
+        let (file, mut counted) = (tempfile::tempfile_in(&area.dir)?, Contents::new(area));
+        counted.count(pages * Self::PAGE_BYTES as u64, meter)?;
+        // Zeroes are the header of an empty page.
+        file.set_len(counted.bytes)?;
+        Ok(Self { file, _counted: counted })
+    }
+
+    pub fn read(&self, page: u64) -> Result<Vec<u8>> {
+        let mut block = [0; Self::PAGE_BYTES];
+        self.file.read_exact_at(&mut block, page * Self::PAGE_BYTES as u64)?;
+        let (header, rest) = block.split_at(HEADER_BYTES);
+        Ok(unseal(header, rest)?.0.to_vec())
+    }
+
+    pub fn write(&mut self, page: u64, contents: &[u8]) -> Result<()> {
+        assert!(contents.len() <= Self::CAPACITY, "{} bytes do not fit in a page", contents.len());
+        let mut block = [&[0; HEADER_BYTES], contents].concat();
+        seal(&mut block);
+        Ok(self.file.write_all_at(&block, page * Self::PAGE_BYTES as u64)?)
     }
 }
 
