@@ -1,22 +1,47 @@
 //! What a coordinator can ask of a primary, besides running a job and preparing a transaction.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use columnar::Sketch;
-use model::call::{Call, Lane};
+use futures::{Stream, StreamExt};
+use model::call::{Address, Call, Lane};
 use model::catalog::Table;
 use model::{SegmentStamp, StorageId};
 use serde::{Deserialize, Serialize};
 
-/// The statistics of one segment's slice of a table.
+/// The statistics of one segment's slice of a table, merged with those of as many of the `onward` ones as answer soon.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Describe {
     pub storage: StorageId,
     pub stamp: SegmentStamp,
+    pub onward: Vec<(Address, SegmentStamp)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Description {
+    pub sketch: Sketch,
+    /// How many slices the sketch covers.
+    pub slices: u16,
+}
+
+impl Description {
+    /// Merges those that come within `patience`.
+    pub async fn of_all(parts: impl Stream<Item = Option<Description>>, patience: Duration) -> Description {
+        let mut parts = std::pin::pin!(parts.take_until(tokio::time::sleep(patience)));
+        let mut whole = Description::default();
+        while let Some(part) = parts.next().await {
+            if let Some(part) = part {
+                whole.sketch.merge(&part.sketch);
+                whole.slices += part.slices;
+            }
+        }
+        whole
+    }
 }
 
 impl Call for Describe {
-    type Reply = Sketch;
+    type Reply = Description;
     const NAME: &'static str = "describe";
     const LANE: Lane = Lane::Queries;
     const CANCELLABLE: bool = true;

@@ -39,7 +39,7 @@ use model::config::ClusterConfig;
 use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
 use protocol::{Directive, Place, Prepare};
 
-pub use calls::{Compact, Describe, ListFiles, Measure, SliceSize};
+pub use calls::{Compact, Describe, Description, ListFiles, Measure, SliceSize};
 pub use vitals::{Backfill, TakeVitals, Vitals};
 
 use crate::mirroring::{Mirror, Offer};

@@ -5,18 +5,25 @@
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::Arc;
+use std::time::Duration;
 
 use columnar::{FileSummary, Sketch, VisibleFile};
 use executor::{Executor, Job, JobReport, NewFile, Role, RunJob, Tables};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use memory::Broker;
+use model::call::Address;
 use model::{Result, SegmentStamp, Site, SqlError, StorageId};
 use roaring::RoaringBitmap;
 use storage::{FileBuilder, Statement};
 use tokio::runtime::Handle;
 
 use crate::server::Server;
-use crate::{Describe, Measure, SliceSize, blocking, compaction, mirroring};
+use crate::{Describe, Description, Measure, SliceSize, blocking, compaction, mirroring};
+
+/// Bounds the sketches of others that are in memory.
+const SKETCHES_AT_ONCE: usize = 4;
+/// Less than the coordinator's own, so that one slow segment does not cost it the statistics of several.
+const ONWARD_PATIENCE: Duration = Duration::from_secs(4);
 
 pub async fn run_job(
     server: Arc<Server>,
@@ -48,9 +55,20 @@ async fn run_share(
     Ok(JobReport { wrote, ..report })
 }
 
-pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Sketch> {
-    let files = SegmentTables::at(&server, call.stamp).await?.files(call.storage)?;
-    blocking(move || Sketch::of_files(&files)).await
+pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Description> {
+    let Describe { storage, stamp, onward } = call;
+    let own = async {
+        let files = SegmentTables::at(&server, stamp).await?.files(storage)?;
+        blocking(move || Sketch::of_files(&files)).await
+    };
+    let network = server.peers.network();
+    let ask = |(address, stamp): (Address, _)| async move {
+        network.call(&address, &Describe { storage, stamp, onward: Vec::new() }).await.ok()
+    };
+    let others = futures::stream::iter(onward).map(ask).buffer_unordered(SKETCHES_AT_ONCE);
+    let (own, mut all) = tokio::join!(own, Description::of_all(others, ONWARD_PATIENCE));
+    all.sketch.merge(&own?);
+    Ok(Description { slices: all.slices + 1, ..all })
 }
 
 pub async fn measure(server: Arc<Server>, call: Measure) -> Result<Vec<SliceSize>> {

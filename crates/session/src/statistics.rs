@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use columnar::Sketch;
 use futures::StreamExt;
 use interconnect::Network;
 use model::catalog::{Catalog, Distribution, Table};
 use model::statistics::TableStatistics;
 use model::{SegmentId, StorageId};
 use parking_lot::Mutex;
+use plan::Grid;
+use segment::{Describe, Description};
 
 use crate::transaction::View;
 
@@ -82,28 +83,31 @@ impl Statistics {
         let slices = if table.distribution == Distribution::Replicated { 1 } else { view.leader.segments() };
         let up = (0..view.leader.segments()).map(SegmentId).filter(|&segment| view.leader.is_up(segment));
         let segments: Vec<_> = up.take(slices.into()).collect();
-        let ask = |segment| async move {
-            let route = view.leader.route(segment).await.ok()?;
-            let describe =
-                segment::Describe { storage: table.storage, stamp: view.stamp(segment, &route, view.next_statement()) };
-            tokio::select! {
-                sketch = self.network.call(&route.address, &describe) => sketch.ok(),
-                () = view.leader.route_lost(segment, &route) => None,
-            }
-        };
-        let sketches = futures::stream::iter(segments).map(ask).buffer_unordered(CONCURRENT_CALLS);
-        let mut sketches = std::pin::pin!(sketches.take_until(tokio::time::sleep(PATIENCE)));
-        let (mut merged, mut answered) = (Sketch::default(), 0);
-        while let Some(sketch) = sketches.next().await {
-            if let Some(sketch) = sketch {
-                merged.merge(&sketch);
-                answered += 1;
-            }
-        }
+        // One segment speaks for each row of the grid, so that the merging is shared out.
+        let width = Grid::new(view.leader.segments(), None, SegmentId(0)).width();
+        let rows: Vec<_> = segments.chunk_by(|a, b| a.0 / width == b.0 / width).map(<[_]>::to_vec).collect();
+        let parts =
+            futures::stream::iter(rows).map(|row| self.ask(row, table, view)).buffer_unordered(CONCURRENT_CALLS);
+        let Description { sketch, slices: answered } = Description::of_all(parts, PATIENCE).await;
         (answered > 0).then(|| {
-            let mut statistics = merged.statistics();
+            let mut statistics = sketch.statistics();
             statistics.rows *= f64::from(slices) / f64::from(answered);
             Arc::new(statistics)
         })
+    }
+
+    async fn ask(&self, segments: Vec<SegmentId>, table: &Table, view: &View) -> Option<Description> {
+        let mut routes = Vec::new();
+        for segment in segments {
+            routes.extend(view.leader.route(segment).await.ok().map(|route| (segment, route)));
+        }
+        let stamp = |segment, route| view.stamp(segment, route, view.next_statement());
+        let ((first, route), others) = routes.split_first()?;
+        let onward = others.iter().map(|(segment, route)| (route.address.clone(), stamp(*segment, route))).collect();
+        let describe = Describe { storage: table.storage, stamp: stamp(*first, route), onward };
+        tokio::select! {
+            description = self.network.call(&route.address, &describe) => description.ok(),
+            () = view.leader.route_lost(*first, route) => None,
+        }
     }
 }

@@ -6,6 +6,7 @@ mod copies;
 mod failover;
 mod loading;
 mod logins;
+mod many_segments;
 mod members;
 mod operating;
 mod random_faults;

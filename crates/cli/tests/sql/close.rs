@@ -4,7 +4,7 @@ use testbed::Cluster;
 
 use crate::{LEDGERLINE, python};
 
-async fn close(hosts: u16, segments_per_host: u16, options: &str) {
+async fn close(hosts: u16, segments_per_host: u16, options: &str) -> Cluster {
     let cluster = Cluster::start(LEDGERLINE, hosts, segments_per_host).await;
     let (before, scratch) = (cluster.status().await, cluster.scratch("closebench").display().to_string());
     let dsn = cluster.dsn();
@@ -14,6 +14,7 @@ async fn close(hosts: u16, segments_per_host: u16, options: &str) {
     assert!(report.contains("\n0 wrong, 0 failed, 0 retries\n"), "{report}");
     before.assert_within_memory_caps();
     cluster.assert_nothing_panicked();
+    cluster
 }
 
 #[tokio::test]
@@ -34,6 +35,13 @@ async fn the_close_is_right_on_three_segments() {
 #[tokio::test]
 async fn the_close_is_right_on_twenty_four_segments() {
     close(6, 4, "--rows 1000000 --via copy --clients 8 --seed 4 --draw 4").await;
+}
+
+#[tokio::test]
+async fn on_thirty_nine_segments_the_close_is_right_and_the_checks_of_a_wide_cluster_hold() {
+    let cluster = close(13, 3, "--rows 2000000 --via sql --clients 8 --seed 5 --draw 5").await;
+    let dir = cluster.dir().display().to_string();
+    python("bench/wide.py", &["--dir", &dir, "--ledgerline", LEDGERLINE]).await;
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use super::Planner;
 use crate::cost::{self, Flow};
 use crate::estimate::{ColumnProfile, Profile, drawn};
 use crate::join::{self, Joined, Summary};
-use crate::locus::{Sites, Term};
+use crate::locus::{MAX_KEYS, Sites, Term};
 use crate::path::{Choices, Path};
 use crate::rewrite::{Combination, combine};
 use crate::scalar::{columns_of, equal_means_same, ids};
@@ -92,14 +92,14 @@ impl Planner<'_> {
         let reduces = widest(keys, output).is_none_or(|key| 2.0 * key.distinct < input.rows);
         let is_decomposable = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
         if !is_decomposable || !reduces && local_rows > ALWAYS_PARTIAL_ROWS {
-            let moved = self.bring_together(input, keys, grouping.input, self.cluster.worker, input_width);
+            let moved = self.bring_together(input, grouping, grouping.input, self.cluster.worker, input_width);
             return moved.into_iter().map(|path| self.whole_groups(path, grouping, aggregates, input_width)).collect();
         }
         // Each site gives a row even for no input, so a count is never combined from nothing.
         let Combination { partial, combining, .. } = combine(aggregates, false, self.columns);
         let partial = self.partial_groups(input, keys.to_vec(), partial, input_width, local_groups);
         let mut ways = Vec::new();
-        for moved in self.bring_together(partial.clone(), keys, output, grouping.home, output.width()) {
+        for moved in self.bring_together(partial.clone(), grouping, output, grouping.home, output.width()) {
             let is_relayed = self.cluster.grid.has_relays() && partial.locus.sites == Sites::Spread;
             ways.push(if is_relayed && moved.locus.sites.is_single() {
                 self.combine_at_hubs(partial.clone(), grouping, &combining)
@@ -124,11 +124,21 @@ impl Planner<'_> {
     }
 
     /// The ways of putting each group on one site.
-    fn bring_together(&mut self, path: Path, keys: &[Column], profile: &Profile, home: Sites, width: f64) -> Vec<Path> {
-        if keys.is_empty() {
+    fn bring_together(
+        &mut self,
+        path: Path,
+        grouping: &Grouping,
+        profile: &Profile,
+        home: Sites,
+        width: f64,
+    ) -> Vec<Path> {
+        if grouping.keys.is_empty() {
             return vec![self.gather(path, home, width)];
         }
-        let keys = self.hash_keys(keys.iter().map(|key| Expr::from(*key)).collect(), profile);
+        let mut keys = self.hash_keys(grouping.keys.iter().map(|key| Expr::from(*key)).collect(), profile);
+        if self.cluster.grid.has_relays() && grouping.output.rows < self.cluster.segments && keys.len() < MAX_KEYS {
+            keys.push(self.salt());
+        }
         let mut ways = vec![self.redistribute(path.clone(), keys, HotKeys::None, width)];
         if !self.environment.options.force_motions {
             ways.push(self.gather(path, home, width));
@@ -136,9 +146,15 @@ impl Planner<'_> {
         ways
     }
 
+    /// A few groups keep a few segments busy. Hashed with this, they are at least other segments for each query.
+    fn salt(&self) -> Expr {
+        Expr::bigint(self.environment.any_segment.0.into())
+    }
+
     fn whole_groups(&self, input: Path, grouping: &Grouping, aggregates: &[(Column, Aggregate)], width: f64) -> Path {
         let Grouping { keys, output, .. } = *grouping;
-        debug_assert!(input.locus.keeps_together(&keys.iter().map(|key| key.id.into()).collect_vec()));
+        let terms = || keys.iter().map(|key| key.id.into()).chain(self.terms.find(&self.salt())).collect_vec();
+        debug_assert!(input.locus.keeps_together(&terms()));
         let groups = Flow { rows: output.rows * self.cluster.share(input.locus.sites), width: output.width() };
         let mut cost = cost::aggregate(self.flow(&input, width), groups);
         if aggregates.iter().any(|(_, aggregate)| !aggregate.is_decomposable()) {

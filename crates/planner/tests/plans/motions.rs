@@ -62,6 +62,13 @@ fn in_a_large_cluster_the_hubs_combine_groups_on_their_way_to_the_coordinator() 
 }
 
 #[test]
+fn in_a_large_cluster_a_few_huge_groups_go_to_other_segments_each_time() {
+    let sql = "SELECT service_id, mode() WITHIN GROUP (ORDER BY lane_id) FROM shipment GROUP BY service_id";
+    let plan = freight().with(|it| it.segments = 192).explain(sql);
+    assert!(plan.contains("Hash Key: shipment.service_id, 2\n"), "{plan}");
+}
+
+#[test]
 fn only_the_side_that_is_not_hashed_on_the_key_moves() {
     let sql = "SELECT l.amount, s.lane_id FROM invoice_line l JOIN shipment s USING (shipment_id)";
     insta::assert_snapshot!(freight().explain(sql), @"
