@@ -20,6 +20,7 @@ mod ledger;
 mod owners;
 pub mod packing;
 mod paging;
+mod shelves;
 mod spill;
 mod step;
 mod weighing;
