@@ -22,6 +22,8 @@ pub enum AggregateFunction {
     AnyValue,
     BitAnd,
     BitOr,
+    /// Merges [`crate::Moments`].
+    Moments,
     /// Arguments: the text, and the delimiter that goes before it.
     StringAgg,
     /// `StringAgg` of arrays, with an empty one between them. With DISTINCT, `order_by` alone tells values apart.
@@ -70,7 +72,7 @@ impl Aggregate {
     pub fn is_decomposable(&self) -> bool {
         use AggregateFunction::*;
         match self.function {
-            Min | Max | AnyValue | BitAnd | BitOr => true,
+            Min | Max | AnyValue | BitAnd | BitOr | Moments => true,
             Count | Sum => !self.distinct,
             StringAgg | ArrayAgg | PercentileCont | PercentileDisc | Mode => false,
         }

@@ -88,13 +88,9 @@ pub(crate) struct Level {
     /// Equal subqueries are bound to different columns, so an output that has one is recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
     pub aggregates: Vec<(Column, Aggregate)>,
-    /// Aggregates whose result each row of a group needs, before the others can be computed.
-    pub pivots: Vec<(Column, Aggregate)>,
     /// The calls of `GROUPING()`.
     pub groupings: Vec<(Column, Vec<Expr>)>,
     pub named_windows: Vec<(String, ast::WindowSpec)>,
-    /// As `pivots`, for `windows`.
-    pub window_pivots: Vec<Window>,
     pub windows: Vec<Window>,
     /// The functions in the select list that return sets.
     pub sets: Vec<Set>,

@@ -14,7 +14,7 @@ use arrow::datatypes::*;
 use expr::{Aggregate, AggregateFunction};
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState};
 
-use super::sum::{DecimalSum, FloatSum, IntegerSum, IntervalSum, NumericSum};
+use super::sum::{DecimalSum, FloatSum, IntegerSum, IntervalSum, MomentsSum, NumericSum};
 use crate::rowset::key::as_bytes;
 
 pub trait Fold: Send + 'static {
@@ -105,6 +105,7 @@ impl Signature {
             (Sum, Some(Layout::F64)) => user.build(FloatSum::<Float64Type>::into(result)),
             (Sum, Some(Layout::Numeric)) => user.build(NumericSum),
             (Sum, Some(Layout::Interval)) => user.build(IntervalSum),
+            (Moments, _) => user.build(MomentsSum),
             (BitAnd | BitOr, Some(Layout::I16)) => bits!(Int16Type),
             (BitAnd | BitOr, Some(Layout::I32)) => bits!(Int32Type),
             (BitAnd | BitOr, Some(Layout::I64)) => bits!(Int64Type),

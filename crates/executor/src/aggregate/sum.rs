@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
+use expr::Moments;
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState};
 
 use super::fold::{Fold, out_of_range, primitives};
@@ -200,6 +201,35 @@ impl<T: ArrowPrimitiveType<Native: Into<f64>>> Fold for FloatSum<T> {
             Layout::F32 => Arc::new(Float32Array::new(states.iter().map(|state| state.0 as f32).collect(), nulls)),
             _ => Arc::new(Float64Array::new(states.iter().map(|state| state.0).collect(), nulls)),
         })
+    }
+}
+
+pub struct MomentsSum;
+
+impl Fold for MomentsSum {
+    type State = Moments;
+    type Values = BinaryArray;
+
+    fn values(&self, array: Option<&ArrayRef>) -> Self::Values {
+        array.expect("only a count has no argument").as_binary().clone()
+    }
+
+    fn empty(&self) -> Moments {
+        Moments::default()
+    }
+
+    #[inline(always)]
+    fn add(&self, state: &mut Moments, values: &Self::Values, row: usize) {
+        state.merge(&Moments::from_bytes(values.value(row)).expect("only the binder asks for this fold"));
+    }
+
+    fn merge(&self, state: &mut Moments, later: &Moments) {
+        state.merge(later);
+    }
+
+    fn finish(&self, states: Vec<Moments>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let (offsets, bytes, _) = BinaryArray::from_iter_values(states.into_iter().map(Moments::to_bytes)).into_parts();
+        Ok(Arc::new(BinaryArray::new(offsets, bytes, nulls)))
     }
 }
 

@@ -15,6 +15,7 @@ mod formatting;
 mod json;
 mod like;
 mod math;
+pub(crate) mod moments;
 mod regex;
 mod regex_dialect;
 mod string;
@@ -45,6 +46,7 @@ const FAMILIES: &[&[Overload]] = &[
     json::FUNCTIONS,
     like::FUNCTIONS,
     math::FUNCTIONS,
+    moments::FUNCTIONS,
     regex::FUNCTIONS,
     string::FUNCTIONS,
 ];

@@ -44,6 +44,7 @@ fn can_be_copied(plan: &Logical) -> bool {
             Logical::Aggregate { aggregates, .. } | Logical::GroupingSets { aggregates, .. } => {
                 aggregates.iter().all(|(_, aggregate)| match aggregate.function {
                     AggregateFunction::Sum => !matches!(aggregate.ty, Type::Float4 | Type::Float8),
+                    AggregateFunction::Moments => false,
                     function => !matches!(
                         function,
                         AggregateFunction::StringAgg | AggregateFunction::ArrayAgg | AggregateFunction::AnyValue

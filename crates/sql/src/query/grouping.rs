@@ -8,13 +8,12 @@ use std::collections::HashSet;
 use expr::{Aggregate, AggregateFunction, Coercion, Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type, Value};
-use plan::Window;
 use plan::logical::Logical;
 use sqlparser::ast;
 
 use super::ordering::Targets;
 use crate::binder::Binder;
-use crate::scalar::{Deferred, is_null, over_whole_partition, plain_call, resolve_unknown, row_fields, unnested};
+use crate::scalar::{Deferred, is_null, plain_call, resolve_unknown, row_fields, unnested};
 use crate::scope::{Clause, unqualified_fields};
 use crate::syntax::{GROUPING_SETS, Marker};
 
@@ -145,7 +144,6 @@ impl Binder<'_> {
         &mut self,
         mut plan: Logical,
         GroupBy { keys, sets }: GroupBy,
-        pivots: Vec<(Column, Aggregate)>,
         mut aggregates: Vec<(Column, Aggregate)>,
         groupings: Vec<(Column, Vec<Expr>)>,
     ) -> Result<(Logical, Grouped)> {
@@ -158,7 +156,7 @@ impl Binder<'_> {
             let order = super::natural_order(&mut plan);
             collecting.for_each(|aggregate| aggregate.order_by.clone_from(&order));
         }
-        let arguments = pivots.iter().chain(&aggregates).flat_map(|(_, aggregate)| aggregate.exprs());
+        let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs());
         let plan = self.attach(plan, keys.iter().chain(arguments))?;
         let mut lost: HashSet<_> = plan.outputs().into_iter().map(|column| column.id).collect();
         let mut computed = Vec::new();
@@ -172,14 +170,7 @@ impl Binder<'_> {
         let inputs: Vec<_> = keys.iter().map(|key| as_column(&expr::key_of(key.clone()))).collect();
         let padded = |key: &Expr| expr::needs_key(key.ty()).then(|| self.any_value(key.clone(), &mut aggregates));
         let padded: Vec<_> = keys.iter().map(padded).collect();
-        let mut plan = plan.extend(computed);
-        if !pivots.is_empty() {
-            let shared = (0..keys.len()).filter(|key| sets.iter().all(|set| set.contains(key)));
-            let calls = pivots.into_iter().map(|(column, pivot)| (column, over_whole_partition(pivot))).collect();
-            let window =
-                Window { partition_by: shared.map(|key| inputs[key].into()).collect(), order_by: Vec::new(), calls };
-            plan = Logical::Window { input: Box::new(plan), window };
-        }
+        let plan = plan.extend(computed);
 
         let (plan, outputs, set_number) = if sets.len() == 1 {
             (plan.aggregate(inputs.clone(), aggregates), inputs, None)

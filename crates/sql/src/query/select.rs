@@ -32,12 +32,10 @@ impl Binder<'_> {
             let mut targets = binder.targets(outputs, ordering, select.distinct.as_ref())?;
             let group_by = binder.group_by(&select.group_by, &mut targets)?;
 
-            let Level { aggregates, pivots, groupings, window_pivots, windows, mut sets, .. } =
-                std::mem::take(binder.level());
-            let mut windows = [window_pivots, windows].concat();
+            let Level { aggregates, groupings, mut windows, mut sets, .. } = std::mem::take(binder.level());
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
                 let grouped;
-                (plan, grouped) = binder.group(plan, group_by.unwrap_or_default(), pivots, aggregates, groupings)?;
+                (plan, grouped) = binder.group(plan, group_by.unwrap_or_default(), aggregates, groupings)?;
                 let later = (targets.exprs.iter_mut().chain(&mut having))
                     .chain(windows.iter_mut().flat_map(|window| window.exprs_mut()))
                     .chain(sets.iter_mut().flat_map(Set::exprs_mut));

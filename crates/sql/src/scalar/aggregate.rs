@@ -3,13 +3,13 @@
 //! `avg(x)` becomes `sum(x) / count(x)`. Each of those is requested through a [`Request`], which adds it to the
 //! query's grouping or window unless an equal one is there already, and answers with the column that will hold it.
 
-use expr::{Aggregate, AggregateFunction, Coercion, Column, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Coercion, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type};
 use plan::WindowFunction;
 
 use super::array::array_agg;
 use super::function::{Call, no_such_function, wrong_use};
-use super::window::{Over, over_whole_partition};
+use super::window::Over;
 use super::{coerce_or, resolve_unknown, statistics};
 use crate::binder::Binder;
 use crate::scope::{Clause, refuse};
@@ -86,27 +86,9 @@ impl Request<'_, '_> {
         self.add(AggregateFunction::Sum, vec![value], Vec::new(), ty)
     }
 
-    /// The least value in the row's group or partition, as a column that other aggregates' arguments may use.
-    pub fn pivot(&mut self, value: Expr) -> Expr {
-        let ty = value.ty();
-        let least =
-            Aggregate { filter: self.filter.clone(), ..Aggregate::new(AggregateFunction::Min, vec![value], ty) };
-        let column: Column = self.binder.columns.add("pivot", ty);
-        match &self.place {
-            Place::Group(level) => {
-                let pivots = &mut self.binder.levels[*level].pivots;
-                if let Some((existing, _)) = pivots.iter().find(|(_, other)| *other == least) {
-                    return Expr::Column(*existing);
-                }
-                pivots.push((column, least));
-            }
-            Place::Window(over) => {
-                let calls = vec![(column, over_whole_partition(least))];
-                let window = plan::Window { partition_by: over.partition_by.clone(), order_by: Vec::new(), calls };
-                self.binder.level().window_pivots.push(window);
-            }
-        }
-        column.into()
+    /// The [`expr::Moments`] of pairs of floats.
+    pub fn moments(&mut self, x: Expr, y: Expr) -> Result<Expr> {
+        Ok(self.add(AggregateFunction::Moments, vec![expr::call("(moments)", vec![x, y])?], Vec::new(), Type::Bytea))
     }
 
     fn plain(&mut self, name: &str, args: Vec<Expr>, order_by: Vec<SortKey>) -> Result<Expr> {

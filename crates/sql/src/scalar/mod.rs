@@ -17,7 +17,6 @@ pub(crate) use literal::round_time;
 use model::{Result, SqlError, SqlState, Type};
 use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
 pub(crate) use subquery::Deferred;
-pub(crate) use window::over_whole_partition;
 
 use crate::binder::Binder;
 use crate::scope::{Clause, name_parts};

@@ -1,8 +1,7 @@
 //! Variance, covariance, correlation and regression, from sums that can be added up on every segment.
 //!
 //! All rest on the co-moment `n·Σxy − Σx·Σy`. For integers and decimals it is computed exactly. For floats that
-//! subtraction would cancel every digit when the values are large and close together, as times are. The co-moment
-//! does not change when a constant is taken from every value, so floats are first reduced by their group's minimum.
+//! subtraction would cancel digits, and it comes from their [`expr::Moments`] instead.
 
 use expr::{Coercion, CompareOp, Expr};
 use model::{Result, Type, Value};
@@ -57,24 +56,15 @@ fn exceeds(value: &Expr, bound: i64) -> Result<Expr> {
 }
 
 impl Request<'_, '_> {
-    /// The values from which to compute co-moments.
-    fn centred(&mut self, value: Expr, exactly: bool) -> Result<Expr> {
-        if exactly {
-            return as_decimal(value);
+    /// The co-moment of two of `pair`, which are both exact or both floats. `ys` is how many of the two are its second.
+    fn co_moment(&mut self, count: &Expr, pair: [&Expr; 2], ys: usize) -> Result<Expr> {
+        if !pair[0].ty().is_exact_number() {
+            let moments = self.moments(float(pair[0].clone())?, float(pair[1].clone())?)?;
+            return apply("(co_moment)", &moments, &Expr::Literal(Value::Int(ys as i128), Type::Int4));
         }
-        let value = float(value)?;
-        let pivot = self.pivot(value.clone());
-        apply("-", &value, &pivot)
-    }
-
-    fn co_moment(&mut self, count: &Expr, x: &Expr, y: &Expr) -> Result<Expr> {
-        let (products, sum_x, sum_y) = (self.sum(apply("*", x, y)?), self.sum(x.clone()), self.sum(y.clone()));
-        let moment = apply("-", &apply("*", count, &products)?, &apply("*", &sum_x, &sum_y)?)?;
-        match x == y && x.ty() == Type::Float8 {
-            // Rounding must not make it negative.
-            true => expr::call("abs", vec![moment]),
-            false => Ok(moment),
-        }
+        let (a, b) = (as_decimal(pair[ys / 2].clone())?, as_decimal(pair[ys.min(1)].clone())?);
+        let (products, sum_a, sum_b) = (self.sum(apply("*", &a, &b)?), self.sum(a), self.sum(b));
+        apply("-", &apply("*", count, &products)?, &apply("*", &sum_a, &sum_b)?)
     }
 
     /// Variance or standard deviation: numeric for exact values, as in PostgreSQL.
@@ -86,10 +76,10 @@ impl Request<'_, '_> {
             value = expr::call("(approximate)", vec![value])?;
         }
         let is_exact = value.ty().is_exact_number();
-        let value = self.centred(value, is_exact)?;
+        let value = if is_exact { value } else { float(value)? };
         let (count, lost_freedom) = (self.count(vec![value.clone()]), i64::from(!name.ends_with("_pop")));
         let divisor = apply("*", &as_decimal(count.clone())?, &apply("-", &count, &Expr::bigint(lost_freedom))?)?;
-        let moment = self.co_moment(&count, &value, &value)?;
+        let moment = self.co_moment(&count, [&value, &value], 0)?;
         let mut result = apply("/", &moment, &divisor)?;
         if name.starts_with("stddev") {
             result = expr::call(if is_exact { "stddev_of_variance" } else { "sqrt" }, vec![result])?;
@@ -119,30 +109,28 @@ impl Request<'_, '_> {
         let count = self.count(Vec::new());
         let n = float(count.clone())?;
         let mean = |request: &mut Self, value: &Expr| apply("/", &float(request.sum(value.clone()))?, &n);
-        let moment = |request: &mut Self, a: &Expr, b: &Expr| {
-            let (a, b) = (request.centred(a.clone(), is_exact)?, request.centred(b.clone(), is_exact)?);
-            float(request.co_moment(&count, &a, &b)?)
-        };
+        let moment = |request: &mut Self, ys: usize| float(request.co_moment(&count, [&x, &y], ys)?);
+        let (of_xx, of_xy, of_yy) = (0, 1, 2);
         let slope = |request: &mut Self| {
-            let xx = moment(request, &x, &x)?;
-            Ok::<_, model::SqlError>(only_if(exceeds(&xx, 0)?, apply("/", &moment(request, &x, &y)?, &xx)?))
+            let xx = moment(request, of_xx)?;
+            Ok::<_, model::SqlError>(only_if(exceeds(&xx, 0)?, apply("/", &moment(request, of_xy)?, &xx)?))
         };
         match name {
             "regr_count" => Ok(count.clone()),
             "regr_avgx" => mean(self, &x),
             "regr_avgy" => mean(self, &y),
-            "regr_sxx" => apply("/", &moment(self, &x, &x)?, &n),
-            "regr_syy" => apply("/", &moment(self, &y, &y)?, &n),
-            "regr_sxy" => apply("/", &moment(self, &x, &y)?, &n),
-            "covar_pop" => apply("/", &moment(self, &x, &y)?, &apply("*", &n, &n)?),
+            "regr_sxx" => apply("/", &moment(self, of_xx)?, &n),
+            "regr_syy" => apply("/", &moment(self, of_yy)?, &n),
+            "regr_sxy" => apply("/", &moment(self, of_xy)?, &n),
+            "covar_pop" => apply("/", &moment(self, of_xy)?, &apply("*", &n, &n)?),
             "covar_samp" => {
                 let divisor = apply("*", &n, &apply("-", &n, &Expr::bigint(1))?)?;
-                Ok(only_if(exceeds(&count, 1)?, apply("/", &moment(self, &x, &y)?, &divisor)?))
+                Ok(only_if(exceeds(&count, 1)?, apply("/", &moment(self, of_xy)?, &divisor)?))
             }
             "regr_slope" => slope(self),
             "regr_intercept" => apply("-", &mean(self, &y)?, &apply("*", &slope(self)?, &mean(self, &x)?)?),
             _ => {
-                let (xx, yy, xy) = (moment(self, &x, &x)?, moment(self, &y, &y)?, moment(self, &x, &y)?);
+                let (xx, yy, xy) = (moment(self, of_xx)?, moment(self, of_yy)?, moment(self, of_xy)?);
                 let both = apply("*", &xx, &yy)?;
                 if name == "corr" {
                     return Ok(only_if(exceeds(&both, 0)?, apply("/", &xy, &expr::call("sqrt", vec![both.clone()])?)?));

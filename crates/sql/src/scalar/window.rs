@@ -1,6 +1,6 @@
 //! Window functions, their windows and their frames. Calls with the same partitioning and order share a node.
 
-use expr::{Aggregate, Coercion, CompareOp, Expr, SortKey};
+use expr::{Coercion, CompareOp, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};
 use sqlparser::ast::{self, WindowFrameBound};
@@ -31,14 +31,9 @@ pub(super) fn is_window_function(name: &str) -> bool {
 
 /// What follows OVER.
 pub(super) struct Over {
-    pub partition_by: Vec<Expr>,
+    partition_by: Vec<Expr>,
     order_by: Vec<SortKey>,
     frame: Frame,
-}
-
-pub(crate) fn over_whole_partition(aggregate: Aggregate) -> WindowCall {
-    let frame = Frame { units: FrameUnits::Rows, end: FrameBound::Unbounded, ..Frame::default() };
-    WindowCall { function: WindowFunction::Aggregate(aggregate), frame }
 }
 
 fn windowing_error(message: impl Into<String>) -> SqlError {
