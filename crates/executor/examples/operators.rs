@@ -164,7 +164,7 @@ fn main() -> Result<()> {
                 run(
                     &node,
                     &rows,
-                    &Setup { context: Arc::default(), memory: Account::standalone(budget << 20), workers: 1 },
+                    &Setup { context: Arc::default(), memory: Account::standalone(budget << 20), workers: 1, sites: 1 },
                 )?;
                 best = best.min(start.elapsed().as_secs_f64());
             }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::UInt32Type;
 use futures::TryStreamExt;
-use model::batch::concat;
 use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary};
 use model::{Batch, Result};
 
@@ -60,9 +59,7 @@ impl Held {
     }
 
     fn take(&mut self) -> Result<Batch> {
-        let Held { batches, rows, .. } = std::mem::take(self);
-        let column = |position| concat(&batches.iter().map(|batch| batch.column(position).clone()).collect::<Vec<_>>());
-        Ok(Batch::new((0..batches[0].columns().len()).map(column).collect::<Result<_>>()?, rows))
+        Batch::concat_coded(&std::mem::take(self).batches)
     }
 }
 

@@ -16,6 +16,8 @@ pub struct Setup {
     pub memory: Account,
     /// How many workers run the pipelines around it, at most.
     pub workers: usize,
+    /// Among about how many sites the plan's estimates are divided.
+    pub sites: usize,
 }
 
 /// Turns batches into batches as they pass. Each worker has its own.

@@ -157,7 +157,8 @@ impl Run {
     }
 
     pub fn setup(&self, node: &Node, workers: usize) -> Setup {
-        Setup { context: self.context.clone(), memory: self.meter(node).memory.clone(), workers }
+        let sites = if self.here == Site::Coordinator { 1 } else { self.grid.segments().into() };
+        Setup { context: self.context.clone(), memory: self.meter(node).memory.clone(), workers, sites }
     }
 
     pub fn segment(&self) -> Result<(SegmentId, Arc<dyn Tables>)> {

@@ -4,16 +4,18 @@
 //! as it comes, while it is still in the processor's cache. Emptying the buffer joins each target's runs.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::UInt32Array;
+use arrow::array::{AsArray, UInt32Array};
+use model::vocabulary::Vocabulary;
 use model::{Batch, Result, copying};
 
 pub struct Scatter {
     ways: usize,
     batches: Vec<Sorted>,
     bytes: usize,
-    /// Done to each batch once it is sorted.
-    flatten: fn(&Batch) -> Result<Batch>,
+    /// One for each column, if dictionaries are kept.
+    vocabularies: Option<Vec<Vocabulary>>,
 }
 
 struct Sorted {
@@ -25,12 +27,12 @@ struct Sorted {
 impl Scatter {
     /// Targets are below `ways`. What comes out is flat.
     pub fn new(ways: usize) -> Self {
-        Self { ways, batches: Vec::new(), bytes: 0, flatten: Batch::flatten }
+        Self { ways, batches: Vec::new(), bytes: 0, vocabularies: None }
     }
 
     /// The same, but text with few values stays a dictionary.
     pub fn keeping_dictionaries(ways: usize) -> Self {
-        Self { flatten: Batch::flatten_sparse, ..Self::new(ways) }
+        Self { vocabularies: Some(Vec::new()), ..Self::new(ways) }
     }
 
     pub fn push(&mut self, batch: &Batch, targets: &[u16]) -> Result<()> {
@@ -44,10 +46,25 @@ impl Scatter {
             order[*place as usize] = row;
             *place += 1;
         }
-        let batch = (self.flatten)(&batch.take(&UInt32Array::from(order))?)?;
+        let batch = self.flatten(&batch.take(&UInt32Array::from(order))?)?;
         self.bytes += batch.held_bytes() + size_of_val(ends.as_slice());
         self.batches.push(Sorted { batch, ends });
         Ok(())
+    }
+
+    /// Those dictionaries that are kept come to share their values, so that short runs can be joined as they are.
+    fn flatten(&mut self, batch: &Batch) -> Result<Batch> {
+        let Some(vocabularies) = &mut self.vocabularies else { return batch.flatten() };
+        let mut columns = batch.flatten_sparse()?.into_columns();
+        vocabularies.resize_with(columns.len(), Vocabulary::default);
+        for (column, vocabulary) in columns.iter_mut().zip(vocabularies) {
+            match column.as_dictionary_opt().map(|text| vocabulary.recode(text)) {
+                Some(Some(recoded)) => *column = Arc::new(recoded),
+                Some(None) => *vocabulary = Vocabulary::default(),
+                None => {}
+            }
+        }
+        Ok(Batch::new(columns, batch.rows()))
     }
 
     pub fn bytes(&self) -> usize {

@@ -14,16 +14,18 @@ use crate::operator::Writer;
 use crate::rowwise::position;
 use crate::stream::{self, Rows};
 
-/// A flat copy of a batch that keeps alive little more than its own rows.
+/// A copy of a batch that keeps alive little more than its own rows. Only small dictionaries stay.
 pub fn compact(batch: &Batch) -> Result<Batch> {
-    let compact = |array: &ArrayRef| -> Result<ArrayRef> {
-        let array = model::batch::flatten(array)?;
+    let compact = |array: ArrayRef| -> Result<ArrayRef> {
         if array.get_buffer_memory_size() <= model::batch::flat_bytes(&array) * 5 / 4 + 256 {
             return Ok(array);
         }
-        Ok(arrow::compute::concat(&[&array, &array.slice(0, 0)])?)
+        model::copying::join_runs(&[(&array, 0..0), (&array, 0..array.len())])
     };
-    Ok(Batch::new(batch.columns().iter().map(compact).collect::<Result<_>>()?, batch.rows()))
+    Ok(Batch::new(
+        batch.flatten_sparse()?.into_columns().into_iter().map(compact).collect::<Result<_>>()?,
+        batch.rows(),
+    ))
 }
 
 /// Clones write to the same spool.

@@ -40,8 +40,9 @@ pub enum Compression {
 
 pub fn pack(batch: &Batch, compression: Compression, out: &mut Vec<u8>) -> Result<()> {
     let batch = batch.flatten_sparse()?;
-    make_room(batch.flat_bytes())?;
-    out.reserve(batch.flat_bytes() / 2 + 64);
+    let bytes = batch.flat_bytes();
+    make_room(bytes)?;
+    out.reserve(if compression == Compression::None { bytes + 64 } else { bytes / 2 + 64 });
     out.extend((batch.rows() as u32).to_le_bytes());
     out.extend((batch.columns().len() as u32).to_le_bytes());
     for column in batch.columns() {

@@ -110,10 +110,14 @@ impl SpillWriter {
     }
 
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
-        let batch = batch.flatten()?;
+        self.write_coded(&batch.flatten()?)
+    }
+
+    /// The same, but small dictionaries come back as dictionaries.
+    pub fn write_coded(&mut self, batch: &Batch) -> Result<()> {
         let mut block = vec![0; HEADER_BYTES];
         let may_reach_disk = self.contents.area.used() > CACHED_BYTES;
-        packing::pack(&batch, if may_reach_disk { Compression::Tight } else { Compression::None }, &mut block)?;
+        packing::pack(batch, if may_reach_disk { Compression::Tight } else { Compression::None }, &mut block)?;
         seal(&mut block);
 
         let contents = &mut self.contents;
@@ -151,7 +155,7 @@ impl SpillFile {
         self.0.flat_bytes
     }
 
-    /// Yields the batches as they were written, but flat. Any number of readers may run at once.
+    /// Yields the batches as they were written. Any number of readers may run at once.
     pub fn reader(&self) -> SpillReader {
         self.reader_at(0)
     }

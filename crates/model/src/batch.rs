@@ -7,6 +7,7 @@ use arrow::compute;
 use arrow::datatypes::*;
 
 use crate::copying::{join_runs, take};
+use crate::vocabulary::is_worth_keeping;
 use crate::{Interval, Layout, Numeric, Result, Value};
 
 /// Producers aim for this many rows in a batch, so that its columns stay in the processor's cache ...
@@ -103,8 +104,7 @@ impl Batch {
 
     /// Flattens all but the dictionaries that are much smaller than their column would be.
     pub fn flatten_sparse(&self) -> Result<Self> {
-        let is_dense =
-            |text: &TextDictionary| text.values().len() * 4 <= self.rows && flat_bytes(text.values()) <= 16 << 10;
+        let is_dense = |text: &TextDictionary| is_worth_keeping(text.values(), self.rows);
         let column = |array: &ArrayRef| {
             if array.as_dictionary_opt().is_some_and(is_dense) { Ok(array.clone()) } else { flatten(array) }
         };
@@ -113,8 +113,12 @@ impl Batch {
 
     /// Joins one or more batches end to end, flat.
     pub fn concat(batches: &[Batch]) -> Result<Self> {
-        let column =
-            |i: usize| flatten(&concat(&batches.iter().map(|batch| batch.columns[i].clone()).collect::<Vec<_>>())?);
+        Self::concat_coded(batches)?.flatten()
+    }
+
+    /// The same, but text stays a dictionary where [`concat`] leaves it one.
+    pub fn concat_coded(batches: &[Batch]) -> Result<Self> {
+        let column = |i: usize| concat(&batches.iter().map(|batch| batch.columns[i].clone()).collect::<Vec<_>>());
         let columns = (0..batches[0].columns.len()).map(column).collect::<Result<_>>()?;
         Ok(Self::new(columns, batches.iter().map(Batch::rows).sum()))
     }
@@ -128,7 +132,7 @@ pub fn flatten(array: &ArrayRef) -> Result<ArrayRef> {
     }
 }
 
-/// Joins one or more arrays end to end. Text stays a dictionary if the parts all share one.
+/// Joins one or more arrays end to end. Text stays a dictionary if the parts share one, or all have small ones.
 pub fn concat(parts: &[ArrayRef]) -> Result<ArrayRef> {
     if let [only] = parts {
         return Ok(only.clone());

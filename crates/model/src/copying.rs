@@ -12,6 +12,7 @@ use arrow::compute;
 use arrow::datatypes::*;
 
 use crate::batch::{TextDictionary, flatten};
+use crate::vocabulary::{Vocabulary, is_worth_keeping};
 use crate::{Result, SqlError, SqlState};
 
 /// A string up to this long is copied as if it were this long, and the next one overwrites the excess.
@@ -109,17 +110,12 @@ fn take_strings<T: ByteArrayType<Offset = i32>>(
     Ok(unsafe { whole_strings::<T>(ends, bytes, take_nulls(strings.nulls(), positions)) })
 }
 
-/// Joins one or more runs. Text stays a dictionary if they all share one.
+/// Joins one or more runs. Text stays a dictionary if they share one, or all have small ones.
 pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
     let (first, rows) = (runs[0].0, runs.iter().map(|(_, run)| run.len()).sum());
-    fn dictionary<'a>(run: &Run<'a>) -> Option<&'a TextDictionary> {
-        run.0.as_dictionary_opt()
-    }
-    if let Some(values) = runs.iter().find_map(dictionary).map(TextDictionary::values) {
-        if runs.iter().all(|run| dictionary(run).is_some_and(|other| Arc::ptr_eq(other.values(), values))) {
-            let keys = join_values(runs, rows, |array| array.as_dictionary::<UInt32Type>().keys());
-            // SAFETY: these were keys of the same values.
-            return Ok(Arc::new(unsafe { TextDictionary::new_unchecked(keys, values.clone()) }));
+    if runs.iter().any(|(array, _)| array.as_dictionary_opt::<UInt32Type>().is_some()) {
+        if let Some(joined) = join_coded(runs, rows) {
+            return Ok(Arc::new(joined));
         }
         let flat = runs.iter().map(|(array, run)| flatten(&array.slice(run.start, run.len())));
         let flat = flat.collect::<Result<Vec<_>>>()?;
@@ -137,6 +133,28 @@ pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
             compute::concat(&slices.iter().map(AsRef::as_ref).collect::<Vec<_>>())?
         }
     })
+}
+
+fn join_coded(runs: &[Run], rows: usize) -> Option<TextDictionary> {
+    let parts: Vec<&TextDictionary> = runs.iter().map(|(array, _)| array.as_dictionary_opt()).collect::<Option<_>>()?;
+    let stretches = parts.chunk_by(|a, b| Arc::ptr_eq(a.values(), b.values())).map(|same| same[0].values());
+    if stretches.clone().count() == 1 {
+        let keys = join_values(runs, rows, |array| array.as_dictionary::<UInt32Type>().keys());
+        // SAFETY: these were keys of the same values.
+        return Some(unsafe { TextDictionary::new_unchecked(keys, parts[0].values().clone()) });
+    }
+    let words: usize = stretches.clone().map(|values| values.len()).sum();
+    if words * 4 > rows || !stretches.clone().all(|values| is_worth_keeping(values, rows)) {
+        return None;
+    }
+    let (mut vocabulary, mut keys, mut values) = (Vocabulary::default(), Vec::with_capacity(rows), None);
+    for (part, (_, run)) in parts.iter().zip(runs) {
+        let recoded = vocabulary.recode(&TextDictionary::slice(part, run.start, run.len()))?;
+        keys.extend_from_slice(recoded.keys().values());
+        values = Some(recoded.values().clone());
+    }
+    // SAFETY: the vocabulary's invariant.
+    Some(unsafe { TextDictionary::new_unchecked(UInt32Array::new(keys.into(), join_nulls(runs, rows)), values?) })
 }
 
 fn join_values<T: ArrowPrimitiveType>(

@@ -95,6 +95,15 @@ fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
         Layout::Numeric => {
             mix(array.as_primitive::<Decimal256Type>(), hashes, |v, seed| hash_number(Numeric::unpack(v), seed));
         }
+        // The first key has one seed for all rows, so a dictionary's values need only be hashed once.
+        Layout::Text
+            if let Some(text) = array.as_dictionary_opt::<UInt32Type>()
+                && text.values().len() < text.len()
+                && hashes.iter().all(|&seed| seed == 0) =>
+        {
+            let known = hash_rows(&[(text.values().clone(), ty)], text.values().len())?;
+            mix(text.keys(), hashes, |key, _| known[key as usize]);
+        }
         Layout::Text => {
             mix(flatten(array)?.as_string::<i32>(), hashes, |v, seed| xxh3_64_with_seed(v.as_bytes(), seed))
         }

@@ -16,6 +16,7 @@ mod snapshot;
 pub mod statistics;
 mod types;
 mod value;
+pub mod vocabulary;
 
 pub use batch::Batch;
 pub use error::{Result, SqlError, SqlState};

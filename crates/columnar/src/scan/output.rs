@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::UInt32Type;
-use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary, concat, flat_bytes};
+use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary, flat_bytes};
 use model::{Batch, Result};
 
 /// A batch of this many rows is not worth copying to make it larger.
@@ -44,12 +44,8 @@ impl Output {
     }
 
     pub fn take(&mut self) -> Result<Option<Batch>> {
-        let Output { mut pieces, rows, .. } = std::mem::take(self);
-        if pieces.len() <= 1 {
-            return Ok(pieces.pop());
-        }
-        let column = |i: usize| concat(&pieces.iter().map(|piece| piece.column(i).clone()).collect::<Vec<_>>());
-        Ok(Some(Batch::new((0..pieces[0].columns().len()).map(column).collect::<Result<_>>()?, rows)))
+        let Output { pieces, .. } = std::mem::take(self);
+        (!pieces.is_empty()).then(|| Batch::concat_coded(&pieces)).transpose()
     }
 }
 

@@ -15,10 +15,11 @@ use model::{Layout, Result};
 
 use super::coder::{Coder, Codes};
 use crate::rowset::key::{bits_for, range_of};
-use crate::rowset::mix;
+use crate::rowset::{mix, prefetch};
 
 /// An array of this many slots is used however few of them are filled.
 const DIRECT_SLOTS: usize = 1 << 16;
+const LOOKAHEAD: usize = 16;
 const VACANT: u32 = u32::MAX;
 /// Packing no more groups than this again is cheap enough to keep fields as narrow as they can be.
 const FEW_GROUPS: usize = 2048;
@@ -244,8 +245,12 @@ impl Groups {
         self.slots = Vec::new();
         self.slots = vec![VACANT; if self.is_direct { 1 << bits } else { hashed_slots }];
         let mask = self.slots.len() - 1;
-        for group in 0..self.count() {
-            let mut slot = if self.is_direct { self.words[0][group] as usize } else { hash(&self.words, group) & mask };
+        let home =
+            |group: usize| if self.is_direct { self.words[0][group] as usize } else { hash(&self.words, group) & mask };
+        let groups = self.words[0].len();
+        for group in 0..groups {
+            prefetch(&self.slots, home((group + LOOKAHEAD).min(groups - 1)));
+            let mut slot = home(group);
             while self.slots[slot] != VACANT {
                 slot = (slot + 1) & mask;
             }
@@ -270,16 +275,21 @@ impl Groups {
         }
     }
 
-    /// The first pass only loads each row's first slot. It has no branch, so its cache misses overlap.
+    /// The first two passes load each row's first slot, and check it. They have no branch, so their cache misses overlap.
     fn find_by_one_word(&mut self, ids: &mut Vec<u32>) {
         let (packed, slots, words) = (&self.packed[0], &mut self.slots[..], &mut self.words[0]);
         let mask = slots.len() - 1;
         ids.extend(packed.iter().map(|&word| slots[spread(word) & mask]));
+        let (mut misses, mut count) = (vec![0u32; ids.len()], 0);
+        let known = if words.is_empty() { &[0][..] } else { &words[..] };
+        for (row, (&id, &word)) in (0..).zip(ids.iter().zip(packed)) {
+            misses[count] = row;
+            count += usize::from((id == VACANT) | (known[(id as usize).min(known.len() - 1)] != word));
+        }
+        misses.truncate(count);
         let mut last_sought = (0, VACANT);
-        for (id, &word) in ids.iter_mut().zip(packed) {
-            if words.get(*id as usize) == Some(&word) {
-                continue;
-            }
+        for row in misses {
+            let (id, word) = (&mut ids[row as usize], packed[row as usize]);
             // Input is often clustered, so that a new group's rows come together.
             if word != last_sought.0 || last_sought.1 == VACANT {
                 let mut slot = spread(word) & mask;

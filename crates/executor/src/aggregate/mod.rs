@@ -5,10 +5,11 @@
 //! itself downstream, and a complete one ([`hashed`]) combines what partial ones output.
 //!
 //! DISTINCT, `string_agg`, percentiles and `mode` need a group's values together, and one group may be larger
-//! than memory. An operator with any of these sorts instead ([`sorted`]), unless they are just [`percentiles`] of a
+//! than memory. An operator with any of these sorts instead ([`sorted`], perhaps [`by_buckets`]), unless they are just [`percentiles`] of a
 //! few groups.
 
 mod accumulator;
+mod by_buckets;
 mod coder;
 pub(crate) mod fold;
 mod groups;
@@ -32,6 +33,7 @@ use model::{Batch, Result, SqlError};
 use plan::physical::{Node, Operator};
 
 pub(crate) use self::accumulator::counted_rows;
+use self::by_buckets::ByBuckets;
 use self::fold::Signature;
 pub(crate) use self::groups::Groups;
 use self::hashed::{Hashed, HashedParts};
@@ -52,11 +54,13 @@ pub fn partial(node: &Node, setup: &Setup) -> Result<Box<dyn Transform>> {
 }
 
 pub fn complete(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
-    let (_, aggregates) = parts(node)?;
+    let (keys, aggregates) = parts(node)?;
     if are_folds(aggregates) {
         Ok(Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?))
     } else if let Some(percentiles) = Percentiles::new(node, setup)? {
         Ok(Arc::new(percentiles))
+    } else if !keys.is_empty() && node.estimated_rows >= by_buckets::LEAST_GROUPS * setup.sites as f64 {
+        Ok(Arc::new(ByBuckets::new(node, setup)?))
     } else {
         Ok(Arc::new(SortedAggregation::new(node, setup)?))
     }
@@ -78,7 +82,7 @@ pub fn minimum_memory(node: &Node) -> usize {
         0 if keys.is_empty() => 64 << 10,
         0 if matches!(node.operator, Operator::Aggregate { partial: true, .. }) => 2 * LEAST_TABLE_BYTES,
         0 => 2 * (LEAST_TABLE_BYTES + LEAST_GATHERED),
-        sorts => sorts * sorted::LEAST_BYTES_PER_SORT,
+        sorts => sorts * sorted::LEAST_BYTES_PER_SORT + LEAST_GATHERED,
     }
 }
 
@@ -133,6 +137,8 @@ struct Aggregation {
     projection: Projection,
     shape: Shape,
     outputs: Vec<usize>,
+    /// How many rows the planner expects each worker to be given.
+    expected_rows: usize,
 }
 
 impl Aggregation {
@@ -142,7 +148,8 @@ impl Aggregation {
         let calls = aggregates.iter().map(|(_, aggregate)| Call::new(aggregate, &mut projection));
         let shape =
             Shape { keys: keys.iter().map(|key| key.ty.layout()).collect(), calls: calls.collect::<Result<_>>()? };
-        Ok(Self { projection, shape, outputs: output_positions(node)? })
+        let expected_rows = node.inputs[0].estimated_rows as usize / (setup.sites * setup.workers);
+        Ok(Self { projection, shape, outputs: output_positions(node)?, expected_rows })
     }
 }
 

@@ -1,8 +1,9 @@
 //! Aggregates as much as is cheap to, and passes the rest on.
 //!
-//! The table starts small enough to stay in cache. It grows beyond that only while rows keep coming for groups
-//! that it already has; otherwise it is emptied downstream, and starts again. If even that hardly reduced the
-//! rows, they bypass the table for a while, and then it is tried again, because input changes as a scan goes on.
+//! The table starts small enough to stay in cache. How often rows find a group that it already has tells how many
+//! groups there are in all. It grows only if they will fit, and if enough rows are still to come to fill them several
+//! times; otherwise it is emptied downstream, and starts again. If even that hardly reduced the rows, they bypass
+//! the table for a while, and then it is tried again, because input changes as a scan goes on.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,8 +16,9 @@ use crate::operator::{Setup, Transform};
 
 /// With fewer groups than this, a table is in the second cache.
 const CACHED_GROUPS: usize = 16 << 10;
-/// To grow further, one row in this many must find an older group. Then there are at most about half a million.
-const RAREST_HIT: usize = 32;
+/// A table grows no further for more groups than this, nor for groups with fewer rows each than that.
+const MOST_GROUPS: usize = 512 << 10;
+const LEAST_ROWS_PER_GROUP: usize = 3;
 /// After a table that did not reduce, this many times its rows bypass it.
 const BYPASS_FACTOR: usize = 16;
 
@@ -29,6 +31,7 @@ pub struct Partial {
     unprojected: Vec<Batch>,
     input: VecDeque<Batch>,
     output: VecDeque<Batch>,
+    rows_seen: usize,
     rows_in_table: usize,
     rows_to_bypass: usize,
 }
@@ -44,12 +47,14 @@ impl Partial {
             unprojected: Vec::new(),
             input,
             output,
+            rows_seen: 0,
             rows_in_table: 0,
             rows_to_bypass: 0,
         })
     }
 
     fn aggregate(&mut self, batch: &Batch) -> Result<()> {
+        self.rows_seen += batch.rows();
         if self.rows_to_bypass > 0 {
             self.rows_to_bypass = self.rows_to_bypass.saturating_sub(batch.rows());
             self.output.push_back(self.table.bypass(batch)?);
@@ -58,7 +63,8 @@ impl Partial {
         let before = self.table.groups();
         self.table.update(batch)?;
         self.rows_in_table += batch.rows();
-        let is_stale = before >= CACHED_GROUPS && self.table.rows_in_first(before) * RAREST_HIT < batch.rows();
+        let is_stale = before >= CACHED_GROUPS
+            && self.table.rows_in_first(before) * self.groups_worth_holding() < batch.rows() * before;
         if is_stale || !self.table.may_keep(self.sharers)? {
             let rows = std::mem::take(&mut self.rows_in_table);
             // A table that left the cache, or that copies strings, costs about as much as moving a row does.
@@ -69,6 +75,13 @@ impl Partial {
             self.output = self.table.drain()?;
         }
         Ok(())
+    }
+
+    fn groups_worth_holding(&self) -> usize {
+        // If the estimate has been passed, there may well be as many again.
+        let rows_to_come = self.aggregation.expected_rows.saturating_sub(self.rows_seen).max(self.rows_seen);
+        let worth_it = (self.rows_in_table + rows_to_come) / LEAST_ROWS_PER_GROUP;
+        worth_it.min(self.table.groups_that_would_fit(self.sharers)).min(MOST_GROUPS)
     }
 }
 

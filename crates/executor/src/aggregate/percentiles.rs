@@ -67,7 +67,7 @@ impl Percentiles {
         let (order, layout) = (&first.order_by[0], first.order_by[0].expr.ty().layout());
         if others.iter().any(|(_, other)| other.order_by != first.order_by || other.filter != first.filter)
             || !matches!(layout, Layout::I32 | Layout::I64 | Layout::F64)
-            || node.estimated_rows * calls.len() as f64 > MOST_RESULTS as f64
+            || node.estimated_rows * calls.len() as f64 > (MOST_RESULTS * setup.sites / 2).max(MOST_RESULTS) as f64
         {
             return Ok(None);
         }

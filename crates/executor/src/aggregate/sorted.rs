@@ -136,7 +136,26 @@ impl SortedAggregation {
         Ok(aggregation)
     }
 
-    fn sorters(&self, workers: usize) -> Vec<Sorter> {
+    pub fn push(&self, sorters: &mut [Sorter], batch: Batch) -> Result<()> {
+        let mut streams = self.streams.iter().zip(sorters);
+        streams.try_for_each(|(stream, sorter)| {
+            stream.projection.apply_in_pieces(batch.clone(), |rows| sorter.push(&rows))
+        })
+    }
+
+    /// The groups of the rows that were pushed to these sorters.
+    pub fn read(self: Arc<Self>, sorters: Vec<Sorter>) -> Result<Box<dyn Reader>> {
+        let row_for_nothing = self.row_for_nothing.clone().filter(|_| !sorters.is_empty());
+        let reading = |(sorter, stream): (Sorter, &Stream)| {
+            let splitter = Splitter::new(stream.partitioning.clone(), 1, &self.setup.memory);
+            Ok(Reading { sorted: sorter.finish()?, splitter, pass: None, results: no_rows(), _summaries: Vec::new() })
+        };
+        let readings = sorters.into_iter().zip(&self.streams).map(reading).collect::<Result<_>>()?;
+        Ok(Box::new(SortedReader { aggregation: self, readings, row_for_nothing, output: Vec::new() }))
+    }
+
+    /// One for each stream.
+    pub fn sorters(&self, workers: usize) -> Vec<Sorter> {
         let sharers = (workers + 1) * self.streams.len();
         let sorter = |stream: &Stream| Sorter::new(stream.partitioning.order(), None, &self.setup.memory, sharers);
         self.streams.iter().map(sorter).collect()
@@ -158,13 +177,7 @@ impl Breaker for SortedAggregation {
 
     fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>> {
         let sorters = self.finished.lock().take().unwrap_or_default();
-        let row_for_nothing = self.row_for_nothing.clone().filter(|_| !sorters.is_empty());
-        let reading = |(sorter, stream): (Sorter, &Stream)| {
-            let splitter = Splitter::new(stream.partitioning.clone(), 1, &self.setup.memory);
-            Ok(Reading { sorted: sorter.finish()?, splitter, pass: None, results: no_rows(), _summaries: Vec::new() })
-        };
-        let readings = sorters.into_iter().zip(&self.streams).map(reading).collect::<Result<_>>()?;
-        Ok(Box::new(SortedReader { aggregation: self, readings, row_for_nothing, output: Vec::new() }))
+        self.read(sorters)
     }
 }
 
@@ -175,10 +188,7 @@ struct SortedWriter {
 
 impl Writer for SortedWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
-        let mut streams = self.aggregation.streams.iter().zip(&mut self.sorters);
-        streams.try_for_each(|(stream, sorter)| {
-            stream.projection.apply_in_pieces(batch.clone(), |rows| sorter.push(&rows))
-        })
+        self.aggregation.push(&mut self.sorters, batch)
     }
 
     fn finish(mut self: Box<Self>) -> Result<()> {

@@ -136,6 +136,11 @@ impl Table {
         Ok(!self.is_short_of_memory)
     }
 
+    /// About how many groups like those that it has it could keep, as one of `sharers`.
+    pub fn groups_that_would_fit(&self, sharers: usize) -> usize {
+        self.memory.share() / sharers / (self.held_bytes() / self.groups().max(1)).max(1)
+    }
+
     /// Accounts for a table that cannot be drained.
     pub fn must_keep(&mut self) -> Result<()> {
         self.reservation.require(self.held_bytes())

@@ -11,6 +11,7 @@ use arrow::buffer::NullBuffer;
 use arrow::datatypes::UInt32Type;
 use model::batch::TextDictionary;
 use model::copying::{look_up, take, take_nulls};
+use model::vocabulary::MOST_WORDS;
 use model::{Layout, Result};
 
 use super::keys::{Extent, widened};
@@ -18,8 +19,6 @@ use crate::rowset::block::{longest_string, offsets};
 use crate::rowset::interner::Interner;
 use crate::rowset::key::as_bytes;
 
-/// A text column with more distinct values than this is left as it is.
-const FEW_VALUES: usize = 1024;
 const MOST_VALUES_BYTES: usize = 256 << 10;
 /// With fewer rows, integers are in the cache as they are.
 const FEW_ROWS: usize = 8192;
@@ -44,6 +43,11 @@ pub enum Meaning {
 impl BuildColumn {
     pub fn new(column: ArrayRef, is_read_often: bool) -> Self {
         let narrowed = match Layout::of(&column) {
+            Layout::Text if let Some(text) = column.as_dictionary_opt::<UInt32Type>() => {
+                let last = u16::try_from(text.values().len() - 1).expect("only small dictionaries are kept");
+                let codes = text.keys().values().iter().map(|&key| key.min(last.into()) as u16).collect();
+                Some((codes, Meaning::Text(text.values().clone())))
+            }
             Layout::Text => number_strings(&column),
             Layout::I32 | Layout::I64 if is_read_often && column.len() > FEW_ROWS => measure_from_least(&column),
             _ => None,
@@ -149,7 +153,7 @@ impl Codes {
 }
 
 fn number_strings(column: &ArrayRef) -> Option<(Vec<u16>, Meaning)> {
-    let (strings, most) = (as_bytes(column), FEW_VALUES.min(column.len() / 2));
+    let (strings, most) = (as_bytes(column), MOST_WORDS.min(column.len() / 2));
     let (mut interner, mut codes) = (Interner::default(), Vec::new());
     // The interner copies what is new, and nothing has been reserved for that.
     let step = MOST_VALUES_BYTES / longest_string(strings.value_offsets()).clamp(256, MOST_VALUES_BYTES);

@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicBool;
 
 use arrow::array::{ArrayRef, UInt32Array, new_empty_array};
 use memory::Reservation;
+use model::batch::{concat, flat_bytes};
 use model::{Batch, Result};
 
 use super::band::Bounds;
@@ -23,7 +24,7 @@ use crate::spool::compact;
 /// A table that will be probed this many times for each of its rows is worth laying out for that.
 const OFTEN: f64 = 3.0;
 
-/// Flat, arranged batches of the build side.
+/// Arranged batches of the build side, each [`compact`].
 pub struct BuildRows {
     batches: Vec<Batch>,
     rows: usize,
@@ -88,7 +89,8 @@ impl BuildRows {
         }
         self.rows += batch.rows();
         for (bytes, column) in self.column_bytes.iter_mut().zip(batch.columns()) {
-            *bytes += column.get_array_memory_size();
+            // Dictionaries that cannot be joined will be spelled out.
+            *bytes += column.get_array_memory_size().max(flat_bytes(column));
         }
         self.batches.push(batch);
     }
@@ -188,7 +190,7 @@ fn concatenate(batches: Vec<Batch>, shape: &Shape) -> Result<Vec<ArrayRef>> {
         if pieces.is_empty() {
             return Ok(new_empty_array(&layout.data_type()));
         }
-        Ok(arrow::compute::concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+        concat(&pieces)
     };
     shape.build.layouts.iter().map(column).collect()
 }

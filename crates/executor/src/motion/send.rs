@@ -239,7 +239,8 @@ impl Outlet {
                     if batch.rows() == 0 {
                         continue;
                     }
-                    let batch = self.meter.time(|| sent.map_or(batch.clone(), |sent| batch.project(sent)).flatten())?;
+                    let flatten = if self.is_broadcast { Batch::flatten_sparse } else { Batch::flatten };
+                    let batch = self.meter.time(|| flatten(&sent.map_or(batch.clone(), |sent| batch.project(sent))))?;
                     buffered_rows += batch.rows();
                     buffered_bytes += batch.flat_bytes();
                     buffer.push(batch);
@@ -262,7 +263,7 @@ impl Outlet {
         if batches.is_empty() {
             return Ok(());
         }
-        let batch = self.meter.time(|| Batch::concat(&batches))?;
+        let batch = self.meter.time(|| Batch::concat_coded(&batches))?;
         drop(batches);
         if self.is_broadcast {
             self.sender.broadcast(&batch, is_last).await

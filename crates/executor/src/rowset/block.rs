@@ -98,7 +98,7 @@ pub fn owned(batch: &Batch) -> Result<Batch> {
     Ok(Batch::new(batch.flatten()?.columns().iter().map(own).collect::<Result<_>>()?, batch.rows()))
 }
 
-/// Joins one or more flat batches end to end, freeing each column's parts before it copies the next.
+/// Joins one or more batches end to end, freeing each column's parts before it copies the next.
 pub fn concat(mut batches: Vec<Batch>) -> Result<Batch> {
     if batches.len() == 1 {
         return Ok(batches.remove(0));
@@ -107,7 +107,7 @@ pub fn concat(mut batches: Vec<Batch>) -> Result<Batch> {
     let mut sources: Vec<_> = batches.into_iter().map(|batch| batch.into_columns().into_iter()).collect();
     let next_column = |_| {
         let parts: Vec<ArrayRef> = sources.iter_mut().filter_map(Iterator::next).collect();
-        Ok(compute::concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+        model::batch::concat(&parts)
     };
     Ok(Batch::new((0..width).map(next_column).collect::<Result<_>>()?, rows))
 }

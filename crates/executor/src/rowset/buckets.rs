@@ -9,16 +9,19 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::UInt32Type;
 use memory::{Account, Reservation, SpillReader, SpillWriter};
-use model::batch::BATCH_ROWS;
+use model::batch::{BATCH_ROWS, flat_bytes};
 use model::{Batch, Result};
 use parking_lot::Mutex;
 
 use super::block::{self, BLOCK_BYTES};
-use super::key::Key;
+use super::key::hash_into;
 
 use super::{may_hold, mix};
 use crate::scatter::Scatter;
+use crate::spool::compact;
 
 const FAN_OUT_BITS: u32 = 6;
 const FAN_OUT: usize = 1 << FAN_OUT_BITS;
@@ -56,7 +59,7 @@ impl Buckets {
         Dealer {
             buckets: self.clone(),
             whole: (self.level == 0).then(Vec::new),
-            scatter: Scatter::new(FAN_OUT),
+            scatter: Scatter::keeping_dictionaries(FAN_OUT),
             reservation: self.memory.reservation(),
         }
     }
@@ -90,7 +93,7 @@ impl Buckets {
     fn destinations(&self, batch: &Batch) -> Result<Vec<u16>> {
         let mut hashes = vec![mix(self.level.into()); batch.rows()];
         for &key in &self.keys {
-            Key::new(batch.column(key))?.hash_into(&mut hashes);
+            hash_into(batch.column(key), &mut hashes)?;
         }
         // The high bits of a product: consecutive integers differ too regularly in `mix` alone.
         Ok(hashes
@@ -121,7 +124,7 @@ impl Bucket {
                 Some(file) => file,
                 none => none.insert(memory.spill()?),
             };
-            block::pieces(&batch, 2 * BLOCK_BYTES).iter().try_for_each(|piece| file.write(piece))?;
+            block::pieces(&batch, 2 * BLOCK_BYTES).iter().try_for_each(|piece| file.write_coded(piece))?;
         }
         self.reservation.require(0)
     }
@@ -132,9 +135,13 @@ impl Bucket {
     }
 }
 
-/// What a batch that owns its rows takes, with its arrays' own few words.
+/// What a batch that owns its rows takes, with its arrays' own few words. A dictionary is shared by many.
 fn charge(batch: &Batch) -> usize {
-    batch.flat_bytes() + 192 * (1 + batch.columns().len())
+    let bytes = |column: &ArrayRef| match column.as_dictionary_opt::<UInt32Type>() {
+        Some(text) => flat_bytes(text.keys()) + flat_bytes(text.values()) / 8,
+        None => flat_bytes(column),
+    };
+    batch.columns().iter().map(bytes).sum::<usize>() + 192 * (1 + batch.columns().len())
 }
 
 /// Takes the first batch, joined with those after it if they are small.
@@ -182,7 +189,7 @@ impl Dealer {
         for piece in block::pieces(batch, MOST_GATHERED / 4) {
             let bytes = match &mut self.whole {
                 Some(whole) => {
-                    whole.push(block::owned(&piece)?);
+                    whole.push(compact(&piece)?);
                     self.reservation.size() + charge(&piece)
                 }
                 None => {

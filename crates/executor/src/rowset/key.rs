@@ -109,7 +109,7 @@ impl Key {
     }
 
     /// Mixes each row's value into its hash.
-    pub fn hash_into(&self, hashes: &mut [u64]) {
+    fn hash_into(&self, hashes: &mut [u64]) {
         match &self.values {
             KeyValues::Lanes(lanes) => {
                 for lane in lanes {
@@ -127,6 +127,18 @@ impl Key {
             }
         }
     }
+}
+
+/// Mixes each row's value into its hash. A dictionary's values are hashed once, if that is less work.
+pub fn hash_into(array: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
+    let Some(text) = array.as_dictionary_opt::<UInt32Type>().filter(|text| text.values().len() < text.len()) else {
+        return Key::new(array).map(|key| key.hash_into(hashes));
+    };
+    let known: Vec<u64> = as_bytes(text.values()).iter().map(|value| value.map_or(0, hash_bytes)).collect();
+    for (hash, key) in hashes.iter_mut().zip(text.keys()) {
+        *hash = mix(*hash ^ key.map_or(0, |key| known[key as usize]));
+    }
+    Ok(())
 }
 
 pub fn compare_rows(left: &[Key], left_row: usize, right: &[Key], right_row: usize, order: &[Order]) -> Ordering {

@@ -110,7 +110,7 @@ pub fn rows_of(batch: &Batch) -> Vec<Row> {
 }
 
 pub fn setup(memory_bytes: usize, workers: usize) -> Setup {
-    Setup { context: Arc::default(), memory: Account::standalone(memory_bytes), workers }
+    Setup { context: Arc::default(), memory: Account::standalone(memory_bytes), workers, sites: 1 }
 }
 
 /// The value for a number, spelled in any of its equal ways. With `is_spread`, values span their whole type.

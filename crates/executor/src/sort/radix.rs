@@ -1,9 +1,12 @@
-//! Sorts 64-bit words: by their highest differing bits into piles, and then each pile by itself.
+//! Sorts 64-bit words: by their highest differing bits, and then each pile that those leave by itself.
+//!
+//! Many words are sorted by two digits, the lower first. That leaves piles so small that most are already in order.
 
 use crate::rowset::key::bits_for;
 
 /// Up to this many words, the standard library's sorting networks are faster than another pass.
 const SMALL: usize = 128;
+const LARGE: usize = 2048;
 /// The counters and the ends of the piles stay in the first two caches.
 const MOST_DIGIT_BITS: u32 = 11;
 
@@ -16,25 +19,38 @@ pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
     }
     let (least, greatest) = words.iter().fold((u64::MAX, 0), |(low, high), &word| (low.min(word), high.max(word)));
     let digit_bits = (words.len() / 4).ilog2().min(MOST_DIGIT_BITS);
-    let shift = bits_for(greatest - least).saturating_sub(digit_bits);
-    let digit = |word: u64| ((word - least) >> shift) as usize;
+    let high_shift = bits_for(greatest - least).saturating_sub(digit_bits);
+    let shift = if words.len() < LARGE { high_shift } else { high_shift.saturating_sub(digit_bits) };
+    scratch.resize(scratch.len().max(words.len()), 0);
+    let copy = &mut scratch[..words.len()];
+    if shift < high_shift {
+        deal(words, copy, least, shift, high_shift - shift);
+    } else {
+        copy.copy_from_slice(words);
+    }
+    deal(copy, words, least, high_shift, digit_bits);
 
-    let mut ends = vec![0u32; 1 << digit_bits];
-    words.iter().for_each(|&word| ends[digit(word)] += 1);
-    let mut total = 0;
-    for end in &mut ends {
-        total += std::mem::replace(end, total);
+    let pile = |word: &u64| (word - least) >> shift;
+    let mut done = 0;
+    while let Some(descent) = words[done..].windows(2).position(|pair| pair[0] > pair[1]) {
+        let (before, after) = words.split_at(done + descent);
+        let is_same = |word: &&u64| pile(word) == pile(&after[0]);
+        let start = before.len() - before.iter().rev().take_while(is_same).count();
+        done = before.len() + after.iter().take_while(is_same).count();
+        sort(&mut words[start..done], scratch);
     }
-    scratch.clear();
-    scratch.extend_from_slice(words);
-    for &word in scratch.iter() {
-        let end = &mut ends[digit(word)];
-        words[*end as usize] = word;
-        *end += 1;
-    }
-    let mut start = 0;
-    for end in ends {
-        sort(&mut words[start..end as usize], scratch);
-        start = end as usize;
+}
+
+/// A counting sort by some bits of each word's distance from the least. It keeps the order of those that tie.
+fn deal(from: &[u64], to: &mut [u64], least: u64, shift: u32, bits: u32) {
+    let mut counters = [0u32; 1 << MOST_DIGIT_BITS];
+    let mask = ((1 << bits) - 1) & (counters.len() - 1);
+    let digit = |word: u64| ((word - least) >> shift) as usize & mask;
+    from.iter().for_each(|&word| counters[digit(word)] += 1);
+    counters[..=mask].iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    for &word in from {
+        let place = &mut counters[digit(word)];
+        to[*place as usize] = word;
+        *place += 1;
     }
 }

@@ -18,7 +18,7 @@ use crate::cost::{self, Flow};
 use crate::estimate::{ColumnProfile, Origin, Profile, position};
 use crate::locus::{Locus, Sites};
 use crate::path::{Choices, Path};
-use crate::scalar::{as_bound, as_literal, size, uncast, widened_column};
+use crate::scalar::{as_bound, as_literal, columns_of, size, uncast, widened_column};
 
 /// Guesses at sizes that cannot be known.
 const UNKNOWN_TABLE_ROWS: f64 = 1000.0;
@@ -31,6 +31,9 @@ const SPLIT_SERIES_ROWS: f64 = 10_000.0;
 pub fn table_ref(table: &Table) -> TableRef {
     TableRef { name: table.name.name.clone(), storage: table.storage }
 }
+
+/// Decoding a row by itself costs about as much as decoding this many that lie together.
+const SPARSE_ROW_COST: f64 = 64.0;
 
 impl Planner<'_> {
     pub(super) fn scan(&mut self, scan: Scan, predicate: Expr) -> Result<Choices> {
@@ -50,6 +53,10 @@ impl Planner<'_> {
             let clustering = bounded.map_or(0.0, |column| profile.columns[&column.id].clustering);
             read.rows *= 1.0 - clustering * (1.0 - profile.filter(filter));
         }
+        // The other columns are decoded only where some row has passed.
+        let tested = profile.width_of(columns_of(&filters));
+        read.width =
+            tested + (read.width - tested) * (SPARSE_ROW_COST * profile.rows * stored_share / read.rows).min(1.0);
         let cost = cost::scan(read) + cost::evaluate(read.rows, filters.len());
 
         let row_ids = scan.columns.iter().filter(|(_, source)| *source == ScanColumn::RowId);

@@ -65,3 +65,16 @@ SELECT stddev_samp(x)::text, stddev_pop(x)::text, variance(x)::text FROM (VALUES
 SELECT g, string_agg(b, '\x00' ORDER BY b), string_agg(DISTINCT b, NULL), string_agg('\xff', b ORDER BY b)
 FROM (VALUES (1, '\xc3'::bytea), (1, '\x28'), (1, NULL), (2, NULL)) v(g, b) GROUP BY g ORDER BY g;
 SELECT string_agg(b, '\xff') OVER (ORDER BY b) FROM (VALUES ('\xc3'::bytea), ('\x28')) v(b) ORDER BY 1;
+
+-- Statistics of floats that are large and close together, and of many groups that each need sorting.
+CREATE TABLE reading (id int, probe int, at float8, level float8) DISTRIBUTED BY (id);
+INSERT INTO reading SELECT i, nullif(i % 3000, 5), 1e9 + i % 17 * 0.25, nullif(i * 31 % 1000, 7) FROM generate_series(1, 90000) g(i);
+SELECT probe % 3, round(var_samp(at)::numeric, 4), round(corr(at, level)::numeric, 5), round(regr_slope(level, at)::numeric, 4),
+    round(covar_pop(at, level)::numeric, 4), stddev_pop(1.1::float8), round(stddev(level) FILTER (WHERE id > 88000)::numeric, 6)
+FROM reading GROUP BY ROLLUP (1) ORDER BY 1, 2;
+SELECT id, round((stddev(level) OVER (ORDER BY id ROWS 2 PRECEDING))::numeric, 6) FROM reading WHERE id < 9 ORDER BY 1;
+SELECT var_pop(x), var_samp(x), covar_pop(x, 1) FROM (VALUES (1, 'inf'::float8), (2, 'nan'), (2, 1), (3, NULL), (4, 'inf'), (4, 2)) v(g, x) GROUP BY g ORDER BY g;
+SELECT var_pop(x) FROM (VALUES (1e200::float8), (-1e200)) v(x);
+SELECT count(*), sum(median), sum(commonest), sum(length(ids)), sum(n), min(ids)
+FROM (SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY level) AS median, mode() WITHIN GROUP (ORDER BY id % 7) AS commonest,
+    string_agg(id::text, ',' ORDER BY id DESC) AS ids, count(level) AS n FROM reading GROUP BY probe) g;

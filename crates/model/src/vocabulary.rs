@@ -1,0 +1,104 @@
+//! Brings small dictionaries together, so that text with few values can stay numbers wherever its rows go.
+//!
+//! Every file, message and join has a dictionary of its own, although most hold the same few words. Spelling the rows
+//! out in order to put them together would have the next grouping hash every one of them again.
+//!
+//! Invariant: a [`Vocabulary`] only grows at its end, so keys that it has given out are right for all its later values.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, StringArray, UInt32Array};
+
+use crate::batch::TextDictionary;
+use crate::copying::look_up;
+
+pub const MOST_WORDS: usize = 1024;
+/// This bounds how much larger rows become when they are spelled out after all.
+const LONGEST_WORD: i32 = 64;
+const MOST_BYTES: usize = 48 << 10;
+
+/// Whether a dictionary's values are few and short enough to travel with so many rows.
+pub fn is_worth_keeping(values: &ArrayRef, rows: usize) -> bool {
+    let offsets = values.as_string::<i32>().value_offsets();
+    (1..=MOST_WORDS.min(rows / 4)).contains(&values.len())
+        && values.get_buffer_memory_size() <= MOST_BYTES
+        && offsets.iter().zip(&offsets[1..]).all(|(start, end)| end - start <= LONGEST_WORD)
+}
+
+#[derive(Default)]
+pub struct Vocabulary {
+    values: Option<ArrayRef>,
+    /// Empty until a second dictionary comes.
+    numbers: HashMap<Box<str>, u32>,
+    /// The last dictionary, and the number here of each of its values.
+    last: Option<(ArrayRef, Vec<u32>)>,
+}
+
+impl Vocabulary {
+    /// The same text over this vocabulary's values. `None` if they would be too many, and then it is of no more use.
+    pub fn recode(&mut self, text: &TextDictionary) -> Option<TextDictionary> {
+        if Arc::ptr_eq(self.values.get_or_insert_with(|| text.values().clone()), text.values()) {
+            return Some(text.clone());
+        }
+        if !self.last.as_ref().is_some_and(|(last, _)| Arc::ptr_eq(last, text.values())) {
+            self.last = Some((text.values().clone(), self.learn(text.values().as_string())?));
+        }
+        let (numbers, keys) = (&self.last.as_ref()?.1, text.keys().values());
+        let keys = match text.nulls() {
+            None => look_up(numbers, keys, |number| number),
+            Some(_) => keys.iter().map(|&key| numbers.get(key as usize).copied().unwrap_or(0)).collect(),
+        };
+        let keys = UInt32Array::new(keys.into(), text.nulls().cloned());
+        // SAFETY: each number is a position among the values.
+        Some(unsafe { TextDictionary::new_unchecked(keys, self.values.clone()?) })
+    }
+
+    fn learn(&mut self, words: &StringArray) -> Option<Vec<u32>> {
+        fn each(words: &StringArray) -> impl Iterator<Item = &str> {
+            (0..words.len()).map(|position| words.value(position))
+        }
+        let known = self.values.clone()?;
+        if self.numbers.is_empty() {
+            self.numbers.extend(each(known.as_string()).map(Box::from).zip(0..));
+        }
+        let mut new = Vec::new();
+        let number = |word| {
+            self.numbers.get(word).copied().unwrap_or_else(|| {
+                let number = (known.len() + new.len()) as u32;
+                self.numbers.insert(Box::from(word), number);
+                new.push(word);
+                number
+            })
+        };
+        let numbers = each(words).map(number).collect();
+        if !new.is_empty() {
+            let all = StringArray::from_iter_values(each(known.as_string()).chain(new).collect::<Vec<_>>());
+            self.values = Some(Arc::new(all));
+        }
+        is_worth_keeping(self.values.as_ref()?, usize::MAX).then_some(numbers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::batch::{concat, flatten};
+
+    fn text(words: impl IntoIterator<Item = usize>, rows: u32) -> ArrayRef {
+        let words: Vec<_> = words.into_iter().map(|word| format!("word {word}")).collect();
+        let keys = (0..rows).map(|row| (row % 5 > 0).then_some(row % words.len() as u32)).collect();
+        Arc::new(TextDictionary::new(keys, Arc::new(StringArray::from(words))))
+    }
+
+    #[test]
+    fn different_dictionaries_are_joined_as_one_until_their_words_are_too_many() {
+        let few = [text([1, 2, 2], 50), text([3, 2], 50), text([3, 4, 1], 50)];
+        let many = [text(0..600, 5000), text(600..1200, 5000), text(0..3, 50)];
+        for (parts, stays_coded) in [(few, true), (many, false)] {
+            let joined = concat(&parts).unwrap();
+            assert_eq!(joined.as_any_dictionary_opt().is_some(), stays_coded);
+            assert_eq!(&flatten(&joined).unwrap(), &concat(&parts.map(|part| flatten(&part).unwrap())).unwrap());
+        }
+    }
+}
