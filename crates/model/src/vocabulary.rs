@@ -54,6 +54,13 @@ impl Vocabulary {
         Some(unsafe { TextDictionary::new_unchecked(keys, self.values.clone()?) })
     }
 
+    /// The same for flat text, if there is so little of it that it could be a dictionary's values.
+    pub fn encode(&mut self, flat: &ArrayRef) -> Option<TextDictionary> {
+        self.values.get_or_insert_with(|| Arc::new(StringArray::new_null(0)));
+        let numbers = is_worth_keeping(flat, usize::MAX).then(|| self.learn(flat.as_string()))??;
+        TextDictionary::try_new(UInt32Array::new(numbers.into(), flat.nulls().cloned()), self.values.clone()?).ok()
+    }
+
     fn learn(&mut self, words: &StringArray) -> Option<Vec<u32>> {
         fn each(words: &StringArray) -> impl Iterator<Item = &str> {
             (0..words.len()).map(|position| words.value(position))

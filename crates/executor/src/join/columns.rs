@@ -9,9 +9,9 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Int32Array, Int64Array, StringArray, UInt32Array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::UInt32Type;
-use model::batch::TextDictionary;
+use model::batch::{TextDictionary, concat, flat_bytes};
 use model::copying::{look_up, take, take_nulls};
-use model::vocabulary::MOST_WORDS;
+use model::vocabulary::{MOST_WORDS, Vocabulary};
 use model::{Layout, Result};
 
 use super::keys::{Extent, widened};
@@ -22,6 +22,47 @@ use crate::rowset::key::as_bytes;
 const MOST_VALUES_BYTES: usize = 256 << 10;
 /// With fewer rows, integers are in the cache as they are.
 const FEW_ROWS: usize = 8192;
+
+/// Counts one column's pieces as they are collected, and keeps text in one vocabulary for as long as that can be done.
+pub struct Collecting {
+    vocabulary: Option<Vocabulary>,
+    coded_bytes: usize,
+    flat_bytes: usize,
+}
+
+impl Collecting {
+    pub fn new(layout: Layout) -> Self {
+        Self { vocabulary: (layout == Layout::Text).then(Vocabulary::default), coded_bytes: 0, flat_bytes: 0 }
+    }
+
+    /// Returns the piece as it is to be held.
+    pub fn add(&mut self, piece: ArrayRef) -> ArrayRef {
+        self.flat_bytes += piece.get_array_memory_size().max(flat_bytes(&piece));
+        let coded = self.vocabulary.as_mut().and_then(|vocabulary| match piece.as_dictionary_opt() {
+            Some(text) => vocabulary.recode(text),
+            None => vocabulary.encode(&piece),
+        });
+        let Some(coded) = coded else {
+            self.vocabulary = None;
+            return piece;
+        };
+        self.coded_bytes += coded.get_array_memory_size();
+        Arc::new(coded)
+    }
+
+    /// What the pieces take, or will when they are joined.
+    pub fn bytes(&self) -> usize {
+        if self.vocabulary.is_some() { self.coded_bytes } else { self.flat_bytes }
+    }
+
+    /// Joins what [`Self::add`] returned, of which there is something.
+    pub fn join(self, pieces: Vec<ArrayRef>) -> Result<ArrayRef> {
+        let Some(last) = self.vocabulary.and(pieces.last()) else { return concat(&pieces) };
+        let keys = |piece: &ArrayRef| Arc::new(piece.as_dictionary::<UInt32Type>().keys().clone()) as ArrayRef;
+        let keys = concat(&pieces.iter().map(keys).collect::<Vec<_>>())?;
+        Ok(Arc::new(TextDictionary::try_new(keys.as_primitive().clone(), last.as_any_dictionary().values().clone())?))
+    }
+}
 
 /// One column of a table's payload.
 pub enum BuildColumn {

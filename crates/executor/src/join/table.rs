@@ -8,11 +8,10 @@ use std::sync::atomic::AtomicBool;
 
 use arrow::array::{ArrayRef, UInt32Array, new_empty_array};
 use memory::Reservation;
-use model::batch::{concat, flat_bytes};
 use model::{Batch, Result};
 
 use super::band::Bounds;
-use super::columns::BuildColumn;
+use super::columns::{BuildColumn, Collecting};
 use super::index::Index;
 use super::key_set::KeySet;
 use super::keys::{self, Coding, Extent, NONE};
@@ -28,7 +27,7 @@ const OFTEN: f64 = 3.0;
 pub struct BuildRows {
     batches: Vec<Batch>,
     rows: usize,
-    column_bytes: Vec<usize>,
+    columns: Vec<Collecting>,
     /// For each key that is an integer.
     extents: Vec<Option<Extent>>,
 }
@@ -78,7 +77,7 @@ impl BuildRows {
         Self {
             batches: Vec::new(),
             rows: 0,
-            column_bytes: vec![0; shape.build.layouts.len()],
+            columns: shape.build.layouts.iter().copied().map(Collecting::new).collect(),
             extents: extents.collect(),
         }
     }
@@ -88,11 +87,9 @@ impl BuildRows {
             extent.iter_mut().for_each(|extent| extent.include(batch.column(key)));
         }
         self.rows += batch.rows();
-        for (bytes, column) in self.column_bytes.iter_mut().zip(batch.columns()) {
-            // Dictionaries that cannot be joined will be spelled out.
-            *bytes += column.get_array_memory_size().max(flat_bytes(column));
-        }
-        self.batches.push(batch);
+        let rows = batch.rows();
+        let columns = self.columns.iter_mut().zip(batch.into_columns()).map(|(column, piece)| column.add(piece));
+        self.batches.push(Batch::new(columns.collect(), rows));
     }
 
     pub fn rows(&self) -> usize {
@@ -109,7 +106,8 @@ impl BuildRows {
         // Each row's group while the table is built, and its place among the members.
         let index = Index::bytes_for(span, self.rows) + self.rows * 2 * size_of::<u32>();
         // Before there is an index, each column in turn is held twice while its pieces are joined.
-        self.column_bytes.iter().sum::<usize>() + self.column_bytes.iter().copied().fold(index, usize::max)
+        let columns = || self.columns.iter().map(Collecting::bytes);
+        columns().sum::<usize>() + columns().fold(index, usize::max)
     }
 
     /// Asks for [`Self::table_bytes`].
@@ -130,7 +128,7 @@ impl BuildRows {
 
     fn group(self, shape: &Shape) -> Result<Grouped> {
         let mut coding = Coding::choose(&self.extents, &shape.nulls_equal);
-        let whole = Batch::new(concatenate(self.batches, shape)?, self.rows);
+        let whole = Batch::new(concatenate(self.batches, self.columns, shape)?, self.rows);
         let keys = shape.build.keys_of(&whole);
         loop {
             let (index, group_of, groups) = Index::build(coding.span(), self.rows, |first, count, codes| {
@@ -183,16 +181,16 @@ impl BuildRows {
 }
 
 /// Frees each column's pieces before it copies the next, so that the rows are never held twice.
-fn concatenate(batches: Vec<Batch>, shape: &Shape) -> Result<Vec<ArrayRef>> {
+fn concatenate(batches: Vec<Batch>, columns: Vec<Collecting>, shape: &Shape) -> Result<Vec<ArrayRef>> {
     let mut batches: Vec<_> = batches.into_iter().map(|batch| batch.into_columns().into_iter()).collect();
-    let column = |layout: &model::Layout| {
+    let column = |(layout, column): (&model::Layout, Collecting)| {
         let pieces: Vec<ArrayRef> = batches.iter_mut().filter_map(Iterator::next).collect();
         if pieces.is_empty() {
             return Ok(new_empty_array(&layout.data_type()));
         }
-        concat(&pieces)
+        column.join(pieces)
     };
-    shape.build.layouts.iter().map(column).collect()
+    shape.build.layouts.iter().zip(columns).map(column).collect()
 }
 
 impl Members {

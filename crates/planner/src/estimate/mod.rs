@@ -14,6 +14,7 @@ use std::rc::Rc;
 
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr};
 use model::statistics::ColumnStatistics;
+use model::vocabulary::MOST_WORDS;
 use model::{Interval, Layout, Type, Value};
 
 use crate::scalar::widened_column;
@@ -84,7 +85,7 @@ impl ColumnProfile {
             domain: distinct,
             null_fraction: statistics.null_fraction,
             range: position(&statistics.min, ty).zip(position(&statistics.max, ty)),
-            width: ty.layout().width().map_or(statistics.width.max(1.0), |width| width as f64),
+            width: ty.layout().width().map_or_else(|| held_width(statistics), |width| width as f64),
             frequent: frequent.cloned().collect(),
             clustering: statistics.clustering,
             is_scanned: true,
@@ -313,6 +314,12 @@ fn step(ty: Type) -> f64 {
         Type::Time | Type::Timestamp | Type::TimestampTz => 1.0 / Interval::MICROS_PER_DAY as f64,
         _ => 0.0,
     }
+}
+
+/// Text with few values is held and moved as numbers.
+fn held_width(statistics: &ColumnStatistics) -> f64 {
+    let is_coded = statistics.distinct <= MOST_WORDS as f64 / 2.0 && statistics.width <= 32.0;
+    statistics.width.clamp(1.0, if is_coded { 4.0 } else { f64::MAX })
 }
 
 fn default_width(ty: Type) -> f64 {

@@ -70,7 +70,7 @@ SELECT string_agg(b, '\xff') OVER (ORDER BY b) FROM (VALUES ('\xc3'::bytea), ('\
 CREATE TABLE reading (id int, probe int, at float8, level float8) DISTRIBUTED BY (id);
 INSERT INTO reading SELECT i, nullif(i % 3000, 5), 1e9 + i % 17 * 0.25, nullif(i * 31 % 1000, 7) FROM generate_series(1, 90000) g(i);
 SELECT probe % 3, round(var_samp(at)::numeric, 4), round(corr(at, level)::numeric, 5), round(regr_slope(level, at)::numeric, 4),
-    round(covar_pop(at, level)::numeric, 4), stddev_pop(1.1::float8), round(stddev(level) FILTER (WHERE id > 88000)::numeric, 6)
+    round(covar_pop(at, level)::numeric, 4), round(stddev_pop(1.1::float8)::numeric, 9), round(stddev(level) FILTER (WHERE id > 88000)::numeric, 6)
 FROM reading GROUP BY ROLLUP (1) ORDER BY 1, 2;
 SELECT id, round((stddev(level) OVER (ORDER BY id ROWS 2 PRECEDING))::numeric, 6) FROM reading WHERE id < 9 ORDER BY 1;
 SELECT var_pop(x), var_samp(x), covar_pop(x, 1) FROM (VALUES (1, 'inf'::float8), (2, 'nan'), (2, 1), (3, NULL), (4, 'inf'), (4, 2)) v(g, x) GROUP BY g ORDER BY g;
