@@ -63,6 +63,13 @@ cost just over the short lane's limit, and shared a class with joins whose cost 
 are now four times the last, not eight, and a misjudged query moves up twice as soon. That change was reasoned and not
 timed by itself; [speed.md](speed.md) has the figures with it.
 
+## Loads go first
+
+At 192 segments and 2 billion rows the writer's p95 was 80 s, and `pg_stat_activity` showed its 5,000-line COPY queued, with its table locks held.
+Loads had their own limit, but stood in one line with long queries for memory. On 8 segments memory had rarely been what anyone waited for; relayed
+motions and larger tables raise the minimums. Letting loads pass would still leave one waiting for a long query to end, and a fixed share would be
+wasted where nobody loads. So loads go first, and long queries leave free what the last load needed, up to a quarter of their pool.
+
 ## Tried, and within the noise
 
 Motion buffers of 512 KiB (148,900) and 2 MiB (163,000) in place of 1 MiB; at most four, or at least two, workers for a

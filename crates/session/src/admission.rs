@@ -6,8 +6,9 @@
 //! Invariant: the minimums of the running queries fit in a segment's pool. That alone lets each of them finish.
 //!
 //! The rest is about who waits for whom. Short queries have a quarter of the pool to themselves. Loads go at their
-//! clients' pace, so they may hold only half of the remainder. Long queries are sorted into classes by their work,
-//! each class four times the last, and a few of each class run at once: enough to keep the processors busy, and
+//! clients' pace, so they may hold only half of the remainder. But a load may be five rows in a transaction that holds
+//! locks, so loads go first, and room for one like the last is kept free. Long queries are sorted into classes by their
+//! work, each class four times the last, and a few of each class run at once: enough to keep the processors busy, and
 //! few enough to spill little. So a query waits only for others of its own size, and first come is first served.
 
 use std::collections::BTreeMap;
@@ -49,6 +50,8 @@ struct Queue<T> {
     running: BTreeMap<u64, (Demand, Instant)>,
     waiting: BTreeMap<u64, (Demand, T)>,
     arrivals: u64,
+    /// What long queries leave free for the next load.
+    load_room: usize,
 }
 
 fn class(work: Duration) -> u32 {
@@ -57,10 +60,13 @@ fn class(work: Duration) -> u32 {
 
 impl<T> Queue<T> {
     fn new(pool: usize) -> Self {
-        Self { pool, running: BTreeMap::new(), waiting: BTreeMap::new(), arrivals: 0 }
+        Self { pool, running: BTreeMap::new(), waiting: BTreeMap::new(), arrivals: 0, load_room: 0 }
     }
 
     fn join(&mut self, demand: Demand, waiter: T) -> u64 {
+        if demand.is_load {
+            self.load_room = demand.memory.minimum.min(self.main_pool() / 4);
+        }
         self.arrivals += 1;
         self.waiting.insert(self.arrivals, (demand, waiter));
         self.arrivals
@@ -73,13 +79,11 @@ impl<T> Queue<T> {
 
     /// Starts the first query whose turn it is. If that lacks only memory, none may pass it, or a large one would starve.
     fn start_next(&mut self, now: Instant) -> Option<T> {
-        let first = |is_short: bool| {
-            let mut side =
-                self.waiting.iter().filter(|(_, (demand, _))| (self.lane(demand) == Lane::Short) == is_short);
-            let (&place, (demand, _)) = side.find(|(_, (demand, _))| self.has_turn(demand, now))?;
-            self.has_memory(demand).then_some(place)
+        let first_in = |lane: Lane| {
+            self.waiting.iter().find(|(_, (demand, _))| self.lane(demand) == lane && self.has_turn(demand, now))
         };
-        let place = first(true).or_else(|| first(false))?;
+        let firsts = [first_in(Lane::Short), first_in(Lane::Load).or_else(|| first_in(Lane::Long))];
+        let (&place, _) = firsts.into_iter().flatten().find(|(_, (demand, _))| self.has_memory(demand))?;
         let (demand, waiter) = self.waiting.remove(&place)?;
         self.running.insert(place, (demand, now));
         Some(waiter)
@@ -111,9 +115,12 @@ impl<T> Queue<T> {
     }
 
     fn has_memory(&self, demand: &Demand) -> bool {
+        let (minimum, loads, long) = (demand.memory.minimum, self.held_by(Lane::Load), self.held_by(Lane::Long));
         match self.lane(demand) {
-            Lane::Short => self.held_by(Lane::Short) + demand.memory.minimum <= self.pool - self.main_pool(),
-            _ => self.held_by(Lane::Load) + self.held_by(Lane::Long) + demand.memory.minimum <= self.main_pool(),
+            Lane::Short => self.held_by(Lane::Short) + minimum <= self.pool - self.main_pool(),
+            // One that runs alone may take that room too, or it might never run.
+            Lane::Long if long > 0 => loads.max(self.load_room) + long + minimum <= self.main_pool(),
+            _ => loads + long + minimum <= self.main_pool(),
         }
     }
 
@@ -210,7 +217,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_short_query_passes_one_that_waits_for_memory() {
+    fn a_medium_query_does_not_pass_one_that_waits_for_memory() {
         let large = demand(50, 1000);
         let mut queue =
             queue_of(&[(large, "first"), (large, "second"), (demand(1, 50), "medium"), (demand(1, 1), "short")]);
@@ -232,6 +239,18 @@ mod tests {
         queue.join(demand(1, 50), "medium");
         assert!(!started(&mut queue, now).contains(&"medium"));
         assert_eq!(started(&mut queue, now + Duration::from_secs(10)), ["medium"]);
+    }
+
+    #[test]
+    fn a_writers_next_load_does_not_wait_behind_long_queries() {
+        let load = Demand { is_load: true, ..demand(15, 1000) };
+        let mut queue = queue_of(&[(load, "load")]);
+        assert_eq!(started(&mut queue, Instant::now()), ["load"]);
+        queue.leave(1);
+        (0..4).for_each(|_| _ = queue.join(demand(25, 1000), "long"));
+        assert_eq!(started(&mut queue, Instant::now()), ["long", "long"]);
+        queue.join(load, "next load");
+        assert_eq!(started(&mut queue, Instant::now()), ["next load"]);
     }
 
     #[test]
