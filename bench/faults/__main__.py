@@ -1,6 +1,9 @@
 """Breaks real clusters at random while `promises` records their clients, and reports every broken promise.
 
     python bench/faults --faults 200 --clusters 10 [--seed 1] [--only REGEX] [--keep FOLDER]
+    python bench/faults --grid-width 3 --paged           # motions go through relays, and manifests do not fit in memory
+    python bench/faults --segments-per-host 9            # 36 segments, which have relays without being asked
+    python bench/faults --soak 60
     python bench/faults --close '--rows 100000000 --decks 10'
 
 It needs Linux with user namespaces, `ip`, `tc` and `strace`. Each cluster takes about one core.
@@ -8,6 +11,7 @@ It needs Linux with user namespaces, `ip`, `tc` and `strace`. Each cluster takes
 
 import argparse
 import json
+import os
 import re
 import statistics
 import subprocess
@@ -19,15 +23,18 @@ from random import Random
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 
-from faults import close, repertoire, trial
-from faults.rig import PRIVATE_NAMESPACES
+from faults import close, repertoire, soak, trial
+from faults.rig import HOSTS, PRIVATE_NAMESPACES
 from servers import RELEASE_BUILD
+
+MOST_SEGMENTS_WITHOUT_RELAYS = 32
 
 
 def deal(args):
     """Goes through the whole deck before repeating any fault."""
     random, cards = Random(args.seed), []
-    deck = [card for card in repertoire.deck() if re.search(args.only, " ".join(card))]
+    has_relays = args.grid_width > 1 or args.segments_per_host * len(HOSTS) > MOST_SEGMENTS_WITHOUT_RELAYS
+    deck = [card for card in repertoire.deck(has_relays) if re.search(args.only, " ".join(card))]
     while len(cards) < args.faults:
         cards += random.sample(deck, len(deck))
     return [cards[first : args.faults : args.clusters] for first in range(args.clusters)]
@@ -58,10 +65,12 @@ def report(folders, in_detail):
 def run_trials(args):
     with tempfile.TemporaryDirectory(prefix="ledgerline-") as scratch:
         folders, trials = [], []
+        if args.grid_width:
+            os.environ["PGOPTIONS"] = f"-c ledgerline.grid_width={args.grid_width} {os.environ.get('PGOPTIONS', '')}"
         for number, plan in enumerate([args.close.split()] if args.close else deal(args)):
             folders.append(Path(args.keep or scratch, f"cluster-{number}").resolve())
             folders[-1].mkdir(parents=True)
-            orders = json.dumps([str(Path(args.ledgerline).resolve()), str(folders[-1]), f"{args.seed}.{number}", plan])
+            orders = json.dumps([str(folders[-1]), f"{args.seed}.{number}", plan])
             trials.append(subprocess.Popen([*PRIVATE_NAMESPACES, sys.executable, *sys.argv, "--trial", orders]))
         for process in trials:
             process.wait()
@@ -69,16 +78,22 @@ def run_trials(args):
 
 
 parser = argparse.ArgumentParser(prog="faults", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-parser.add_argument("--ledgerline", default=RELEASE_BUILD, help="the program")
+parser.add_argument("--ledgerline", default=RELEASE_BUILD, type=os.path.abspath, help="the program")
 parser.add_argument("--faults", type=int, default=200, help="besides the loss of every primary, with which each cluster ends")
 parser.add_argument("--clusters", type=int, default=10, help="to share them among")
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--only", default="", help="a pattern for the faults to deal, such as 'cut_host leader'")
+parser.add_argument("--segments-per-host", type=int, default=2)
+parser.add_argument("--grid-width", type=int, default=0, help="relay motions and plans, as a large cluster does")
+parser.add_argument("--paged", action="store_true", help="with a table of so many files and columns that segments page their manifests")
+parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
 parser.add_argument("--keep", help="a new folder for the records and logs")
 parser.add_argument("--trial", help=argparse.SUPPRESS)
 arguments = parser.parse_args()
+if arguments.soak:
+    arguments.clusters = 1
 if arguments.trial:
-    (close if arguments.close else trial).run(*json.loads(arguments.trial))
+    (soak if arguments.soak else close if arguments.close else trial).run(arguments, *json.loads(arguments.trial))
 else:
     sys.exit(0 if run_trials(arguments) else 1)

@@ -32,8 +32,8 @@ WARM_UP = 3
 HEALTH_PATIENCE = 180
 
 
-def run(program, folder, seed, options):
-    rig = Rig(program, folder, disks_in_memory=False, threads=max(2, os.cpu_count() // 8), patience=HEALTH_PATIENCE)
+def run(args, folder, seed, options):
+    rig = Rig(args.ledgerline, folder, disks_in_memory=False, threads=max(2, os.cpu_count() // 8), patience=HEALTH_PATIENCE)
     faults, problems = [], []
     record, answers, random = rig.folder / "close.jsonl", {}, Random(seed)
     closebench = [sys.executable, Path(__file__).parent.with_name("closebench.py"), "--dsn", rig.dsn, "--record", record, *options]

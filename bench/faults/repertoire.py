@@ -6,13 +6,14 @@ Most last until the clients have service again, so that the outage is the cluste
 import itertools
 import shutil
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from promises.books import LARGE_BATCH
 from promises.check import PROMISED_RECOVERY, is_acknowledged
 from promises.clients import now
 
-from .rig import HOSTS, PORT, SEGMENTS, address, kill, paused, traced, wait_for
+from .rig import HOSTS, PORT, address, kill, paused, traced, wait_for
 
 # Who is held, on entering which system call, on which of its files.
 COMMIT_STEPS = {
@@ -32,7 +33,7 @@ CUT_SECONDS = 20
 DISKS = ["same", "empty", "old", "damaged"]
 
 
-def deck():
+def deck(has_relays=False):
     """Every variant of every fault, as a method of `Fault` and its arguments."""
     variants = {
         "kill_process": [ROLES],
@@ -57,6 +58,8 @@ def deck():
         "kill_everything": [DISKS],
         "flurry": [],
     }
+    if has_relays:
+        variants["relay_fails"] = [["select", "insert", "copy"], ["killed", "paused", "cut off", "cut from one"]]
     # One that has no variants is dealt twice.
     return [[name, *choice] for name, options in variants.items() for choice in (itertools.product(*options) if options else [(), ()])]
 
@@ -72,7 +75,7 @@ class Fault:
 
     def __init__(self, rig, recording, random, status, may_be_brief=True):
         self.rig, self.recording, self.random, self.processes = rig, recording, random, status["processes"]
-        self.segment, self.may_be_brief = random.choice(SEGMENTS), may_be_brief
+        self.segment, self.may_be_brief = random.choice(rig.segments), may_be_brief
         self.line = {"at": now(), "on": [], "spares_readers": True, "drops": []}
 
     def inflict(self, name, *arguments):
@@ -235,6 +238,35 @@ class Fault:
         for _ in range(4):
             self.recording.wishes.put("insert_select")
         self.kill_slow_sender(lambda line: line.get("kind") == "insert_select" and line.get("at") == "INSERT INTO audit_entries")
+
+    def relay_fails(self, statement, how):
+        """In a redistribution every segment passes on others' rows. This one does so slowly, and fails with some in hand."""
+        is_under_way = {
+            "select": lambda line: line.get("is_shuffled") and line["received"],
+            "insert": lambda line: line.get("kind") == "insert_select" and line.get("at") == "INSERT INTO audit_entries",
+            "copy": lambda line: line.get("at") == "COPY audit_entries FROM S" and line["effects"]["entries"][0] == LARGE_BATCH,
+        }[statement]
+        leaders_host = self.host("leader")
+        relay = self.random.choice([it for it in self.processes if it["role"] == "primary" and it["host"] != leaders_host])
+        host = self.hit_host(relay["host"]) if how.startswith("cut") else self.hit(relay)["host"]
+        others = [other for other in HOSTS if other != host]
+        others = [self.random.choice([it for it in others if it != leaders_host])] if how == "cut from one" else others
+        with ExitStack() as failure:
+            with self.rig.throttled([host], "4mbit"):
+                since = now()
+                for kind in {"select": [], "insert": ["insert_select"] * 4, "copy": ["copy"] * 12}[statement]:
+                    self.recording.wishes.put(kind)
+                lines = lambda: [line for line in list(self.recording.in_flight.values()) if line.get("began", 0) > since]
+                caught = wait_for(lambda: next(filter(is_under_way, lines()), None), 20, every=0.005)
+                time.sleep(self.random.uniform(0, 0.1))
+                if how == "killed":
+                    kill(relay["pid"])
+                elif how == "paused":
+                    failure.enter_context(paused(relay["pid"]))
+                else:
+                    failure.enter_context(self.rig.cut([pair for other in others for pair in ((host, other), (other, host))]))
+                self.line["missed"] = not (caught and "ended" not in caught and is_under_way(caught))
+            self.endure()
 
     def lose_disk_after_commit(self, whose):
         host = self.hit_host(self.host(whose))

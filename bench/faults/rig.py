@@ -1,6 +1,7 @@
 """Four machines on one: each host has a network namespace and a disk of its own, and can be hurt in every usual way.
 
 It must run in private network, mount and process namespaces, so it can touch nothing else, and all dies with it.
+Its addresses are beyond loopback, so every client gives a password and every link has TLS.
 A cut is silent, as a failed switch is. Clients can reach every host throughout, a cut-off leader included.
 """
 
@@ -16,9 +17,10 @@ from collections import Counter
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from promises.rights import WATCHWORD
+
 PRIVATE_NAMESPACES = "unshare --map-root-user --net --mount --pid --fork --mount-proc --kill-child".split()
 HOSTS = ["h0", "h1", "h2", "h3"]
-SEGMENTS = range(8)
 PORT = 5432
 DISK_SIZE = "4g"
 HEALTH_PATIENCE = 120
@@ -93,12 +95,13 @@ def traced(pids, calls, injection, path=None):
 
 
 class Rig:
-    def __init__(self, program, folder, disks_in_memory=True, threads=2, patience=HEALTH_PATIENCE):
+    def __init__(self, program, folder, disks_in_memory=True, threads=2, patience=HEALTH_PATIENCE, segments_per_host=2):
         self.program, self.folder, self.supervisors = program, Path(folder), {}
         self.peaks, self.panics, self.patience = Counter(), set(), patience
+        self.segments, self.leaks = range(len(HOSTS) * segments_per_host), set()
         sh("mount -t tmpfs tmpfs /run && ip link set lo up")
         sh("ip link add name switch type bridge && ip addr add 10.9.0.100/24 dev switch && ip link set switch up")
-        config = f'cluster_id = 1\nsegments_per_host = 2\nthreads_per_segment = {threads}\ncoordinators = ["h0", "h1", "h2"]\n'
+        config = f'cluster_id = 1\nsegments_per_host = {segments_per_host}\nthreads_per_segment = {threads}\ncoordinators = ["h0", "h1", "h2"]\n'
         for host in HOSTS:
             sh(f"ip netns add {host} && ip link add name port{host} type veth peer name eth0 netns {host}")
             sh(f"ip link set port{host} master switch up && ip -n {host} addr add {address(host)}/24 dev eth0")
@@ -109,10 +112,10 @@ class Rig:
             config += f'[[hosts]]\nname = "{host}"\naddress = "{address(host)}"\nport = {PORT}\n'
         (self.folder / "cluster.toml").write_text(config)
         subprocess.run([program, "secrets", "--config", self.folder / "cluster.toml"], check=True, stdout=subprocess.DEVNULL)
-        password = (self.folder / "secrets/password").read_text().strip()
+        self.password = (self.folder / "secrets/password").read_text().strip()
         threading.Thread(target=self.watch_memory, daemon=True).start()
         self.start(*HOSTS)
-        self.dsn = self.await_health()["dsn"].replace("@", f":{password}@")
+        self.dsn = self.await_health()["dsn"].replace("@", f":{self.password}@")
 
     def disk(self, host):
         return self.folder / "disks" / host
@@ -195,6 +198,8 @@ class Rig:
         for log in self.disk(host).glob("logs/*"):
             text = log.read_text(errors="replace")
             self.panics.update(re.findall(r"panicked at .*\n.*", text))
+            if self.password in text or WATCHWORD in text:
+                self.leaks.add(f"a password is in {host}'s {log.name}")
             with open(self.folder / f"{host}-{log.name}", "a") as kept:
                 kept.write(text)
 
@@ -216,4 +221,4 @@ class Rig:
         for host in HOSTS:
             self.keep_logs(host)
         over = [f"a {role} reached {peak >> 20} MiB" for role, peak in self.peaks.items() if peak > CAPS[role]]
-        return over + sorted(self.panics)
+        return over + sorted(self.panics | self.leaks)

@@ -10,7 +10,7 @@ from promises.check import judge
 from promises.clients import Recording, now
 
 from .repertoire import Fault
-from .rig import HOSTS, SEGMENTS, Rig, Stuck, wait_for
+from .rig import HOSTS, Rig, Stuck, wait_for
 
 # History, so that a backfill takes long enough to be interrupted.
 BALLAST_ROWS = 1_000_000
@@ -41,17 +41,26 @@ def conclude(rig, recording, faults, problems):
     (rig.folder / "faults.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
     verdict = judge(recording.lines, faults)
     (rig.folder / "report.txt").write_text(verdict.report() + "\n")
-    problems += [f"{promise} ({len(details)} times): {details[0][:300]}" for promise, details in verdict.breaches.items()]
+    problems += verdict.problems()
     summary = {"problems": problems, "tally": verdict.tally, "outages": verdict.outages, "peaks": rig.peaks}
     (rig.folder / "verdict.json").write_text(json.dumps(summary))
 
 
-def run(program, folder, seed, plan):
-    rig, faults, problems = Rig(program, folder), [], []
+def is_paging(process):
+    """Its page file has no name."""
+    with suppress(OSError):
+        files = [descriptor.readlink() for descriptor in Path(f"/proc/{process['pid']}/fd").iterdir()]
+        return any(file.parent == Path(process["dir"]) and file.name.endswith("(deleted)") for file in files)
+
+
+def run(args, folder, seed, plan):
+    rig, faults, problems = Rig(args.ledgerline, folder, segments_per_host=args.segments_per_host), [], []
     with psycopg.connect(rig.dsn, autocommit=True) as connection:
         connection.execute(BALLAST)
-    with Recording(rig.dsn, rig.folder / "record.jsonl", seed) as recording:
+    with Recording(rig.dsn, rig.folder / "record.jsonl", seed, args.paged) as recording:
         Fault(rig, recording, Random(seed), rig.status()).await_service()
+        if args.paged and not wait_for(lambda: any(map(is_paging, rig.status()["processes"])), 30, every=1):
+            problems.append("no segment paged its manifest")
         for host in HOSTS:
             rig.back_up(host)
         try:
@@ -59,7 +68,7 @@ def run(program, folder, seed, plan):
         except Stuck as stuck:
             problems.append(f"after {faults[-1]['what']}: {stuck}")
     if not problems:
-        unequal = [segment for segment in SEGMENTS if not wait_for(lambda: copies_are_equal(rig, segment), 30, every=0.5)]
+        unequal = [segment for segment in rig.segments if not wait_for(lambda: copies_are_equal(rig, segment), 30, every=0.5)]
         problems += [f"the copies of segment {segment} hold different files" for segment in unequal]
         with psycopg.connect(rig.dsn) as connection:
             if connection.execute("SELECT count(DISTINCT n), count(*) FROM ballast WHERE hash = md5(n::text)").fetchone() != (BALLAST_ROWS,) * 2:

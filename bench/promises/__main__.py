@@ -41,7 +41,7 @@ def check(args):
 
 parser = argparse.ArgumentParser(prog="promises", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 commands = parser.add_subparsers(required=True)
-recording = commands.add_parser("record", help="replaces the tables audit_*, and works on them")
+recording = commands.add_parser("record", help="replaces the tables and roles audit_*, and works on them")
 recording.add_argument("--dsn", required=True)
 recording.add_argument("--seconds", type=float, default=60)
 recording.add_argument("--seed", type=int, default=1)

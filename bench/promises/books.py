@@ -18,6 +18,12 @@ MODULUS = 1_000_003
 # These use BEGIN and COMMIT, and know what their rows hold. The first also changes definitions.
 BOOKKEEPERS = range(3)
 DEFINER = 0
+# This one corrects scattered rows of the archive, so that its files gather deletes.
+ARCHIVIST = 5
+ARCHIVE_ROWS = 120_000
+ARCHIVE_BATCHES = 6000
+# With so many columns, in files of so few rows, what a segment knows of its files does not fit in memory.
+PAGED_COLUMNS, PAGED_FILE_ROWS = 400, 100
 
 SCHEMA = f"""
     DROP VIEW IF EXISTS audit_latest;
@@ -33,8 +39,17 @@ SCHEMA = f"""
     INSERT INTO audit_accounts SELECT w, id FROM generate_series(0, {BOOKKEEPERS[-1]}) w, generate_series(1, {ACCOUNTS}) id;
     INSERT INTO audit_rates SELECT w, 0 FROM generate_series(0, {BOOKKEEPERS[-1]}) w"""
 
+
+def archive(is_paged):
+    padding = "".join(f", (n / 50000 + {column})::int AS c{column}" for column in range(PAGED_COLUMNS * is_paged))
+    rows = f"SELECT n, n % {ARCHIVE_BATCHES} AS batch, 0::bigint AS amount{padding} FROM generate_series(1, {ARCHIVE_ROWS}) n"
+    small_files = f"SET ledgerline.file_rows = {PAGED_FILE_ROWS};" * is_paged
+    return f"DROP TABLE IF EXISTS audit_archive; {small_files} CREATE TABLE audit_archive AS {rows} DISTRIBUTED BY (n)"
+
+
 OPENING_TOTALS = {f"accounts {writer}": [ACCOUNTS, ACCOUNTS * (ACCOUNTS + 1) // 2] for writer in BOOKKEEPERS}
 OPENING_TOTALS |= {f"rates {writer}": [ACCOUNTS, 0] for writer in BOOKKEEPERS}
+OPENING_TOTALS |= {f"archive {ARCHIVIST}": [ARCHIVE_ROWS, 0]}
 
 # Journal rows are runs of serials that look alike. The replicated table is joined, so that every segment's copy is read.
 EVERYTHING = f"""
@@ -46,12 +61,17 @@ EVERYTHING = f"""
     UNION ALL SELECT 'accounts', writer, count(*), sum(id), 0, 0 FROM audit_accounts GROUP BY writer
     UNION ALL SELECT 'rates', writer, count(*), sum(rate), 0, 0 FROM audit_rates JOIN audit_accounts USING (writer) GROUP BY writer
     UNION ALL SELECT 'report', {DEFINER}, count(*), coalesce(sum(amount), 0), 0, 0 FROM audit_report
+    UNION ALL SELECT 'archive', {ARCHIVIST}, count(*), sum(amount), 0, 0 FROM audit_archive WHERE n > 0
     UNION ALL SELECT 'latest', {DEFINER}, 0, serial, 0, 0 FROM audit_latest"""
 
 # Needs no segment, so nothing but the coordinator's own check keeps it fresh.
 LATEST = "SELECT serial FROM audit_latest"
 # Many times what a coordinator holds back.
 STREAM = "SELECT n, repeat(memo, 4) FROM audit_source"
+# The same rows, which cross between segments while the client is reading them.
+SHUFFLED_STREAM = "SELECT a.n, repeat(a.memo, 4) FROM audit_source a JOIN audit_source b ON a.n + 1 = b.n + 1"
+# Each table's distribution key. Its rows came by INSERT, COPY and UPDATE, and must all lie where a numeric of that value would.
+KEYS = {"audit_journal": "line", "audit_entries": "amount", "audit_accounts": "id", "audit_archive": "n"}
 
 
 @dataclass
@@ -146,3 +166,14 @@ class Bookkeeper:
     def truncate(self, serial):
         refill = Statement(f"INSERT INTO audit_report SELECT n * {serial} FROM generate_series(1, 10) n", 10)
         return [Statement("TRUNCATE audit_report"), refill], self.becomes("report", 10, 55 * serial)
+
+
+class Archivist:
+    """Draws transactions as a `Bookkeeper` does, but none depends on the fate of another."""
+
+    writer = ARCHIVIST
+
+    def draw(self, serial):
+        rows = ARCHIVE_ROWS // ARCHIVE_BATCHES
+        correction = Statement(f"UPDATE audit_archive SET amount = amount + {serial} WHERE batch = {serial % ARCHIVE_BATCHES}", rows)
+        return "correct", [correction, journal_entry(self.writer, serial)], {"archive": (0, rows * serial)}

@@ -20,7 +20,7 @@ import itertools
 import re
 from collections import Counter, defaultdict
 
-from . import books
+from . import books, rights
 
 ROLLED_BACK = {"40001", "57P03", "53100"}
 # None is a lost connection.
@@ -38,6 +38,9 @@ class Verdict:
 
     def breach(self, promise, line, detail):
         self.breaches[promise].append(f"{line.get('client') or line['what']} at {line.get('began') or line['at']:.3f}: {detail}")
+
+    def problems(self):
+        return [f"{promise} ({len(details)} times): {details[0][:300]}" for promise, details in self.breaches.items()]
 
     def report(self):
         lines = [f"{count:8} {what}" for what, count in sorted(self.tally.items())]
@@ -178,6 +181,33 @@ def check_outcomes(record, writes, committed, verdict):
                 verdict.breach("pg_xact_status tells the outcome", line, f"{xid} is {truth}, not {status}")
 
 
+def check_rights(record, writes, committed, verdict):
+    """A try must fare as it would after the last change known when it began, or after one that was sent before it ended."""
+    changes = [line for line in writes.lines if line["writer"] == rights.REGISTRAR and committed & writes.bit_of(line)]
+    for line in (line for line in record if "is_let_in" in line):
+        known = max((it["serial"] for it in changes if is_acknowledged(it) and it["ended"] < line["began"]), default=0)
+        serials = [known, *(it["serial"] for it in changes if it["serial"] > known and it["commit_sent"] < line["ended"])]
+        key, tried = (rights.door, line["door"]) if line["op"] == "knock" else (rights.password, line["password"])
+        verdict.tally[f"{line['op']} {'let in' if line['is_let_in'] else 'refused'}"] += 1
+        if line["is_let_in"] not in {key(serial) == tried for serial in serials}:
+            promise = "rights are those of the latest commit" if line["op"] == "knock" else "the password is that of the latest commit"
+            verdict.breach(promise, line, f"{tried} was {'let in' if line['is_let_in'] else 'refused'} after change {known}")
+
+
+def check_history(record, verdict):
+    events, latest = {}, Counter()
+    for line in (line for line in record if line.get("history")):
+        if line["history"][0][0] < latest[line["client"]] or any(events.setdefault(number, it) != it for number, it in line["history"]):
+            verdict.breach("the history of failovers outlives them", line, str(line["history"]))
+        latest[line["client"]] = line["history"][0][0]
+
+
+def check_placement(record, verdict):
+    for line in record:
+        if any(line.get("misplaced", {}).values()):
+            verdict.breach("a row lies where its key's value says, whatever its type", line, str(line["misplaced"]))
+
+
 def check_streams(record, verdict):
     whole = [books.SOURCE_ROWS, books.SOURCE_ROWS, books.SOURCE_ROWS * (books.SOURCE_ROWS + 1) // 2]
     for line in record:
@@ -203,7 +233,7 @@ def check_errors(record, faults, verdict):
             verdict.breach("errors have the contract's SQLSTATEs", line, f"no disk was full, yet {code} {message}")
         if code == "57P03" and not re.search(r"segments? \d+|coordinator", message):
             verdict.breach("57P03 names what is unavailable", line, message)
-        is_reader = line["op"] in ("read", "glance", "stream") and not (line["probe"] and "gave_up" in line)
+        is_reader = line["op"] in ("read", "glance", "stream", "knock", "look", "locate") and not (line["probe"] and "gave_up" in line)
         if faults is not None and is_reader and not any(explains(fault, line) for fault in faults):
             verdict.breach("readers and idle sessions notice nothing unless their coordinator is hit", line, f"{code} {message}")
 
@@ -250,6 +280,9 @@ def judge(record, faults=None):
         verdict.breach("service resumes in time", record[-1], "the last read never succeeded")
     else:
         check_outcomes(record, writes, committed, verdict)
+        check_rights(record, writes, committed, verdict)
+    check_history(record, verdict)
+    check_placement(record, verdict)
     check_streams(record, verdict)
     check_errors(record, faults, verdict)
     check_refusals(record, faults, verdict)

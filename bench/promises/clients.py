@@ -18,7 +18,7 @@ from random import Random
 import psycopg
 from psycopg.conninfo import conninfo_to_dict
 
-from . import books
+from . import books, rights
 
 # It complains of every broken connection, which the record already tells of.
 logging.getLogger("psycopg").setLevel(logging.ERROR)
@@ -40,16 +40,21 @@ def now():
 class Client:
     """One session at a time, with the first of its coordinators that answers."""
 
-    def __init__(self, recording, name, addresses, is_probe=False):
+    def __init__(self, recording, name, addresses, is_probe=False, login=None):
         self.recording, self.name, self.addresses, self.is_probe = recording, name, list(addresses), is_probe
+        # Other roles may not have the switches that PGOPTIONS gives the superuser.
+        self.login = login | {"options": "-c statement_timeout=0"} if login else {}
         self.random = Random(f"{recording.seed} {name}")
         self.connection, self.last_used = None, None
 
-    def connect(self):
+    def dial(self, **instead):
         host, port = self.addresses[0]
+        options = self.recording.options | {"host": host, "port": port, "connect_timeout": 2} | self.login | instead
+        return psycopg.connect(**options, autocommit=True, prepare_threshold=None)
+
+    def connect(self):
         try:
-            options = self.recording.options | {"host": host, "port": port, "connect_timeout": 2}
-            self.connection = psycopg.connect(**options, autocommit=True, prepare_threshold=None)
+            self.connection = self.dial()
         except psycopg.Error:
             self.try_another_coordinator()
             time.sleep(0.1)
@@ -120,22 +125,31 @@ class Client:
         keeper = books.Bookkeeper(writer, self.random)
         for serial in self.turns(0.5):
             kind, statements, effects = keeper.draw(serial, self.recording.next_wish())
-            with self.operation("write", writer=writer, serial=serial, kind=kind, effects=effects, counts=[]) as line:
-                self.connection.execute(self.random.choice(["BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"]))
-                line["xid"] = str(self.rows("SELECT pg_current_xact_id()")[0][0])
-                for statement in statements:
-                    line["at"] = statement.sql[:25]
-                    self.send(statement, line)
-                line["at"] = "ROLLBACK" if self.random.random() < 0.05 else "COMMIT"
-                if line["at"] == "COMMIT":
-                    line["commit_sent"] = now()
-                line["tag"] = self.connection.execute(line["at"]).statusmessage
-            is_committed = line.get("tag") == "COMMIT"
-            if "xid" in line and (not is_committed or self.random.random() < 0.1):
-                status = self.ask_outcome(line["xid"])
-                is_committed |= "commit_sent" in line and status == "committed"
-            if is_committed:
+            if self.transact(writer, serial, kind, statements, effects):
                 keeper.committed(kind, serial, effects)
+
+    def keep(self, keeper):
+        for serial in self.turns(1):
+            self.recording.latest[keeper.writer] = serial
+            self.transact(keeper.writer, serial, *keeper.draw(serial))
+
+    def transact(self, writer, serial, kind, statements, effects):
+        """Returns whether it committed, once that is known."""
+        with self.operation("write", writer=writer, serial=serial, kind=kind, effects=effects, counts=[]) as line:
+            self.connection.execute(self.random.choice(["BEGIN", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"]))
+            line["xid"] = str(self.rows("SELECT pg_current_xact_id()")[0][0])
+            for statement in statements:
+                line["at"] = statement.sql[:25]
+                self.send(statement, line)
+            line["at"] = "ROLLBACK" if self.random.random() < 0.05 else "COMMIT"
+            if line["at"] == "COMMIT":
+                line["commit_sent"] = now()
+            line["tag"] = self.connection.execute(line["at"]).statusmessage
+        is_committed = line.get("tag") == "COMMIT"
+        if "xid" in line and (not is_committed or self.random.random() < 0.1):
+            status = self.ask_outcome(line["xid"])
+            is_committed |= "commit_sent" in line and status == "committed"
+        return is_committed
 
     def ask_outcome(self, xid):
         self.recording.asked_about.append(xid)
@@ -184,11 +198,39 @@ class Client:
             if self.connection or self.connect():
                 self.recording.ending.wait(idles_for)
 
-    def stream(self):
+    def knock(self):
+        for _ in self.turns(0.6):
+            with self.operation("knock", door=rights.door(self.random.randrange(rights.DOORS))) as line:
+                try:
+                    line["is_let_in"] = bool(self.rows(f"SELECT * FROM {line['door']}"))
+                except psycopg.errors.InsufficientPrivilege:
+                    line["is_let_in"] = False
+
+    def visit(self):
+        """Logs in with one of the last few passwords. A coordinator that cannot be reached has said nothing."""
+        while not self.recording.ending.wait(self.random.uniform(0, 1)):
+            password = rights.password(max(0, self.recording.latest[rights.REGISTRAR] - self.random.choice([0, 0, 1, 2, 5])))
+            line = {"op": "visit", "client": self.name, "password": password, "began": now()}
+            try:
+                self.dial(password=password).close()
+                self.recording.write(line | {"is_let_in": True, "ended": now()})
+            except psycopg.Error as error:
+                if "password authentication failed" in str(error):
+                    self.recording.write(line | {"is_let_in": False, "ended": now()})
+
+    def oversee(self):
+        for _ in self.turns(2):
+            with self.operation("look") as line:
+                self.rows("SELECT * FROM pg_stat_activity")
+                self.rows("SELECT * FROM gp_segment_configuration")
+                history = self.rows('SELECT number, time::text, "desc" FROM gp_configuration_history ORDER BY number DESC LIMIT 5')
+                line["history"] = [[number, f"{moment} {what}"] for number, moment, what in history]
+
+    def stream(self, sql):
         for _ in self.turns(3):
             numbers = Counter()
-            with self.operation("stream", received=0) as line:
-                for number, _memo in self.connection.cursor().stream(books.STREAM, size=2000):
+            with self.operation("stream", received=0, is_shuffled=sql == books.SHUFFLED_STREAM) as line:
+                for number, _memo in self.connection.cursor().stream(sql, size=2000):
                     numbers[number] += 1
                     line["received"] += 1
                 line["distinct"], line["total"] = len(numbers), sum(numbers)
@@ -201,18 +243,25 @@ class Client:
                     line["rows"] = self.everything()
                 if "rows" in line and self.connection:
                     self.ask_once(self.recording.asked_about[-1000:])
-                    return
+                    return self.locate_rows()
                 time.sleep(0.5)
+
+    def locate_rows(self):
+        with self.operation("locate", misplaced={}) as line:
+            for table, key in books.KEYS.items():
+                self.connection.execute(f"CREATE TEMP TABLE {table}_keys AS SELECT {key}::numeric(20,2) AS key, gp_segment_id AS found FROM {table} DISTRIBUTED BY (key)")
+                line["misplaced"][table] = self.rows(f"SELECT count(*) FROM {table}_keys WHERE found <> gp_segment_id")[0][0]
 
 
 class Recording:
     """Runs the clients for the length of a `with` block, and then reads everything once more."""
 
-    def __init__(self, dsn, path, seed):
+    def __init__(self, dsn, path, seed, is_paged=False):
         self.dsn, self.path, self.seed, self.options = dsn, path, seed, conninfo_to_dict(dsn)
         hosts, ports = self.options["host"].split(","), self.options.get("port", "5432").split(",")
         self.addresses = list(zip(hosts, itertools.cycle(ports)))
-        self.lines, self.in_flight, self.asked_about = [], {}, []
+        self.lines, self.in_flight, self.asked_about, self.is_paged = [], {}, [], is_paged
+        self.latest = Counter()  # the serial that a writer last began
         self.wishes = queue.SimpleQueue()  # kinds of transaction that somebody would like to see next
         self.ending, self.lock, self.threads = threading.Event(), threading.Lock(), []
 
@@ -225,8 +274,8 @@ class Recording:
         with suppress(queue.Empty):
             return self.wishes.get_nowait()
 
-    def start(self, name, addresses, work, *arguments, is_probe=False):
-        client = Client(self, name, addresses, is_probe)
+    def start(self, name, addresses, work, *arguments, is_probe=False, login=None):
+        client = Client(self, name, addresses, is_probe, login)
 
         def run():
             try:
@@ -242,7 +291,8 @@ class Recording:
 
     def __enter__(self):
         with psycopg.connect(self.dsn, autocommit=True) as connection:
-            connection.execute(books.SCHEMA)
+            for schema in (books.SCHEMA, rights.SCHEMA, books.archive(self.is_paged)):
+                connection.execute(schema)
         self.file = open(self.path, "w")
         orders = itertools.cycle(self.addresses[first:] + self.addresses[:first] for first in range(len(self.addresses)))
         for writer in books.BOOKKEEPERS:
@@ -252,11 +302,17 @@ class Recording:
         self.start("write probe", next(orders), Client.append, len(books.BOOKKEEPERS) + 1, is_probe=True)
         self.start("read probe", next(orders), Client.read, 0.6, is_probe=True)
         self.start("repeater", next(orders), Client.read_twice)
-        self.start("streamer", next(orders), Client.stream)
+        self.start("streamer", next(orders), Client.stream, books.STREAM)
+        self.start("shuffler", next(orders), Client.stream, books.SHUFFLED_STREAM)
+        self.start("archivist", next(orders), Client.keep, books.Archivist())
+        self.start("registrar", next(orders), Client.keep, rights.Registrar(), is_probe=True)
         # These never leave their coordinator, so they are there when it is deposed. The idle ones may ask while it sleeps.
         for number, address in enumerate(self.addresses):
             self.start(f"reader {number}", [address], Client.read, 2)
             self.start(f"watcher {number}", [address], Client.glance)
+            self.start(f"clerk {number}", [address], Client.knock, login=rights.CLERK)
+            self.start(f"visitor {number}", [address], Client.visit, login={"user": rights.VISITOR})
+            self.start(f"operator {number}", [address], Client.oversee)
             for idler in range(IDLE_SECONDS):
                 self.start(f"idler {number}.{idler}", [address], Client.glance, IDLE_SECONDS)
         return self
