@@ -7,7 +7,7 @@ which transactions it saw, and all its other figures must be the sum of exactly 
 
 from dataclasses import dataclass
 
-JOURNAL_LINES = 64
+FEWEST_JOURNAL_LINES = 64
 ACCOUNTS = 64
 SOURCE_ROWS = 60_000
 # Enough to be stored as files, where small writes stay in a segment's log.
@@ -64,6 +64,8 @@ EVERYTHING = f"""
     UNION ALL SELECT 'archive', {ARCHIVIST}, count(*), sum(amount), 0, 0 FROM audit_archive WHERE n > 0
     UNION ALL SELECT 'latest', {DEFINER}, 0, serial, 0, 0 FROM audit_latest"""
 
+# How many lines it takes for a journal entry to reach every segment.
+JOURNAL_LINES = f"SELECT greatest(max(first), {FEWEST_JOURNAL_LINES}) FROM (SELECT min(n) AS first FROM audit_source GROUP BY gp_segment_id) s"
 # Needs no segment, so nothing but the coordinator's own check keeps it fresh.
 LATEST = "SELECT serial FROM audit_latest"
 # Many times what a coordinator holds back.
@@ -81,18 +83,18 @@ class Statement:
     data: str | None = None  # for COPY
 
 
-def journal_entry(writer, serial, by_copy=False):
+def journal_entry(writer, serial, lines, by_copy=False):
     if by_copy:
-        data = "".join(f"{writer}\t{serial}\t{line}\n" for line in range(1, JOURNAL_LINES + 1))
-        return Statement("COPY audit_journal FROM STDIN", JOURNAL_LINES, data)
-    return Statement(f"INSERT INTO audit_journal SELECT {writer}, {serial}, generate_series(1, {JOURNAL_LINES})", JOURNAL_LINES)
+        data = "".join(f"{writer}\t{serial}\t{line}\n" for line in range(1, lines + 1))
+        return Statement("COPY audit_journal FROM STDIN", lines, data)
+    return Statement(f"INSERT INTO audit_journal SELECT {writer}, {serial}, generate_series(1, {lines})", lines)
 
 
 class Bookkeeper:
     """Makes up one writer's transactions. Each is settled, as committed or not, before the next is drawn."""
 
-    def __init__(self, writer, random):
-        self.writer, self.random = writer, random
+    def __init__(self, writer, random, journal_lines):
+        self.writer, self.random, self.journal_lines = writer, random, journal_lines
         self.totals = {table: (0, 0) for table in ("rates", "report", "latest")}
         self.batches = {}
 
@@ -102,7 +104,7 @@ class Bookkeeper:
         kinds += ["swap", "truncate"] * (self.writer == DEFINER)
         kind = wanted or ("delete" if len(self.batches) > BATCHES_KEPT else self.random.choice(kinds))
         statements, effects = getattr(self, kind)(serial)
-        statements.insert(self.random.randint(0, len(statements)), journal_entry(self.writer, serial))
+        statements.insert(self.random.randint(0, len(statements)), journal_entry(self.writer, serial, self.journal_lines))
         if self.writer == DEFINER:
             statements.append(Statement(f"CREATE OR REPLACE VIEW audit_latest AS SELECT {serial} AS serial"))
             effects |= self.becomes("latest", 0, serial)
@@ -169,11 +171,11 @@ class Bookkeeper:
 
 
 class Archivist:
-    """Draws transactions as a `Bookkeeper` does, but none depends on the fate of another."""
+    """Draws transactions, but for their journal entries. None depends on the fate of another."""
 
     writer = ARCHIVIST
 
     def draw(self, serial):
         rows = ARCHIVE_ROWS // ARCHIVE_BATCHES
         correction = Statement(f"UPDATE audit_archive SET amount = amount + {serial} WHERE batch = {serial % ARCHIVE_BATCHES}", rows)
-        return "correct", [correction, journal_entry(self.writer, serial)], {"archive": (0, rows * serial)}
+        return "correct", [correction], {"archive": (0, rows * serial)}

@@ -29,7 +29,6 @@ PROMISED_RECOVERY = 60
 PROMPTLY = 15
 # How long after a fault was undone it may still explain an error, unless it says when the cluster was `healthy` again.
 AFTERMATH = 15
-WHOLE_JOURNAL_ENTRY = [books.JOURNAL_LINES, books.JOURNAL_LINES * (books.JOURNAL_LINES + 1) // 2]
 
 
 class Verdict:
@@ -66,6 +65,8 @@ class Writes:
     """Every transaction that was tried, in the order in which their COMMITs were sent."""
 
     def __init__(self, record):
+        length = record[0]["journal_lines"]
+        self.whole_entry = [length, length * (length + 1) // 2]
         lines = (line for line in record if line["op"] == "write")
         self.lines = sorted(lines, key=lambda line: line.get("commit_sent", line["ended"]))
         self.bit = {(line["writer"], line["serial"]): 1 << index for index, line in enumerate(self.lines)}
@@ -115,7 +116,7 @@ def transactions_seen(read, writes, verdict):
         elif not 0 < first <= last < len(writes.up_to[writer]):
             verdict.breach("nothing is seen that was not written", read, f"transactions {writer}.{first} to {last}")
         else:
-            if [count, total] != WHOLE_JOURNAL_ENTRY:
+            if [count, total] != writes.whole_entry:
                 verdict.breach("a transaction is seen whole or not at all", read, f"{writer}.{first} has {count} journal lines")
             seen |= writes.up_to[writer][last] ^ writes.up_to[writer][first - 1]
             expected.update(writes.effect_up_to[writer][last])

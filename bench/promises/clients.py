@@ -122,7 +122,7 @@ class Client:
         return self.connection.execute(sql).fetchall()
 
     def keep_books(self, writer):
-        keeper = books.Bookkeeper(writer, self.random)
+        keeper = books.Bookkeeper(writer, self.random, self.recording.journal_lines)
         for serial in self.turns(0.5):
             kind, statements, effects = keeper.draw(serial, self.recording.next_wish())
             if self.transact(writer, serial, kind, statements, effects):
@@ -131,7 +131,9 @@ class Client:
     def keep(self, keeper):
         for serial in self.turns(1):
             self.recording.latest[keeper.writer] = serial
-            self.transact(keeper.writer, serial, *keeper.draw(serial))
+            kind, statements, effects = keeper.draw(serial)
+            statements.append(books.journal_entry(keeper.writer, serial, self.recording.journal_lines))
+            self.transact(keeper.writer, serial, kind, statements, effects)
 
     def transact(self, writer, serial, kind, statements, effects):
         """Returns whether it committed, once that is known."""
@@ -170,7 +172,7 @@ class Client:
         for serial in self.turns(0.3):
             with self.operation("write", writer=writer, serial=serial, kind="autocommit", effects={}, counts=[]) as line:
                 line["commit_sent"] = now()
-                self.send(books.journal_entry(writer, serial, by_copy=serial % 2), line)
+                self.send(books.journal_entry(writer, serial, self.recording.journal_lines, by_copy=serial % 2), line)
                 line["tag"] = "COMMIT"
 
     def everything(self):
@@ -293,7 +295,9 @@ class Recording:
         with psycopg.connect(self.dsn, autocommit=True) as connection:
             for schema in (books.SCHEMA, rights.SCHEMA, books.archive(self.is_paged)):
                 connection.execute(schema)
+            [self.journal_lines] = connection.execute(books.JOURNAL_LINES).fetchone()
         self.file = open(self.path, "w")
+        self.write({"op": "setup", "client": "setup", "began": now(), "ended": now(), "journal_lines": self.journal_lines})
         orders = itertools.cycle(self.addresses[first:] + self.addresses[:first] for first in range(len(self.addresses)))
         for writer in books.BOOKKEEPERS:
             # The definer must find a new leader quickly, to give the old one something to be stale about.

@@ -4,7 +4,7 @@ After its transaction `n`, the visitor's password is `password(n)`, and of all t
 `door(n)`. A door is a view that needs no segment, so only the coordinator's own check keeps a stale one from answering.
 """
 
-from .books import Statement, journal_entry
+from .books import Statement
 
 REGISTRAR = 6
 DOORS = 3
@@ -39,4 +39,4 @@ class Registrar:
     def draw(self, serial):
         changes = [f"REVOKE SELECT ON {ALL_DOORS} FROM audit_clerk", f"GRANT SELECT ON {door(serial)} TO audit_clerk"]
         changes.append(f"ALTER ROLE {VISITOR} PASSWORD '{password(serial)}'")
-        return "grant", [*map(Statement, changes), journal_entry(self.writer, serial)], {}
+        return "grant", list(map(Statement, changes)), {}

@@ -43,12 +43,23 @@ async fn sqlsmith_and_garbage_harm_no_process_behind_passwords_and_tls() {
 async fn clients_records_keep_the_promises_under_faults() {
     const FAULTS: &str = "ahead_of|stale_copy|half_sent|both_copies|leader both ways|plain failing|leader empty|\
         everything old|leader flushes|backfill source$|pause_host leader|slow_log";
+    assert_promises_kept(21, &["--only", FAULTS]).await;
+}
+
+#[tokio::test]
+async fn so_they_do_when_a_relay_fails_with_rows_in_hand() {
+    assert_promises_kept(6, &["--grid-width", "3", "--only", "relay_fails (select|insert) (killed|paused|cut off)"])
+        .await;
+}
+
+/// Each of its two clusters ends with one more fault, the loss of every primary.
+async fn assert_promises_kept(faults: usize, choice: &[&str]) {
     let probe = std::process::Command::new("unshare").args(["--map-root-user", "--net", "--mount", "true"]).status();
     if !probe.is_ok_and(|status| status.success()) {
         // The harness would swallow `eprintln!`. The cluster tests' random faults need no namespaces, and still run.
         return writeln!(stderr(), "SKIPPED bench/faults: this machine does not allow user namespaces").unwrap();
     }
-    let options = ["--ledgerline", LEDGERLINE, "--faults", "21", "--clusters", "2", "--only", FAULTS];
-    let report = python("bench/faults", &options).await;
-    assert!(report.ends_with("\n23 faults, 0 problems\n"), "{report}");
+    let options = ["--ledgerline", LEDGERLINE, "--faults", &faults.to_string(), "--clusters", "2"];
+    let report = python("bench/faults", &[&options, choice].concat()).await;
+    assert!(report.ends_with(&format!("\n{} faults, 0 problems\n", faults + 2)), "{report}");
 }
