@@ -9,7 +9,7 @@ use crate::context::Clock;
 use crate::eval::constant_value;
 use crate::functions::resolved;
 use crate::typing::bare_operand;
-use crate::{CompareOp, Context, Expr, is_lossless_cast};
+use crate::{CompareOp, Context, Expr, is_lossless_cast, periods};
 
 /// A longer constant is cheaper to compute on each segment than to send there.
 const MAX_FOLDED_BYTES: usize = 64 << 10;
@@ -71,7 +71,13 @@ fn rewrite(expr: Expr, clock: &Clock) -> Expr {
         Expr::InList(sought, mut items) if items.len() == 1 => {
             rewrite(Expr::Compare(CompareOp::Eq, sought, Box::new(items.remove(0))), clock)
         }
-        Expr::Compare(..) | Expr::InList(..) => bare_operand(expr, clock.zone.fixed_offset()),
+        Expr::Compare(..) | Expr::InList(..) => {
+            let bare = bare_operand(expr, clock.zone.fixed_offset());
+            match periods::as_range(&bare, clock.zone.fixed_offset() == Some(0)) {
+                Some(bounds) => connect(bounds.into_iter().map(|bound| rewrite(bound, clock)).collect(), false),
+                None => bare,
+            }
+        }
         Expr::Case { mut branches, mut otherwise } => {
             branches.retain(|(when, _)| !is_literal(when) || *when == Expr::TRUE);
             if let Some(certain) = branches.iter().position(|(when, then)| *when == Expr::TRUE && then.ty() == ty) {

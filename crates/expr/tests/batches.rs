@@ -63,7 +63,9 @@ fn random_expr(random: &mut StdRng, depth: u32) -> Expr {
         use CompareOp::*;
         [Eq, NotEq, Lt, LtEq, Gt, GtEq, NotDistinct]
     };
-    const NAMES: &str = "+ - * / % + - * || ~~ ~ extract date_part date_trunc round substr greatest least nullif";
+    const NAMES: &str =
+        "+ - * / % + - * || ~~ !~~* ~ extract date_part date_trunc round trunc substr greatest least nullif";
+    const UNARY_NAMES: &str = "- abs floor ceil round sqrt ln";
     if depth == 0 {
         let position = random.random_range(0..TYPES.len());
         return match random.random_range(0..20) {
@@ -72,7 +74,7 @@ fn random_expr(random: &mut StdRng, depth: u32) -> Expr {
             _ => Column { id: ColumnId(position as u32), ty: TYPES[position] }.into(),
         };
     }
-    let shape = random.random_range(0..14);
+    let shape = random.random_range(0..15);
     loop {
         let [a, b] = [depth - 1, random.random_range(0..depth)].map(|depth| random_expr(random, depth));
         let (a, b) = if random.random() { (a, b) } else { (b, a) };
@@ -100,6 +102,7 @@ fn random_expr(random: &mut StdRng, depth: u32) -> Expr {
                     (0..random.random_range(1..20)).map(|_| Expr::Literal(random_value(random, b.ty(), true), b.ty()));
                 in_list(a, items.chain([b.clone()]).collect())
             }
+            7 => call(UNARY_NAMES.split(' ').choose(random).unwrap(), vec![a]),
             _ => call(NAMES.split(' ').choose(random).unwrap(), vec![a, b]),
         };
         if let Ok(expr) = expr {
@@ -168,6 +171,55 @@ fn a_batch_gives_what_its_rows_give_alone() {
             }
         }
     }
+}
+
+#[test]
+fn a_period_is_the_same_whether_it_is_worked_out_looked_up_or_tested_as_a_range() {
+    const HOUR: i128 = 3_600_000_000;
+    let random = &mut StdRng::seed_from_u64(0);
+    let mut ranges = 0;
+    for round in 0..1500 {
+        let context = Context { time_zone: ["", "", "Europe/Oslo"][round % 3].to_owned(), ..Context::default() };
+        let ty = *[Type::Date, Type::Timestamp, Type::TimestampTz].choose(random).unwrap();
+        let unit = "hour day week month quarter year century isodow".split(' ').choose(random).unwrap();
+        let (unit, moment) = (Expr::Literal(Value::Text(unit.to_owned()), Type::Text), Column { id: ColumnId(0), ty });
+        let period = match "extract date_part date_trunc date_trunc cast".split(' ').choose(random).unwrap() {
+            "cast" => coerce(moment.into(), Type::Date, Coercion::Explicit),
+            name => call(name, vec![unit, moment.into()]),
+        };
+        let period = period.unwrap();
+        // Around a new year, in batches that move on through time.
+        let mut draw = |first_day: i128| match (random.random_range(0..10), first_day + random.random_range(0..20)) {
+            (0, _) => Value::Null,
+            (_, day) if ty == Type::Date => Value::Int(day),
+            (_, day) => Value::Int(day * 24 * HOUR + random.random_range(-1..=1)),
+        };
+        let batches = [20_070, 20_080, 20_120].map(|first_day| (0..150).map(|_| draw(first_day)).collect::<Vec<_>>());
+        let Ok(mut constant) =
+            one_row(&period, &[Value::Int(batches[1].iter().find_map(Value::as_int).unwrap())], &context)
+        else {
+            continue;
+        };
+        if let Value::Int(constant) = &mut constant {
+            *constant += random.random_range(-1..=1);
+        }
+        let op =
+            *[CompareOp::Eq, CompareOp::Lt, CompareOp::LtEq, CompareOp::Gt, CompareOp::GtEq].choose(random).unwrap();
+        let test = compare(op, period.clone(), Expr::Literal(constant, period.ty())).unwrap();
+        let simple = simplify(test.clone(), &context);
+        ranges += usize::from(matches!(simple, Expr::And(_)));
+        for (meant, run) in [(&period, &period), (&test, &test), (&test, &simple)] {
+            let evaluator = evaluator(run, &context);
+            for moments in &batches {
+                let got = evaluator.evaluate(&Batch::new(vec![Value::to_array(ty.layout(), moments)], 150)).unwrap();
+                for (row, moment) in moments.iter().enumerate().step_by(5) {
+                    let expected = one_row(meant, std::slice::from_ref(moment), &context).unwrap();
+                    assert_eq!(Value::from_array(&got, row), expected, "{run:?} of {moment:?}");
+                }
+            }
+        }
+    }
+    assert!(ranges > 50, "{ranges}");
 }
 
 #[test]

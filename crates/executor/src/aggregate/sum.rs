@@ -130,12 +130,21 @@ impl Fold for NumericSum {
         WideNumeric::default()
     }
 
+    #[inline(always)]
     fn add(&self, state: &mut Self::State, values: &Self::Values, row: usize) {
-        let Numeric { mantissa, scale, is_approximate } = Numeric::unpack(values[row]);
-        self.merge(state, &WideNumeric { mantissa: i256::from_i128(mantissa), scale, is_approximate });
+        let term @ Numeric { mantissa, scale, is_approximate } = Numeric::unpack(values[row]);
+        // After the first few terms the sum has places enough, and it is nearly always far from overflowing.
+        let is_modest = i64::try_from(state.mantissa.to_parts().1).is_ok();
+        match expr::numeric::mantissa_at(term, state.scale) {
+            Some(aligned) if is_modest => {
+                state.mantissa = state.mantissa.wrapping_add(i256::from_i128(aligned));
+                state.is_approximate |= is_approximate;
+            }
+            _ => self.merge(state, &WideNumeric { mantissa: i256::from_i128(mantissa), scale, is_approximate }),
+        }
     }
 
-    #[inline]
+    #[inline(never)]
     fn merge(&self, state: &mut Self::State, later: &Self::State) {
         let scale = state.scale.max(later.scale);
         let aligned = |term: &WideNumeric| match scale - term.scale {

@@ -23,7 +23,7 @@ use crate::cell::{MAX_BATCH_BYTES, check_size};
 /// About one for each worker that may share the evaluator.
 const REMEMBERED_DICTIONARIES: usize = 8;
 /// No broker accounts for the tables, so they are kept small.
-const MAX_TABLE_BYTES: usize = 256 << 10;
+pub(super) const MAX_TABLE_BYTES: usize = 256 << 10;
 
 /// Whether the expression is a function of one text column, and does more than test it for NULL.
 pub(super) fn suits(expr: &Expr) -> bool {
@@ -59,8 +59,8 @@ enum State {
 }
 
 #[derive(Clone)]
-struct Table {
-    results: ArrayRef,
+pub(super) struct Table {
+    pub results: ArrayRef,
     /// Boolean results again, since bytes are quicker to look up than bits.
     truths: Option<Arc<[bool]>>,
     longest_text: usize,
@@ -136,7 +136,7 @@ impl PerValue {
 }
 
 impl Table {
-    fn new(results: ArrayRef) -> Self {
+    pub fn new(results: ArrayRef) -> Self {
         let truths = results.as_boolean_opt().map(|truths| truths.values().iter().collect());
         let offsets = results.as_string_opt().map(StringArray::offsets);
         let offsets = offsets.or_else(|| results.as_binary_opt().map(BinaryArray::offsets));
@@ -144,7 +144,7 @@ impl Table {
         Self { results, truths, longest_text }
     }
 
-    fn look_up(&self, keys: &UInt32Array) -> Result<ArrayRef> {
+    pub fn look_up(&self, keys: &UInt32Array) -> Result<ArrayRef> {
         // The key beneath a NULL may be out of range.
         let last = self.results.len() - 1;
         let null_results = self

@@ -9,6 +9,7 @@
 mod branch;
 pub mod call;
 pub mod comparison;
+mod days;
 mod dictionary;
 mod inquiry;
 mod membership;
@@ -25,6 +26,7 @@ use model::batch::TextDictionary;
 use model::{Batch, Layout, Result, SqlError, Type, Value};
 
 use self::call::Call;
+use self::days::PerDay;
 use self::dictionary::PerValue;
 use self::inquiry::Inquiry;
 use self::membership::Set;
@@ -191,6 +193,7 @@ enum Kind {
     /// Positions among fixed texts.
     Choice(Box<Node>, ArrayRef),
     PerValue(Box<PerValue>),
+    PerDay(Box<PerDay>),
 }
 
 impl Node {
@@ -228,6 +231,7 @@ impl Node {
             Kind::Coalesce(args) => branch::coalesce(args, input),
             Kind::Choice(position, texts) => dictionary::choose(&position.evaluate(input)?, texts),
             Kind::PerValue(per_value) => per_value.evaluate(input),
+            Kind::PerDay(per_day) => per_day.evaluate(input),
         }
     }
 
@@ -255,6 +259,7 @@ impl Kind {
             Kind::InList(sought, _, items) => items.iter().chain([&**sought]).collect(),
             Kind::Case(branches, last) => branches.iter().flat_map(|(a, b)| [a, b]).chain([&**last]).collect(),
             Kind::PerValue(per_value) => vec![&per_value.function],
+            Kind::PerDay(per_day) => vec![&per_day.date],
         }
     }
 
@@ -277,7 +282,7 @@ impl Kind {
 struct Compiler<'a> {
     input: &'a [ColumnId],
     clock: &'a Clock,
-    /// Whether to look for parts that can be run on a dictionary's values.
+    /// Whether to look for parts that can be run on a dictionary's values, or on a calendar's days.
     per_value: bool,
 }
 
@@ -286,6 +291,12 @@ impl Compiler<'_> {
         if self.per_value && dictionary::suits(expr) {
             let function = Compiler { per_value: false, ..*self }.compile(expr)?;
             return Ok(Kind::PerValue(Box::new(PerValue::new(function))).into_node(expr.ty()));
+        }
+        if self.per_value
+            && let Some((date, function)) = days::split(expr)
+        {
+            let function = Compiler { input: &[days::DAY.id], per_value: false, ..*self }.compile(&function)?;
+            return Ok(Kind::PerDay(Box::new(PerDay::new(self.compile(&date)?, function))).into_node(expr.ty()));
         }
         let boxed = |expr| self.compile(expr).map(Box::new);
         let kind = match expr {

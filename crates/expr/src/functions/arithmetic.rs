@@ -21,8 +21,8 @@ macro_rules! with_integer_operators {
             function("/", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_div(divisor(r)?))).kernel(divide),
             function("% mod", &[$ty, $ty], $ty, |r| ok(r.int(0).wrapping_rem(divisor(r)?))).kernel(remainder),
             function("+", &[$ty], $ty, |r| ok(r.int(0))).infallible(),
-            function("-", &[$ty], $ty, |r| checked(r.int(0).checked_neg())),
-            function("@ abs", &[$ty], $ty, |r| checked(r.int(0).checked_abs())),
+            function("-", &[$ty], $ty, |r| checked(r.int(0).checked_neg())).kernel(|_, args| signed(args, false)),
+            function("@ abs", &[$ty], $ty, |r| checked(r.int(0).checked_abs())).kernel(|_, args| signed(args, true)),
             function("&", &[$ty, $ty], $ty, |r| ok(r.int(0) & r.int(1))).infallible(),
             function("|", &[$ty, $ty], $ty, |r| ok(r.int(0) | r.int(1))).infallible(),
             function("#", &[$ty, $ty], $ty, |r| ok(r.int(0) ^ r.int(1))).infallible(),
@@ -62,11 +62,28 @@ pub const FUNCTIONS: &[Overload] = with_integer_operators![
     function("+", &[Float4], Float4, |r| ok(r.float(0))).infallible(),
     function("+", &[Float8], Float8, |r| ok(r.float(0))).infallible(),
     function("-", &[Float4], Float4, |r| ok(-r.float(0))).infallible(),
-    function("-", &[Float8], Float8, |r| ok(-r.float(0))).infallible(),
+    function("-", &[Float8], Float8, |r| ok(-r.float(0))).kernel(|_, args| map(&args[0], |x: f64| (-x, false))).infallible(),
     function("(frame_edge)", &[Float8, Float8, Float8], Float8, frame_edge).infallible(),
     function("@ abs", &[Float4], Float4, |r| ok(r.float(0).abs())).infallible(),
-    function("@ abs", &[Float8], Float8, |r| ok(r.float(0).abs())).infallible(),
+    function("@ abs", &[Float8], Float8, |r| ok(r.float(0).abs())).kernel(|_, args| map(&args[0], |x: f64| (x.abs(), false))).infallible(),
 ];
+
+/// Negates all the integers, or only those that are negative.
+fn signed(args: &[Datum], only_negative: bool) -> Option<ArrayRef> {
+    macro_rules! negated {
+        ($native:ty) => {
+            map(
+                &args[0],
+                |value: $native| if only_negative { value.overflowing_abs() } else { value.overflowing_neg() },
+            )
+        };
+    }
+    match Layout::of(&args[0].array) {
+        Layout::I16 => negated!(i16),
+        Layout::I32 => negated!(i32),
+        _ => negated!(i64),
+    }
+}
 
 /// Narrower integers are computed in 64 bits, and checked when they are stored.
 pub fn checked(result: Option<i64>) -> Result<Cell<'static>> {

@@ -3,6 +3,7 @@
 use arrow::array::ArrayRef;
 use model::{Interval, Layout, Numeric, Result, Type};
 
+use super::decimal::by_numerics;
 use super::string::build_text;
 use super::{ANY, Overload, function, ok};
 use crate::array::{self, Elements};
@@ -131,6 +132,7 @@ fn convert_moment(value: i64, from: Type, to: Type, clock: &Clock) -> Result<Cel
 fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let (arg, from, to) = (&args[0], call.argument_types[0], call.ty);
     match (from, to) {
+        (Type::Numeric, Type::Decimal { .. }) => by_numerics(call, args, |args, row| Ok(args[0].numeric(row))),
         _ if to.is_exact_number() => convert_exact(arg, from, to),
         (_, Type::Text) if from.is_integer() => {
             let integers = View::new(&arg.array, from, false);
@@ -142,19 +144,24 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
             let (units, unit) = (Datum::rows(resize(arg, Layout::I64)?), pow10(scale) as f64);
             map(&units, |units: i64| (units as f64 / unit, units.unsigned_abs() > EXACT_FLOAT_INTEGER as u64))
         }
-        (Type::Date, Type::Timestamp) => map(arg, |days: i32| {
-            (i64::from(days).wrapping_mul(DAY), !(time::DATES.start..time::TIMESTAMPS.end / DAY).contains(&days.into()))
-        }),
-        (Type::Timestamp, Type::Date) => map(arg, |micros: i64| (time::timestamp_to_date(micros) as i32, false)),
-        (Type::Timestamp, Type::TimestampTz) | (Type::TimestampTz, Type::Timestamp) => {
-            (call.clock.zone.fixed_offset() == Some(0)).then(|| arg.array.clone())
+        (Type::TimestampTz, _) | (_, Type::TimestampTz) if call.clock.zone.fixed_offset() != Some(0) => None,
+        (Type::Date, Type::Timestamp | Type::TimestampTz) => midnights(arg),
+        (Type::Timestamp | Type::TimestampTz, Type::Date) => {
+            map(arg, |micros: i64| (time::timestamp_to_date(micros) as i32, false))
         }
+        (Type::Timestamp, Type::TimestampTz) | (Type::TimestampTz, Type::Timestamp) => Some(arg.array.clone()),
         _ => None,
     }
 }
 
+pub fn midnights(dates: &Datum) -> Option<ArrayRef> {
+    map(dates, |days: i32| {
+        (i64::from(days).wrapping_mul(DAY), !(time::DATES.start..time::TIMESTAMPS.end / DAY).contains(&days.into()))
+    })
+}
+
 /// The same integers in another layout.
-fn resize(arg: &Datum, to: Layout) -> Option<ArrayRef> {
+pub fn resize(arg: &Datum, to: Layout) -> Option<ArrayRef> {
     macro_rules! resized {
         ($from:ty => $to:ty) => {
             map(arg, |value: $from| (value as $to, value as $to as $from != value))

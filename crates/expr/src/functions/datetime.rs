@@ -7,11 +7,12 @@ use arrow::datatypes::IntervalMonthDayNano;
 use model::Result;
 use model::Type::{Bool, Date, Float8, Int4, Interval, Text, Time, Timestamp, TimestampTz};
 
+use super::cast::midnights;
 use super::{Overload, function, ok};
 use crate::cell::Cell;
 use crate::eval::Datum;
 use crate::eval::call::{Call, Row};
-use crate::eval::vector::zip;
+use crate::eval::vector::{values, zip};
 use crate::numeric::division_by_zero;
 use crate::time::calendar::Civil;
 use crate::time::interval::{self, add_to, negate};
@@ -37,17 +38,15 @@ pub const FUNCTIONS: &[Overload] = &[
     }),
     function("+", &[Date, Time], Timestamp, |r| ok(add_to(date_to_timestamp(r.int(0))?, span(r.int(1)), &Zone::Utc)?)),
     function("+", &[Time, Date], Timestamp, |r| ok(add_to(date_to_timestamp(r.int(1))?, span(r.int(0)), &Zone::Utc)?)),
-    function("+", &[Date, Interval], Timestamp, |r| shifted(r, 0, r.interval(1))),
+    function("+", &[Date, Interval], Timestamp, |r| shifted(r, 0, r.interval(1))).kernel(later),
     function("+", &[Interval, Date], Timestamp, |r| shifted(r, 1, r.interval(0))),
-    function("-", &[Date, Interval], Timestamp, |r| shifted(r, 0, negate(r.interval(1))?)),
-    function("+", &[Timestamp, Interval], Timestamp, |r| shifted(r, 0, r.interval(1)))
-        .kernel(|_, args| shift_timestamps(args, 1)),
+    function("-", &[Date, Interval], Timestamp, |r| shifted(r, 0, negate(r.interval(1))?)).kernel(earlier),
+    function("+", &[Timestamp, Interval], Timestamp, |r| shifted(r, 0, r.interval(1))).kernel(later),
     function("+", &[Interval, Timestamp], Timestamp, |r| shifted(r, 1, r.interval(0))),
-    function("-", &[Timestamp, Interval], Timestamp, |r| shifted(r, 0, negate(r.interval(1))?))
-        .kernel(|_, args| shift_timestamps(args, -1)),
-    function("+", &[TimestampTz, Interval], TimestampTz, |r| shifted(r, 0, r.interval(1))),
+    function("-", &[Timestamp, Interval], Timestamp, |r| shifted(r, 0, negate(r.interval(1))?)).kernel(earlier),
+    function("+", &[TimestampTz, Interval], TimestampTz, |r| shifted(r, 0, r.interval(1))).kernel(later),
     function("+", &[Interval, TimestampTz], TimestampTz, |r| shifted(r, 1, r.interval(0))),
-    function("-", &[TimestampTz, Interval], TimestampTz, |r| shifted(r, 0, negate(r.interval(1))?)),
+    function("-", &[TimestampTz, Interval], TimestampTz, |r| shifted(r, 0, negate(r.interval(1))?)).kernel(earlier),
     function("-", &[Timestamp, Timestamp], Interval, |r| ok(interval::between(r.int(0), r.int(1))?)).kernel(elapsed),
     function("-", &[TimestampTz, TimestampTz], Interval, |r| ok(interval::between(r.int(0), r.int(1))?))
         .kernel(elapsed),
@@ -156,15 +155,41 @@ fn shifted(r: Row, position: usize, by: model::Interval) -> Result<Cell> {
     }
 }
 
-/// Handles intervals without months, far from the ends of time.
-fn shift_timestamps(args: &[Datum], sign: i64) -> Option<ArrayRef> {
+fn later(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    shift_moments(call, args, 1)
+}
+
+fn earlier(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    shift_moments(call, args, -1)
+}
+
+/// Handles moments far from the ends of time, on a clock that never changes.
+fn shift_moments(call: &Call, args: &[Datum], sign: i64) -> Option<ArrayRef> {
     const NEAR: u64 = TIMESTAMPS.start.unsigned_abs() / 3;
-    zip(&args[0], &args[1], |at: i64, by: IntervalMonthDayNano| {
+    const NEAR_MONTHS: u32 = 1200;
+    let mut moments = match call.argument_types[0] {
+        Date => Datum { array: midnights(&args[0])?, ..args[0] },
+        TimestampTz if call.clock.zone.fixed_offset() != Some(0) => return None,
+        _ => args[0].clone(),
+    };
+    if values::<IntervalMonthDayNano>(&args[1]).iter().any(|&by| model::Interval::unpack(by).months != 0) {
+        moments =
+            Datum::rows(zip(&moments, &args[1], |at: i64, by: IntervalMonthDayNano| {
+                match model::Interval::unpack(by).months {
+                    months if at.unsigned_abs() > NEAR || months.unsigned_abs() > NEAR_MONTHS => (0, true),
+                    months => {
+                        let date = Civil::of(at.div_euclid(DAY)).plus_months(sign * i64::from(months));
+                        (date.days() * DAY + at.rem_euclid(DAY), false)
+                    }
+                }
+            })?);
+    }
+    zip(&moments, &args[1], |at: i64, by: IntervalMonthDayNano| {
         let by = model::Interval::unpack(by);
         let length = i64::from(by.days).wrapping_mul(DAY).wrapping_add(by.micros);
         let is_far = at.unsigned_abs().max(by.micros.unsigned_abs()) > NEAR
             || by.days.unsigned_abs() > (NEAR / DAY as u64) as u32;
-        (at.wrapping_add(length.wrapping_mul(sign)), is_far | (by.months != 0))
+        (at.wrapping_add(length.wrapping_mul(sign)), is_far)
     })
 }
 

@@ -10,12 +10,12 @@ use model::Type::{Decimal, Int4, Numeric};
 use model::{Layout, Result, Type, Value};
 
 use super::cast::{self, fixed_scale_of};
-use super::{Overload, function, ok};
+use super::{MEAN, Overload, function, ok};
 use crate::Expr;
-use crate::cell::Cell;
+use crate::cell::{Cell, View};
 use crate::eval::Datum;
 use crate::eval::call::{Call, Row};
-use crate::eval::vector::{values, zip};
+use crate::eval::vector::{array_of, either_null, map, values, zip};
 use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round};
 
 pub const FUNCTIONS: &[Overload] = &[
@@ -28,17 +28,26 @@ pub const FUNCTIONS: &[Overload] = &[
     function("*", &[Numeric, Numeric], Numeric, |r| ok(numeric::multiply(r.numeric(0), r.numeric(1))?))
         .refined(product_type)
         .kernel(multiply),
-    function("/", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(r.numeric(0), r.numeric(1))?)),
+    function("/", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(r.numeric(0), r.numeric(1))?))
+        .kernel(|call, args| by_pairs(call, args, numeric::divide)),
+    function(MEAN, &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(r.numeric(0), r.numeric(1))?))
+        .kernel(means)
+        .infallible(),
     function("% mod", &[Numeric, Numeric], Numeric, |r| ok(numeric::remainder(r.numeric(0), r.numeric(1))?))
-        .refined(|args| digits(&args[0]).zip(digits(&args[1])).and_then(|(a, b)| decimal(a.0.min(b.0), a.1.max(b.1)))),
+        .refined(|args| digits(&args[0]).zip(digits(&args[1])).and_then(|(a, b)| decimal(a.0.min(b.0), a.1.max(b.1))))
+        .kernel(|call, args| by_pairs(call, args, numeric::remainder)),
     function("div", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide_truncating(r.numeric(0), r.numeric(1))?))
         .refined(|_| decimal(MAX_DIGITS, 0)),
     function("+", &[Numeric], Numeric, |r| ok(r.numeric(0))).refined(same_type).infallible(),
-    function("-", &[Numeric], Numeric, |r| ok(numeric::negate(r.numeric(0)))).refined(same_type).infallible(),
+    function("-", &[Numeric], Numeric, |r| ok(numeric::negate(r.numeric(0))))
+        .refined(same_type)
+        .kernel(negate_all)
+        .infallible(),
     function("@ abs", &[Numeric], Numeric, |r| {
         ok(model::Numeric { mantissa: r.numeric(0).mantissa.abs(), ..r.numeric(0) })
     })
     .refined(same_type)
+    .kernel(abs_all)
     .infallible(),
     function("sign", &[Numeric], Decimal { precision: 1, scale: 0 }, |r| {
         ok(numeric::from_int(r.numeric(0).mantissa.signum() as i64))
@@ -49,9 +58,14 @@ pub const FUNCTIONS: &[Overload] = &[
         .kernel(round_all),
     function("trunc", &[Numeric, Int4], Numeric, |r| rounded(r, Rounding::TowardsZero))
         .optional(1)
-        .refined(rounded_type),
-    function("floor", &[Numeric], Numeric, |r| rounded(r, Rounding::Down)).refined(rounded_type),
-    function("ceil ceiling", &[Numeric], Numeric, |r| rounded(r, Rounding::Up)).refined(rounded_type),
+        .refined(rounded_type)
+        .kernel(|call, args| round_each(call, args, Rounding::TowardsZero)),
+    function("floor", &[Numeric], Numeric, |r| rounded(r, Rounding::Down))
+        .refined(rounded_type)
+        .kernel(|call, args| round_each(call, args, Rounding::Down)),
+    function("ceil ceiling", &[Numeric], Numeric, |r| rounded(r, Rounding::Up))
+        .refined(rounded_type)
+        .kernel(|call, args| round_each(call, args, Rounding::Up)),
     function("scale", &[Numeric], Int4, |r| ok(i32::from(r.numeric(0).scale))),
     function("min_scale", &[Numeric], Int4, |r| ok(i32::from(r.numeric(0).trimmed().scale))),
     // For the terms of a variance, which ends in a quotient anyway.
@@ -102,7 +116,72 @@ fn rounded(r: Row, rounding: Rounding) -> Result<Cell> {
 /// Rounding to a fixed number of places after the point is a cast.
 fn round_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let is_cast = call.ty != Numeric && args.get(1).is_none_or(|places| values::<i32>(places)[0] >= 0);
-    is_cast.then(|| cast::convert_exact(&args[0], call.argument_types[0], call.ty))?
+    let converted = is_cast.then(|| cast::convert_exact(&args[0], call.argument_types[0], call.ty));
+    converted.flatten().or_else(|| round_each(call, args, Rounding::Nearest))
+}
+
+fn round_each(call: &Call, args: &[Datum], rounding: Rounding) -> Option<ArrayRef> {
+    by_numerics(call, args, |args, row| {
+        round(args[0].numeric(row), args.get(1).map_or(0, |places| places.int(row)), rounding)
+    })
+}
+
+/// A window gives all the rows of a partition the same sum and count, so recent quotients are remembered.
+fn means(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let mut recent = [None; 64];
+    by_pairs(call, args, |sum, count| {
+        let operands = (sum.mantissa, sum.header(), count.mantissa);
+        let position = (sum.mantissa ^ count.mantissa) as usize % recent.len();
+        match &mut recent[position] {
+            Some((known, mean)) if *known == operands => Ok(*mean),
+            slot => Ok(slot.insert((operands, numeric::divide(sum, count)?)).1),
+        }
+    })
+}
+
+fn negate_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    match call.ty.layout() {
+        Layout::I64 => map(&args[0], |units: i64| (units.wrapping_neg(), false)),
+        Layout::I128 => map(&args[0], |units: i128| (units.wrapping_neg(), false)),
+        _ => None,
+    }
+}
+
+fn abs_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    match call.ty.layout() {
+        Layout::I64 => map(&args[0], |units: i64| (units.wrapping_abs(), false)),
+        Layout::I128 => map(&args[0], |units: i128| (units.wrapping_abs(), false)),
+        _ => None,
+    }
+}
+
+/// For steps that no loop could vectorise. Each still gets a loop of its own, in which its values stay in registers.
+pub(super) fn by_numerics(
+    call: &Call,
+    args: &[Datum],
+    mut step: impl FnMut(&[View], usize) -> Result<model::Numeric>,
+) -> Option<ArrayRef> {
+    let (views, rows) = (call.views(args), args.iter().map(|arg| arg.array.len()).max()?);
+    let nulls = either_null(&args[0], args.last()?);
+    let mut results = Vec::with_capacity(rows);
+    for row in 0..rows {
+        let is_null = nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
+        results.push(if is_null { i256::ZERO } else { step(&views, row).ok()?.pack() });
+    }
+    let results = Datum::rows(array_of(results, nulls));
+    let Decimal { precision, scale } = call.ty else { return Some(results.array) };
+    let units = map(&results, |bits: i256| {
+        numeric::to_units(model::Numeric::unpack(bits), precision, scale).map_or((0, true), |units| (units, false))
+    });
+    cast::resize(&Datum::rows(units?), call.ty.layout())
+}
+
+fn by_pairs(
+    call: &Call,
+    args: &[Datum],
+    mut step: impl FnMut(model::Numeric, model::Numeric) -> Result<model::Numeric>,
+) -> Option<ArrayRef> {
+    by_numerics(call, args, |args, row| step(args[0].numeric(row), args[1].numeric(row)))
 }
 
 fn converted(call: &Call, args: &[Datum], position: usize, to: Type) -> Option<Datum> {
@@ -146,6 +225,6 @@ fn multiply(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
             };
             zip(&widened(0)?, &widened(1)?, |a, b| product(a, b).map_or((0, true), |product| (product, false)))
         }
-        _ => None,
+        _ => by_pairs(call, args, numeric::multiply),
     }
 }

@@ -1,7 +1,7 @@
 //! `extract`, `date_part` and `date_trunc`: the fields of dates, times and intervals.
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{Int32Type, IntervalMonthDayNano};
+use arrow::array::ArrayRef;
+use arrow::datatypes::IntervalMonthDayNano;
 use model::Type::{Date, Decimal, Float8, Interval, Numeric, Text, Time, Timestamp, TimestampTz};
 use model::{Result, Type, Value};
 
@@ -192,7 +192,7 @@ fn extract_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     macro_rules! of_dates {
         ($dates:expr, $($unit:ident),*) => {
             match unit {
-                $(Unit::$unit => map_days($dates, |days| {
+                $(Unit::$unit => map($dates, |days: i32| {
                     (date_field(Unit::$unit, days.into()).unwrap_or(0), !is_finite_date(days.into()))
                 }),)*
                 _ => None,
@@ -209,23 +209,10 @@ fn extract_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         (Interval, _) => return None,
         (_, Unit::Epoch) => return map(values, |at: i64| (i128::from(at), !is_finite(at))),
         (_, Unit::Hour) => return map(values, |at: i64| (at.rem_euclid(DAY) / HOUR, !is_finite(at))),
+        (_, Unit::Minute) => return map(values, |at: i64| (at.rem_euclid(HOUR) / MINUTE, !is_finite(at))),
         _ => Datum::rows(map(values, |at: i64| (timestamp_to_date(at) as i32, false))?),
     };
-    of_dates!(&dates, Year, Quarter, Month, Day, DayOfWeek)
-}
-
-/// The dates of a batch are usually close together. Then each is worked out once, and looked up for its rows.
-fn map_days(dates: &Datum, step: impl Fn(i32) -> (i64, bool)) -> Option<ArrayRef> {
-    let days = dates.array.as_primitive::<Int32Type>().values();
-    let (first, last) = days.iter().fold((i32::MAX, i32::MIN), |(first, last), &day| (first.min(day), last.max(day)));
-    if last.abs_diff(first) as usize >= days.len() / 4 || step(first).1 || step(last).1 {
-        return map(dates, step);
-    }
-    let fields: Vec<i64> = (first..=last).map(|day| step(day).0).collect();
-    if fields.iter().all(|&field| field == fields[0]) {
-        return map(dates, |_: i32| (fields[0], false));
-    }
-    map(dates, |day: i32| (fields[(day - first) as usize], false))
+    of_dates!(&dates, Year, Quarter, Month, Day, DayOfWeek, IsoDayOfWeek)
 }
 
 fn date_part_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
@@ -235,7 +222,7 @@ fn date_part_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 
 /// The start of the unit in which a wall-clock time lies.
 #[inline]
-fn start_of(unit: Unit, local: i64) -> Option<i64> {
+pub fn start_of(unit: Unit, local: i64) -> Option<i64> {
     if let Some(length) = unit.micros() {
         return Some(local.wrapping_sub(local.rem_euclid(length)));
     }

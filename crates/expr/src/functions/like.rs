@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray};
 use arrow::buffer::BooleanBuffer;
+use hashbrown::hash_map::{Entry, HashMap};
 use memchr::memmem::Finder;
 use model::Result;
 use model::Type::{Bool, Char, Text};
@@ -17,12 +18,17 @@ use super::{Overload, function, ok};
 use crate::cell::Cell;
 use crate::eval::Datum;
 use crate::eval::call::{Call, Row};
+use crate::eval::vector::either_null;
 
 pub const FUNCTIONS: &[Overload] = &[
-    function("~~ like", &[Text, Text], Bool, |r| ok(like(r, false)?)).kernel(|c, a| like_all(c, a, true)).infallible(),
-    function("!~~", &[Text, Text], Bool, |r| ok(!like(r, false)?)).kernel(|c, a| like_all(c, a, false)).infallible(),
-    function("~~*", &[Text, Text], Bool, |r| ok(like(r, true)?)).infallible(),
-    function("!~~*", &[Text, Text], Bool, |r| ok(!like(r, true)?)).infallible(),
+    function("~~ like", &[Text, Text], Bool, |r| ok(like(r, false)?)).kernel(|c, a| like_all(c, a, false)).infallible(),
+    function("!~~", &[Text, Text], Bool, |r| ok(!like(r, false)?))
+        .kernel(|c, a| negated(like_all(c, a, false)))
+        .infallible(),
+    function("~~*", &[Text, Text], Bool, |r| ok(like(r, true)?)).kernel(|c, a| like_all(c, a, true)).infallible(),
+    function("!~~*", &[Text, Text], Bool, |r| ok(!like(r, true)?))
+        .kernel(|c, a| negated(like_all(c, a, true)))
+        .infallible(),
     function("like_escape", &[Text, Text], Text, with_backslashes),
 ];
 
@@ -149,17 +155,25 @@ pub fn subject(r: Row<'_>) -> Cow<'_, str> {
 }
 
 /// In the C collation only ASCII letters have a case.
+fn fold(text: Cow<str>, ignores_case: bool) -> Cow<str> {
+    if ignores_case { text.to_ascii_lowercase().into() } else { text }
+}
+
 fn like(r: Row, ignores_case: bool) -> Result<bool> {
-    fn fold(text: Cow<str>, ignores_case: bool) -> Cow<str> {
-        if ignores_case { text.to_ascii_lowercase().into() } else { text }
-    }
     check_work(r.text(0), r.text(1))?;
     let pattern = r.call.compiled(&[1], || Pattern::new(&fold(r.text(1).into(), ignores_case)))?;
     Ok(pattern.matches(&fold(subject(r), ignores_case)))
 }
 
-fn like_all(call: &Call, args: &[Datum], wanted: bool) -> Option<ArrayRef> {
-    let texts = args[0].array.as_string_opt::<i32>().filter(|_| args[1].scalar)?;
+pub(super) fn negated(matches: Option<ArrayRef>) -> Option<ArrayRef> {
+    Some(Arc::new(arrow::compute::not(matches?.as_boolean()).ok()?))
+}
+
+fn like_all(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef> {
+    if !args[1].scalar {
+        return like_each(call, args, ignores_case);
+    }
+    let texts = args[0].array.as_string_opt::<i32>()?;
     let views = call.views(args);
     // A long pattern is left to the definition, which bounds the work.
     let source = Some(views[1].text(0)).filter(|source| source.len() <= 256)?;
@@ -167,9 +181,36 @@ fn like_all(call: &Call, args: &[Datum], wanted: bool) -> Option<ArrayRef> {
     if could_match_padding && matches!(call.argument_types[0], Char(Some(_))) {
         return None;
     }
-    let pattern = call.compiled(&[1], || Pattern::new(source)).ok()?;
-    let matches = pattern.match_all(texts);
-    Some(Arc::new(BooleanArray::new(if wanted { matches } else { !&matches }, texts.nulls().cloned())))
+    let pattern = call.compiled(&[1], || Pattern::new(&fold(source.into(), ignores_case))).ok()?;
+    let matches = if ignores_case { pattern.match_all(&in_lower_case(texts)?) } else { pattern.match_all(texts) };
+    Some(Arc::new(BooleanArray::new(matches, texts.nulls().cloned())))
+}
+
+/// Nothing if the copy would be large.
+fn in_lower_case(texts: &StringArray) -> Option<StringArray> {
+    let bytes = Some(texts.value_data()).filter(|bytes| bytes.len() <= 1 << 20)?;
+    StringArray::try_new(texts.offsets().clone(), bytes.to_ascii_lowercase().into(), None).ok()
+}
+
+/// For patterns from a column. In a join they are a few short ones, over and over, and each is compiled once a batch.
+fn like_each(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef> {
+    const MOST_PATTERNS: usize = 128;
+    const LONGEST_PATTERN: usize = 64;
+    if matches!(call.argument_types[0], Char(Some(_))) {
+        return None;
+    }
+    let (views, nulls, rows) = (call.views(args), either_null(&args[0], &args[1]), args[1].array.len());
+    let (mut patterns, mut matches) = (HashMap::new(), vec![false; rows]);
+    for row in (0..rows).filter(|&row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row))) {
+        let (source, is_full) = (views[1].text(row), patterns.len() == MOST_PATTERNS);
+        let pattern = match patterns.entry(source) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(_) if is_full || source.len() > LONGEST_PATTERN => return None,
+            Entry::Vacant(new) => new.insert(Pattern::new(&fold(source.into(), ignores_case)).ok()?),
+        };
+        matches[row] = pattern.matches(&fold(views[0].text(row).into(), ignores_case));
+    }
+    Some(Arc::new(BooleanArray::new(matches.into(), nulls)))
 }
 
 /// The one character of an ESCAPE clause, or none.

@@ -2,30 +2,40 @@
 
 use std::f64::consts::PI;
 
+use arrow::array::ArrayRef;
 use model::Result;
 use model::Type::{Float8, Int4, Int8, Numeric};
 
 use super::arithmetic::{checked, checked_float};
 use super::{Overload, function, ok};
 use crate::cell::{Cell, out_of_range};
+use crate::eval::Datum;
 use crate::eval::call::Row;
+use crate::eval::vector::map;
 use crate::numeric::{self, from_int, transcendental};
 
 pub const FUNCTIONS: &[Overload] = &[
-    function("round", &[Float8], Float8, |r| ok(r.float(0).round_ties_even())).infallible(),
+    function("round", &[Float8], Float8, |r| ok(r.float(0).round_ties_even()))
+        .kernel(|_, args| finite(args, f64::round_ties_even))
+        .infallible(),
     function("trunc", &[Float8], Float8, |r| ok(r.float(0).trunc())).infallible(),
-    function("floor", &[Float8], Float8, |r| ok(r.float(0).floor())).infallible(),
-    function("ceil ceiling", &[Float8], Float8, |r| ok(r.float(0).ceil())).infallible(),
+    function("floor", &[Float8], Float8, |r| ok(r.float(0).floor()))
+        .kernel(|_, args| finite(args, f64::floor))
+        .infallible(),
+    function("ceil ceiling", &[Float8], Float8, |r| ok(r.float(0).ceil()))
+        .kernel(|_, args| finite(args, f64::ceil))
+        .infallible(),
     function("sign", &[Float8], Float8, |r| ok(f64::from(r.float(0) > 0.0) - f64::from(r.float(0) < 0.0))).infallible(),
     function("sqrt |/", &[Float8], Float8, |r| match r.float(0) {
         x if x < 0.0 => fail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number"),
         x => ok(x.sqrt()),
-    }),
+    })
+    .kernel(|_, args| finite(args, f64::sqrt)),
     function("cbrt ||/", &[Float8], Float8, |r| ok(r.float(0).cbrt())),
     function("exp", &[Float8], Float8, |r| {
         checked_float(r.float(0).exp(), r.float(0).is_infinite(), r.float(0).is_infinite())
     }),
-    function("ln", &[Float8], Float8, |r| ok(positive(r)?.ln())),
+    function("ln", &[Float8], Float8, |r| ok(positive(r)?.ln())).kernel(|_, args| finite(args, f64::ln)),
     function("log log10", &[Float8], Float8, |r| ok(positive(r)?.log10())),
     function("^ power pow", &[Float8, Float8], Float8, power),
     function("sqrt", &[Numeric], Numeric, |r| ok(transcendental::sqrt(r.numeric(0))?)),
@@ -66,6 +76,14 @@ pub const FUNCTIONS: &[Overload] = &[
     function("acosh", &[Float8], Float8, |r| within_domain(r, f64::acosh)),
     function("atanh", &[Float8], Float8, |r| within_domain(r, f64::atanh)),
 ];
+
+/// Leaves any result that is not finite to the definition, which knows whether that is an error.
+fn finite(args: &[Datum], apply: impl Fn(f64) -> f64) -> Option<ArrayRef> {
+    map(&args[0], |value: f64| {
+        let result = apply(value);
+        (result, !result.is_finite())
+    })
+}
 
 fn within_domain(r: Row, apply: fn(f64) -> f64) -> Result<Cell> {
     match apply(r.float(0)) {

@@ -27,6 +27,7 @@ use arrow::array::ArrayRef;
 use hashbrown::HashMap;
 use model::{Element, Result, Type};
 
+pub(crate) use self::fields::start_of;
 pub use self::formatting::quote_identifier;
 use crate::Expr;
 use crate::cell::Cell;
@@ -50,6 +51,9 @@ const FAMILIES: &[&[Overload]] = &[
     regex::FUNCTIONS,
     string::FUNCTIONS,
 ];
+
+/// Divides an exact sum by the number of its terms. Unlike other divisions it cannot fail: a sum of none is NULL.
+pub const MEAN: &str = "(mean)";
 
 /// As a parameter: a value of any type, as it is.
 pub(crate) const ANY: Type = Type::Unknown;

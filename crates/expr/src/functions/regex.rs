@@ -6,6 +6,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::array::{ArrayRef, BooleanArray};
+use arrow::buffer::BooleanBuffer;
 use model::Type::{Bool, Int4, Text};
 use model::{Result, Type};
 use parking_lot::Mutex;
@@ -13,19 +15,21 @@ use regex_automata::meta::Regex;
 use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
 
-use super::like::subject;
+use super::like::{negated, subject};
 use super::regex_dialect::{Dialect, from_similar, invalid, pop};
 use super::string::split;
 use super::submatch::{Part, Subject};
 use super::{Overload, function, ok};
 use crate::array;
 use crate::cell::{Cell, check_size};
-use crate::eval::call::{Compiled, Row};
+use crate::eval::Datum;
+use crate::eval::call::{Call, Compiled, Row};
 
 pub const FUNCTIONS: &[Overload] = &[
-    function("~", &[Text, Text], Bool, |r| ok(is_match(r, "")?)),
-    function("!~", &[Text, Text], Bool, |r| ok(!is_match(r, "")?)),
-    function("~*", &[Text, Text], Bool, |r| ok(is_match(r, "i")?)),
+    function("~", &[Text, Text], Bool, |r| ok(is_match(r, "")?)).kernel(|call, args| match_all(call, args, "")),
+    function("!~", &[Text, Text], Bool, |r| ok(!is_match(r, "")?))
+        .kernel(|call, args| negated(match_all(call, args, ""))),
+    function("~*", &[Text, Text], Bool, |r| ok(is_match(r, "i")?)).kernel(|call, args| match_all(call, args, "i")),
     function("!~*", &[Text, Text], Bool, |r| ok(!is_match(r, "i")?)),
     function("regexp_like", &[Text, Text, Text], Bool, |r| ok(single(r, 2)?.first.is_match(r.text(0)))).optional(1),
     function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0))?)),
@@ -152,6 +156,20 @@ impl Pattern {
 
 fn is_match(r: Row, flags: &str) -> Result<bool> {
     Ok(compile(r, &[1], flags)?.first.is_match(&*subject(r)))
+}
+
+/// The batch gets scratch space of its own. Otherwise workers would take turns at the pattern's for every row.
+fn match_all(call: &Call, args: &[Datum], flags: &str) -> Option<ArrayRef> {
+    if !call.are_literals(&[1]) || matches!(call.argument_types[0], Type::Char(Some(_))) {
+        return None;
+    }
+    let (views, texts) = (call.views(args), &args[0].array);
+    let pattern = call.compiled(&[1], || Pattern::new(views[1].text(0), flags)).ok()?;
+    let mut scratch = pattern.first.create_cache();
+    let mut is_found = |text| pattern.first.search_half_with(&mut scratch, &Input::new(text).earliest(true)).is_some();
+    let matches =
+        BooleanBuffer::collect_bool(texts.len(), |row| !views[0].is_null(row) && is_found(views[0].text(row)));
+    Some(Arc::new(BooleanArray::new(matches, texts.nulls().cloned())))
 }
 
 /// Compiling takes far longer than matching, so patterns that come from a column are remembered too, within bounds.

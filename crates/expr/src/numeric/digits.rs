@@ -77,6 +77,15 @@ pub fn to_float(value: Numeric) -> f64 {
     if value.mantissa.abs() <= EXACT_FLOAT_INTEGER.into() && value.scale <= EXACT_FLOAT_SCALE {
         return value.mantissa as i64 as f64 / pow10(value.scale) as f64;
     }
+    // A power of ten is a power of five and one of two. This quotient has at least 64 bits, and the last tells if more follow.
+    if let Some(fives) = 5_u64.checked_pow(value.scale.into()).filter(|_| value.mantissa != 0).map(u128::from) {
+        let shift = value.mantissa.unsigned_abs().leading_zeros();
+        let dividend = value.mantissa.unsigned_abs() << shift;
+        let quotient = dividend / fives;
+        let magnitude = (quotient | u128::from(quotient * fives != dividend)) as f64;
+        return magnitude.copysign(value.mantissa.signum() as f64)
+            * 0.5_f64.powi((shift + u32::from(value.scale)) as i32);
+    }
     to_string(value).parse().expect("digits spell a float")
 }
 
@@ -84,4 +93,25 @@ pub fn to_float(value: Numeric) -> f64 {
 pub fn from_float(value: f64, significant: usize) -> Result<Numeric> {
     let spelled = format!("{value:.*e}", significant - 1);
     Ok(parse(&spelled, Some(Type::MAX_PRECISION))?.trimmed())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn the_nearest_float_is_the_one_that_the_digits_spell() {
+        let random = &mut StdRng::seed_from_u64(0);
+        for _ in 0..100_000 {
+            let (most, scale) = (pow10(random.random_range(1..=38_u32)), random.random_range(0..=38));
+            // Just beside a tie between two floats.
+            let tie = (((1 << 53) + 1) * pow10(scale % 20) + random.random_range(-1..=1), scale % 20);
+            for (mantissa, scale) in [(random.random_range(1 - most..most), scale), tie] {
+                let value = Numeric::new(mantissa, scale);
+                assert_eq!(Ok(to_float(value)), to_string(value).parse(), "{value:?}");
+            }
+        }
+    }
 }

@@ -6,6 +6,7 @@
 //! keeps at least 16 places. Each value says which it is, in [`Numeric::is_approximate`].
 
 pub(crate) mod digits;
+mod shortcuts;
 pub(crate) mod transcendental;
 
 use std::cmp::Ordering;
@@ -55,12 +56,12 @@ pub fn from_int(value: i64) -> Numeric {
 }
 
 /// Zero has none.
+#[inline]
 pub(crate) fn digit_count(mantissa: i128) -> u32 {
-    let log = match u64::try_from(mantissa.unsigned_abs()) {
-        Ok(narrow) => narrow.checked_ilog10(),
-        Err(_) => mantissa.unsigned_abs().checked_ilog10(),
-    };
-    log.map_or(0, |log| log + 1)
+    // 1233 / 4096 is just under log10(2), so the bits tell the digits to within one.
+    let magnitude = mantissa.unsigned_abs();
+    let fewest = (u128::BITS - magnitude.leading_zeros()) * 1233 / 4096;
+    fewest + u32::from(magnitude >= pow10(fewest) as u128)
 }
 
 #[inline]
@@ -73,15 +74,34 @@ fn fits(mantissa: i128) -> bool {
 pub(crate) fn product(a: i128, b: i128) -> Option<i128> {
     match (i64::try_from(a), i64::try_from(b)) {
         (Ok(a), Ok(b)) => Some(i128::from(a) * i128::from(b)),
-        _ => a.checked_mul(b).filter(|&product| fits(product)),
+        _ => {
+            let magnitude =
+                a.unsigned_abs().checked_mul(b.unsigned_abs()).filter(|&it| it < pow10(MAX_DIGITS) as u128)?;
+            Some(if (a < 0) != (b < 0) { -(magnitude as i128) } else { magnitude as i128 })
+        }
     }
+}
+
+/// As `/`, but one instruction when both fit in 64 bits.
+#[inline]
+fn quotient(dividend: u128, divisor: u128) -> u128 {
+    match (u64::try_from(dividend), u64::try_from(divisor)) {
+        (Ok(dividend), Ok(divisor)) => (dividend / divisor).into(),
+        _ => dividend / divisor,
+    }
+}
+
+/// The mantissa that the value would have with so many places, if that is no fewer than it has and fits.
+#[inline]
+pub fn mantissa_at(value: Numeric, scale: u8) -> Option<i128> {
+    product(value.mantissa, *POWERS_OF_TEN.get(usize::from(scale.checked_sub(value.scale)?))?)
 }
 
 /// Halves go away from zero.
 #[inline]
 pub(crate) fn divide_rounding(dividend: i128, divisor: i128) -> i128 {
     let (n, d) = (dividend.unsigned_abs(), divisor.unsigned_abs());
-    let magnitude = ((n + d / 2) / d) as i128;
+    let magnitude = quotient(n + d / 2, d) as i128;
     if (dividend < 0) != (divisor < 0) { magnitude.wrapping_neg() } else { magnitude }
 }
 
@@ -155,6 +175,7 @@ pub fn subtract(a: Numeric, b: Numeric) -> Result<Numeric> {
     add(a, negate(b))
 }
 
+#[inline]
 pub fn multiply(a: Numeric, b: Numeric) -> Result<Numeric> {
     let (scale, is_approximate) = (a.scale + b.scale, a.is_approximate || b.is_approximate);
     match product(a.mantissa, b.mantissa) {
@@ -164,16 +185,19 @@ pub fn multiply(a: Numeric, b: Numeric) -> Result<Numeric> {
 }
 
 /// The position and value of the first digit in base 10,000, on which PostgreSQL's choices of scale depend.
-fn leading_group(value: Numeric) -> (i32, i128) {
+#[inline(always)]
+fn leading_group(value: Numeric) -> (i32, u32) {
     if value.mantissa == 0 {
         return (0, 0);
     }
     let weight = (digit_count(value.mantissa) as i32 - 1 - i32::from(value.scale)).div_euclid(4);
     let below = i32::from(value.scale) + weight * 4;
-    let (magnitude, unit) = (value.mantissa.abs(), pow10(below.unsigned_abs()));
-    (weight, if below < 0 { magnitude * unit } else { magnitude / unit })
+    // One of these steps does nothing. Which one varies from row to row, so a branch would cost more.
+    let first = quotient(value.mantissa.unsigned_abs(), pow10(below.max(0) as u32) as u128) as u32;
+    (weight, first * pow10((-below).max(0) as u32) as u32)
 }
 
+#[inline]
 pub fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
     if b.mantissa == 0 {
         return Err(division_by_zero());
@@ -182,13 +206,18 @@ pub fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
     let weight = a_weight - b_weight - i32::from(a_first <= b_first);
     let wanted = (QUOTIENT_DIGITS - weight * 4).clamp(a.scale.max(b.scale).into(), MAX_DIGITS as i32) as u8;
     let shift = wanted - a.scale + b.scale;
-    if let Some(dividend) = POWERS_OF_TEN.get(usize::from(shift)).and_then(|&unit| product(a.mantissa, unit)) {
-        return Ok(Numeric::new(divide_rounding(dividend, b.mantissa), wanted).approximate());
+    let dividend =
+        POWERS_OF_TEN.get(usize::from(shift)).and_then(|&unit| a.mantissa.unsigned_abs().checked_mul(unit as u128));
+    if let Some(dividend) = dividend.filter(|&dividend| dividend < pow10(MAX_DIGITS) as u128) {
+        let divisor = b.mantissa.unsigned_abs();
+        let sign = (a.mantissa ^ b.mantissa) >> 127 | 1;
+        return Ok(Numeric::new(((dividend + divisor / 2) / divisor) as i128 * sign, wanted).approximate());
     }
     // A quotient that is too long for 38 digits has far more than the 16 that are promised.
     (0..=wanted).rev().find_map(|scale| wide_divide(a, b, scale)).ok_or_else(overflow)
 }
 
+#[cold]
 fn wide_divide(a: Numeric, b: Numeric, scale: u8) -> Option<Numeric> {
     let shift = i32::from(scale) - i32::from(a.scale) + i32::from(b.scale);
     let dividend = i256::from_i128(a.mantissa).checked_mul(wide_pow10(shift.max(0) as u32)?)?;
@@ -221,6 +250,7 @@ pub(crate) enum Rounding {
 }
 
 /// To this many places after the point, or before it if negative.
+#[inline]
 pub(crate) fn round(value: Numeric, places: i64, rounding: Rounding) -> Result<Numeric> {
     let places = places.clamp(-i64::from(MAX_DIGITS) - 1, MAX_DIGITS.into());
     let scale = places.max(0) as u8;
@@ -235,9 +265,11 @@ pub(crate) fn round(value: Numeric, places: i64, rounding: Rounding) -> Result<N
     let Some(&unit) = POWERS_OF_TEN.get(dropped as usize) else { return Ok(Numeric::new(0, scale)) };
     let kept = match rounding {
         Rounding::Nearest => divide_rounding(value.mantissa, unit),
-        Rounding::TowardsZero => value.mantissa / unit,
-        Rounding::Down => value.mantissa.div_euclid(unit),
-        Rounding::Up => -(-value.mantissa).div_euclid(unit),
+        _ => {
+            let is_away = matches!((rounding, value.mantissa < 0), (Rounding::Down, true) | (Rounding::Up, false));
+            let magnitude = value.mantissa.unsigned_abs() + if is_away { unit as u128 - 1 } else { 0 };
+            quotient(magnitude, unit as u128) as i128 * value.mantissa.signum()
+        }
     };
     let mantissa = product(kept, pow10((-places).max(0) as u32)).ok_or_else(overflow)?;
     Ok(Numeric::new(mantissa, scale))

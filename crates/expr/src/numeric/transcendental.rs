@@ -1,7 +1,7 @@
 //! Roots, logarithms and powers of numerics, to the number of places that PostgreSQL chooses.
 //!
 //! Series are summed in fixed point with 100 places, so the 38 digits that survive are correctly rounded. That takes
-//! microseconds a value; whoever has many rows casts to `double precision`, here as in PostgreSQL.
+//! microseconds a value, so the commonest cases are first tried by [`shortcuts`].
 
 use std::sync::LazyLock;
 
@@ -9,7 +9,7 @@ use model::{Numeric, Result};
 use num_bigint::{BigInt, Sign};
 
 use super::digits::to_float;
-use super::{MAX_DIGITS, QUOTIENT_DIGITS, fits, leading_group, overflow, pow10};
+use super::{MAX_DIGITS, QUOTIENT_DIGITS, fits, leading_group, overflow, pow10, shortcuts};
 
 const PLACES: u32 = 100;
 static ONE: LazyLock<BigInt> = LazyLock::new(|| ten_to(PLACES));
@@ -62,6 +62,11 @@ fn fixed_ln(value: Numeric) -> Result<BigInt> {
     Ok(ln_near_one(&reduced) + &*LN_2 * doublings)
 }
 
+/// The logarithm of a positive number, in units of `2^-bits`.
+pub(super) fn binary_ln(value: Numeric, bits: u32) -> Option<i128> {
+    i128::try_from((fixed_ln(value).ok()? << bits) / &*ONE).ok()
+}
+
 fn fixed_exp(x: &BigInt) -> Result<BigInt> {
     // Beyond 2^±200 nothing is left within 38 digits of the point.
     let doublings = match i32::try_from(x / &*LN_2) {
@@ -104,19 +109,30 @@ fn root(value: Numeric, wanted: i32) -> Result<Numeric> {
     if value.mantissa < 0 {
         return fail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "cannot take square root of a negative number");
     }
+    if let Some(root) = shortcuts::root(value, wanted) {
+        return Ok(root);
+    }
     let places = wanted as u32 + 1;
     let root = (BigInt::from(value.mantissa) * ten_to(2 * places - u32::from(value.scale))).sqrt();
     rounded(&root, places, wanted)
 }
 
 pub fn ln(value: Numeric) -> Result<Numeric> {
-    rounded(&fixed_ln(value)?, PLACES, scale_for(ln_weight(value), &[value]))
+    let scale = if value.mantissa > 0 { scale_for(ln_weight(value), &[value]) } else { 0 };
+    shortcuts::ln(value, scale).map_or_else(|| rounded(&fixed_ln(value)?, PLACES, scale), Ok)
 }
 
 pub fn log(base: Numeric, value: Numeric) -> Result<Numeric> {
+    let scale = || scale_for(ln_weight(value) - ln_weight(base), &[base, value]);
+    if base.mantissa > 0
+        && value.mantissa > 0
+        && let Some(log) = shortcuts::log(base, value, scale())
+    {
+        return Ok(log);
+    }
     let (divisor, dividend) = (fixed_ln(base)?, fixed_ln(value)?);
     let quotient = (dividend * &*ONE).checked_div(&divisor).ok_or_else(super::division_by_zero)?;
-    rounded(&quotient, PLACES, scale_for(ln_weight(value) - ln_weight(base), &[base, value]))
+    rounded(&quotient, PLACES, scale())
 }
 
 pub fn exp(value: Numeric) -> Result<Numeric> {
@@ -143,6 +159,9 @@ pub fn power(base: Numeric, exponent: Numeric) -> Result<Numeric> {
     };
     // Small whole powers are multiplied out, so that a result that lies on a half is rounded as one.
     if let Some(times @ 0..=64) = whole {
+        if let Some(power) = shortcuts::power(base, times as u32, scale) {
+            return Ok(power);
+        }
         let exact = BigInt::from(base.mantissa).pow(times as u32) * ten_to(MAX_DIGITS);
         return rounded(&exact, u32::from(base.scale) * times as u32 + MAX_DIGITS, scale);
     }
@@ -152,4 +171,36 @@ pub fn power(base: Numeric, exponent: Numeric) -> Result<Numeric> {
     let result = fixed_exp(&(fixed_ln(magnitude)? * fixed(exponent) / &*ONE))?;
     let negative = base.mantissa < 0 && whole.is_some_and(|times| times % 2 != 0);
     rounded(&if negative { -result } else { result }, PLACES, scale)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn a_shortcut_gives_the_digits_of_the_long_way_and_is_usually_taken() {
+        let random = &mut StdRng::seed_from_u64(0);
+        let mut taken = 0;
+        for _ in 0..3000 {
+            let most = pow10(random.random_range(1..=MAX_DIGITS));
+            let value = Numeric::new(random.random_range(1..most), random.random_range(0..=20));
+            let (scale, base) = (random.random_range(0..=24), Numeric::new(random.random_range(1..200), 1));
+            let (ln, cube) = (fixed_ln(value).unwrap(), BigInt::from(value.mantissa).pow(3) * ten_to(PLACES));
+            let log = (&ln * &*ONE).checked_div(&fixed_ln(base).unwrap()).unwrap_or_default();
+            for (short, long, places) in [
+                (shortcuts::ln(value, scale), ln, PLACES),
+                (shortcuts::log(base, value, scale), log, PLACES),
+                (shortcuts::root(value, scale), (fixed(value) * &*ONE).sqrt(), PLACES),
+                (shortcuts::power(value, 3, scale), cube, PLACES + 3 * u32::from(value.scale)),
+            ] {
+                let Some(short) = short else { continue };
+                let long = rounded(&long, places, scale).unwrap();
+                assert_eq!((short.mantissa, short.header()), (long.mantissa, long.header()), "{value:?} {base:?}");
+                taken += 1;
+            }
+        }
+        assert!(taken > 6000, "{taken}");
+    }
 }

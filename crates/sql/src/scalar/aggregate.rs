@@ -105,7 +105,10 @@ impl Request<'_, '_> {
                     format!("function {name}(unknown) is not unique"),
                 ));
             }
-            ("sum", [arg]) if is_summable(arg.ty()) => return Ok(self.sum(arg.clone())),
+            ("sum", [arg]) if is_summable(arg.ty()) => {
+                let quicker = if matches!(self.place, Place::Group(_)) { self.sum_without_zeros(arg)? } else { None };
+                return Ok(quicker.unwrap_or_else(|| self.sum(arg.clone())));
+            }
             ("avg", [arg]) if is_summable(arg.ty()) => return self.average(arg.clone()),
             ("string_agg", [text, delimiter]) => {
                 let ty = if [text.ty(), delimiter.ty()].contains(&Type::Bytea) { Type::Bytea } else { Type::Text };
@@ -159,7 +162,7 @@ impl Request<'_, '_> {
             sum = statistics::as_decimal(sum)?;
         }
         // With no rows the sum is NULL, and so is the quotient.
-        expr::call("/", vec![sum, count])
+        expr::call(if sum.ty().is_exact_number() { expr::MEAN } else { "/" }, vec![sum, count])
     }
 
     fn ordered_set(&mut self, name: &str, mut args: Vec<Expr>, mut key: SortKey) -> Result<Expr> {
