@@ -152,7 +152,7 @@ impl Run {
         let (segment, tables) = self.segment()?;
         let key_filters = {
             let ready = self.filters.lock();
-            plan.runtime_filters.iter().filter_map(|(id, column)| Some((*column, ready.get(id)?.filter()))).collect()
+            plan.runtime_filters.iter().filter_map(|(id, key)| Some((key.clone(), ready.get(id)?.filter()))).collect()
         };
         columnar::Scan::new(ScanRequest {
             files: tables.files(plan.table.storage)?,

@@ -147,7 +147,7 @@ pub struct Scan {
     pub columns: Vec<(Column, ScanColumn)>,
     /// Conjuncts, in the order in which to try them.
     pub filters: Vec<Expr>,
-    pub runtime_filters: Vec<(RuntimeFilterId, ColumnId)>,
+    pub runtime_filters: Vec<(RuntimeFilterId, Vec<ColumnId>)>,
 }
 
 /// Drops some of the rows that cannot be among the first of their partition. It may let any row through.
@@ -170,8 +170,8 @@ pub struct RuntimeFilterId(pub u16);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RuntimeFilter {
     pub id: RuntimeFilterId,
-    /// Which of the join's keys. The scanned column has that key's type, or is a narrower integer.
-    pub key: usize,
+    /// Which of the join's keys, taken together. Each scanned column has its key's type, or is a narrower integer.
+    pub keys: Vec<usize>,
     /// Present if a scan may read rows that another site will join, and this site has only a share of the build
     /// side. The sites then unite their summaries under this id, and filter by the union.
     pub exchange: Option<MotionId>,

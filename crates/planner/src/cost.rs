@@ -125,6 +125,10 @@ pub fn fits_partial_aggregate(groups: Flow) -> bool {
     groups.table_bytes() <= PARTIAL_BYTES
 }
 
+pub fn is_safe_partial_aggregate(groups: Flow) -> bool {
+    groups.table_bytes() <= PARTIAL_BYTES / 3.0
+}
+
 pub fn sort(input: Flow) -> f64 {
     input.rows * (2.0 * input.rows.max(2.0).log2() + 0.5 * input.width) + keep(input)
 }

@@ -103,8 +103,11 @@ impl Writer<'_> {
         };
         let filters = scan.filters.iter().map(conjunct).join(" AND ");
         let name = |id| self.planned.columns.name(id);
-        let runtime =
-            scan.runtime_filters.iter().map(|(id, column)| format!("{} in rf{}", name(*column), id.0)).join(", ");
+        let runtime = scan
+            .runtime_filters
+            .iter()
+            .map(|(id, key)| format!("{} in rf{}", as_row(key.iter().map(|part| name(*part))), id.0))
+            .join(", ");
         vec![("Filter", filters), ("Runtime Filter", runtime)]
     }
 
@@ -115,7 +118,11 @@ impl Writer<'_> {
         });
         let mut filters = join.runtime_filters.iter().map(|filter| {
             let exchanged = if filter.exchange.is_some() { " (exchanged)" } else { "" };
-            format!("rf{} from {}{exchanged}", filter.id.0, self.sql(&join.keys[filter.key].build))
+            format!(
+                "rf{} from {}{exchanged}",
+                filter.id.0,
+                as_row(filter.keys.iter().map(|key| self.sql(&join.keys[*key].build)))
+            )
         });
         vec![
             ("Hash Cond", keys.join(" AND ")),
@@ -303,4 +310,9 @@ fn summarise(sites: &[(Site, NodeMetrics)], gang: Gang, count: u16) -> String {
 
 fn milliseconds(nanos: f64) -> String {
     format!("{:.1} ms", nanos / 1e6)
+}
+
+/// Several values go in parentheses.
+fn as_row(mut values: impl ExactSizeIterator<Item: std::fmt::Display>) -> String {
+    if values.len() == 1 { values.join("") } else { format!("({})", values.join(", ")) }
 }

@@ -30,14 +30,13 @@ impl Connector<'_> {
         }
         let Operator::Join(join) = &mut node.operator else { return Ok(()) };
         for mut filter in std::mem::take(&mut join.runtime_filters) {
-            let Some(column) = widened_column(&join.keys[filter.key].probe).filter(|_| self.filters < u16::MAX) else {
-                continue;
-            };
+            let key: Option<Vec<_>> = filter.keys.iter().map(|key| widened_column(&join.keys[*key].probe)).collect();
+            let Some(key) = key.filter(|_| self.filters < u16::MAX) else { continue };
             filter.id = RuntimeFilterId(self.filters);
             // A site that does not run the join would have no filter to use.
             let mut descent =
                 Descent { id: filter.id, may_cross: gang == Gang::All, has_landed: false, has_crossed: false };
-            descent.follow(&mut node.inputs[0], column, false);
+            descent.follow(&mut node.inputs[0], &key, false);
             if descent.has_landed {
                 let needs_exchange = filter.exchange.is_some() && descent.has_crossed;
                 filter.exchange = needs_exchange.then(|| self.motions.take()).transpose()?;
@@ -57,11 +56,12 @@ struct Descent {
 }
 
 impl Descent {
-    /// `column` is one of the node's outputs.
-    fn follow(&mut self, node: &mut Node, column: Column, is_past_motion: bool) {
+    /// The parts of `key` are among the node's outputs. They go down only together.
+    fn follow(&mut self, node: &mut Node, key: &[Column], is_past_motion: bool) {
         if let Operator::Scan(scan) = &mut node.operator {
-            if !scan.runtime_filters.contains(&(self.id, column.id)) {
-                scan.runtime_filters.push((self.id, column.id));
+            let filter = (self.id, key.iter().map(|part| part.id).collect());
+            if !scan.runtime_filters.contains(&filter) {
+                scan.runtime_filters.push(filter);
             }
             self.has_landed = true;
             self.has_crossed |= is_past_motion;
@@ -71,8 +71,12 @@ impl Descent {
         if is_motion && !self.may_cross {
             return;
         }
-        for (position, source) in sources(node, column) {
-            self.follow(&mut node.inputs[position], source, is_past_motion || is_motion);
+        for (position, first) in sources(node, key[0]) {
+            let source = |part: &Column| sources(node, *part).into_iter().find(|(input, _)| *input == position);
+            let rest = key[1..].iter().map(|part| Some(source(part)?.1));
+            if let Some(key) = [Some(first)].into_iter().chain(rest).collect::<Option<Vec<_>>>() {
+                self.follow(&mut node.inputs[position], &key, is_past_motion || is_motion);
+            }
         }
     }
 }

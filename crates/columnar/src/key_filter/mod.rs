@@ -9,8 +9,8 @@ mod sparse_words;
 
 use std::borrow::Cow;
 
-use arrow::array::{Array, AsArray};
-use arrow::buffer::BooleanBuffer;
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{Int16Type, Int32Type};
 use model::Layout;
 use serde::{Deserialize, Serialize};
@@ -314,6 +314,20 @@ impl Members {
             _ => unreachable!("room was made first"),
         }
     }
+}
+
+/// What stands for a composite key in a filter: a hash of all its parts, or NULL if any is.
+pub fn composite_key(parts: &[ArrayRef]) -> Int64Array {
+    let (mut combined, mut nulls) = (vec![0_i64; parts[0].len()], None);
+    for part in parts {
+        let members =
+            if matches!(Layout::of(part), Layout::Text | Layout::Bytes) { hashes(part) } else { order_keys(part) };
+        for (hash, member) in combined.iter_mut().zip(members.iter()) {
+            *hash = (hash.rotate_left(29) ^ member).wrapping_mul(0x2545_f491_4f6c_dd1d);
+        }
+        nulls = NullBuffer::union(nulls.as_ref(), part.nulls());
+    }
+    Int64Array::new(combined.into(), nulls)
 }
 
 fn hashes(strings: &dyn Array) -> Cow<'static, [i64]> {

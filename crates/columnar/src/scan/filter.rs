@@ -13,8 +13,9 @@ use model::batch::TextDictionary;
 use model::{Batch, Layout, Result, SqlError};
 
 use super::prune::{KeyRanges, ZoneTest};
-use crate::KeyFilter;
 use crate::mask::{and_not_null, mask_of};
+use crate::zone::Verdict;
+use crate::{KeyFilter, composite_key};
 
 /// Each range is a pass over the column. Longer lists are left to the evaluator.
 const MAX_RANGES: usize = 6;
@@ -41,7 +42,7 @@ impl Filter {
     /// The movable filters come first.
     pub fn compile(
         conditions: &[Expr],
-        key_filters: Vec<(ColumnId, Arc<KeyFilter>)>,
+        key_filters: Vec<(Vec<ColumnId>, Arc<KeyFilter>)>,
         columns: &[Column],
         context: &Context,
     ) -> Result<Vec<Filter>> {
@@ -77,10 +78,13 @@ impl Filter {
                 }
             }
         }
-        for (id, filter) in key_filters {
-            let column = position(columns, id)?;
-            let zone_test = ZoneTest::Keys { column, filter: filter.clone() };
-            filters.push(Filter { zone_test, columns: vec![column], movable: true, test: RowTest::Keys(filter) });
+        for (key, filter) in key_filters {
+            let columns: Vec<usize> = key.into_iter().map(|id| position(columns, id)).collect::<Result<_>>()?;
+            let zone_test = match columns[..] {
+                [column] => ZoneTest::Keys { column, filter: filter.clone() },
+                _ => ZoneTest::Constant(Verdict::Unknown),
+            };
+            filters.push(Filter { zone_test, columns, movable: true, test: RowTest::Keys(filter) });
         }
         filters.sort_by_key(|filter| !filter.movable);
         Ok(filters)
@@ -94,6 +98,7 @@ impl Filter {
     fn cost(&self) -> f32 {
         match &self.test {
             RowTest::Ranges(ranges) => 0.3 + 0.1 * ranges.ranges.len() as f32,
+            RowTest::Keys(_) if self.columns.len() > 1 => 2.5 + self.columns.len() as f32,
             RowTest::Keys(filter) if filter.is_cheap() => 1.0,
             RowTest::Keys(_) => 2.5,
             RowTest::Expression(_) => 1.0 + 2.0 * self.columns.len() as f32,
@@ -108,6 +113,7 @@ impl Filter {
     fn select(&self, input: &Batch) -> Result<BooleanBuffer> {
         Ok(match &self.test {
             RowTest::Expression(evaluator) => evaluator.select(input)?,
+            RowTest::Keys(filter) if self.columns.len() > 1 => filter.select(&composite_key(input.columns())),
             RowTest::Keys(filter) => filter.select(input.column(0)),
             RowTest::Ranges(KeyRanges { ranges, .. }) => match Layout::of(input.column(0)) {
                 Layout::I16 => within::<Int16Type>(input.column(0), ranges, i16::MIN, i16::MAX),

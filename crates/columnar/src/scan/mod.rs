@@ -46,7 +46,7 @@ pub struct ScanRequest<'a> {
     pub segment: SegmentId,
     pub context: &'a Context,
     /// The run-time filters that are ready, with the scanned column of each. They reject NULLs.
-    pub key_filters: Vec<(ColumnId, Arc<KeyFilter>)>,
+    pub key_filters: Vec<(Vec<ColumnId>, Arc<KeyFilter>)>,
     pub memory: &'a Account,
 }
 

@@ -47,7 +47,7 @@ proptest! {
         let (start, chance) = (rng.random_range(0..15_000), *[0.0, 0.001, 0.1, 1.0].choose(rng).unwrap());
         let keys: Vec<Value> = values[start..].iter().filter(|_| rng.random_bool(chance)).cloned().collect();
         let mut query = Query::of(&[ty]);
-        query.key_filters.push((ColumnId(0), Arc::new(build_on_sites(rng, ty.layout(), &keys))));
+        query.key_filters.push((vec![ColumnId(0)], Arc::new(build_on_sites(rng, ty.layout(), &keys))));
 
         let rows: Vec<Row> = values.into_iter().map(|value| vec![value]).collect();
         let mut keys: Vec<Value> = keys.into_iter().filter(|key| !key.is_null()).collect();
@@ -91,7 +91,7 @@ fn values_that_are_equal_but_spelled_differently_pass() {
 fn blocks_between_the_keys_are_not_read() {
     let (file, bytes) = write(&[Type::Int8], &ints(0..400_000));
     let mut query = Query::of(&[Type::Int8]);
-    query.key_filters.push((ColumnId(0), Arc::new(filter_of([5, 399_000], 1))));
+    query.key_filters.push((vec![ColumnId(0)], Arc::new(filter_of([5, 399_000], 1))));
     assert!(query.rows(&[file]).unwrap().starts_with(&ints([5])));
     assert!(bytes.bytes_read.load(Relaxed) < 16_000);
 }

@@ -86,7 +86,7 @@ pub fn compare(left: Expr, op: CompareOp, value: Value) -> Expr {
 pub struct Query {
     pub columns: Vec<(Type, ScanColumn)>,
     pub filters: Vec<Expr>,
-    pub key_filters: Vec<(ColumnId, Arc<KeyFilter>)>,
+    pub key_filters: Vec<(Vec<ColumnId>, Arc<KeyFilter>)>,
     pub output: Vec<usize>,
     pub memory: Account,
 }

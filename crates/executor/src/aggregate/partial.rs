@@ -63,8 +63,9 @@ impl Partial {
         let before = self.table.groups();
         self.table.update(batch)?;
         self.rows_in_table += batch.rows();
+        // A few common keys are among the first groups, and say nothing of how many there are in all.
         let is_stale = before >= CACHED_GROUPS
-            && self.table.rows_in_first(before) * self.groups_worth_holding() < batch.rows() * before;
+            && self.table.rows_in(before / 2..before) * self.groups_worth_holding() < batch.rows() * (before / 2);
         if is_stale || !self.table.may_keep(self.sharers)? {
             let rows = std::mem::take(&mut self.rows_in_table);
             // A table that left the cache, or that copies strings, costs about as much as moving a row does.

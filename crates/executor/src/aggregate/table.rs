@@ -4,6 +4,7 @@
 //! batches, so states never have to be written out in a form of their own, whether to a file or to a motion.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::BooleanBuffer;
@@ -95,9 +96,10 @@ impl Table {
         &self.ids
     }
 
-    /// How many rows of the last batch belong to the first so many groups.
-    pub fn rows_in_first(&self, groups: usize) -> usize {
-        self.ids.iter().filter(|&&id| id < groups as u32).count()
+    /// How many rows of the last batch belong to these groups.
+    pub fn rows_in(&self, groups: Range<usize>) -> usize {
+        let groups = groups.start as u32..groups.end as u32;
+        self.ids.iter().filter(|id| groups.contains(id)).count()
     }
 
     /// Cuts a batch into pieces that each add a bounded amount to the table, even if every row is a new group.

@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use columnar::KeyFilterBuilder;
+use columnar::{KeyFilterBuilder, composite_key};
 use memory::{Account, Reservation};
-use model::{Batch, Result};
+use model::{Batch, Layout, Result};
 use parking_lot::Mutex;
 use plan::physical::{Node, Operator, RuntimeFilter};
 
@@ -63,15 +63,17 @@ impl Builder {
             filters: None,
         };
         // A filter drops NULLs.
-        let filters = join.runtime_filters.iter().filter(|filter| !shape.nulls_equal[filter.key]).cloned().collect();
+        let drops_nulls = |filter: &&RuntimeFilter| filter.keys.iter().all(|key| !shape.nulls_equal[*key]);
+        let filters = join.runtime_filters.iter().filter(drops_nulls).cloned().collect();
         let collected = Arc::new(Mutex::new(collected));
         Ok(Self { shape: Arc::new(shape), memory: setup.memory.clone(), filters, sites, collected })
     }
 
     pub fn writer(&self) -> Box<dyn Writer> {
         let filter = |filter: &RuntimeFilter| {
-            let column = self.shape.build.keys[filter.key];
-            (column, KeyFilterBuilder::new(self.shape.build.layouts[column], KeyFilterBuilder::DEFAULT_BYTES))
+            let columns: Vec<usize> = filter.keys.iter().map(|key| self.shape.build.keys[*key]).collect();
+            let layout = if let [column] = columns[..] { self.shape.build.layouts[column] } else { Layout::I64 };
+            (columns, KeyFilterBuilder::new(layout, KeyFilterBuilder::DEFAULT_BYTES))
         };
         Box::new(BuildWriter {
             shape: self.shape.clone(),
@@ -163,8 +165,8 @@ struct BuildWriter {
     shape: Arc<Shape>,
     memory: Account,
     collected: Arc<Mutex<Collected>>,
-    /// Each with the position of its key.
-    filters: Vec<(usize, KeyFilterBuilder)>,
+    /// Each with the positions of its keys.
+    filters: Vec<(Vec<usize>, KeyFilterBuilder)>,
     filters_held: Reservation,
 }
 
@@ -173,7 +175,12 @@ impl Writer for BuildWriter {
         let mut pending = vec![batch];
         while let Some(arranged) = self.shape.build.arrange_next(&mut pending)? {
             let batch = compact(&arranged)?;
-            self.filters.iter_mut().for_each(|(key, filter)| filter.insert(batch.column(*key)));
+            for (keys, filter) in &mut self.filters {
+                match keys[..] {
+                    [key] => filter.insert(batch.column(key)),
+                    _ => filter.insert(&composite_key(batch.project(keys).columns())),
+                }
+            }
             self.filters_held.require(self.filters.iter().map(|(_, filter)| filter.held_bytes()).sum())?;
             self.collected.lock().push(&self.shape, &self.memory, batch)?;
         }

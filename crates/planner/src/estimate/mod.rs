@@ -39,6 +39,8 @@ pub struct ColumnProfile {
     pub clustering: f64,
     /// Whether its values come straight from a scan, which a run-time filter could reach.
     pub is_scanned: bool,
+    /// Whether `distinct` is only the most values that an expression could have.
+    pub is_computed: bool,
     pub origin: Origin,
 }
 
@@ -71,6 +73,7 @@ impl ColumnProfile {
             frequent: Rc::new([]),
             clustering: 0.0,
             is_scanned: false,
+            is_computed: false,
             origin,
         }
     }
@@ -89,6 +92,7 @@ impl ColumnProfile {
             frequent: frequent.cloned().collect(),
             clustering: statistics.clustering,
             is_scanned: true,
+            is_computed: false,
             origin,
         }
     }
@@ -177,7 +181,7 @@ impl Profile {
             [first, rest @ ..] if rest.iter().all(|other| other.origin.id == first.origin.id) => first.origin,
             _ => Origin::new(ColumnId(u32::MAX), self.rows),
         };
-        let mut profile = ColumnProfile::unknown(expr.ty(), origin);
+        let mut profile = ColumnProfile { is_computed: true, ..ColumnProfile::unknown(expr.ty(), origin) };
         if !expr.is_volatile() {
             let cap = self.most_values(expr).unwrap_or(f64::MAX).min(profile.distinct).max(1.0);
             profile.distinct = inputs.iter().map(|input| input.distinct).product::<f64>().min(cap);

@@ -15,6 +15,9 @@ use crate::scalar::{as_bound, as_literal, widened_column};
 const INEQUALITY: f64 = 1.0 / 3.0;
 const OPAQUE_TEST: f64 = 0.2;
 const COMPUTED_EQUALITY: f64 = 0.005;
+/// A pattern of this many fixed characters is an opaque test, and each one more keeps this fraction.
+const TELLING_CHARACTERS: usize = 6;
+const FURTHER_CHARACTER: f64 = 0.5;
 
 impl Profile {
     /// Keeps the rows that pass, and returns their fraction.
@@ -69,6 +72,12 @@ impl Profile {
             }
             Expr::Column(_) => one_of(self.of(predicate), &[&Value::Bool(true)], Type::Bool).0,
             Expr::Call { name, .. } if name.starts_with('!') => 1.0 - OPAQUE_TEST,
+            Expr::Call { name, args, .. }
+                if let ("~~" | "~~*", [_, Expr::Literal(Value::Text(pattern), _)]) = (name.as_str(), &args[..]) =>
+            {
+                let fixed = pattern.chars().filter(|c| !"%_".contains(*c)).count().saturating_sub(TELLING_CHARACTERS);
+                (OPAQUE_TEST * FURTHER_CHARACTER.powf(fixed as f64)).max(COMPUTED_EQUALITY)
+            }
             Expr::Call { .. } | Expr::InList(..) => OPAQUE_TEST,
             _ => 0.5,
         };

@@ -51,18 +51,25 @@ fn split_of<'a>(search: &Search<'a>, inputs: [WayId; 2]) -> Split<'a> {
 fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
     Ok(match way.step {
         Step::Leaf(position) => search.graph.relations[way.set.trailing_zeros() as usize].paths[position].clone(),
-        Step::Summarise { input, point, groups } => {
+        Step::Summarise { input, point, groups, completed_by } => {
             let summary = search.summary.expect("only a summary makes this step");
             let (keys, computed) = summary.keys_at(search.graph, point);
             let input = path(planner, search, search.way(input))?;
             let input = planner.extend(input, &computed);
-            planner.partial_groups(
-                input,
-                keys,
-                summary.aggregates.clone(),
-                search.entry(way.set).width,
-                LocalGroups { output: groups, table: groups },
-            )
+            let (aggregates, width) = (summary.aggregates.clone(), search.entry(way.set).width);
+            match completed_by {
+                None => planner.partial_groups(
+                    input,
+                    keys,
+                    aggregates,
+                    width,
+                    LocalGroups { output: groups, table: groups },
+                ),
+                Some(key) => Path {
+                    cost: way.cost,
+                    ..planner.completed_groups(input, keys, &aggregates, key, groups).at(way.locus)
+                },
+            }
         }
         Step::Join { inputs, placement, build } => {
             let split = split_of(search, inputs);
@@ -82,9 +89,10 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
             sides.reverse();
 
             let input_rows = split.sets.map(|set| search.entry(set).rows);
-            let filters = search.rules.runtime_filters(&split, build, input_rows[build]).map(|(key, _)| {
-                RuntimeFilter { id: RuntimeFilterId(0), key, exchange: is_shared_out.then(MotionId::default) }
-            });
+            let filters =
+                search.rules.runtime_filters(&split, build, input_rows[build]).into_iter().map(|(keys, _)| {
+                    RuntimeFilter { id: RuntimeFilterId(0), keys, exchange: is_shared_out.then(MotionId::default) }
+                });
             let operator = Operator::Join(join(&split, build, filters.collect()));
             let size = split.size(input_rows);
             let joined = Path::new(operator, sides, way.locus, way.rows * size.joined / size.rows, 0.0);

@@ -5,10 +5,11 @@
 //! joins commute with each other and with inner joins on their left. Projections in between are put off to the end.
 
 use expr::{Column, Expr};
+use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use super::Set;
-use crate::scalar::substitute;
+use crate::scalar::{ids, substitute};
 
 /// A [`Set`] has 64 bits. What is left of a larger tree becomes one relation.
 const MAX_JOINS: usize = 62;
@@ -65,6 +66,25 @@ pub fn flatten(tree: Logical) -> Flat {
 }
 
 impl Flat {
+    /// Has each average divided out once in the relation that it comes from, and not for every row that it is joined to.
+    pub fn take_means_early(&mut self, columns: &mut Columns) {
+        let conditions = self.conditions.iter_mut().map(|(condition, _)| condition);
+        for expr in conditions.chain(self.projections.0.iter_mut().flatten().map(|(_, expr)| expr)) {
+            expr.replace(&mut |part| {
+                let Expr::Call { name, ty, .. } = part else { return None };
+                // An outer join gives NULL for it where it finds no match.
+                if name != expr::MEAN || part.can_fail() || !part.is_null_when(&|_| true) {
+                    return None;
+                }
+                let used = part.columns();
+                let leaf = self.leaves.iter_mut().find(|leaf| used.is_subset(&ids(&leaf.node.outputs())))?;
+                let mean = columns.add("mean", *ty);
+                leaf.node = leaf.node.take().extend(vec![(mean, part.clone())]);
+                Some(mean.into())
+            });
+        }
+    }
+
     fn add(&mut self, node: Logical) -> Set {
         // The first join must be taken apart whatever it is, or planning it as a leaf would come back here.
         let is_top = self.joins == 0;

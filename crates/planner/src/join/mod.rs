@@ -5,6 +5,7 @@
 //! to each useful locus. A [`split`] says what joining two sets involves, a [`placement`] how their rows meet, and
 //! [`summary`] what a set can be grouped by before it is joined further. Only the winners become paths, in [`build`].
 
+mod alternatives;
 mod build;
 mod enumerate;
 mod flatten;
@@ -48,7 +49,10 @@ pub struct Joined {
 /// `summary` is the grouping that will be applied to the result, if part of it may be done early.
 /// A tree without any join is a graph of one relation, for which only that choice is left.
 pub fn plan(planner: &mut Planner, tree: Logical, wanted: &ColumnSet, summary: Option<Summary>) -> Result<Joined> {
-    let graph = graph::Graph::new(planner, flatten::flatten(tree), wanted)?;
+    let mut flat = flatten::flatten(tree);
+    flat.take_means_early(planner.columns);
+    alternatives::give_keys(&mut flat, planner.columns);
+    let graph = graph::Graph::new(planner, flat, wanted)?;
     let summary = summary.map(|summary| summary::EarlyAggregation::new(&graph, summary));
     let rules = placement::Rules::new(planner, &graph);
     let mut search = search::Search::new(&graph, rules, summary.as_ref());

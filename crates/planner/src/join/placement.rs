@@ -8,7 +8,7 @@ use plan::logical::JoinKind;
 use tinyvec::ArrayVec;
 
 use super::graph::Graph;
-use super::split::{LEFT, RIGHT, Split};
+use super::split::{Key, LEFT, RIGHT, Split};
 use crate::Options;
 use crate::cost::{self, Flow};
 use crate::locus::{Locus, MAX_KEYS, Sites};
@@ -17,6 +17,8 @@ use crate::scalar::widened_column;
 
 /// A run-time filter that would keep more than this fraction of the rows is not worth testing.
 const USEFUL_FILTER: f64 = 0.6;
+/// Hashes of more keys than this would fill a filter.
+const MOST_COMPOSITE_KEYS: f64 = 1e6;
 /// The fraction of other keys that a run-time filter lets through.
 const FALSE_POSITIVES: f64 = 0.02;
 
@@ -176,30 +178,49 @@ impl Rules {
         offer(Placement { keys: even.map_or(all, |key| key..key + 1).take(MAX_KEYS).collect(), ..both });
     }
 
-    /// The positions of the keys for which `build`, with so many rows, makes a run-time filter, and what each keeps.
-    pub fn runtime_filters(&self, split: &Split, build: usize, rows: f64) -> impl Iterator<Item = (usize, f64)> {
+    /// The keys that `build` could make run-time filters of, with their positions.
+    fn filtering_keys<'a>(&self, split: &'a Split, build: usize) -> impl Iterator<Item = (usize, &'a Key<'a>)> + Clone {
         let drops_unmatched_probes = match split.kind {
             JoinKind::Inner | JoinKind::Semi => true,
             JoinKind::Full => false,
             _ => build == LEFT,
         };
         let keys = if drops_unmatched_probes && self.options.runtime_filters { split.keys() } else { &[] };
-        let is_forced = self.options.exaggeration % 2 == 1;
         keys.iter()
             .enumerate()
             .filter(move |(_, key)| !key.nulls_equal && widened_column(&key.operands[1 - build].expr).is_some())
-            .map(move |(position, key)| (position, key.coverage(build, rows)))
-            .filter(move |(_, kept)| *kept < USEFUL_FILTER || is_forced)
+    }
+
+    /// The run-time filters that `build` makes if it has so many rows: the positions of each one's keys, and what it keeps.
+    pub fn runtime_filters(&self, split: &Split, build: usize, rows: f64) -> Vec<(Vec<usize>, f64)> {
+        let keys = self.filtering_keys(split, build);
+        let is_forced = self.options.exaggeration % 2 == 1;
+        let alone = keys.clone().map(|(position, key)| (position, key.coverage(build, rows)));
+        let useful = alone.filter(|(_, kept)| *kept < USEFUL_FILTER || is_forced);
+        let mut filters: Vec<_> = useful.map(|(position, kept)| (vec![position], kept)).collect();
+        // A few accounts in a hundred have between them every branch and every number, but not every pair.
+        if keys.clone().count() > 1 {
+            let parts = keys.clone().map(|(_, key)| &key.operands[build].profile);
+            let stored_rows = parts.clone().map(|part| part.origin.stored_rows).fold(1.0, f64::max);
+            let kept = rows / parts.map(|part| part.domain).product::<f64>().min(stored_rows);
+            let best_alone = filters.iter().map(|(_, kept)| *kept).fold(1.0, f64::min);
+            if kept + FALSE_POSITIVES < USEFUL_FILTER * best_alone && rows < MOST_COMPOSITE_KEYS || is_forced {
+                filters.push((keys.map(|(position, _)| position).collect(), kept));
+            }
+        }
+        filters
     }
 
     pub fn filtering(&self, split: &Split, build: usize, rows: f64) -> Filtering {
         let mut filtering = Filtering { kept: 1.0, saved: 0.0 };
-        for (key, kept) in self.runtime_filters(split, build, rows) {
-            let probe = &split.keys()[key].operands[1 - build].profile;
-            if probe.is_scanned {
+        for (keys, kept) in self.runtime_filters(split, build, rows) {
+            let mut parts = keys.iter().map(|key| &split.keys()[*key].operands[1 - build].profile);
+            let Some(probe) = parts.next() else { continue };
+            if probe.is_scanned && parts.all(|part| part.origin.id == probe.origin.id) {
+                let clustering = if keys.len() == 1 { probe.clustering } else { 0.0 };
                 filtering.kept = filtering.kept.min(kept + FALSE_POSITIVES);
                 // Only the key is read of a row that is dropped; and not even that, if such rows lie together.
-                filtering.saved = filtering.saved.max((1.0 - kept) * (0.4 + 0.5 * probe.clustering));
+                filtering.saved = filtering.saved.max((1.0 - kept) * (0.4 + 0.5 * clustering));
             }
         }
         // What the joins within a larger set would save is not counted, so that a selective join is still done first.
@@ -265,9 +286,13 @@ impl Rules {
     }
 }
 
-/// The sides that the executor can build on.
-pub fn build_sides(kind: &JoinKind) -> &'static [usize] {
-    if matches!(kind, JoinKind::Single | JoinKind::Mark { .. }) { &[RIGHT] } else { &[RIGHT, LEFT] }
+/// The sides that the executor can build on. To ask only whether the right side has any row, the left is never held.
+pub fn build_sides(split: &Split) -> &'static [usize] {
+    match split.kind {
+        JoinKind::Single | JoinKind::Mark { .. } => &[RIGHT],
+        JoinKind::Semi | JoinKind::Anti if split.keys().is_empty() && split.residual.is_empty() => &[RIGHT],
+        _ => &[RIGHT, LEFT],
+    }
 }
 
 fn may_be_copied(kind: &JoinKind, side: usize) -> bool {

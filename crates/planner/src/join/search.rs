@@ -3,13 +3,14 @@
 //! A way is dropped when another is cheaper and lies as well, or is so much cheaper that it could pay for a motion.
 //! Ways are small records that point at their inputs, so that trying one allocates nothing.
 
+use expr::Column;
 use foldhash::HashMap;
 use plan::logical::JoinKind;
 
 use super::graph::Graph;
 use super::placement::{Input, Placement, Rules, Work, build_sides};
 use super::split::{LEFT, RIGHT, Split};
-use super::summary::{EarlyAggregation, Point};
+use super::summary::{EarlyAggregation, Point, local_reduction};
 use super::{Set, is_within};
 use crate::cost::{self, Flow};
 use crate::locus::{Locus, Sites, Term};
@@ -44,7 +45,10 @@ pub enum Step {
     Summarise {
         input: WayId,
         point: Point,
+        /// On each segment.
         groups: Flow,
+        /// The column on which the groups are then brought together and completed, if they are.
+        completed_by: Option<Column>,
     },
 }
 
@@ -162,13 +166,31 @@ impl<'a> Search<'a> {
         let mut memo = Memo { rules: &self.rules, ways: &mut self.ways, entry };
         inputs.retain(|id| memo.way(*id).locus.sites == Sites::Spread && !memo.way(*id).is_summarised);
         for point in summary.points(self.graph, set) {
-            let Some(groups) = summary.reduction(self.graph, point, rows, self.rules.cluster) else { continue };
+            let Some(all_groups) = summary.groups(self.graph, point, rows) else { continue };
+            let (local, key) = (
+                local_reduction(all_groups, rows * share),
+                summary.completing_key(self.graph, point, all_groups, rows),
+            );
             for input in inputs.iter().copied() {
-                let way = *memo.way(input);
+                let way = Way { is_summarised: true, ..*memo.way(input) };
                 let flow = Flow { rows: way.rows * share, width };
-                let cost = way.cost + flow.rows * summary.key_cost(point) + cost::aggregate(flow, groups);
-                let step = Step::Summarise { input, point, groups };
-                memo.offer(Way { step, rows: groups.rows / share, cost, is_summarised: true, ..way });
+                let before = way.cost + flow.rows * summary.key_cost(point);
+                let key = key.filter(|key| !way.locus.keeps_together(&[key.id.into()]));
+                // Among other queries a large table is emptied too often to reduce much, and completing insures against that.
+                let local = local.filter(|groups| key.is_none() || cost::is_safe_partial_aggregate(*groups));
+                if let Some(groups) = local {
+                    let (step, cost) =
+                        (Step::Summarise { input, point, groups, completed_by: None }, cost::aggregate(flow, groups));
+                    memo.offer(Way { step, rows: groups.rows / share, cost: before + cost, ..way });
+                } else if let Some(key) = key {
+                    let (groups, moved) = (all_groups.times(share), Flow { rows: way.rows, ..all_groups });
+                    let cost = self.rules.cluster.motion_cost(Sites::Spread, Move::Redistribute, moved, share)
+                        + cost::aggregate(flow, groups);
+                    let locus =
+                        with_equalities(Locus::hashed(Sites::Spread, [key.id.into()].into_iter()), self.graph, set);
+                    let step = Step::Summarise { input, point, groups, completed_by: Some(key) };
+                    memo.offer(Way { step, locus, rows: all_groups.rows, cost: before + cost, ..way });
+                }
             }
         }
     }
@@ -211,7 +233,7 @@ impl Memo<'_> {
         });
         self.rules.placements(split, loci, placements);
         for placement in placements.iter() {
-            let costs = build_sides(split.kind)
+            let costs = build_sides(split)
                 .iter()
                 .map(|build| (*build, self.rules.cost(split, placement, inputs, *build, &work)));
             let Some((build, cost)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) else { continue };

@@ -112,6 +112,8 @@ impl<'a> Split<'a> {
         let joined = match self.kind {
             JoinKind::Inner => pairs * residual,
             JoinKind::Semi => rows[LEFT] * matched,
+            // Such a test of a whole subquery keeps all rows or none. If it is all, the joins above must be ready.
+            JoinKind::Anti if self.keys().is_empty() && self.residual.is_empty() => rows[LEFT] / 2.0,
             JoinKind::Anti => rows[LEFT] * (1.0 - matched).max(LEAST_UNMATCHED),
             JoinKind::Single | JoinKind::Mark { .. } => rows[LEFT],
             JoinKind::Left => (pairs * residual + rows[LEFT] * (1.0 - matched)).max(rows[LEFT]),

@@ -4,6 +4,9 @@
 //! its part of the final keys, and the columns of the joins to come. Each partial row then stands for its group.
 //! A later join repeats or drops it just as it would have each of the group's rows, so combining the partial
 //! results at the end gives the same answer (Yan and Larson's eager aggregation).
+//!
+//! Each segment can do that with its own rows, as long as the groups are few. If they are too many for that, but still
+//! far fewer than the rows, they are *completed*: brought together by a motion, as the final grouping's would be.
 
 use expr::{Aggregate, Column, Expr};
 use itertools::Itertools;
@@ -13,8 +16,6 @@ use super::graph::{Graph, Relation};
 use super::{Set, is_within};
 use crate::cost::{self, Flow};
 use crate::estimate::{ColumnProfile, combinations, drawn};
-use crate::locus::Sites;
-use crate::place::Cluster;
 use crate::scalar::{ColumnSet, equal_means_same};
 
 /// Estimates of groups are rough, so a smaller gain than this is not trusted.
@@ -50,6 +51,12 @@ pub struct Point {
     /// Whether final keys that are expressions are computed beneath it. If not, it groups by their columns, which
     /// makes more groups, but `to_char(day, 'YYYY-MM')` is then computed for each day and not for each row.
     pub computes_keys: bool,
+}
+
+/// What each segment would make of its own rows, if that is clearly worth it.
+pub fn local_reduction(groups: Flow, local_rows: f64) -> Option<Flow> {
+    let local = Flow { rows: drawn(groups.rows, local_rows).max(1.0), ..groups };
+    (local.rows * LEAST_REDUCTION <= local_rows && cost::fits_partial_aggregate(local)).then_some(local)
 }
 
 impl FinalKey {
@@ -95,8 +102,8 @@ impl EarlyAggregation {
         points.into_iter().filter(move |(_, is_useful)| is_allowed && *is_useful).map(|(point, _)| point)
     }
 
-    /// The groups that each segment would make of so many rows in all, if that is allowed and clearly worth it.
-    pub fn reduction(&self, graph: &Graph, point: Point, rows: f64, cluster: Cluster) -> Option<Flow> {
+    /// The groups that so many rows would make, if they may be grouped here.
+    pub fn groups(&self, graph: &Graph, point: Point, rows: f64) -> Option<Flow> {
         let mut profiles = Vec::new();
         for column in self.carried(graph, point) {
             // What is done with the column later may tell apart values that grouping takes for one.
@@ -105,14 +112,17 @@ impl EarlyAggregation {
         let is_carried =
             |key: &&FinalKey| self.carried(graph, point).any(|column| Some(column) == key.expr.as_column());
         profiles.extend(self.computed(point).filter(|key| !is_carried(key)).map(|key| &key.profile));
-        let local_rows = rows * cluster.share(Sites::Spread);
-        let groups = Flow {
-            rows: drawn(combinations(profiles.iter().copied(), rows), local_rows).max(1.0),
-            width: self.result_width + profiles.iter().map(|profile| profile.width).sum::<f64>(),
-        };
+        let width = self.result_width + profiles.iter().map(|profile| profile.width).sum::<f64>();
         // Without keys, there would be a partial row even for no input.
-        (!profiles.is_empty() && groups.rows * LEAST_REDUCTION <= local_rows && cost::fits_partial_aggregate(groups))
-            .then_some(groups)
+        (!profiles.is_empty()).then(|| Flow { rows: combinations(profiles, rows), width })
+    }
+
+    /// The column by which to bring together the rows of these groups, if completing them is clearly worth it.
+    pub fn completing_key(&self, graph: &Graph, point: Point, groups: Flow, rows: f64) -> Option<Column> {
+        let distinct = |column: &Column| graph.profile.columns[&column.id].distinct;
+        let widest = self.carried(graph, point).max_by(|a, b| distinct(a).total_cmp(&distinct(b)))?;
+        let is_worth_it = point.set != graph.all() && groups.rows * LEAST_REDUCTION <= rows;
+        (is_worth_it && distinct(&widest) > cost::CACHED_GROUPS).then_some(widest)
     }
 
     /// What computing the keys costs for each row.

@@ -89,7 +89,12 @@ impl Planner<'_> {
         let local_rows = self.rows_per_site(&input);
         let local_groups = self.local_groups(&input, keys, output);
         // Skew and correlation make groups fewer than estimated, and a partial stage that does not reduce gives up.
-        let reduces = widest(keys, output).is_none_or(|key| 2.0 * key.distinct < input.rows);
+        // So it is left out only if a stored column shows that it would not: of an expression's values little is known.
+        let is_nearly_unique = |key: &Column| {
+            let key = &output.columns[&key.id];
+            !key.is_computed && 2.0 * key.distinct >= input.rows
+        };
+        let reduces = !keys.iter().any(is_nearly_unique);
         let is_decomposable = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
         if !is_decomposable || !reduces && local_rows > ALWAYS_PARTIAL_ROWS {
             let moved = self.bring_together(input, grouping, grouping.input, self.cluster.worker, input_width);
@@ -178,6 +183,30 @@ impl Planner<'_> {
         let output = Flow { rows: apart + (together - apart) * clustering / 2.0, width };
         let held = if fits && clustering < 0.5 { output.rows } else { output.rows.min(cost::CACHED_GROUPS) };
         LocalGroups { output, table: Flow { rows: held, width } }
+    }
+
+    /// Makes whole groups, so many on each segment, of rows that are spread. The motion hashes `key`, one of the `keys`.
+    pub fn completed_groups(
+        &mut self,
+        input: Path,
+        keys: Vec<Column>,
+        aggregates: &[(Column, Aggregate)],
+        key: Column,
+        groups: Flow,
+    ) -> Path {
+        let Combination { partial, combining, .. } = combine(aggregates, false, self.columns);
+        let local = LocalGroups {
+            output: self.flow(&input, groups.width),
+            table: Flow { rows: cost::CACHED_GROUPS, ..groups },
+        };
+        let partial = self.partial_groups(input, keys.clone(), partial, groups.width, local);
+        let moved = self.redistribute(partial, vec![key.into()], HotKeys::None, groups.width);
+        let cost = cost::aggregate(self.flow(&moved, groups.width), groups);
+        moved.then(
+            Operator::Aggregate { keys, aggregates: combining, partial: false },
+            groups.rows * self.cluster.segments,
+            cost,
+        )
     }
 
     /// Combines the rows that each site has.

@@ -60,6 +60,17 @@ impl Planner<'_> {
         Ok(Choices::only(profile, definition.before(body)))
     }
 
+    /// Keeps the rows of what has been planned already, and returns a scan of them with the same columns.
+    pub(super) fn spooled(&mut self, planned: Choices, columns: Vec<Column>) -> Logical {
+        let (cte, (profile, path)) = (self.columns.add_cte(), planned.into_best());
+        let names: Vec<_> = columns.iter().map(|column| (self.columns.add_like(*column), (*column).into())).collect();
+        let kept: Vec<_> = names.iter().map(|(kept, _)| *kept).collect();
+        let scan = Logical::CteScan { cte, columns: columns.into_iter().zip(kept.iter().map(|it| it.id)).collect() };
+        let definition = self.define(cte, kept, profile.project(&names), self.extend(self.pin(path), &names));
+        self.definitions.push(definition);
+        scan
+    }
+
     fn define(&mut self, cte: CteId, columns: Vec<Column>, profile: Profile, mut path: Path) -> Definition {
         let sites = match path.locus.sites {
             Sites::Replicated => Gang::All,

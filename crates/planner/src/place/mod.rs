@@ -13,6 +13,7 @@ mod leaves;
 mod motion;
 mod order;
 mod running;
+mod totals;
 mod union;
 mod window;
 mod write;

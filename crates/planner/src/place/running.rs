@@ -16,7 +16,7 @@ use plan::{Columns, Frame, FrameBound, FrameExclusion, FrameUnits, Window, Windo
 use super::Planner;
 use crate::estimate::{ColumnProfile, Profile};
 use crate::path::Choices;
-use crate::rewrite::{contains, rewrite};
+use crate::rewrite::{is_cheap_to_repeat, rewrite};
 use crate::scalar::{any, equal_means_same, ids, rename};
 
 /// A smaller partition is sorted in memory before its pieces' totals could be found.
@@ -36,13 +36,10 @@ impl Planner<'_> {
     /// Plans the window in pieces, if it can be and has a huge partition.
     pub(super) fn window_in_pieces(&mut self, input: &Logical, window: &Window) -> Result<Option<Choices>> {
         // The input is read more than once, so it must be cheap, and give the same rows each time.
-        let is_costly =
-            |node: &Logical| !matches!(node, Logical::Scan(_) | Logical::Filter { .. } | Logical::Project { .. });
         if !self.environment.options.hot_keys
             || self.is_in_pieces
             || self.is_in_recursion()
-            || contains(input, &is_costly)
-            || input.is_volatile()
+            || !is_cheap_to_repeat(input)
             || window.exprs().into_iter().any(|expr| expr.is_volatile() || expr.needs_coordinator())
             || window.calls.iter().any(|(_, call)| total_of(call).is_none())
         {

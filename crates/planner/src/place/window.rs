@@ -1,4 +1,5 @@
-//! Places windows, each of whose partitions must be whole on one site, unless it is cut [into pieces](super::running).
+//! Places windows, each of whose partitions must be whole on one site, unless it is cut [into pieces](super::running)
+//! or needs only its [totals](super::totals).
 //!
 //! When only the first few ranks of each partition are wanted, each segment can first drop the rows that are not
 //! even among the first few of its own share: a row's rank in the whole partition is never better than that.
@@ -16,6 +17,7 @@ use crate::cost::{self, Flow};
 use crate::estimate::combinations;
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
+use crate::rewrite::is_cheap_to_repeat;
 use crate::scalar::{as_bound, widened_column};
 
 /// So few rows on a site are sorted in the cache.
@@ -29,7 +31,13 @@ impl Planner<'_> {
         {
             return Ok(choices);
         }
-        let Choices { mut profile, paths } = self.plan(input)?;
+        let (outputs, repeatable) = (input.outputs(), is_cheap_to_repeat(&input).then(|| input.clone()));
+        let choices = self.plan(input)?;
+        if self.suits_totals(&window, &choices.profile) {
+            let input = repeatable.unwrap_or_else(|| self.spooled(choices, outputs));
+            return self.window_by_totals(input, window);
+        }
+        let Choices { mut profile, paths } = choices;
         let width = profile.width();
         let keys = window.partition_by.iter().filter(|key| !key.is_volatile()).cloned().collect_vec();
         let terms = keys.iter().map(|key| self.terms.of(key)).collect_vec();

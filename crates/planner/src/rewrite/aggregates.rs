@@ -146,7 +146,8 @@ fn grouping_sets(
     columns: &mut Columns,
 ) -> Logical {
     let mut repairs = Vec::new();
-    if aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable()) {
+    let is_combined = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
+    if is_combined {
         // Every set can be had from the finest, so the input is read only once.
         let combination = combine(&aggregates, true, columns);
         input = group(input, keys.iter().map(|(_, key)| *key).unique().collect(), combination.partial, columns);
@@ -161,7 +162,12 @@ fn grouping_sets(
         let Reading { scan, mut renamed } = Reading::new(cte, &shared, |id| id, columns);
         let own = copy_aggregates(&aggregates, &mut renamed, columns);
         let key = |position: usize| renamed[&keys[position].1.id];
-        let grouped = group(scan, set.iter().map(|position| key(*position)).unique().collect(), own, columns);
+        let grouped = if is_combined && !set.is_empty() && (0..keys.len()).all(|position| set.contains(&position)) {
+            // The finest set has been made already.
+            scan.extend(own.into_iter().map(|(result, mut combining)| (result, combining.args.remove(0))).collect())
+        } else {
+            group(scan, set.iter().map(|position| key(*position)).unique().collect(), own, columns)
+        };
         let values = (0..keys.len())
             .map(|position| if set.contains(&position) { key(position).into() } else { Expr::null(key(position).ty) })
             .chain([Expr::Literal(Value::Int(number as i128), Type::Int4)])

@@ -10,9 +10,9 @@ mod outer_joins;
 mod prune;
 mod pushdown;
 
-use expr::Context;
+use expr::{Context, Expr};
 use plan::Columns;
-use plan::logical::Logical;
+use plan::logical::{Logical, ScanColumn};
 
 pub use aggregates::{Combination, combine};
 
@@ -30,13 +30,24 @@ pub fn rewrite(mut root: Logical, outputs: &ColumnSet, columns: &mut Columns, co
 
 fn simplify(node: &mut Logical, context: &Context) {
     for expr in node.exprs_mut() {
-        *expr = expr::simplify(std::mem::replace(expr, expr::Expr::TRUE), context);
+        *expr = expr::simplify(std::mem::replace(expr, Expr::TRUE), context);
     }
     node.inputs_mut().into_iter().for_each(|input| simplify(input, context));
 }
 
 pub fn contains(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
     test(node) || node.inputs().into_iter().any(|input| contains(input, test))
+}
+
+/// Whether it only filters and projects stored rows, the same each time, and does not name them to be deleted.
+pub fn is_cheap_to_repeat(node: &Logical) -> bool {
+    match node {
+        Logical::Scan(scan) => scan.columns.iter().all(|(_, source)| *source != ScanColumn::RowId),
+        Logical::Filter { input, .. } | Logical::Project { input, .. } => {
+            is_cheap_to_repeat(input) && !node.exprs().into_iter().any(Expr::is_volatile)
+        }
+        _ => false,
+    }
 }
 
 /// Whether the subtree must run even if nobody wants its rows.

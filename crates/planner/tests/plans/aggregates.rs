@@ -108,8 +108,7 @@ fn grouping_sets_are_computed_from_the_finest() {
             ->  Project
                   ->  Append
                         ->  Project
-                              ->  Aggregate
-                                    Group Key: shipment.service_id, shipment.lane_id
+                              ->  Project
                                     ->  CTE Scan on cte0
                         ->  Redistribute Motion 1:8  (stage 3 on segment 2)
                               Hash Key: none, dealt evenly
@@ -144,4 +143,21 @@ fn a_costly_key_is_computed_for_each_value_of_its_column_and_not_for_each_row() 
                               Group Key: shipment.booked_date
                               ->  Scan on shipment
     ");
+}
+
+#[test]
+fn many_groups_are_completed_before_their_names_are_joined_on() {
+    let sql = "SELECT c.consignee_id, c.name, sum(weight_kg) FROM shipment JOIN consignee c USING (consignee_id) GROUP BY 1, 2";
+    let plan = freight().explain(sql);
+    let (_, below_the_join) = plan.split_once("Join").unwrap();
+    assert!(below_the_join.contains("->  Aggregate"), "{plan}");
+}
+
+#[test]
+fn totals_of_a_few_whole_partitions_need_no_window() {
+    let plan = |keys| {
+        freight().explain(&format!("SELECT weight_kg / sum(weight_kg) OVER (PARTITION BY {keys}) FROM shipment"))
+    };
+    assert!(!plan("service_id").contains("Window"));
+    assert!(plan("consignee_id").contains("Window"));
 }

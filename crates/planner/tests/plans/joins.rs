@@ -153,3 +153,18 @@ fn stars_chains_and_cliques_too_large_to_search_are_planned_without_cross_produc
         assert_eq!(plan.matches("Hash Join").count(), 79);
     }
 }
+
+#[test]
+fn a_join_on_one_key_or_another_does_not_try_every_pair() {
+    let plan = freight()
+        .explain("SELECT name, lane_id FROM facility f JOIN lane ON f.facility_id IN (origin_id, destination_id)");
+    assert!(!plan.contains("Nested Loop"), "{plan}");
+}
+
+#[test]
+fn a_composite_key_filters_as_a_whole_when_its_parts_would_not() {
+    let plan = freight().explain(
+        "SELECT amount FROM invoice_line l JOIN fx_rate x ON x.day = invoice_date AND x.currency = l.currency WHERE usd * 2 < 1",
+    );
+    assert!(plan.contains("Runtime Filter: (l.invoice_date, l.currency) in"), "{plan}");
+}
