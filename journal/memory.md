@@ -85,18 +85,62 @@ at 205 MiB rather than 219, and a segment lends 149 MiB rather than 164. The fig
 Admission gave the hostile clients only 13 turns in that time. In a profile of the close at 10 million events, the allocator's
 wrappers, the broker and the measuring of batches together take about 2% of the samples. We did not measure their share before.
 
-## The margin is still thin on three large segments
+## Why the margin was thin
 
 At 300 million events on 3 hosts x 1 segment (`84e97bf`, a busy machine), the worst primary reached **247**, 229 and 225 MiB in three
-runs. The cause of the high one was not found. Two remedies were tried, and neither was kept:
+runs, though shedding starts at 205. Two guesses failed. With 8 threads instead of 21 it reached 218 and **254** MiB. Lending 133 MiB
+instead of 149 gave 221 to 230 MiB, and broke two tests of long values.
 
-- At most 8 threads a segment instead of 21, on the guess that each can overshoot between two looks of the guard: 218 and **254** MiB.
-  So it is not the number of threads.
-- Lending 133 MiB instead of 149, and purging when four times a block would not fit: 221, 230, 223 and 222 MiB. That is too few runs
-  to show that the outliers went, and two of the tests of long values and statements failed with it.
+So we stopped guessing. A trial build sampled jemalloc's counters every millisecond, and recorded each of the guard's looks. These are
+three of its peaks, in MiB (`bench/close.py --rows 300000000 --hosts 3 --segments-per-host 1 --via sql --decks 2`):
 
-No run passed the cap, but one of these nine came within 2 MiB, which says that one will. The next step is to record jemalloc's live and dirty bytes
-at the peak, since the remedy depends on which it is.
+| Resident | Lent by the broker | Pages in use | of which threads' caches | Freed pages | Mapped | Code | jemalloc's books |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 229 | 121 | 128 | 39 | 6 | 226 | 20 | 8 |
+| 231 | 78 | 128 | 43 | 66 | 249 | 20 | 8 |
+| 238 | 102 | 165 | 32 | 2 | 231 | 19 | 7 |
+
+Queries were well within their loans. In the first and last rows, 60 to 90 MiB are mapped and are neither in use nor free. There were three causes.
+
+1. **A purge in progress.** jemalloc first takes all freed pages off its lists, and then gives them back one stretch at a time. Meanwhile
+   nobody can reuse them, so every thread takes fresh ones, and a purge by any other thread *returns at once, having done nothing*. Of the 469
+   purges that took over a millisecond, the median took 3 ms, a tenth over 37 ms and the longest **182 ms**. Only the other threads' speed
+   limited the overshoot, which is why it was rare, and worst on a busy machine. The guard also took those pages for live data.
+2. **Pages that are allocated and not yet touched.** The guard looked when a block was asked for, but the kernel counts it as it is filled. At the
+   last peak the process grew by a megabyte a millisecond, inside two 19 MiB blocks, while the pages in use *fell*.
+3. **Threads' caches,** which no purge reaches and no account covers: 30 to 45 MiB with 21 threads. That is 2 MiB for each, so one
+   segment on a machine of 64 cores would have passed the cap by these alone.
+
+The remedies are in `heap.rs` and `guard.rs`.
+
+- jemalloc's hooks count each page as it is handed out, touched or not. The guard looks after every 256 KiB of such growth, before the block is used.
+  Reading jemalloc's own statistics instead takes locks on every size class, so we do that only once the threshold is passed (reasoned, not measured).
+- One thread purges from 205 MiB. Above 218, any thread that has grown waits for it. We had ruled out blocking in the allocator, but this wait is
+  for a thread that needs none of our locks. jemalloc's timed purges are off, since they would turn ours into nothing in the same way.
+- The workers' caches share an eighth of the cap, at most. With 8 threads that changes little.
+
+So freed pages cannot take a segment past 218 MiB and 256 KiB for each thread. Live data can, and from 222 MiB queries are cancelled.
+
+| | Before | After |
+| --- | --- | --- |
+| Each primary's peak at 300 million, the two builds in turn, three runs of each | 210 to 225 MiB | 205 to 208 MiB |
+| The same, in other runs | 210 to 235 MiB (three runs) | 204 to 209 MiB (five, `5db57dc`) |
+| Processor time of the three primaries, in the runs in turn | 288, 240, 306 s | 275, 256, 236 s |
+| `crates/memory/tests/churn.rs`: 48 threads that never hold over 144 MiB | 311 to 318 MiB | under 230 MiB |
+| The close at 100 million on a quiet machine, queries an hour, in turn | 165, 208, 205 thousand | 197, 225, 199 thousand |
+| Its processor time, with the load and the check | 1,723, 1,607, 1,658 s | 1,636, 1,574, 1,638 s |
+
+The last two rows include [the paged manifest](deep-segments.md), and show no change beyond the noise. There are about a fifth more page faults at 300 million.
+
+The coordinator's 817 MiB under a hostile client was no leak: shedding starts at 819, and it kept its freed pages until then. Now a heap is also purged each time
+that it has grown by 192 MiB, and when more than half of it is idle. Under fourteen of the hogs that attack it, four clients each, its peak is 760 MiB. By the same
+rule as above, freed pages cannot take it past 870.
+
+## A recursive UNION
+
+Its seen rows did not spill. It cannot be divided and finished in parts, since each round needs its answer before the next exists, and reading all earlier rows
+once a round is quadratic in a long chain (reasoned, not built). They are now 16-byte digests, which become a hash table in a spill file when memory is refused (`seen.rs`).
+Five million rows of 400 bytes answer. The price is that an endless UNION now runs until it is cancelled or meets the spill quota, where it used to get 53200.
 
 ## Hot keys
 
@@ -108,7 +152,8 @@ since that saved a motion. Nothing finds a hot key while running, nor one made o
 ## Still weak
 
 - Grouping or joining *by* 15 MB strings may fail with 53200 even alone.
-- The rows that a recursive UNION has seen do not spill, and a finished join table cannot yield.
+- A finished join table cannot yield.
 - Only a query that has sent no row, and is not a COPY or after a write in its transaction, gets a second chance.
 - Blocks of 64 KiB or less, the footer cache and calls in flight are charged to nobody. They come out of the 56 MiB that is never lent.
-- The guard is a race that it has so far won. It is not a proof.
+- For live data the guard is still a race: an allocation cannot be refused, and a cancelled query needs a thread in order to let go.
+- The spill quota is tested with a pretended total, not by filling a disk.

@@ -16,7 +16,7 @@ start in seconds with 417 GB, and stay far under 256 MiB. It must also open sens
 | Each file knows the commits that added and removed it; each batch of deletes knows its commit | a filter for each listing | chosen |
 
 The latest listing is cached, since nearly every statement wants it. With 10,000 files of 20 columns
-(`cargo test -p ledgerline-storage measurements -- --ignored --nocapture`, development build):
+(a test that `978d9ec` replaced with `bench/depth.py`; development build):
 
 | | |
 |---|---|
@@ -29,11 +29,11 @@ The latest listing is cached, since nearly every statement wants it. With 10,000
 The last figure was a surprise: we had guessed 0.2 ms and were paying it in every heartbeat, and so in every commit. The
 store now remembers that all its files are sound until something says otherwise.
 
-The manifest does grow with the data, by about 2 KB a file at most going by that test. It is not charged to the broker.
+The manifest then grew with the data, by about 2 KB a file going by that test. [Deep segments](deep-segments.md) tells what was done about it.
 
 ## Small writes live in the log
 
-A file of up to 64 KiB stays in memory and in the log record, up to 8 MiB in all. The same measurement times a statement
+A file of up to 64 KiB stays in memory and in the log record, up to 8 MiB in all. `cargo test -p ledgerline-storage measurements -- --ignored --nocapture` times a statement
 and its prepare on one copy, alternating sizes just either side of the limit:
 
 | | median |
@@ -82,7 +82,7 @@ to 16 small files at any time and 12 rewrites of each byte. The thresholds were 
 
 ## Left undone
 
-- A commit does a pass over its table's entries, and so does the once-a-second search for garbage.
+- The first listing after a commit does a pass over its table's entries, and the once-a-second search for garbage over all.
 - A write set is one message, limited to 32 MiB (54000 beyond it). That is some hundreds of millions of scattered deletes.
 - A transaction of very many single-row UPDATEs is not bundled.
 - 417 GB of real files was not tried, only their number.
