@@ -13,7 +13,7 @@ from promises.books import LARGE_BATCH
 from promises.check import PROMISED_RECOVERY, is_acknowledged
 from promises.clients import now
 
-from .rig import HOSTS, PORT, address, kill, paused, traced, wait_for
+from .rig import HOSTS, PORT, Stuck, address, kill, paused, traced, wait_for
 
 # Who is held, on entering which system call, on which of its files.
 COMMIT_STEPS = {
@@ -30,6 +30,8 @@ ROLES = ["primary", "mirror", "coordinator", "standby"]
 WHOSE = ["leader", "standby", "plain"]
 # Well past a failover, so that both sides act on the cut and connections back off.
 CUT_SECONDS = 20
+# Longer than a host is remembered to limp, and than a copy's first penalty.
+LIMP_SECONDS = 15
 DISKS = ["same", "empty", "old", "damaged"]
 
 
@@ -44,6 +46,8 @@ def deck(has_relays=False):
         "cut_link": [["leader-standby", "leader-plain", "standby-plain"], ["both ways", "one way"]],
         "slow_network": [WHOSE, ["outgoing", "incoming"]],
         "bad_disk": [WHOSE, ["full", "slow", "failing"]],
+        "limping_host": [WHOSE, ["outgoing", "incoming", "disk"]],
+        "every_disk_slow": [],
         "slow_mirror": [["1s", "2500ms", "20s"]],
         "damage_files": [["primary", "mirror"]],
         "crash_in_commit": [COMMIT_STEPS, ROLES[:3]],
@@ -194,6 +198,35 @@ class Fault:
         with self.rig.full_disk(host) if trouble == "full" else traced(self.rig.pids(host), "fdatasync,fsync", injection):
             time.sleep(2)
             self.endure()
+
+    def limping_host(self, whose, trouble):
+        """It must lose its roles and the leader's office, and get none back while it limps."""
+        host = self.hit_host(self.host(whose))
+
+        def is_relieved():
+            status = self.rig.status()
+            has_role = lambda it: it["role"] in ("coordinator", "primary") or (it["role"], it["state"]) == ("mirror", "up")
+            return status["takes_writes"] and not any(has_role(it) for it in status["processes"] if it["host"] == host) and status
+
+        with self.slow_disks(host) if trouble == "disk" else self.rig.throttled([host], "2mbit", trouble):
+            if not wait_for(is_relieved, PROMISED_RECOVERY, every=0.3):
+                raise Stuck(f"{host} limps, and keeps a role")
+            self.await_service()
+            term = self.rig.status()["term"]
+            time.sleep(LIMP_SECONDS)
+            if not (status := wait_for(is_relieved, 5, every=0.3)) or status["term"] != term:
+                raise Stuck(f"{host} still limps, yet it has a role again or there was another election")
+
+    def every_disk_slow(self):
+        """No host is worse than another, so there is nothing to gain by an election."""
+        term = self.rig.status()["term"]
+        with self.slow_disks(*HOSTS, flush="600ms"):
+            time.sleep(LIMP_SECONDS)
+        if self.rig.await_health()["term"] != term:
+            raise Stuck("the leader changed, though every disk was as slow as its own")
+
+    def slow_disks(self, *hosts, flush="3s"):
+        return traced(self.rig.pids(*hosts), "fdatasync,fsync", f"delay_enter={flush}")
 
     def slow_mirror(self, flush):
         with traced([self.hit(self.having("mirror"))["pid"]], "fdatasync,fsync", f"delay_enter={flush}"):

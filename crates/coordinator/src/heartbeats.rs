@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::{CommitNumber, Epoch, SegmentId, StorageId};
+use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
 use protocol::{ClusterState, Command, HEARTBEAT, Member, Place, Watch};
 use tokio::sync::Notify;
@@ -64,6 +64,10 @@ impl Heartbeats {
 
     pub fn has_two_whole_copies(&self, state: &ClusterState, segment: SegmentId) -> bool {
         self.watch.lock().has_two_whole_copies(self.now(), state, segment)
+    }
+
+    pub fn limps(&self, host: HostId) -> bool {
+        self.watch.lock().limps(host)
     }
 
     pub fn untidy(&self, state: &ClusterState) -> BTreeMap<StorageId, BTreeSet<SegmentId>> {

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::History;
+use crate::handover::Handovers;
 use crate::heartbeats::Heartbeats;
 use crate::locks::LockManager;
 use crate::raft::{Applied, ReplicatedLog, Verdict};
@@ -53,7 +54,12 @@ pub struct Leader {
 impl Leader {
     /// Leads until the term is known to be over, or this is dropped. `announce` hears of each change in whether a
     /// majority is answering.
-    pub(crate) async fn serve_term(log: ReplicatedLog, term: Term, announce: impl Fn(&Arc<Leader>, bool)) {
+    pub(crate) async fn serve_term(
+        log: ReplicatedLog,
+        term: Term,
+        handovers: &Handovers,
+        announce: impl Fn(&Arc<Leader>, bool),
+    ) {
         let (confirmations, requests) = mpsc::unbounded_channel();
         let epoch = watch::Sender::new(log.applied.borrow().state.epoch());
         let leader = Arc::new(Leader {
@@ -78,6 +84,7 @@ impl Leader {
             () = leader.confirm_in_batches(requests, |has_majority| announce(&leader, has_majority)) => {}
             () = leader.direct_copies() => {}
             () = leader.act_on_reports() => {}
+            never = leader.hand_over_if_limping(handovers) => match never {},
             () = leader.compact_untidy_tables() => {}
             () = leader.reclaim_dropped_columns() => {}
         }

@@ -8,6 +8,7 @@
 //! | `snapshot` | gives each statement a pinned, confirmed view of the state |
 //! | `locks`, `transaction` | order conflicting writers, and drive commits |
 //! | `heartbeats` | tells the copies what the log says, and proposes what [`protocol::Watch`] makes of their answers |
+//! | `handover` | gives up the office if its own host limps |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
 //! | `survey` | answers host processes and `ledgerline status` |
@@ -17,6 +18,7 @@
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
 mod compaction;
+mod handover;
 mod heartbeats;
 mod history;
 mod leader;

@@ -14,6 +14,7 @@ use model::config::ClusterConfig;
 use model::{CoordinatorId, Term};
 use tokio::sync::{SetOnce, watch};
 
+use crate::handover::Handovers;
 use crate::raft::{Joining, Peers, ReplicatedLog};
 use crate::{Leader, survey};
 
@@ -21,6 +22,7 @@ use crate::{Leader, survey};
 pub struct Coordinator {
     peers: Arc<Peers>,
     leadership: watch::Sender<Leadership>,
+    handovers: Handovers,
     failure: SetOnce<String>,
 }
 
@@ -44,7 +46,8 @@ impl Coordinator {
         let peers = Arc::new(Peers { me, network: Network::new(credentials), config });
         let joining = Joining::open(peers.clone(), dir)?;
         let leadership = watch::Sender::new(Leadership::Unknown);
-        let coordinator = Arc::new(Coordinator { peers: peers.clone(), leadership, failure: SetOnce::new() });
+        let (handovers, failure) = (Handovers::new(), SetOnce::new());
+        let coordinator = Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, failure });
         survey::serve(&peers.network, &coordinator);
         peers.network.listen(&peers.config.coordinator_address(me)).await?;
 
@@ -133,7 +136,7 @@ impl Coordinator {
                 Leadership::Unknown
             });
         };
-        Leader::serve_term(log.clone(), term, announce).await;
+        Leader::serve_term(log.clone(), term, &self.handovers, announce).await;
         self.leadership.send_replace(Leadership::Unknown);
     }
 }

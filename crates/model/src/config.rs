@@ -58,6 +58,9 @@ pub struct ClusterConfig {
     /// See [`ClusterConfig::worker_threads`].
     #[serde(default)]
     pub threads_per_segment: Option<usize>,
+    /// How much a copy that is catching up fetches in a second, and how much one that is verifying its files reads.
+    #[serde(default = "ByteSize::default_for_backfill")]
+    pub backfill_rate: ByteSize,
     /// The folder that COPY may read from, if every host sees the same files there.
     #[serde(default)]
     pub load_folder: Option<PathBuf>,
@@ -102,6 +105,7 @@ impl ClusterConfig {
             segment_memory: ByteSize::default_for_segment(),
             coordinator_memory: ByteSize::default_for_coordinator(),
             threads_per_segment: None,
+            backfill_rate: ByteSize::default_for_backfill(),
             load_folder: None,
             authentication: None,
             client_tls: None,
@@ -149,6 +153,9 @@ impl ClusterConfig {
         }
         if self.threads_per_segment == Some(0) {
             return Err(invalid("threads_per_segment must be at least 1"));
+        }
+        if self.backfill_rate == ByteSize(0) {
+            return Err(invalid("backfill_rate must be more than 0"));
         }
         self.validate_hosts()?;
         if !self.is_on_loopback() && !self.requires_authentication() {
@@ -366,6 +373,10 @@ impl ByteSize {
 
     fn default_for_coordinator() -> Self {
         Self(1 << 30)
+    }
+
+    fn default_for_backfill() -> Self {
+        Self(100 << 20)
     }
 
     pub fn bytes(self) -> usize {

@@ -21,9 +21,9 @@ mod state;
 mod watch;
 
 pub use membership::{Incarnation, Member, Membership, Place};
-pub use messages::{Directive, LiveStorages, OpenTransactions, Prepare, Report, Vote};
+pub use messages::{Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
 pub use outcomes::TxnStatus;
 pub use placement::Layout;
 pub use replica::{Ledger, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, Rejection};
-pub use watch::{HEARTBEAT, PROBE_SILENCE, Watch};
+pub use watch::{HEARTBEAT, PROBE_SILENCE, Penalty, Watch};

@@ -84,7 +84,7 @@ pub struct Report {
     pub sweep: u64,
     /// How long its own disk has been stuck, full or failing.
     pub disk_stall: Duration,
-    /// How long its flushes have all been slow, by their sum.
+    /// How long its flushes have all been slow, by their sum. One that is under way counts.
     pub slow_streak: Duration,
     /// `None` if it has not flushed lately.
     pub slowest_flush: Option<Duration>,
@@ -92,10 +92,22 @@ pub struct Report {
     pub mirror_stall: Duration,
     /// The hosts that it probes, and that have not answered for [`PROBE_SILENCE`](crate::PROBE_SILENCE).
     pub unreachable: Vec<HostId>,
+    /// How well it can send to those of them that are its host's [neighbours](crate::Layout::are_neighbours).
+    pub links: Vec<(HostId, Pace)>,
+    /// Whether its host is sending and receiving more than a slow network could.
+    pub is_network_busy: bool,
     /// The age of the oldest transaction that would be lost with this primary.
     pub oldest_work: Option<Duration>,
     /// Some of the tables that compaction would improve.
     pub untidy: Vec<StorageId>,
+}
+
+/// How a link carries bulk data. The gap between quick and slow is wide, so that no mere unevenness spans it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pace {
+    Quick,
+    Middling,
+    Slow,
 }
 
 /// Asks a primary to make a transaction's writes durable on both members. It may be repeated.

@@ -51,6 +51,12 @@ impl Layout {
         ]
     }
 
+    /// Whether one of two hosts is home to a mirror of the other's.
+    pub fn are_neighbours(&self, a: HostId, b: HostId) -> bool {
+        let apart = a.0.abs_diff(b.0);
+        apart.min(self.hosts - apart) <= self.segments_per_host
+    }
+
     /// The copies that the one at `place` probes, and that probe it. Each pair of hosts falls to one slot of a home, so
     /// the work is shared and its processes are always meant to be running.
     pub fn probed_by(&self, place: Place) -> impl Iterator<Item = Place> + use<> {
@@ -61,11 +67,10 @@ impl Layout {
         (0..self.hosts).filter(is_mine).map(move |other| Place { host: HostId(other), ..place })
     }
 
-    /// How often two hosts probe each other. Those that mirror each other's segments do so at every heartbeat, since a
-    /// commit waits on that link. Other pairs take turns, so that a host's work does not grow with the cluster.
+    /// How often two hosts probe each other. Neighbours do so at every heartbeat, since a commit waits on that link.
+    /// Other pairs take turns, so that a host's work does not grow with the cluster.
     pub fn probe_interval(&self, a: HostId, b: HostId) -> Duration {
-        let apart = a.0.abs_diff(b.0);
-        if apart.min(self.hosts - apart) <= self.segments_per_host {
+        if self.are_neighbours(a, b) {
             return HEARTBEAT;
         }
         (HEARTBEAT * self.hosts.div_ceil(PROBES_A_HEARTBEAT).into()).min(LONGEST_PROBE_INTERVAL)

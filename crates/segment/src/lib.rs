@@ -11,8 +11,8 @@
 //! | `compaction` | rewrites small and hollow files |
 //! | `mirroring` | prepares a transaction on both members |
 //! | `peers`, `fetch` | moves files between copies |
-//! | `probes` | checks that this host can reach the others |
-//! | `upkeep` | catches up, repairs, scrubs and removes garbage |
+//! | `probes`, `traffic` | checks that this host can reach the others, and how fast |
+//! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
 //! | `vitals` | tells an operator of its memory and backfill |
 
 mod calls;
@@ -23,6 +23,7 @@ mod peers;
 mod probes;
 mod server;
 mod statements;
+mod traffic;
 mod upkeep;
 mod vitals;
 
@@ -44,7 +45,7 @@ pub use vitals::{Backfill, TakeVitals, Vitals};
 
 use crate::mirroring::{Mirror, Offer};
 use crate::peers::{ReadFile, ReadLog};
-use crate::probes::Probe;
+use crate::probes::{Parcel, Probe};
 use crate::server::Server;
 
 pub struct Settings {
@@ -79,6 +80,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     let watched = executor.clone();
     network.handle(move |call: ListJobs| std::future::ready(Ok(watched.jobs(call))));
     network.handle(|Probe| std::future::ready(Ok(())));
+    network.handle(|_: Parcel| std::future::ready(Ok(())));
     answer(&network, &server, |server, call: ListFiles| blocking(move || server.load_folder.list(&call.pattern)));
     let lender = broker.clone();
     answer(&network, &server, move |server, call: RunJob| {
@@ -93,6 +95,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     tokio::select! {
         failure = upkeep::run(&server) => failure,
         never = server.probes.run(&server.peers) => Ok(never),
+        never = server.traffic.watch() => Ok(never),
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use interconnect::Network;
-use model::config::ClusterConfig;
+use model::config::{ByteSize, ClusterConfig};
 use model::{Result, SegmentId, SqlError, StorageId};
 use parking_lot::Mutex;
 use protocol::{Directive, Incarnation, Layout, Member, Place, Readiness, Replica, Report};
@@ -18,6 +18,7 @@ use crate::fetch::Fetcher;
 use crate::mirroring::Stalls;
 use crate::peers::Peers;
 use crate::probes::Probes;
+use crate::traffic::Traffic;
 
 pub struct Server {
     pub segment: SegmentId,
@@ -27,8 +28,11 @@ pub struct Server {
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
     pub probes: Probes,
+    pub traffic: Traffic,
     pub stalls: Stalls,
     pub load_folder: copy::LoadFolder,
+    /// Bytes a second.
+    pub backfill_rate: ByteSize,
     /// Whether so many files have been verified, without a fault, that the rest need not be waited for.
     pub sample_is_sound: AtomicBool,
     /// Kept up to date in the background.
@@ -48,7 +52,7 @@ impl Server {
         let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
         let fetcher = Fetcher::new(store.clone(), peers.clone());
         let probes = Probes::of(place, Layout::from(&**config));
-        let (stalls, sample_is_sound, untidy) = Default::default();
+        let (traffic, stalls, sample_is_sound, untidy) = Default::default();
         let load_folder =
             copy::LoadFolder { host: place.host, path: config.load_folder_of(place.host).map(Into::into) };
         Ok(Arc::new(Server {
@@ -58,8 +62,10 @@ impl Server {
             peers,
             fetcher,
             probes,
+            traffic,
             stalls,
             load_folder,
+            backfill_rate: config.backfill_rate,
             sample_is_sound,
             untidy,
         }))
@@ -103,6 +109,8 @@ impl Server {
             slowest_flush,
             mirror_stall: self.stalls.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             unreachable: self.probes.unreachable(),
+            links: self.probes.paces(),
+            is_network_busy: self.traffic.is_heavy(),
             oldest_work: self.store.oldest_work(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
         })

@@ -17,8 +17,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::blocking;
 use crate::server::Server;
 
-/// Backfill and scrubbing each leave the rest of the disk and the network to queries.
-const BYTES_PER_SECOND: f64 = (100 << 20) as f64;
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 const SAMPLE_BYTES: u64 = 1 << 30;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -33,6 +31,7 @@ pub async fn run(server: &Arc<Server>) -> Result<Infallible> {
         never = backfill(server) => Ok(never),
         never = repair(server) => Ok(never),
         never = scrub(server) => Ok(never),
+        never = try_the_disk(server) => Ok(never),
         failure = tidy(server) => failure,
         error = server.store.broken() => Err(error),
     }
@@ -89,7 +88,7 @@ async fn fetch_all(server: &Server, condition: Condition) -> bool {
     let wanted = server.store.files_that_are(condition);
     let mut fetched = 0;
     for file in &wanted {
-        let due = Instant::now() + time_for(file.length);
+        let due = Instant::now() + time_for(server, file.length);
         match server.fetcher.fetch(file).await {
             Ok(()) => {
                 fetched += 1;
@@ -131,7 +130,7 @@ async fn scrub(server: &Server) -> Infallible {
             bytes_read += length;
             if bytes_read > SAMPLE_BYTES {
                 server.sample_is_sound.store(!has_found_damage, Ordering::Relaxed);
-                sleep_until(began + time_for(length)).await;
+                sleep_until(began + time_for(server, length)).await;
             }
         }
     }
@@ -146,6 +145,20 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
     }
 }
 
-fn time_for(bytes: u64) -> Duration {
-    Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)
+/// A copy without a role has nothing to flush, and to learn that its disk is better by giving it one would hold up commits.
+/// A member tries too after a slow flush, so that it soon shows whether that was the first of many.
+async fn try_the_disk(server: &Server) -> Infallible {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let files = server.store.files().clone();
+        if !server.replica.borrow().is_member() || !files.disk().slow_streak().is_zero() {
+            // The disk keeps its own record of how it went.
+            let _ = blocking(move || Ok(files.try_a_flush()?)).await;
+        }
+    }
+}
+
+/// Backfill and scrubbing each leave the rest of the disk and the network to queries.
+fn time_for(server: &Server, bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / server.backfill_rate.0 as f64)
 }

@@ -28,6 +28,8 @@ struct Record {
     slowest_flush: Option<(Instant, Duration)>,
     /// When the last flush ended, and the sum of the slow ones since there was a quick one.
     slow_streak: Option<(Instant, Duration)>,
+    /// When each flush that is under way began.
+    under_way: Vec<Instant>,
     last_failure: Option<Instant>,
     unfit_since: Option<Instant>,
 }
@@ -38,9 +40,18 @@ impl Record {
         if Some(took) >= lately(self.slowest_flush) {
             self.slowest_flush = Some((ended, took));
         }
-        // Flushes that overlap are one wait, and count once.
+        self.slow_streak = (took >= SLOW_FLUSH).then(|| (ended, self.streak_with(began, ended)));
+    }
+
+    /// Flushes that overlap are one wait, and count once.
+    fn streak_with(&self, began: Instant, ended: Instant) -> Duration {
         let added = ended.saturating_duration_since(self.slow_streak.map_or(began, |(last, _)| last.max(began)));
-        self.slow_streak = (took >= SLOW_FLUSH).then(|| (ended, lately(self.slow_streak).unwrap_or_default() + added));
+        lately(self.slow_streak).unwrap_or_default() + added
+    }
+
+    /// When the oldest flush began that is under way, and slow already.
+    fn overdue(&self) -> Option<Instant> {
+        self.under_way.iter().copied().min().filter(|began| began.elapsed() >= SLOW_FLUSH)
     }
 }
 
@@ -51,12 +62,15 @@ fn lately(noted: Option<(Instant, Duration)>) -> Option<Duration> {
 impl Disk {
     /// How long the slowest recent flush took: what a mirror on an equally busy disk should be forgiven.
     pub fn slowest_flush_lately(&self) -> Option<Duration> {
-        lately(self.0.lock().slowest_flush)
+        let record = self.0.lock();
+        lately(record.slowest_flush).max(record.overdue().map(|began| began.elapsed()))
     }
 
     /// Tells a disk that has become slow from one that hesitated once.
     pub fn slow_streak(&self) -> Duration {
-        lately(self.0.lock().slow_streak).unwrap_or_default()
+        let record = self.0.lock();
+        let so_far = record.overdue().map(|began| record.streak_with(began, Instant::now()));
+        so_far.or(lately(record.slow_streak)).unwrap_or_default()
     }
 
     /// How long it has been full, or failing writes.
@@ -75,9 +89,12 @@ impl Disk {
 
     fn timed(&self, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let began = Instant::now();
-        self.observe(flush())?;
-        self.0.lock().note_flush(began, Instant::now());
-        Ok(())
+        self.0.lock().under_way.push(began);
+        let result = self.observe(flush());
+        let mut record = self.0.lock();
+        let this = record.under_way.iter().position(|other| *other == began);
+        record.under_way.swap_remove(this.expect("only this call removes what it added"));
+        result.map(|()| record.note_flush(began, Instant::now()))
     }
 
     /// Notes the result of a write. A lack of space is left to [`Disk::examine`], since a rollback may cure it.
@@ -124,6 +141,13 @@ mod tests {
         };
         let streaks = [streak_after(0, 2), streak_after(1, 3), streak_after(5, 6), streak_after(6, 6)];
         assert_eq!(streaks, [Some(2), Some(3), Some(4), None]);
+    }
+
+    #[test]
+    fn a_slow_flush_counts_before_it_has_ended() {
+        let (disk, wait) = (Disk::default(), Duration::from_secs(3));
+        disk.0.lock().under_way.push(Instant::now() - wait);
+        assert!(disk.slow_streak() >= wait && disk.slowest_flush_lately() >= Some(wait));
     }
 
     #[test]

@@ -133,6 +133,13 @@ impl Files {
         Ok(Draft { files: self.clone(), path, file, hasher: crc32fast::Hasher::new(), length: 0, flushed: 0 })
     }
 
+    /// Writes and flushes a file that is not kept, for the sake of what [`Disk`] notes of it.
+    pub fn try_a_flush(self: &Arc<Self>) -> io::Result<()> {
+        let mut draft = self.draft()?;
+        draft.append(&[0; 4096])?;
+        self.disk.flush(&draft.file)
+    }
+
     pub fn disk(&self) -> &Disk {
         &self.disk
     }

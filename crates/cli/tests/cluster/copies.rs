@@ -24,7 +24,7 @@ async fn loaded_cluster(hosts: u16) -> (Cluster, Session) {
     (cluster, session)
 }
 
-fn copy(status: &Status, segment: u16, role: Role) -> Process {
+pub fn copy(status: &Status, segment: u16, role: Role) -> Process {
     status.select(|process| process.segment == Some(segment) && process.role == role).0.remove(0)
 }
 

@@ -32,7 +32,7 @@ async fn cluster_with_folder(hosts: u16, segments_per_host: u16) -> (Cluster, Se
     (cluster, session, folder)
 }
 
-async fn reconfigure(cluster: &Cluster, change: impl FnOnce(&mut ClusterConfig)) -> Session {
+pub async fn reconfigure(cluster: &Cluster, change: impl FnOnce(&mut ClusterConfig)) -> Session {
     cluster.down().await;
     let file = cluster.dir().join("cluster.toml");
     let mut config = ClusterConfig::from_toml(&fs::read_to_string(&file).unwrap()).unwrap();

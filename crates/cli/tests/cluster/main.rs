@@ -1,5 +1,6 @@
 //! Tests that start real clusters: the commands, and the promises under faults.
 
+mod backfill;
 mod commands;
 mod coordinators;
 mod copies;

@@ -52,6 +52,11 @@ async fn so_they_do_when_a_relay_fails_with_rows_in_hand() {
         .await;
 }
 
+#[tokio::test]
+async fn a_leader_whose_network_or_disk_limps_gives_up_its_office_and_its_roles() {
+    assert_promises_kept(2, &["--only", "limping_host leader (outgoing|disk)"]).await;
+}
+
 /// Each of its two clusters ends with one more fault, the loss of every primary.
 async fn assert_promises_kept(faults: usize, choice: &[&str]) {
     let probe = std::process::Command::new("unshare").args(["--map-root-user", "--net", "--mount", "true"]).status();

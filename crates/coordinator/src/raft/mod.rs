@@ -175,6 +175,12 @@ impl ReplicatedLog {
         Ok(elected(&metrics))
     }
 
+    /// Asks a standby to stand for election at once. If it does not, there is an ordinary election soon after.
+    pub async fn hand_over_to(&self, standby: CoordinatorId) {
+        // If Raft has stopped, `next_election` says so.
+        let _ = self.raft.trigger().transfer_leader(standby).await;
+    }
+
     /// Appends one entry, and returns what each of its commands did. `None` means that `term` ended first, and that the
     /// entry may or may not be applied.
     pub async fn propose(&self, term: Term, commands: Vec<Command>) -> Option<Vec<Outcome>> {

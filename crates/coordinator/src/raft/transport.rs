@@ -16,7 +16,8 @@ use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2, Snapshot};
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,15 @@ impl Call for AskForVote {
 }
 
 #[derive(Serialize, Deserialize)]
+struct HandOver(TransferLeaderRequest<Types>);
+
+impl Call for HandOver {
+    type Reply = TransferLeaderResponse<Types>;
+    const NAME: &'static str = "raft.hand_over";
+    const LANE: Lane = Lane::Control;
+}
+
+#[derive(Serialize, Deserialize)]
 struct InstallSnapshot(Vote, StoredSnapshot);
 
 impl Call for InstallSnapshot {
@@ -77,6 +87,10 @@ pub fn serve(peers: &Peers, raft: &Arc<SetOnce<Raft>>) {
             AskForVote::Poll(request) => raft.pre_vote(request).await.map_err(stopped),
             AskForVote::Binding(request) => raft.vote(request).await.map_err(stopped),
         }
+    });
+    handle(peers, raft, move |raft, HandOver(request)| async move {
+        check_sender(me, request.from_leader(), Sender::Leader)?;
+        raft.handle_transfer_leader(request).await.map_err(stopped)
     });
     handle(peers, raft, move |raft, InstallSnapshot(vote, StoredSnapshot { meta, state })| async move {
         check_sender(me, &vote, Sender::Leader)?;
@@ -165,6 +179,14 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         Ok(self.call(AskForVote::Poll(request), CALL_TIMEOUT).await?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call(HandOver(request), CALL_TIMEOUT).await?)
     }
 
     async fn full_snapshot(

@@ -8,6 +8,8 @@
 //! [`Watch::heard`], and several times a second proposes what [`Watch::decide`] returns and waits for the result.
 
 mod cuts;
+mod limps;
+mod penalty;
 mod roles;
 mod sightings;
 mod spares;
@@ -15,10 +17,12 @@ mod spares;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use model::{CommitNumber, Epoch, SegmentId, StorageId};
+use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
 use roaring::RoaringBitmap;
 
 use self::cuts::Cuts;
+use self::limps::Limps;
+pub use self::penalty::Penalty;
 use self::roles::{Roles, Trouble};
 use self::sightings::Sightings;
 use self::spares::Spares;
@@ -36,6 +40,7 @@ const TIDY_EVERY: Duration = Duration::from_secs(2);
 pub struct Watch {
     sightings: Sightings,
     cuts: Cuts,
+    limps: Limps,
     troubles: BTreeMap<SegmentId, Trouble>,
     last_decision: Duration,
     last_tidy: (Duration, CommitNumber),
@@ -66,21 +71,28 @@ impl Watch {
             self.sightings.expect_exactly(now, state.copies());
         }
         self.cuts.review(now, state, &self.sightings);
+        self.limps.review(now, &self.sightings);
 
+        let (cuts, limps) = (&self.cuts, &self.limps);
         let mut commands = Vec::new();
         let mut spares = None;
         for segment in state.layout().segment_ids() {
             let trouble = self.troubles.entry(segment).or_default();
-            let mut roles = Roles { now, state, segment, sightings: &mut self.sightings, cuts: &self.cuts, trouble };
+            let mut roles = Roles { now, state, segment, sightings: &mut self.sightings, cuts, limps, trouble };
             commands.extend(roles.next_step());
             if roles.wants_another_copy() {
-                let spares = spares.get_or_insert_with(|| Spares::survey(now, state, &self.sightings));
-                let host = spares.take_for(state, segment, &self.cuts);
+                let spares = spares.get_or_insert_with(|| Spares::survey(now, state, &self.sightings, limps));
+                let host = spares.take_for(state, segment, cuts);
                 commands.extend(host.map(|host| Command::AddCopy { segment, host }));
             }
         }
         commands.extend(self.tidy(now, state, oldest_snapshot));
         commands
+    }
+
+    /// Whether this host answers, but is far slower than the others. A leader on such a host should hand over.
+    pub fn limps(&self, host: HostId) -> bool {
+        self.limps.has(host)
     }
 
     /// Whether this member is answering, as the same process that was appointed.

@@ -9,7 +9,8 @@ use std::time::Duration;
 use model::{CommitNumber, SegmentId};
 
 use super::cuts::Cuts;
-use super::sightings::{Sightings, has_working_disk, is_caught_up};
+use super::limps::Limps;
+use super::sightings::{Sightings, has_quick_disk, has_working_disk, is_caught_up};
 use crate::{ClusterState, Command, Member, Membership, Place, Report};
 
 /// Replacing a primary interrupts statements, so it gets longer than a mirror, whose loss only costs copying.
@@ -21,7 +22,6 @@ const MIRROR_STALL: Duration = MIRROR_SILENCE.saturating_sub(super::HEARTBEAT);
 const DISK_STALL: Duration = Duration::from_secs(5);
 /// A commit takes several flushes in a row, so a disk need not be stuck to hold it for long.
 const SLOW_STREAK: Duration = Duration::from_secs(4);
-const QUICK_FLUSH: Duration = Duration::from_millis(250);
 /// How long a copy must have answered before it is given back a role that another is filling.
 const PROBATION: Duration = Duration::from_secs(2);
 /// A primary hands over when no transaction would be lost. After this long, it settles for losing only young ones.
@@ -46,6 +46,7 @@ pub(super) struct Roles<'a> {
     pub segment: SegmentId,
     pub sightings: &'a mut Sightings,
     pub cuts: &'a Cuts,
+    pub limps: &'a Limps,
     pub trouble: &'a mut Trouble,
 }
 
@@ -66,7 +67,8 @@ impl<'a> Roles<'a> {
         let mirror_is_stalled = report.epoch == self.membership().epoch && report.mirror_stall > MIRROR_STALL;
         let mirrors = mirror.and_then(|mirror| self.answer_of(mirror));
         let mirror_has_bad_disk = mirrors.is_some_and(|mirrors| has_worse_disk(mirrors, &report));
-        let is_at_fault = mirrors.is_some_and(|mirrors| has_worse_disk(&report, mirrors))
+        let is_at_fault = self.limps(primary)
+            || mirrors.is_some_and(|mirrors| has_worse_disk(&report, mirrors))
             || (mirror_is_stalled && self.has_stalled_another_mirror());
         if is_at_fault && let Some(successor) = self.successor(|other| other != primary && self.is_trusted(other)) {
             self.sightings.distrust(self.now, self.segment, primary.place);
@@ -86,15 +88,17 @@ impl<'a> Roles<'a> {
                 self.sightings.distrust(self.now, self.segment, mirror.place);
                 self.replace_mirror(primary)
             }
+            Some(mirror) if self.limps(mirror) => self.replace_mirror(primary),
             Some(mirror) => self.restore_balance(primary, &report, mirror),
             None => self.replace_mirror(primary),
         }
     }
 
-    /// Whether the segment has a primary, and no copy that could be its mirror now or is about to answer.
+    /// Whether the segment has a primary, and no copy that is or could be a good mirror now, or is about to answer.
     pub fn wants_another_copy(&self) -> bool {
-        let Membership { primary: Some(primary), mirror: None, .. } = *self.membership() else { return false };
-        self.answer_of(primary).is_some()
+        let Membership { primary: Some(primary), mirror, .. } = *self.membership() else { return false };
+        mirror.is_none_or(|mirror| self.limps(mirror))
+            && self.answer_of(primary).is_some()
             && self.mirror_candidate(primary, |other| self.is_trusted(other)).is_none()
             && !self.membership().copies.iter().any(|place| self.is_starting(*place))
             && self.answers().count() < MOST_ANSWERING_COPIES
@@ -122,7 +126,8 @@ impl<'a> Roles<'a> {
         // Where no other copy has turned up, a slow mirror is better than none.
         let is_hopeless = old.is_none() && self.sightings.steady_for(self.now, self.segment, primary.place) > PROBATION;
         let has_no_room = self.answers().count() >= MOST_ANSWERING_COPIES.min(self.state.layout().hosts.into());
-        let mirror = trusted.or_else(|| self.mirror_candidate(primary, |_| is_hopeless && has_no_room));
+        let is_bearable = |other| self.is_unpunished(other) || (is_hopeless && has_no_room);
+        let mirror = trusted.or_else(|| self.mirror_candidate(primary, is_bearable));
         (mirror != old).then(|| self.reconfigure(Some(primary), mirror))
     }
 
@@ -177,10 +182,11 @@ impl<'a> Roles<'a> {
         whole.map(|(process, _)| process).min_by_key(|process| (self.is_benched(*process), !self.is_trusted(*process)))
     }
 
-    /// The copy that has least to fetch.
+    /// The copy that has least to fetch, but last any whose disk is slow.
     fn mirror_candidate(&self, primary: Member, is_allowed: impl Fn(Member) -> bool) -> Option<Member> {
         let others = self.answers().filter(|(other, _)| self.can_pair(primary, *other) && is_allowed(*other));
-        others.min_by_key(|(_, report)| (report.missing_files, Reverse(report.applied))).map(|(other, _)| other)
+        let cost = |its: &Report| (its.slow_streak > SLOW_STREAK, its.missing_files, Reverse(its.applied));
+        others.min_by_key(|(_, report)| cost(report)).map(|(other, _)| other)
     }
 
     fn reconfigure(&self, primary: Option<Member>, mirror: Option<Member>) -> Command {
@@ -206,13 +212,22 @@ impl<'a> Roles<'a> {
         self.cuts.is_benched(process.place.host)
     }
 
+    fn limps(&self, process: Member) -> bool {
+        self.limps.has(process.place.host)
+    }
+
     fn is_trusted(&self, process: Member) -> bool {
+        self.is_unpunished(process) && !self.limps(process)
+    }
+
+    fn is_unpunished(&self, process: Member) -> bool {
         self.sightings.is_trusted(self.now, self.segment, process.place)
     }
 
     fn is_reliable(&self, process: Member, primarys: &Report) -> bool {
+        let is_no_slower = |its: &Report| its.slow_streak.is_zero() || !primarys.slow_streak.is_zero();
         self.is_trusted(process)
-            && self.answer_of(process).is_some_and(|its| has_working_disk(its) && !has_slower_disk(its, primarys))
+            && self.answer_of(process).is_some_and(|its| has_working_disk(its) && is_no_slower(its))
             && self.sightings.steady_for(self.now, self.segment, process.place) >= PROBATION
     }
 
@@ -236,10 +251,6 @@ impl<'a> Roles<'a> {
 
 /// Trouble that both copies have, as when one machine plays many hosts, is no reason to move.
 fn has_worse_disk(copy: &Report, other: &Report) -> bool {
-    let is_too_slow = copy.slow_streak > SLOW_STREAK && has_slower_disk(copy, other);
+    let is_too_slow = copy.slow_streak > SLOW_STREAK && has_quick_disk(other);
     (copy.disk_stall > DISK_STALL || is_too_slow) && has_working_disk(other)
-}
-
-fn has_slower_disk(copy: &Report, other: &Report) -> bool {
-    !copy.slow_streak.is_zero() && other.slowest_flush.is_some_and(|slowest| slowest < QUICK_FLUSH)
 }

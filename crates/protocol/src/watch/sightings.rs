@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use model::{HostId, SegmentId};
 
-use crate::{Member, Membership, Place, Report};
+use crate::{Member, Membership, Penalty, Place, Report};
 
 /// A report older than three heartbeats is no ground for giving a copy a role.
 pub(super) const FRESH: Duration = Duration::from_millis(1500);
-const FIRST_PENALTY: Duration = Duration::from_secs(10);
-const LONGEST_PENALTY: Duration = Duration::from_secs(600);
+const QUICK_FLUSH: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 struct Sighting {
@@ -21,8 +20,7 @@ struct Sighting {
     heard_at: Duration,
     /// Since when this process has answered without a break.
     steady_since: Duration,
-    penalty: Duration,
-    distrusted_until: Duration,
+    distrust: Penalty,
 }
 
 #[derive(Debug, Default)]
@@ -67,6 +65,10 @@ impl Sightings {
         Some((Member { place, incarnation: report.incarnation }, report))
     }
 
+    pub fn answers(&self, now: Duration) -> impl Iterator<Item = (Member, &Report)> {
+        self.0.keys().filter_map(move |(segment, place)| self.answer_at(now, *segment, *place))
+    }
+
     pub fn answer_of(&self, now: Duration, segment: SegmentId, member: Member) -> Option<&Report> {
         self.answer_at(now, segment, member.place).filter(|(process, _)| *process == member).map(|(_, report)| report)
     }
@@ -84,25 +86,16 @@ impl Sightings {
 
     /// Keeps a copy that answers but does not work out of any role for a while: twice as long each time in a row.
     pub fn distrust(&mut self, now: Duration, segment: SegmentId, place: Place) {
-        let sighting = self.0.entry((segment, place)).or_default();
-        if now >= sighting.distrusted_until {
-            let is_repeat = now < sighting.distrusted_until + LONGEST_PENALTY;
-            let doubled = if is_repeat { 2 * sighting.penalty } else { Duration::ZERO };
-            sighting.penalty = doubled.clamp(FIRST_PENALTY, LONGEST_PENALTY);
-            sighting.distrusted_until = now + sighting.penalty;
-        }
+        self.0.entry((segment, place)).or_default().distrust.impose(now);
     }
 
     pub fn is_trusted(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
-        self.0.get(&(segment, place)).is_none_or(|sighting| now >= sighting.distrusted_until)
+        self.0.get(&(segment, place)).is_none_or(|sighting| sighting.distrust.is_over(now))
     }
 
     /// The hosts on which some copy is answering, and has a disk that works.
     pub fn fit_hosts(&self, now: Duration) -> BTreeSet<HostId> {
-        let is_fit = |(_, report): (Member, &Report)| has_working_disk(report);
-        let answering =
-            self.0.keys().filter(|(segment, place)| self.answer_at(now, *segment, *place).is_some_and(is_fit));
-        answering.map(|(_, place)| place.host).collect()
+        self.answers(now).filter(|(_, report)| has_working_disk(report)).map(|(copy, _)| copy.place.host).collect()
     }
 
     /// The hosts on which some copy's last flush was slow.
@@ -132,6 +125,11 @@ impl Sightings {
 /// Whether a copy has everything from before this epoch. For a member, that is being whole.
 pub(super) fn is_caught_up(report: &Report, membership: &Membership) -> bool {
     report.applied >= membership.base && report.missing_files == 0 && !report.is_suspect
+}
+
+/// Whether it has flushed lately, and always quickly.
+pub(super) fn has_quick_disk(report: &Report) -> bool {
+    report.slowest_flush.is_some_and(|slowest| slowest < QUICK_FLUSH)
 }
 
 pub(super) fn has_working_disk(report: &Report) -> bool {

@@ -193,6 +193,8 @@ impl Process {
         let missing_files = self.missing(disk).count() as u64;
         self.has_gaps = missing_files > 0;
         let out_of_reach = self.probed.iter().filter(|(_, at)| context.now > **at + PROBE_SILENCE);
+        let here = self.replica.me().place.host;
+        let within_reach = self.probed.keys().filter(|host| context.links(here, **host));
         Report {
             incarnation: self.replica.me().incarnation,
             epoch,
@@ -206,6 +208,8 @@ impl Process {
             slowest_flush: Some(Duration::from_millis(if self.slow_since.is_some() { 1000 } else { 50 })),
             mirror_stall: waits.map(|preparing| context.now - preparing.began).max().unwrap_or_default(),
             unreachable: out_of_reach.map(|(host, _)| *host).collect(),
+            links: within_reach.map(|host| (*host, context.pace(here, *host))).collect(),
+            is_network_busy: context.busy_networks.contains(&here),
             oldest_work: (!self.store.work.is_empty()).then_some(Duration::ZERO),
             untidy: Vec::new(),
         }

@@ -45,7 +45,7 @@ impl Chaos {
         let host = copy.1.host;
         let other = HostId(world.random.random_range(0..world.state.layout().hosts));
         let folder = world.folders.get_mut(&copy)?;
-        match world.random.random_range(0..13) {
+        match world.random.random_range(0..15) {
             0 => folder.process = None,
             1 => {
                 folder.is_paused = true;
@@ -84,6 +84,14 @@ impl Chaos {
             11 => {
                 world.network.unreliability = 0.05;
                 return Some(Box::new(|world| world.network.unreliability = 0.0));
+            }
+            12 => {
+                world.slow_disks.insert(host);
+                return Some(Box::new(move |world| world.slow_disks.retain(|slow| *slow != host)));
+            }
+            13 => {
+                world.network.slow_hosts.insert(host);
+                return Some(Box::new(move |world| world.network.slow_hosts.retain(|slow| *slow != host)));
             }
             _ => world.elect(),
         }

@@ -87,6 +87,10 @@ impl Leader {
         self.watch.has_two_whole_copies(now - self.elected_at, &self.state, segment)
     }
 
+    pub fn finds_limping(&self, host: HostId) -> bool {
+        self.watch.limps(host)
+    }
+
     pub fn tick(&mut self, context: &mut Context) {
         self.send_heartbeats(context);
         if context.now >= self.next_decision {

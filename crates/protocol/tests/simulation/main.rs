@@ -1,9 +1,9 @@
 //! A seeded, deterministic simulation of the real protocol code: [`protocol::ClusterState`], [`protocol::Watch`],
 //! [`protocol::Replica`] and [`protocol::Preparation`].
 //!
-//! Around them it models a network that delays, reorders, repeats and drops; hosts that lose power, pause and are cut
-//! off; disks that forget unflushed writes, go back in time and are emptied; and leaders that carry on after they are
-//! deposed. Raft is modelled as one log with terms, and a transaction's writes as one file on each segment.
+//! Around them it models a network that delays, reorders, repeats and drops; hosts that lose power, pause, limp and are
+//! cut off; disks that forget unflushed writes, go back in time and are emptied; and leaders that carry on after they
+//! are deposed. Raft is modelled as one log with terms, and a transaction's writes as one file on each segment.
 //!
 //! `LEDGERLINE_SEEDS=10000 cargo test --release -p ledgerline-protocol` runs the long version.
 

@@ -59,6 +59,8 @@ pub struct Network {
     pub unreliability: f64,
     /// One-way: from, to.
     pub cuts: BTreeSet<(HostId, HostId)>,
+    /// All that goes between one of these hosts and another host is late.
+    pub slow_hosts: BTreeSet<HostId>,
 }
 
 impl Network {
@@ -66,13 +68,19 @@ impl Network {
         from.host().zip(to.host()).is_none_or(|link| !self.cuts.contains(&link))
     }
 
+    pub fn is_slow(&self, a: HostId, b: HostId) -> bool {
+        a != b && (self.slow_hosts.contains(&a) || self.slow_hosts.contains(&b))
+    }
+
     pub fn send(&mut self, now: Duration, random: &mut StdRng, envelope: Envelope) {
         if !self.connects(envelope.from, envelope.to) || random.random_bool(self.unreliability) {
             return;
         }
         let repeats = envelope.to != Node::Log && random.random_bool(self.unreliability);
+        let is_slow = envelope.from.host().zip(envelope.to.host()).is_some_and(|(from, to)| self.is_slow(from, to));
+        let usual = if is_slow { 400 } else { 30 };
         for envelope in std::iter::repeat_n(envelope, 1 + usize::from(repeats)) {
-            let longest = if random.random_bool(self.unreliability) { 5000 } else { 30 };
+            let longest = if random.random_bool(self.unreliability) { 5000 } else { usual };
             self.hold(now + Duration::from_millis(random.random_range(0..longest)), envelope);
         }
     }

@@ -114,6 +114,52 @@ fn a_host_whose_disk_is_slow_but_never_stuck_loses_its_roles_until_it_is_quick()
 }
 
 #[test]
+fn a_host_that_limps_gives_up_its_roles_and_its_office_until_it_is_better() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 3 + seed as u16 % 5, 2);
+        // The first leader is on host 0.
+        let host = HostId(seed as u16 / 2 % 2);
+        if seed % 2 == 0 { &mut world.network.slow_hosts } else { &mut world.slow_disks }.insert(host);
+        within(&mut world, 6, |world| world.leader().host != host && has_members(world, |_, at| at.host != host));
+        commits_again(&mut world, 4);
+        // A deposed leader goes on proposing for a while.
+        wait(&mut world, 10);
+        let settled = (world.leader().term, world.state.epoch());
+        wait(&mut world, 120);
+        assert_eq!((world.leader().term, world.state.epoch()), settled, "it is not tried with a role meanwhile");
+        world.network.slow_hosts.clear();
+        world.slow_disks.clear();
+        within(&mut world, 60, World::is_balanced);
+    }
+}
+
+#[test]
+fn nobody_limps_when_all_are_slow_or_a_link_is_merely_full() {
+    let afflictions: [fn(&mut World); 3] = [
+        |world| world.network.slow_hosts.extend((0..4).map(HostId)),
+        |world| world.slow_disks.extend((0..4).map(HostId)),
+        |world| (world.network.slow_hosts, world.busy_networks) = ([HostId(0)].into(), [HostId(0)].into()),
+    ];
+    for afflict in afflictions {
+        let (mut world, _) = busy_cluster(0, 4, 2);
+        afflict(&mut world);
+        let limps = |world: &World| (0..4).any(|host| world.leader().finds_limping(HostId(host)));
+        assert_eq!(world.run_until(seconds(60), limps).unwrap(), None);
+        assert_eq!(world.leader().term, Term(1));
+    }
+}
+
+#[test]
+fn a_mirror_that_limps_is_kept_while_there_is_no_room_for_another() {
+    let mut world = World::new(0, Layout { hosts: 4, segments_per_host: 1, slots_per_host: 2 }, None);
+    wait(&mut world, 20);
+    world.network.slow_hosts.insert(HostId(3));
+    wait(&mut world, 30);
+    assert!(world.leader().finds_limping(HostId(3)) && has_members(&world, |_, _| true));
+    commits_again(&mut world, 10);
+}
+
+#[test]
 fn a_cut_between_two_hosts_takes_the_primaries_off_one_until_it_heals() {
     for seed in SEEDS {
         let (mut world, _) = busy_cluster(seed, 4 + seed as u16 % 3, 2);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{ClusterState, Command, Incarnation, Layout, Member, Place};
+use ledgerline_protocol::{ClusterState, Command, Incarnation, Layout, Member, Pace, Place};
 use model::{HostId, SegmentId, Term};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -33,6 +33,7 @@ pub struct Context<'a> {
     pub random: &'a mut StdRng,
     pub checker: &'a mut Checker,
     pub slow_disks: &'a BTreeSet<HostId>,
+    pub busy_networks: &'a BTreeSet<HostId>,
     network: &'a mut Network,
 }
 
@@ -40,6 +41,10 @@ impl Context<'_> {
     /// Whether a call and its reply would get through.
     pub fn links(&self, a: HostId, b: HostId) -> bool {
         !self.network.cuts.contains(&(a, b)) && !self.network.cuts.contains(&(b, a))
+    }
+
+    pub fn pace(&self, a: HostId, b: HostId) -> Pace {
+        if self.network.is_slow(a, b) { Pace::Slow } else { Pace::Quick }
     }
 
     pub fn send(&mut self, from: Node, to: Node, message: Message) {
@@ -56,6 +61,7 @@ macro_rules! context {
             random: &mut $world.random,
             checker: &mut $world.checker,
             slow_disks: &$world.slow_disks,
+            busy_networks: &$world.busy_networks,
             network: &mut $world.network,
         }
     };
@@ -83,6 +89,7 @@ pub struct World {
     pub folders: BTreeMap<(SegmentId, Place), Folder>,
     pub dead_hosts: BTreeSet<HostId>,
     pub slow_disks: BTreeSet<HostId>,
+    pub busy_networks: BTreeSet<HostId>,
     pub paused_hosts: BTreeSet<HostId>,
 }
 
@@ -102,6 +109,7 @@ impl World {
             dead_hosts: BTreeSet::new(),
             paused_hosts: BTreeSet::new(),
             slow_disks: BTreeSet::new(),
+            busy_networks: BTreeSet::new(),
         }
     }
 
@@ -174,7 +182,11 @@ impl World {
 
     /// The old leaders are not told.
     pub fn elect(&mut self) {
-        let hosts = (0..self.state.layout().hosts).map(HostId).filter(|host| self.has_majority(*host));
+        self.elect_among((0..self.state.layout().hosts).map(HostId).collect());
+    }
+
+    fn elect_among(&mut self, candidates: Vec<HostId>) {
+        let hosts = candidates.into_iter().filter(|host| self.has_majority(*host));
         let Some(host) = hosts.collect::<Vec<_>>().into_iter().choose(&mut self.random) else { return };
         let term = self.leader().term.next();
         self.leaders.iter_mut().for_each(Leader::depose);
@@ -185,6 +197,10 @@ impl World {
     fn hold_elections(&mut self) {
         if self.has_majority(self.leader().host) {
             self.leader_heard_at = self.now;
+            if self.leader().finds_limping(self.leader().host) {
+                let hosts = (0..self.state.layout().hosts).map(HostId);
+                self.elect_among(hosts.filter(|host| !self.leader().finds_limping(*host)).collect());
+            }
         } else if self.now > self.leader_heard_at + ELECTION_TIMEOUT {
             self.elect();
         }

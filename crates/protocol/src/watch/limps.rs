@@ -1,0 +1,101 @@
+//! Finds the hosts that answer, but whose network or disk is far slower than the others'.
+//!
+//! Every statement waits for its slowest segment, so such a host *limps*: it gives up its roles wherever another can
+//! take them, and if the leader is on it, the leader hands over. Its copies go on trying their links and their disk, so
+//! the roles come back only when it is better.
+//!
+//! Invariant: a host begins to limp only by contrast with others that are known to be quick. So nothing moves when the
+//! whole cluster is saturated, or slow.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use model::HostId;
+
+use super::sightings::{FRESH, Sightings, has_quick_disk};
+use crate::{Pace, Report};
+
+/// A limp is remembered this long after its last sign, so that one that comes and goes does not move roles each time.
+const REMEMBERED: Duration = Duration::from_secs(10);
+/// One copy's word needs longer. With a heartbeat and the start of a tail, this holds commits for under five seconds.
+const SHARED_SLOW_STREAK: Duration = Duration::from_millis(2500);
+
+type ReportsByHost<'a> = BTreeMap<HostId, Vec<&'a Report>>;
+
+#[derive(Debug, Default)]
+pub(super) struct Limps {
+    last_seen: BTreeMap<HostId, Duration>,
+    /// Since when a host's links have been slow while the others' were quick.
+    contrast_since: BTreeMap<HostId, Duration>,
+}
+
+impl Limps {
+    pub fn review(&mut self, now: Duration, sightings: &Sightings) {
+        let mut reports = ReportsByHost::new();
+        sightings.answers(now).for_each(|(copy, report)| reports.entry(copy.place.host).or_default().push(report));
+        let links = Links::of(&reports);
+        let earlier = std::mem::take(&mut self.contrast_since);
+        for (&host, its) in &reports {
+            let is_known = self.has(host);
+            // A network that is full of traffic is slow for each, and would be on whichever host took over the work.
+            let has_slow_network = links.are_mostly_slow_at(host) && !its.iter().any(|report| report.is_network_busy);
+            let has_slow_disk = its.iter().filter(|report| report.slow_streak > SHARED_SLOW_STREAK).count() >= 2;
+            if has_slow_network && links.are_mostly_quick_without(host) {
+                self.contrast_since.insert(host, *earlier.get(&host).unwrap_or(&now));
+            }
+            // When all links slow down together, some are found out before the rest.
+            let stands_out = self.contrast_since.get(&host).is_some_and(|since| now >= *since + FRESH);
+            if (has_slow_network && (is_known || stands_out))
+                || (has_slow_disk && (is_known || most_disks_are_quick_without(host, &reports)))
+            {
+                self.last_seen.insert(host, now);
+            }
+        }
+        self.last_seen.retain(|_, seen| now < *seen + REMEMBERED);
+    }
+
+    pub fn has(&self, host: HostId) -> bool {
+        self.last_seen.contains_key(&host)
+    }
+}
+
+fn most_disks_are_quick_without(host: HostId, reports: &ReportsByHost) -> bool {
+    let is_quick = |its: &[&Report]| {
+        its.iter().any(|report| has_quick_disk(report)) && its.iter().all(|report| report.slow_streak.is_zero())
+    };
+    let others = reports.iter().filter(|(other, _)| **other != host);
+    2 * others.filter(|(_, its)| is_quick(its)).count() >= reports.len()
+}
+
+/// The worse of what its two ends say of each link. The lower host comes first.
+struct Links(BTreeMap<[HostId; 2], Pace>);
+
+impl Links {
+    fn of(reports: &ReportsByHost) -> Links {
+        let mut links = BTreeMap::new();
+        for (&from, its) in reports {
+            for &(to, pace) in its.iter().flat_map(|report| &report.links) {
+                let worst = links.entry([from.min(to), from.max(to)]).or_insert(pace);
+                *worst = pace.max(*worst);
+            }
+        }
+        Links(links)
+    }
+
+    /// One slow link could be the fault of either end.
+    fn are_mostly_slow_at(&self, host: HostId) -> bool {
+        let (slow, all) = self.count(Pace::Slow, |ends| ends.contains(&host));
+        slow >= 2 && 2 * slow > all
+    }
+
+    fn are_mostly_quick_without(&self, host: HostId) -> bool {
+        let (quick, all) = self.count(Pace::Quick, |ends| !ends.contains(&host));
+        2 * quick > all
+    }
+
+    /// How many of some links have this pace, and how many there are.
+    fn count(&self, pace: Pace, is_meant: impl Fn(&[HostId; 2]) -> bool) -> (usize, usize) {
+        let meant = self.0.iter().filter(|(ends, _)| is_meant(ends));
+        meant.fold((0, 0), |(such, all), (_, its)| (such + usize::from(*its == pace), all + 1))
+    }
+}
