@@ -84,9 +84,11 @@ class Fault:
 
     def inflict(self, name, *arguments):
         self.line["what"] = f"{name.replace('_', ' ')}: {', '.join(arguments)}".rstrip(": ")
-        getattr(self, name)(*arguments)
-        self.rig.start(*HOSTS)
-        self.line["until"] = now()
+        try:
+            getattr(self, name)(*arguments)
+            self.rig.start(*HOSTS)
+        finally:
+            self.line["until"] = now()
 
     # Choosing victims, and what follows from the choice.
 

@@ -13,7 +13,7 @@ use model::call::{Call, Lane};
 use model::config::ClusterConfig;
 use model::{Result, SegmentId, SqlError};
 use parking_lot::Mutex;
-use protocol::{Place, Replica};
+use protocol::{Member, Place, Replica};
 use serde::{Deserialize, Serialize};
 use storage::{FileId, OtherCopy, Store};
 use tokio::runtime::Handle;
@@ -145,12 +145,29 @@ impl Peers {
         (bytes.len() == length).then(|| bytes.into())
     }
 
+    /// Returns if the copy there is the primary now, once it has no role. It is then likely to be slow or silent, and a
+    /// commit under its successor may be waiting for this very transfer.
+    async fn dismissal(&self, place: Place) {
+        let is_there = |member: Option<Member>| member.is_some_and(|member| member.place == place);
+        let has_role =
+            |replica: &Replica| is_there(replica.membership().primary) || is_there(replica.membership().mirror);
+        let mut replica = self.replica.clone();
+        let was_primary = is_there(replica.borrow().membership().primary);
+        if !was_primary || replica.wait_for(|replica| !has_role(replica)).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     /// A peer's own errors, such as a full disk, are not this copy's: they all come back as an interruption.
     async fn read<C: Call<Reply = Bytes>>(&self, place: Place, call: &C) -> Result<Bytes> {
-        let problem = match timeout(READ_TIMEOUT, self.call(place, call)).await {
-            Ok(Ok(bytes)) => return Ok(bytes),
-            Ok(Err(CallError::Refused(error))) => error.message.clone(),
-            Ok(Err(_)) | Err(_) => {
+        let answer = tokio::select! {
+            answer = timeout(READ_TIMEOUT, self.call(place, call)) => answer.ok(),
+            () = self.dismissal(place) => None,
+        };
+        let problem = match answer {
+            Some(Ok(bytes)) => return Ok(bytes),
+            Some(Err(CallError::Refused(error))) => error.message.clone(),
+            Some(Err(_)) | None => {
                 self.silent.lock().insert(place, Instant::now());
                 "no answer".to_owned()
             }

@@ -65,6 +65,13 @@ pub(crate) enum Delivery<'a> {
     Discard,
 }
 
+impl Delivery<'_> {
+    /// Whether the client has been sent any rows.
+    fn has_begun(&self) -> bool {
+        matches!(self, Delivery::Stream(outlet) if outlet.is_used())
+    }
+}
+
 /// An attempt that succeeded.
 pub(crate) struct Finished {
     pub planned: Planned,
@@ -122,8 +129,10 @@ impl Dispatch {
                 },
                 () = self.view.leader.deposed() => return Err(SqlError::interrupted("another coordinator took over")),
             };
-            let is_unseen = !matches!(delivery, Delivery::Stream(outlet) if outlet.is_used());
-            if !is_repeatable || !is_unseen || Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR) {
+            if !is_repeatable
+                || delivery.has_begun()
+                || Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR)
+            {
                 return Err(error);
             }
             self.record.retry(&error);
@@ -243,7 +252,7 @@ impl Dispatch {
         // From here on it is on the executor's account.
         drop(own_memory);
         let mut here = self.run_here(job, need, delivery, client_data, &mut spool).boxed().fuse();
-        let mut lost = pin!(view.leader.any_route_lost(&segments, &routes));
+        let mut lost = pin!(view.leader.any_route_lost(&segments, &routes).fuse());
         let (mut reports, mut is_root_done, mut have_reported) = (Vec::new(), false, false);
         while !is_root_done || !have_reported && !matches!(delivery, Delivery::Stream(_)) {
             tokio::select! {
@@ -258,10 +267,12 @@ impl Dispatch {
                     reports.push((Site::Coordinator, report));
                     is_root_done = true;
                 }
-                segment = &mut lost, if !have_reported => {
+                // Even a segment that has reported may have rows still on their way. But a client that has seen some rows
+                // is better served by waiting for those than by an error.
+                segment = &mut lost => if !have_reported || !delivery.has_begun() {
                     let lost = segment.map(|segment| format!("segment {segment} lost its primary"));
                     return Err(SqlError::interrupted(lost.unwrap_or_else(|| "another coordinator took over".to_owned())));
-                }
+                },
             }
         }
         drop(here);

@@ -4,6 +4,7 @@
 //! while two others say the same.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use model::{CommitNumber, SegmentId};
@@ -37,6 +38,8 @@ const MOST_ANSWERING_COPIES: usize = 4;
 pub(super) struct Trouble {
     /// The mirror that last stalled, and the segment's last commit then.
     stalled_mirror: Option<(Place, CommitNumber)>,
+    /// The mirrors that have been shunned for stalling.
+    blamed: BTreeSet<Place>,
     handover_due_since: Option<Duration>,
 }
 
@@ -64,7 +67,12 @@ impl<'a> Roles<'a> {
             // It does not stay on as the mirror yet, or statements that wait across the cut would be left to finish.
             return Some(self.reconfigure(Some(successor), None));
         }
-        let mirror_is_stalled = report.epoch == self.membership().epoch && report.mirror_stall > MIRROR_STALL;
+        // A stall is noticed before a limp is. Any mirror would have stalled, and the first may be the only whole one.
+        if self.limps(primary) {
+            std::mem::take(&mut self.trouble.blamed).into_iter().for_each(|it| self.sightings.pardon(self.segment, it));
+        }
+        let mirror_is_stalled =
+            report.epoch == self.membership().epoch && report.mirror_stall > MIRROR_STALL && !self.limps(primary);
         let mirrors = mirror.and_then(|mirror| self.answer_of(mirror));
         let mirror_has_bad_disk = mirrors.is_some_and(|mirrors| has_worse_disk(mirrors, &report));
         let is_at_fault = self.limps(primary)
@@ -81,6 +89,7 @@ impl<'a> Roles<'a> {
             }
             Some(mirror) if mirror_is_stalled => {
                 self.sightings.distrust(self.now, self.segment, mirror.place);
+                self.trouble.blamed.insert(mirror.place);
                 self.trouble.stalled_mirror = Some((mirror.place, self.state.last_commit(self.segment)));
                 self.replace_mirror(primary)
             }

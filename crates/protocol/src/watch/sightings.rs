@@ -89,6 +89,10 @@ impl Sightings {
         self.0.entry((segment, place)).or_default().distrust.impose(now);
     }
 
+    pub fn pardon(&mut self, segment: SegmentId, place: Place) {
+        self.0.entry((segment, place)).and_modify(|sighting| sighting.distrust = Penalty::default());
+    }
+
     pub fn is_trusted(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
         self.0.get(&(segment, place)).is_none_or(|sighting| sighting.distrust.is_over(now))
     }

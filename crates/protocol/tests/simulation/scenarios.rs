@@ -134,6 +134,28 @@ fn a_host_that_limps_gives_up_its_roles_and_its_office_until_it_is_better() {
 }
 
 #[test]
+fn a_mirror_that_was_blamed_for_its_primarys_limp_may_take_over_at_once() {
+    let mut staged = 0;
+    for seed in SEEDS {
+        let (mut world, [primary, mirror]) = busy_cluster(seed, 4, 1);
+        world.folders.get_mut(&(SEGMENT, mirror)).unwrap().disk_is_stuck = true;
+        // Any later, and it is shunned on its own word that its disk is stuck.
+        if world.run_until(seconds(4), |world| world.state.membership(SEGMENT).mirror.is_none()).unwrap().is_none() {
+            continue;
+        }
+        staged += 1;
+        world.folders.get_mut(&(SEGMENT, mirror)).unwrap().disk_is_stuck = false;
+        world.network.slow_hosts.insert(primary.host);
+        within(&mut world, 7, |world| {
+            let membership = world.state.membership(SEGMENT);
+            let places = [membership.primary, membership.mirror].map(|member| member.map(|it| it.place));
+            places.contains(&Some(mirror)) && !places.contains(&Some(primary))
+        });
+    }
+    assert!(staged >= SEEDS.end / 2);
+}
+
+#[test]
 fn nobody_limps_when_all_are_slow_or_a_link_is_merely_full() {
     let afflictions: [fn(&mut World); 3] = [
         |world| world.network.slow_hosts.extend((0..4).map(HostId)),
