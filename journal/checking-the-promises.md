@@ -23,7 +23,7 @@ the victim is killed meanwhile. The same tool makes disks slow and failing, and 
 
 No run lost a commit or gave a wrong answer.
 
-**Not fixed:** a host whose network is slow but answers keeps its primaries. At 2 Mbit/s commits stopped for up to 15.5 s.
+**[Fixed later](limping-hosts.md):** a host whose network was slow but answered kept its primaries. At 2 Mbit/s commits stopped for up to 15.5 s.
 
 ## Where the checker was wrong at first
 

@@ -59,6 +59,7 @@ Counting slowness as being unfit would have been less code, but on a cluster who
 
 Still weak: a slow primary can hold a commit for over 5 s, once. A copy without a role does not flush, so the only way to learn that
 its disk is better is to try it again, which holds commits each time. And a leader with a slow disk goes on leading.
+[A host that limps](limping-hosts.md) has what was done about these since.
 
 ## A full disk
 
