@@ -1,4 +1,4 @@
-//! One bit for each row: made from a test of each value, and turned into the positions of the rows that passed.
+//! One bit for each row: made from a test of each value.
 
 use arrow::array::Array;
 use arrow::buffer::{BooleanBuffer, Buffer};
@@ -42,42 +42,4 @@ pub(crate) fn and_not_null(mask: BooleanBuffer, array: &dyn Array) -> BooleanBuf
         Some(nulls) => &mask & nulls.inner(),
         None => mask,
     }
-}
-
-/// The positions of the bits that are set in each byte.
-static SET_BITS: [[u8; 8]; 256] = {
-    let mut table = [[0; 8]; 256];
-    let mut byte = 0;
-    while byte < 256 {
-        let (mut rest, mut found) = (byte, 0);
-        while rest != 0 {
-            table[byte][found] = rest.trailing_zeros() as u8;
-            rest &= rest - 1;
-            found += 1;
-        }
-        byte += 1;
-    }
-    table
-};
-
-/// The rows whose bits are set, ascending.
-pub(crate) fn positions_of(mask: &BooleanBuffer) -> Vec<u32> {
-    let count = mask.count_set_bits();
-    if count * 32 < mask.len() {
-        let mut positions = Vec::with_capacity(count);
-        positions.extend(mask.set_indices_u32());
-        return positions;
-    }
-    // Eight positions are written for each byte, and the next byte's overwrite those that were not wanted.
-    let mut positions = vec![0; count + 8];
-    let (mut found, mut first) = (0, 0);
-    for word in mask.bit_chunks().iter_padded() {
-        for byte in word.to_le_bytes() {
-            positions[found..found + 8].copy_from_slice(&SET_BITS[usize::from(byte)].map(|bit| first + u32::from(bit)));
-            found += byte.count_ones() as usize;
-            first += 8;
-        }
-    }
-    positions.truncate(count);
-    positions
 }

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::compute;
 use arrow::datatypes::*;
 
-use crate::copying::{join_runs, take};
+use crate::copying::{join_runs, positions_of, take};
 use crate::vocabulary::is_worth_keeping;
 use crate::{Interval, Layout, Numeric, Result, Value};
 
@@ -85,9 +84,8 @@ impl Batch {
 
     /// Keeps the rows for which `keep` is true, and neither false nor NULL.
     pub fn filter(&self, keep: &BooleanArray) -> Result<Self> {
-        let predicate = compute::FilterBuilder::new(keep).optimize().build();
-        let columns = self.columns.iter().map(|column| predicate.filter(column)).collect::<Result<_, _>>()?;
-        Ok(Self::new(columns, predicate.count()))
+        let kept = keep.nulls().map_or_else(|| keep.values().clone(), |nulls| keep.values() & nulls.inner());
+        if kept.count_set_bits() == self.rows { Ok(self.clone()) } else { self.take(&positions_of(&kept).into()) }
     }
 
     /// The rows at these positions; a NULL position gives a row of NULLs.

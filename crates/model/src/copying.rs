@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute;
 use arrow::datatypes::*;
 
@@ -58,6 +58,44 @@ fn take_values<T: ArrowPrimitiveType>(array: &PrimitiveArray<T>, positions: &UIn
     PrimitiveArray::new(values.into(), take_nulls(array.nulls(), positions))
 }
 
+/// The positions of the bits that are set in each byte.
+static SET_BITS: [[u8; 8]; 256] = {
+    let mut table = [[0; 8]; 256];
+    let mut byte = 0;
+    while byte < 256 {
+        let (mut rest, mut found) = (byte, 0);
+        while rest != 0 {
+            table[byte][found] = rest.trailing_zeros() as u8;
+            rest &= rest - 1;
+            found += 1;
+        }
+        byte += 1;
+    }
+    table
+};
+
+/// The rows whose bits are set, ascending.
+pub fn positions_of(mask: &BooleanBuffer) -> Vec<u32> {
+    let count = mask.count_set_bits();
+    if count * 32 < mask.len() {
+        let mut positions = Vec::with_capacity(count);
+        positions.extend(mask.set_indices_u32());
+        return positions;
+    }
+    // Eight positions are written for each byte, and the next byte's overwrite those that were not wanted.
+    let mut positions = vec![0; count + 8];
+    let (mut found, mut first) = (0, 0);
+    for word in mask.bit_chunks().iter_padded() {
+        for byte in word.to_le_bytes() {
+            positions[found..found + 8].copy_from_slice(&SET_BITS[usize::from(byte)].map(|bit| first + u32::from(bit)));
+            found += byte.count_ones() as usize;
+            first += 8;
+        }
+    }
+    positions.truncate(count);
+    positions
+}
+
 /// Which of the values at these positions are NULL.
 pub fn take_nulls(nulls: Option<&NullBuffer>, positions: &UInt32Array) -> Option<NullBuffer> {
     let taken = nulls.filter(|nulls| nulls.null_count() > 0).map(|nulls| {
@@ -68,7 +106,7 @@ pub fn take_nulls(nulls: Option<&NullBuffer>, positions: &UInt32Array) -> Option
         };
         let word = |chunk: &[u32]| chunk.iter().rev().fold(0, |word, position| word << 1 | bit(position));
         let words: Vec<u64> = positions.values().chunks(64).map(word).collect();
-        NullBuffer::new(arrow::buffer::BooleanBuffer::new(words.into(), 0, positions.len()))
+        NullBuffer::new(BooleanBuffer::new(words.into(), 0, positions.len()))
     });
     NullBuffer::union(taken.as_ref(), positions.nulls()).filter(|nulls| nulls.null_count() > 0)
 }

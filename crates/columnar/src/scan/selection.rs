@@ -5,9 +5,8 @@
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use model::copying::positions_of;
 use roaring::RoaringBitmap;
-
-use crate::mask::positions_of;
 
 pub(super) struct Selection {
     block_rows: usize,

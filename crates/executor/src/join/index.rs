@@ -5,7 +5,7 @@
 use model::batch::BATCH_ROWS;
 
 use super::keys::{NO_CODE, NONE};
-use crate::rowset::prefetch;
+use super::lines::{Line, Lines};
 
 pub enum Index {
     /// The group of every code, and a last entry of [`NONE`] for all the codes beyond.
@@ -13,8 +13,7 @@ pub enum Index {
     /// For every 32 codes, which are present, and how many are present before them; the last block is empty.
     /// A code's group is its rank. At 2 bits a code, this suits keys of which a segment or a filter leaves few.
     Ranked(Vec<Block>),
-    /// Open addressing with linear probing, never more than half full.
-    Hashed(Vec<Slot>),
+    Hashed(Lines),
     /// One bit for each code, and a last word of zeroes. It tells only whether a key is present: all are group 0.
     Bits(Vec<u64>),
     /// Such bits, for a table whose rows have been laid out by code. A code's group is the code itself.
@@ -29,18 +28,8 @@ pub struct Block {
     before: u32,
 }
 
-#[derive(Clone, Copy)]
-#[repr(C, packed(4))]
-pub struct Slot {
-    code: u64,
-    group: u32,
-}
-
 /// Indexes up to this size are taken for their speed, however few rows they hold.
 const SMALL_BYTES: u64 = 128 << 10;
-/// Larger indexes miss the cache, so their entries are fetched ahead of use.
-const CACHED_BYTES: usize = 512 << 10;
-const LOOKAHEAD: usize = 16;
 
 #[derive(Clone, Copy)]
 enum Form {
@@ -57,8 +46,7 @@ fn choose(span: u64, rows: usize) -> (Form, usize) {
     } else if span <= (64 * rows).max(SMALL_BYTES * 4) {
         (Form::Ranked, span.div_ceil(32) as usize + 1)
     } else {
-        // A sparser table takes fewer steps to find that a key is absent.
-        (Form::Hashed, (2 * rows).max((8 * rows).min(SMALL_BYTES / 12)) as usize + 1)
+        (Form::Hashed, Lines::needed_for(rows as usize))
     }
 }
 
@@ -67,7 +55,7 @@ impl Index {
         match choose(span, rows) {
             (Form::Direct, length) => length * size_of::<u32>(),
             (Form::Ranked, length) => length * size_of::<Block>(),
-            (Form::Hashed, length) => length * size_of::<Slot>(),
+            (Form::Hashed, length) => length * size_of::<Line>(),
         }
     }
 
@@ -75,7 +63,7 @@ impl Index {
         match self {
             Index::Direct(groups) => size_of_val(groups.as_slice()),
             Index::Ranked(blocks) => size_of_val(blocks.as_slice()),
-            Index::Hashed(slots) => size_of_val(slots.as_slice()),
+            Index::Hashed(lines) => lines.bytes(),
             Index::Bits(words) | Index::Placed(words) => size_of_val(words.as_slice()),
             Index::Complete(_) => 0,
         }
@@ -122,19 +110,9 @@ impl Index {
                 index
             }
             (Form::Hashed, length) => {
-                let mut slots = vec![Slot { code: NO_CODE, group: NONE }; length];
-                each_batch(&mut |codes| {
-                    for (row, &code) in codes.iter().enumerate() {
-                        prefetch_slot(&slots, codes, row);
-                        let place = locate(&slots, code);
-                        let Slot { mut group, .. } = slots[place];
-                        if code != NO_CODE {
-                            slots[place] = Slot { code, group: number(&mut group) };
-                        }
-                        group_of.push(group);
-                    }
-                });
-                Index::Hashed(slots)
+                let mut lines = Lines::new(length);
+                each_batch(&mut |codes| lines.insert(codes, &mut groups, &mut group_of));
+                Index::Hashed(lines)
             }
         };
         (index, group_of, groups as usize)
@@ -158,7 +136,7 @@ impl Index {
         Some(old)
     }
 
-    /// Appends each code's group, or [`NONE`]. The array forms do it without a branch.
+    /// Appends each code's group, or [`NONE`].
     pub fn find(&self, codes: &[u64], groups: &mut Vec<u32>) {
         match self {
             Index::Direct(direct) => groups.extend(codes.iter().map(|&code| *clamped(direct, code))),
@@ -178,46 +156,11 @@ impl Index {
             Index::Complete(span) => {
                 groups.extend(codes.iter().map(|code| if code < span { *code as u32 } else { NONE }));
             }
-            Index::Hashed(slots) => {
-                let is_large = self.bytes() > CACHED_BYTES;
-                groups.extend(codes.iter().enumerate().map(|(row, &code)| {
-                    if is_large {
-                        prefetch_slot(slots, codes, row);
-                    }
-                    slots[locate(slots, code)].group
-                }));
-            }
+            Index::Hashed(lines) => lines.find(codes, groups),
         }
     }
 }
 
 fn clamped<T>(entries: &[T], position: u64) -> &T {
     &entries[(position as usize).min(entries.len() - 1)]
-}
-
-fn home(slots: &[Slot], code: u64) -> usize {
-    // Packed codes are far from random, so both halves of a wide product are folded in.
-    let product = u128::from(code) * 0x9E37_79B9_7F4A_7C15;
-    let mixed = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xD6E8_FEB8_6659_FD93);
-    ((u128::from(mixed) * slots.len() as u128) >> 64) as usize
-}
-
-/// The slot that has this code, or else the empty one where it belongs.
-#[inline(always)]
-fn locate(slots: &[Slot], code: u64) -> usize {
-    let mut place = home(slots, code);
-    loop {
-        let found = slots[place].code;
-        if found == code || found == NO_CODE {
-            return place;
-        }
-        place = if place + 1 == slots.len() { 0 } else { place + 1 };
-    }
-}
-
-#[inline(always)]
-fn prefetch_slot(slots: &[Slot], codes: &[u64], row: usize) {
-    if let Some(&code) = codes.get(row + LOOKAHEAD) {
-        prefetch(slots, home(slots, code));
-    }
 }

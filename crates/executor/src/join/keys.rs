@@ -11,11 +11,12 @@ use std::hash::{BuildHasher, Hasher};
 use arrow::array::{Array, ArrayRef, AsArray, downcast_primitive_array};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowNativeType, Int16Type, Int32Type, Int64Type, ToByteSlice, UInt32Type};
-use foldhash::quality::FixedState;
+use foldhash::fast::FixedState;
 use model::Layout;
+use model::copying::positions_of;
 
 use crate::rowset::key::same_bytes;
-use crate::rowset::{CACHED_ROWS, prefetch};
+use crate::rowset::{CACHED_ROWS, mix, prefetch};
 
 /// Above every real code.
 pub const NO_CODE: u64 = u64::MAX;
@@ -64,9 +65,11 @@ impl Extent {
     pub const EMPTY: Extent = Extent { min: i64::MAX, max: i64::MIN };
 
     pub fn include(&mut self, array: &dyn Array) {
-        let Extent { mut min, mut max } = *self;
-        for_each_integer(array, |value| (min, max) = (min.min(value), max.max(value)));
-        *self = Extent { min, max };
+        let widen = |Extent { min, max }, value: i64| Extent { min: min.min(value), max: max.max(value) };
+        match array.nulls() {
+            None => *self = with_integers!(array, values => values.fold(*self, widen)),
+            Some(_) => for_each_integer(array, |value| *self = widen(*self, value)),
+        }
     }
 
     fn values(self) -> u128 {
@@ -161,7 +164,7 @@ impl Digit {
 }
 
 fn null_rows(nulls: Option<&NullBuffer>) -> impl Iterator<Item = usize> {
-    nulls.map_or(Vec::new(), |nulls| (!nulls.inner()).set_indices().collect()).into_iter()
+    nulls.map_or(Vec::new(), |nulls| positions_of(&!nulls.inner())).into_iter().map(|row| row as usize)
 }
 
 /// Hashes with different seeds are independent of each other, and of the hash that picked the segment.
@@ -189,10 +192,11 @@ pub fn hash(keys: &[ArrayRef], seed: u64, rows: usize, hashes: &mut Vec<u64>) {
                 None => (0..rows).map(|row| of_bytes(values.entry(row))).collect(),
             }
         };
+        let salt = state.hash_one(1u8);
         // It depends on the seed, so that a value which collides with NULL does so under one seed only.
         let null = state.hash_one(0u8);
         null_rows(key.nulls()).for_each(|row| words[row] = null);
-        hashes.iter_mut().zip(words).for_each(|(hash, word)| *hash = state.hash_one((*hash, word)));
+        hashes.iter_mut().zip(words).for_each(|(hash, word)| *hash = mix(mix(word ^ salt) ^ *hash));
     }
 }
 

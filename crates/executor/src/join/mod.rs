@@ -15,6 +15,7 @@ mod filters;
 mod index;
 mod key_set;
 mod keys;
+mod lines;
 mod pairs;
 mod probe;
 mod shape;
