@@ -44,7 +44,7 @@ Short queries take about half as long, and the cost to heavy ones is lost in the
 In the first profile of the close, choosing segments was 3.2% of all processor time and sorting rows by receiver
 2.1%: each more than the joins' look-ups (0.8%).
 
-**Jump hash** divides, and branches on the hash. Nanoseconds a row, best of 15 on random hashes:
+**Jump hash**, [since replaced](work-per-row.md), divides, and branches on the hash. Nanoseconds a row, best of 15 on random hashes:
 
 | Segments | one at a time (`f3bf52a`) | in rounds, compacting (`bde3593`) | 16 lanes until all are done (`7cf2a3e`) |
 | --- | --- | --- | --- |

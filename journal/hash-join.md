@@ -20,7 +20,7 @@ build column. The cost of the same query without the join is subtracted. Medians
 | --- | --- | --- | --- |
 | array | codes span at most 2 x the rows | 4 a code | 2.5 |
 | bitmap with ranks | at most 64 x the rows | 1/4 a code | 4.6 |
-| open addressing | otherwise | 24 a row | 7.9 |
+| open addressing ([now by cache lines](work-per-row.md)) | otherwise | 24 a row | 7.9 |
 
 The middle one exists because distribution makes dense keys sparse: one segment of eight has every eighth
 `shipment_id`, and a filter leaves fewer. An array would take 32 bytes a row there, and the bitmap takes 2.

@@ -61,4 +61,4 @@ for the processor time, and because a join on ranges is no longer quadratic. The
 
 A grouping on millions of long strings (`busiest_pages`) moves nearly every row, because a segment sees too few repeats
 to reduce them first. A look-up on a column that is in no order reads the whole column: files have no Bloom filters.
-`stddev` of floats makes an extra pass by a window, for accuracy.
+[work-per-row.md](work-per-row.md) has what came next.

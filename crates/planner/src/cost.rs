@@ -103,6 +103,11 @@ pub fn hash_join(build: Flow, probe: Flow) -> f64 {
     build.rows * (8.0 + miss) + copy(build) + hold(bytes) + probe.rows * (2.0 + miss) + spill
 }
 
+/// What a join adds if its build side has several rows for each key: they are listed, and a probe finds the list first.
+pub fn lists_of_matches(build: Flow, probe: Flow) -> f64 {
+    (build.rows + probe.rows) * (6.0 + 2.0 * cache_miss(build.table_bytes()))
+}
+
 /// Fetching the build side's columns for so many matches.
 pub fn matches(rows: f64, build: Flow) -> f64 {
     rows * (0.2 * build.width + 0.5 * cache_miss(build.bytes()))

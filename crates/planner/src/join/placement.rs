@@ -256,6 +256,9 @@ impl Rules {
         // Where each probe row gives exactly one row, its columns are passed on without a copy.
         let passes_through = (work.rows / inputs[probe].flow.rows - 1.0).abs() < 0.01;
         let copied = Flow { rows: if passes_through { 0.0 } else { work.rows * share }, width: local[probe].width };
+        if pairs > 1.5 * local[probe].rows {
+            total += cost::lists_of_matches(local[build], local[probe]);
+        }
         total
             + cost::hash_join(local[build], local[probe])
             + cost::matches(work.rows * share, local[build])
