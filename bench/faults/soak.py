@@ -145,17 +145,24 @@ def measure(rig, office):
 
 
 def creep(rounds):
-    """A process's first round is its warming up."""
-    series = defaultdict(list)
+    """Compares the ends of each life that is long enough, but for its first round, which is its warming up.
+
+    A process that has once led, or been a primary, keeps its connections. So it may grow to what any of its kind began with.
+    """
+    series, began_with = defaultdict(list), Counter()
     for figures in rounds:
         for who, own in figures.items():
             for what in own.keys() & CREEP.keys():
                 series[who, what].append(own[what])
-    for (who, what), (_, *values) in series.items():
-        if (third := len(values) // 3) >= 2:
-            first, last, (factor, amount) = statistics.median(values[:third]), statistics.median(values[-third:]), CREEP[what]
-            if last > first * factor + amount:
-                yield f"{what} of {who} crept from {first:.0f} to {last:.0f}"
+    kind = lambda who: re.sub(r"\d", "", who)
+    thirds = {key: (values[:third], values[-third:]) for key, (_, *values) in series.items() if (third := len(values) // 3) >= 2}
+    for (who, what), (early, _) in thirds.items():
+        if who in rounds[0]:
+            began_with[kind(who), what] = max(began_with[kind(who), what], statistics.median(early))
+    for (who, what), (_, late) in thirds.items():
+        first, last, (factor, amount) = began_with[kind(who), what], statistics.median(late), CREEP[what]
+        if last > first * factor + amount:
+            yield f"{what} of {who} crept from {first:.0f} to {last:.0f}"
 
 
 def summary(figures):
