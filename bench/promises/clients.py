@@ -245,14 +245,21 @@ class Client:
                     line["rows"] = self.everything()
                 if "rows" in line and self.connection:
                     self.ask_once(self.recording.asked_about[-1000:])
-                    return self.locate_rows()
+                    break
                 time.sleep(0.5)
+        while now() < deadline and not ((self.connection or self.connect()) and self.locate_rows()):
+            time.sleep(0.5)
 
     def locate_rows(self):
+        """This writes, so like any write it may be rolled back while roles go home. Returns whether it got through."""
         with self.operation("locate", misplaced={}) as line:
+            self.connection.execute("BEGIN")
             for table, key in books.KEYS.items():
-                self.connection.execute(f"CREATE TEMP TABLE {table}_keys AS SELECT {key}::numeric(20,2) AS key, gp_segment_id AS found FROM {table} DISTRIBUTED BY (key)")
+                keys = f"SELECT {key}::numeric(20,2) AS key, gp_segment_id AS found FROM {table}"
+                self.connection.execute(f"CREATE TABLE {table}_keys AS {keys} DISTRIBUTED BY (key)")
                 line["misplaced"][table] = self.rows(f"SELECT count(*) FROM {table}_keys WHERE found <> gp_segment_id")[0][0]
+            self.connection.execute("ROLLBACK")
+        return "error" not in line
 
 
 class Recording:
