@@ -53,7 +53,7 @@ pub use simplify::simplify;
 pub use sleep::Sleep;
 pub use spelling::{Format, ValueReader, ValueWriter};
 pub use time::zone::check_time_zone;
-pub use time::{DATES, TIMESTAMPS};
+pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use typing::{
     Coercion, array_type, call, coerce, common_type, compare, compare_any, empty_array, fixed_scale, in_list, inquire,

@@ -170,11 +170,30 @@ pub struct RuntimeFilterId(pub u16);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RuntimeFilter {
     pub id: RuntimeFilterId,
-    /// Which of the join's keys, taken together. Each scanned column has its key's type, or is a narrower integer.
-    pub keys: Vec<usize>,
+    pub basis: FilterBasis,
     /// Present if a scan may read rows that another site will join, and this site has only a share of the build
     /// side. The sites then unite their summaries under this id, and filter by the union.
     pub exchange: Option<MotionId>,
+}
+
+/// What a run-time filter is made from. A scanned column has the type of the value that it is tested against, or is a
+/// narrower integer; or, unless there are several, it is a timestamp that is tested by its date.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FilterBasis {
+    /// These of the join's keys, taken together. NULLs match in none of them.
+    Keys(Vec<usize>),
+    /// The residual holds only if `probe` is at least `build`, if that is a floor, or else at most `build`.
+    Bound { probe: Expr, build: Expr, is_floor: bool },
+}
+
+impl FilterBasis {
+    /// What it tests of a probe row, and against what of the build rows.
+    pub fn operands<'a>(&'a self, keys: &'a [JoinKey]) -> Vec<[&'a Expr; 2]> {
+        match self {
+            FilterBasis::Keys(positions) => positions.iter().map(|&key| [&keys[key].probe, &keys[key].build]).collect(),
+            FilterBasis::Bound { probe, build, .. } => vec![[probe, build]],
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

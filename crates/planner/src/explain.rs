@@ -8,7 +8,9 @@ use std::collections::HashMap;
 use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use itertools::Itertools;
 use model::Site;
-use plan::physical::{Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, Routing, Scan};
+use plan::physical::{
+    FilterBasis, Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, Routing, Scan,
+};
 use plan::{Grid, Window, WindowFunction};
 
 use crate::Planned;
@@ -118,11 +120,18 @@ impl Writer<'_> {
         });
         let mut filters = join.runtime_filters.iter().map(|filter| {
             let exchanged = if filter.exchange.is_some() { " (exchanged)" } else { "" };
-            format!(
-                "rf{} from {}{exchanged}",
-                filter.id.0,
-                as_row(filter.keys.iter().map(|key| self.sql(&join.keys[*key].build)))
-            )
+            let values = as_row(filter.basis.operands(&join.keys).into_iter().map(|[_, build]| self.sql(build)));
+            let which = match filter.basis {
+                FilterBasis::Keys(_) => "",
+                FilterBasis::Bound { is_floor, .. } => {
+                    if is_floor {
+                        "the least "
+                    } else {
+                        "the greatest "
+                    }
+                }
+            };
+            format!("rf{} from {which}{values}{exchanged}", filter.id.0)
         });
         vec![
             ("Hash Cond", keys.join(" AND ")),

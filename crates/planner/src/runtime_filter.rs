@@ -2,16 +2,17 @@
 //!
 //! A join that drops unmatched probe rows has no use for any row whose key is not among its build keys. The key is
 //! followed down the probe side, as long as removing such rows early changes only rows that have the same key.
+//! A value that must reach, or not pass, one of the build side's is followed in the same way.
 //!
 //! Invariant: a scan filters by the keys of every site that might join its rows. If the rows will cross a motion,
 //! and each site has only a share of the build side, the sites therefore exchange their filters.
 
-use expr::{Column, ColumnId};
+use expr::{Column, ColumnId, Expr};
 use model::Result;
 use plan::physical::{Gang, JoinKind, Node, Operator, RuntimeFilterId};
 
 use crate::finish::MotionIds;
-use crate::scalar::widened_column;
+use crate::scalar::{filtered_column, widened_column};
 
 pub fn connect(root: &mut Node, motions: &mut MotionIds) -> Result<()> {
     Connector { motions, filters: 0 }.connect(root, Gang::Coordinator)
@@ -30,7 +31,8 @@ impl Connector<'_> {
         }
         let Operator::Join(join) = &mut node.operator else { return Ok(()) };
         for mut filter in std::mem::take(&mut join.runtime_filters) {
-            let key: Option<Vec<_>> = filter.keys.iter().map(|key| widened_column(&join.keys[*key].probe)).collect();
+            let operands = filter.basis.operands(&join.keys);
+            let key: Option<Vec<_>> = operands.iter().map(|[probe, _]| scanned_for(probe, operands.len())).collect();
             let Some(key) = key.filter(|_| self.filters < u16::MAX) else { continue };
             filter.id = RuntimeFilterId(self.filters);
             // A site that does not run the join would have no filter to use.
@@ -71,8 +73,9 @@ impl Descent {
         if is_motion && !self.may_cross {
             return;
         }
-        for (position, first) in sources(node, key[0]) {
-            let source = |part: &Column| sources(node, *part).into_iter().find(|(input, _)| *input == position);
+        for (position, first) in sources(node, key[0], key.len()) {
+            let source =
+                |part: &Column| sources(node, *part, key.len()).into_iter().find(|(input, _)| *input == position);
             let rest = key[1..].iter().map(|part| Some(source(part)?.1));
             if let Some(key) = [Some(first)].into_iter().chain(rest).collect::<Option<Vec<_>>>() {
                 self.follow(&mut node.inputs[position], &key, is_past_motion || is_motion);
@@ -81,13 +84,18 @@ impl Descent {
     }
 }
 
+/// The column that a filter of so many parts can test in the place of this value.
+fn scanned_for(value: &Expr, parts: usize) -> Option<Column> {
+    if parts == 1 { filtered_column(value) } else { widened_column(value) }
+}
+
 /// The inputs, and their columns, on which a filter on this output may be applied instead.
-fn sources(node: &Node, column: Column) -> Vec<(usize, Column)> {
+fn sources(node: &Node, column: Column, parts: usize) -> Vec<(usize, Column)> {
     let has = |position: usize, id: ColumnId| node.inputs[position].columns.iter().any(|column| column.id == id);
     let passed_on = || if has(0, column.id) { vec![(0, column)] } else { Vec::new() };
     match &node.operator {
         Operator::Project(exprs) => match exprs.iter().find(|(made, _)| *made == column) {
-            Some((_, expr)) => widened_column(expr).map(|source| (0, source)).into_iter().collect(),
+            Some((_, expr)) => scanned_for(expr, parts).map(|source| (0, source)).into_iter().collect(),
             None => passed_on(),
         },
         Operator::Filter(_) | Operator::Motion(_) | Operator::Series { .. } | Operator::Sort { limit: None, .. } => {

@@ -55,6 +55,14 @@ pub fn widened_column(expr: &Expr) -> Option<Column> {
     }
 }
 
+/// The column by which a scan could test this value against a run-time filter, if the value is that filter's only one.
+pub fn filtered_column(expr: &Expr) -> Option<Column> {
+    match expr {
+        Expr::Cast { input, to: Type::Date, .. } => input.as_column().filter(|column| column.ty == Type::Timestamp),
+        _ => widened_column(expr),
+    }
+}
+
 /// A comparison with a constant, turned so that the constant is on the right.
 pub fn as_bound(predicate: &Expr) -> Option<(&Expr, CompareOp, &Value)> {
     let Expr::Compare(op, left, right) = predicate else { return None };

@@ -41,6 +41,8 @@ pub struct KeyFilterBuilder {
 pub struct KeyFilter {
     /// Whether a key's member is its hash, as a string's is, or its order key.
     hashed: bool,
+    /// Whether its keys are dates, by which it can test timestamps too.
+    pub(crate) is_of_dates: bool,
     /// A power of two.
     max_words: usize,
     /// Of order keys. `min` is above `max` while there are none.
@@ -73,6 +75,7 @@ impl KeyFilterBuilder {
     pub fn new(layout: Layout, max_bytes: usize) -> Self {
         let filter = KeyFilter {
             hashed: matches!(layout, Layout::Text | Layout::Bytes),
+            is_of_dates: false,
             max_words: 1 << (max_bytes / 8).max(1).ilog2(),
             min: i64::MAX,
             max: i64::MIN,
@@ -80,6 +83,22 @@ impl KeyFilterBuilder {
             listed: Some(Vec::new()),
         };
         Self { filter, waiting: Vec::new() }
+    }
+
+    /// For a filter that lets through whatever is at least one of its keys, if they are floors, or else at most one.
+    pub fn of_bounds(are_floors: bool) -> Self {
+        let Self { filter, waiting } = Self::new(Layout::I64, 0);
+        let open_end = if are_floors { i64::MAX } else { i64::MIN };
+        Self {
+            filter: KeyFilter { min: open_end, max: open_end, members: Members::Any, listed: None, ..filter },
+            waiting,
+        }
+    }
+
+    #[must_use]
+    pub fn of_dates(mut self, is_of_dates: bool) -> Self {
+        self.filter.is_of_dates = is_of_dates;
+        self
     }
 
     /// Takes keys as they are, not `comparable`. NULLs are ignored: a join in which NULLs match must not filter.

@@ -10,7 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Int16Type, Int32Type, Int64Type, UInt32Type};
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
 use model::batch::TextDictionary;
-use model::{Batch, Layout, Result, SqlError};
+use model::{Batch, Layout, Result, SqlError, Type};
 
 use super::prune::{KeyRanges, ZoneTest};
 use crate::mask::{and_not_null, mask_of};
@@ -79,12 +79,15 @@ impl Filter {
             }
         }
         for (key, filter) in key_filters {
-            let columns: Vec<usize> = key.into_iter().map(|id| position(columns, id)).collect::<Result<_>>()?;
-            let zone_test = match columns[..] {
+            let parts: Vec<usize> = key.into_iter().map(|id| position(columns, id)).collect::<Result<_>>()?;
+            let zone_test = match parts[..] {
+                [column] if filter.is_of_dates && columns[column].ty == Type::Timestamp => {
+                    ZoneTest::Dates { column, filter: filter.clone() }
+                }
                 [column] => ZoneTest::Keys { column, filter: filter.clone() },
                 _ => ZoneTest::Constant(Verdict::Unknown),
             };
-            filters.push(Filter { zone_test, columns, movable: true, test: RowTest::Keys(filter) });
+            filters.push(Filter { zone_test, columns: parts, movable: true, test: RowTest::Keys(filter) });
         }
         filters.sort_by_key(|filter| !filter.movable);
         Ok(filters)
@@ -114,6 +117,10 @@ impl Filter {
         Ok(match &self.test {
             RowTest::Expression(evaluator) => evaluator.select(input)?,
             RowTest::Keys(filter) if self.columns.len() > 1 => filter.select(&composite_key(input.columns())),
+            RowTest::Keys(filter) if matches!(self.zone_test, ZoneTest::Dates { .. }) => {
+                let moments = input.column(0).as_primitive::<Int64Type>();
+                filter.select(&moments.unary::<_, Int64Type>(expr::timestamp_to_date))
+            }
             RowTest::Keys(filter) => filter.select(input.column(0)),
             RowTest::Ranges(KeyRanges { ranges, .. }) => match Layout::of(input.column(0)) {
                 Layout::I16 => within::<Int16Type>(input.column(0), ranges, i16::MIN, i16::MAX),

@@ -13,8 +13,19 @@ use crate::zone::{Verdict, Zone, keys_are_exact, order_key};
 /// What zones can tell about a condition. Columns are positions among the scan's.
 pub(super) enum ZoneTest {
     Within(KeyRanges),
-    IsNull { column: usize, negated: bool },
-    Keys { column: usize, filter: Arc<KeyFilter> },
+    IsNull {
+        column: usize,
+        negated: bool,
+    },
+    Keys {
+        column: usize,
+        filter: Arc<KeyFilter>,
+    },
+    /// The column has timestamps, and the filter their dates.
+    Dates {
+        column: usize,
+        filter: Arc<KeyFilter>,
+    },
     All(Vec<ZoneTest>),
     Any(Vec<ZoneTest>),
     Constant(Verdict),
@@ -73,6 +84,10 @@ impl ZoneTest {
                 _ => Verdict::NoRow,
             },
             ZoneTest::Keys { column, filter } => filter.judge(zone(*column)),
+            ZoneTest::Dates { column, filter } => {
+                let Zone { min, max, nulls } = zone(*column);
+                filter.judge(Zone { min: expr::timestamp_to_date(min), max: expr::timestamp_to_date(max), nulls })
+            }
             ZoneTest::All(parts) => parts.iter().map(|part| part.judge(zone)).min().unwrap_or(Verdict::EveryRow),
             ZoneTest::Any(parts) => parts.iter().map(|part| part.judge(zone)).max().unwrap_or(Verdict::NoRow),
             ZoneTest::Constant(verdict) => *verdict,

@@ -6,13 +6,14 @@
 
 use std::sync::Arc;
 
-use columnar::{KeyFilterBuilder, composite_key};
+use columnar::KeyFilterBuilder;
 use memory::{Account, Reservation};
-use model::{Batch, Layout, Result};
+use model::{Batch, Result};
 use parking_lot::Mutex;
 use plan::physical::{Node, Operator, RuntimeFilter};
 
 use super::filters::LocalFilter;
+use super::gatherer::Gatherer;
 use super::key_set::KeySet;
 use super::shape::Shape;
 use super::spill::{CHUNK_BYTES, PARTITIONS, PartitionFiles, Splitter};
@@ -27,6 +28,7 @@ pub struct Builder {
     shape: Arc<Shape>,
     memory: Account,
     filters: Vec<RuntimeFilter>,
+    gatherers: Arc<[Gatherer]>,
     sites: usize,
     collected: Arc<Mutex<Collected>>,
 }
@@ -62,31 +64,27 @@ impl Builder {
             splitter: None,
             filters: None,
         };
-        // A filter drops NULLs.
-        let drops_nulls = |filter: &&RuntimeFilter| filter.keys.iter().all(|key| !shape.nulls_equal[*key]);
-        let filters = join.runtime_filters.iter().filter(drops_nulls).cloned().collect();
+        let filters = join.runtime_filters.clone();
+        let gatherer = |filter: &RuntimeFilter| Gatherer::new(&filter.basis, join, &shape, &setup.context);
+        let gatherers = filters.iter().map(gatherer).collect::<Result<_>>()?;
         let collected = Arc::new(Mutex::new(collected));
-        Ok(Self { shape: Arc::new(shape), memory: setup.memory.clone(), filters, sites, collected })
+        Ok(Self { shape: Arc::new(shape), memory: setup.memory.clone(), filters, gatherers, sites, collected })
     }
 
     pub fn writer(&self) -> Box<dyn Writer> {
-        let filter = |filter: &RuntimeFilter| {
-            let columns: Vec<usize> = filter.keys.iter().map(|key| self.shape.build.keys[*key]).collect();
-            let layout = if let [column] = columns[..] { self.shape.build.layouts[column] } else { Layout::I64 };
-            (columns, KeyFilterBuilder::new(layout, KeyFilterBuilder::DEFAULT_BYTES))
-        };
         Box::new(BuildWriter {
             shape: self.shape.clone(),
             memory: self.memory.clone(),
             collected: self.collected.clone(),
-            filters: self.filters.iter().map(filter).collect(),
+            gatherers: self.gatherers.clone(),
+            filters: self.gatherers.iter().map(Gatherer::empty_filter).collect(),
             filters_held: self.memory.reservation(),
         })
     }
 
     /// Call it when every writer has finished.
     pub fn finish(self) -> Result<(Built, Vec<LocalFilter>)> {
-        let Self { shape, memory, filters, sites, collected } = self;
+        let Self { shape, memory, filters, sites, collected, .. } = self;
         let mut collected = Arc::into_inner(collected).expect("every writer has finished").into_inner();
         collected.flush(&shape)?;
         collected.fit(&shape, &memory)?;
@@ -165,8 +163,8 @@ struct BuildWriter {
     shape: Arc<Shape>,
     memory: Account,
     collected: Arc<Mutex<Collected>>,
-    /// Each with the positions of its keys.
-    filters: Vec<(Vec<usize>, KeyFilterBuilder)>,
+    gatherers: Arc<[Gatherer]>,
+    filters: Vec<KeyFilterBuilder>,
     filters_held: Reservation,
 }
 
@@ -175,20 +173,17 @@ impl Writer for BuildWriter {
         let mut pending = vec![batch];
         while let Some(arranged) = self.shape.build.arrange_next(&mut pending)? {
             let batch = compact(&arranged)?;
-            for (keys, filter) in &mut self.filters {
-                match keys[..] {
-                    [key] => filter.insert(batch.column(key)),
-                    _ => filter.insert(&composite_key(batch.project(keys).columns())),
-                }
+            for (gatherer, filter) in self.gatherers.iter().zip(&mut self.filters) {
+                filter.insert(&gatherer.values(&batch));
             }
-            self.filters_held.require(self.filters.iter().map(|(_, filter)| filter.held_bytes()).sum())?;
+            self.filters_held.require(self.filters.iter().map(KeyFilterBuilder::held_bytes).sum())?;
             self.collected.lock().push(&self.shape, &self.memory, batch)?;
         }
         Ok(())
     }
 
     fn finish(self: Box<Self>) -> Result<()> {
-        let mine = self.filters.into_iter().map(|(_, filter)| filter);
+        let mine = self.filters.into_iter();
         match &mut self.collected.lock().filters {
             Some(others) => others.iter_mut().zip(mine).for_each(|(others, mine)| others.merge(mine)),
             none => *none = Some(mine.collect()),

@@ -12,6 +12,7 @@ mod band;
 mod build;
 mod columns;
 mod filters;
+mod gatherer;
 mod index;
 mod key_set;
 mod keys;

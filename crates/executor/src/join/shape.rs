@@ -21,6 +21,8 @@ pub struct Shape {
     /// The part of the residual that can be looked up.
     pub band: Option<Band>,
     pub outputs: Vec<Source>,
+    /// The columns with which an arranged batch of build rows begins.
+    pub build_payload: Vec<ColumnId>,
     /// How many rows are expected to probe for each one that is built.
     pub probes_per_row: f64,
 }
@@ -65,6 +67,7 @@ impl Shape {
         Ok(Self {
             band: banded.map_or(Ok(None), |residual| Band::of(residual, &ids(&probe), &ids(&build), context))?,
             kind: join.kind.clone(),
+            build_payload: ids(&build),
             probes_per_row: node.inputs[0].estimated_rows / node.inputs[1].estimated_rows.max(1.0),
             probe: Side::new(&node.inputs[0], &probe, join.keys.iter().map(|key| &key.probe), context)?,
             build: Side::new(&node.inputs[1], &build, join.keys.iter().map(|key| &key.build), context)?,

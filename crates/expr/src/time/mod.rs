@@ -58,6 +58,7 @@ pub fn date_to_timestamp(date: i64) -> Result<i64> {
     }
 }
 
+#[inline]
 pub fn timestamp_to_date(timestamp: i64) -> i64 {
     match timestamp {
         i64::MAX => DATE_INFINITY,

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use model::distribution::hash_values;
 use model::{MotionId, Result};
 use plan::logical::JoinKind;
-use plan::physical::{self, HotKeys, Join, JoinKey, Operator, RuntimeFilter, RuntimeFilterId};
+use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter, RuntimeFilterId};
 
 use super::graph::{Condition, Operand};
 use super::placement::Placement;
@@ -89,10 +89,11 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
             sides.reverse();
 
             let input_rows = split.sets.map(|set| search.entry(set).rows);
-            let filters =
-                search.rules.runtime_filters(&split, build, input_rows[build]).into_iter().map(|(keys, _)| {
-                    RuntimeFilter { id: RuntimeFilterId(0), keys, exchange: is_shared_out.then(MotionId::default) }
-                });
+            let keys = search.rules.runtime_filters(&split, build, input_rows[build]);
+            let bounds = search.rules.bounds(search.graph, &split, build, input_rows[build]);
+            let filters = keys.into_iter().map(|(keys, _)| FilterBasis::Keys(keys)).chain(bounds).map(|basis| {
+                RuntimeFilter { id: RuntimeFilterId(0), basis, exchange: is_shared_out.then(MotionId::default) }
+            });
             let operator = Operator::Join(join(&split, build, filters.collect()));
             let size = split.size(input_rows);
             let joined = Path::new(operator, sides, way.locus, way.rows * size.joined / size.rows, 0.0);

@@ -4,21 +4,26 @@
 //! without a match is on one site only. So only a side that is not preserved may be on several sites at once:
 //! replicated, broadcast, or broadcast for its hot keys.
 
+use expr::{CompareOp, Expr};
 use plan::logical::JoinKind;
+use plan::physical::FilterBasis;
 use tinyvec::ArrayVec;
 
-use super::graph::Graph;
+use super::graph::{Condition, Graph};
+use super::is_within;
 use super::split::{Key, LEFT, RIGHT, Split};
 use crate::Options;
 use crate::cost::{self, Flow};
 use crate::locus::{Locus, MAX_KEYS, Sites};
 use crate::place::{Cluster, Move, Planner};
-use crate::scalar::widened_column;
+use crate::scalar::{filtered_column, widened_column};
 
 /// A run-time filter that would keep more than this fraction of the rows is not worth testing.
 const USEFUL_FILTER: f64 = 0.6;
 /// Hashes of more keys than this would fill a filter.
 const MOST_COMPOSITE_KEYS: f64 = 1e6;
+/// The least of more values than this is seldom much of a bound.
+const MOST_BOUNDS: f64 = 1000.0;
 /// The fraction of other keys that a run-time filter lets through.
 const FALSE_POSITIVES: f64 = 0.02;
 
@@ -178,17 +183,46 @@ impl Rules {
         offer(Placement { keys: even.map_or(all, |key| key..key + 1).take(MAX_KEYS).collect(), ..both });
     }
 
-    /// The keys that `build` could make run-time filters of, with their positions.
-    fn filtering_keys<'a>(&self, split: &'a Split, build: usize) -> impl Iterator<Item = (usize, &'a Key<'a>)> + Clone {
+    /// Whether the probe rows that match nothing may be dropped early.
+    fn may_filter(&self, split: &Split, build: usize) -> bool {
         let drops_unmatched_probes = match split.kind {
             JoinKind::Inner | JoinKind::Semi => true,
             JoinKind::Full => false,
             _ => build == LEFT,
         };
-        let keys = if drops_unmatched_probes && self.options.runtime_filters { split.keys() } else { &[] };
+        drops_unmatched_probes && self.options.runtime_filters
+    }
+
+    /// The run-time filters that come of comparing with a few build rows, as in `at > (SELECT max(at) - 7 ...)`.
+    /// Nothing tells beforehand how much they will keep, but they cost next to nothing.
+    pub fn bounds(&self, graph: &Graph, split: &Split, build: usize, rows: f64) -> Vec<FilterBasis> {
+        if !self.may_filter(split, build) || rows > MOST_BOUNDS && self.options.exaggeration.is_multiple_of(2) {
+            return Vec::new();
+        }
+        let is_over = |expr: &Expr, side: usize| is_within(graph.relations_of(expr), split.sets[side]);
+        let mut bounds = Vec::new();
+        for Condition { expr, .. } in &split.residual {
+            let (Expr::Compare(CompareOp::Lt | CompareOp::LtEq, lower, upper)
+            | Expr::Compare(CompareOp::Gt | CompareOp::GtEq, upper, lower)) = expr
+            else {
+                continue;
+            };
+            let is_plain = lower.ty().layout().width().is_some() && !expr.is_volatile() && !expr.needs_coordinator();
+            for (probe, bound, is_floor) in [(upper, lower, true), (lower, upper, false)] {
+                if is_plain && filtered_column(probe).is_some() && is_over(probe, 1 - build) && is_over(bound, build) {
+                    bounds.push(FilterBasis::Bound { probe: (**probe).clone(), build: (**bound).clone(), is_floor });
+                }
+            }
+        }
+        bounds
+    }
+
+    /// The keys that `build` could make run-time filters of, with their positions.
+    fn filtering_keys<'a>(&self, split: &'a Split, build: usize) -> impl Iterator<Item = (usize, &'a Key<'a>)> + Clone {
+        let keys = if self.may_filter(split, build) { split.keys() } else { &[] };
         keys.iter()
             .enumerate()
-            .filter(move |(_, key)| !key.nulls_equal && widened_column(&key.operands[1 - build].expr).is_some())
+            .filter(move |(_, key)| !key.nulls_equal && filtered_column(&key.operands[1 - build].expr).is_some())
     }
 
     /// The run-time filters that `build` makes if it has so many rows: the positions of each one's keys, and what it keeps.
@@ -199,6 +233,7 @@ impl Rules {
         let useful = alone.filter(|(_, kept)| *kept < USEFUL_FILTER || is_forced);
         let mut filters: Vec<_> = useful.map(|(position, kept)| (vec![position], kept)).collect();
         // A few accounts in a hundred have between them every branch and every number, but not every pair.
+        let keys = keys.filter(|(_, key)| widened_column(&key.operands[1 - build].expr).is_some());
         if keys.clone().count() > 1 {
             let parts = keys.clone().map(|(_, key)| &key.operands[build].profile);
             let stored_rows = parts.clone().map(|part| part.origin.stored_rows).fold(1.0, f64::max);

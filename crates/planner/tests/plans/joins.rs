@@ -168,3 +168,14 @@ fn a_composite_key_filters_as_a_whole_when_its_parts_would_not() {
     );
     assert!(plan.contains("Runtime Filter: (l.invoice_date, l.currency) in"), "{plan}");
 }
+
+#[test]
+fn a_scan_is_filtered_by_a_subquerys_bound_and_by_a_calendars_days() {
+    for sql in [
+        "SELECT event_id FROM shipment_event WHERE event_time > (SELECT max(paid_date) FROM payment) - INTERVAL '7 days'",
+        "SELECT event_id FROM shipment_event JOIN calendar ON day = event_time::date WHERE fiscal_month = 3",
+    ] {
+        let plan = freight().explain(sql);
+        assert!(plan.contains("Runtime Filter: shipment_event.event_time in"), "{plan}");
+    }
+}
