@@ -59,6 +59,12 @@ primary in 4 deaths of 8 instead of 5, and the worst case is the same. And a dea
 from 5 hosts instead of 7. On 7 x 2 the test of that found 2 instead of 4. Choosing the leader by its host's load would cost the sessions a
 second failover. So placement is as it was.
 
+## The checks can fail
+
+`limping_host leader` failed in all three variants on the program as it was before. The three tests of `crates/cli/tests/cluster/backfill.rs`
+each failed with a bug planted for it: no throttle, no handover to the home copy, and no waiting for hosts that vanish together.
+None was planted for fetching a file twice.
+
 ## Still weak
 
 - The two rules for a network need three hosts. With two, nothing says which end is slow.
