@@ -68,6 +68,8 @@ class Attack:
                 self.fault(f"{state} {text}")
             if connection.broken:
                 connection = self.connect()
+            elif connection.info.transaction_status != psycopg.pq.TransactionStatus.IDLE:
+                self.fault("ROLLBACK failed, so no later statement would have been run")
 
     def attempt(self, connection):
         try:

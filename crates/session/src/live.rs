@@ -31,7 +31,7 @@ impl Session {
             segments: view.leader.segments(),
         };
         let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
-        let watcher = Watcher::new(self.warehouse.clone(), view.clone(), role);
+        let watcher = Watcher::new(self.warehouse.clone(), view.clone(), role, self.handle().pid);
         let live = Live { settings: self.statement_settings(), watcher };
         expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
     }

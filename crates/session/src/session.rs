@@ -237,6 +237,8 @@ impl Session {
         self.handle.activity().copy = None;
         let outcome = match parsed.as_session_statement() {
             Some(Statement::Commit) => self.commit_block().await,
+            // A cancel that came late for the last statement must not leave the client in its transaction.
+            Some(Statement::Rollback) => self.execute_unguarded(parsed, parameters, client).await,
             _ => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
         };
         self.bound_memory = None;

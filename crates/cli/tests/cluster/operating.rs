@@ -115,6 +115,17 @@ async fn progress_rises_as_a_scan_goes_on() {
 }
 
 #[tokio::test]
+async fn a_statement_that_cancels_itself_for_each_row_does_not_cancel_the_next() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    for _ in 0..20 {
+        let cancelling = "SELECT pg_cancel_backend(pg_backend_pid()) FROM generate_series(1, 100000)";
+        assert_eq!(sqlstate(&session.try_rows(cancelling).await.unwrap_err()), Some("57014"));
+        assert_eq!(session.value("SELECT count(*) FROM generate_series(1, 1000)").await, "1000");
+    }
+}
+
+#[tokio::test]
 async fn a_signal_over_a_column_hits_just_the_rows_that_the_query_gives() {
     let (cluster, admin) = books(3).await;
     let holder = cluster.connect().await;

@@ -12,6 +12,7 @@ mod sizes;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 
 use model::{RoleId, StorageId};
@@ -30,13 +31,17 @@ pub(crate) struct Watcher {
     warehouse: Arc<Warehouse>,
     view: View,
     role: RoleId,
+    /// Its own session's.
+    pid: i32,
+    /// A statement that is cancelled finishes its batch, by when its session may have begun the next.
+    has_cancelled_itself: AtomicBool,
     /// Measured once, however many rows ask.
     sizes: OnceCell<HashMap<StorageId, TableSize>>,
 }
 
 impl Watcher {
-    pub(crate) fn new(warehouse: Arc<Warehouse>, view: View, role: RoleId) -> Watcher {
-        Watcher { warehouse, view, role, sizes: OnceCell::new() }
+    pub(crate) fn new(warehouse: Arc<Warehouse>, view: View, role: RoleId, pid: i32) -> Watcher {
+        Watcher { warehouse, view, role, pid, has_cancelled_itself: false.into(), sizes: OnceCell::new() }
     }
 
     fn may_watch(&self, user: RoleId) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use executor::ListJobs;
 use model::catalog::DATABASE;
@@ -150,6 +151,10 @@ impl Watcher {
                 let done = if let Signal::Cancel = signal { "canceled" } else { "terminated" };
                 format!("must be a member of the role whose {noun} is being {done} or member of pg_signal_backend")
             }));
+        }
+        if matches!(signal, Signal::Cancel) && session.pid == self.pid && self.has_cancelled_itself.swap(true, Relaxed)
+        {
+            return Ok(Value::Bool(true));
         }
         let query_id = session.activity().query.map(|query| query.number());
         tracing::info!(query_id, pid = session.pid, by = self.name_of(self.role), "asked to {verb} a {noun}");
