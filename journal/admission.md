@@ -69,6 +69,7 @@ At 192 segments and 2 billion rows the writer's p95 was 80 s, and `pg_stat_activ
 Loads had their own limit, but stood in one line with long queries for memory. On 8 segments memory had rarely been what anyone waited for; relayed
 motions and larger tables raise the minimums. Letting loads pass would still leave one waiting for a long query to end, and a fixed share would be
 wasted where nobody loads. So loads go first, and long queries leave free what the last load needed, up to a quarter of their pool.
+The writer's p95 fell to 10 to 19 s on the same overloaded machines. A load of files had counted as a long query, and queued for 64 s of its 106; it is now a load too.
 
 ## Tried, and within the noise
 

@@ -6,7 +6,7 @@
 //! Invariant: the minimums of the running queries fit in a segment's pool. That alone lets each of them finish.
 //!
 //! The rest is about who waits for whom. Short queries have a quarter of the pool to themselves. Loads go at their
-//! clients' pace, so they may hold only half of the remainder. But a load may be five rows in a transaction that holds
+//! sources' pace, so they may hold only half of the remainder. But a load may be five rows in a transaction that holds
 //! locks, so loads go first, and room for one like the last is kept free. Long queries are sorted into classes by their
 //! work, each class four times the last, and a few of each class run at once: enough to keep the processors busy, and
 //! few enough to spill little. So a query waits only for others of its own size, and first come is first served.
@@ -33,7 +33,7 @@ pub(crate) struct Demand {
     pub memory: MemoryNeed,
     /// The processor time that it is expected to take on each segment.
     pub work: Duration,
-    /// Whether it reads from its client.
+    /// Whether it is a COPY FROM, which goes at the pace of its client or of the disks that hold its files.
     pub is_load: bool,
 }
 

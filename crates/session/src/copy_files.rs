@@ -16,11 +16,16 @@ use segment::ListFiles;
 
 use crate::Warehouse;
 
-/// The query with its files filled in, if it loads any.
-pub(crate) async fn look_up<'q>(query: &'q Query, warehouse: &Warehouse, leader: &Leader) -> Result<Cow<'q, Query>> {
+/// What the query loads, if it is a COPY FROM.
+pub(crate) fn load_of(query: &Query) -> Option<&CopyIn> {
     // A load has only one leaf.
     let leaf = std::iter::successors(Some(&query.root), |plan| plan.inputs().first().copied()).last();
-    let Some(Logical::CopyIn(CopyIn { origin: CopyOrigin::Files { pattern, is_parquet, .. }, .. })) = leaf else {
+    if let Some(Logical::CopyIn(copy)) = leaf { Some(copy) } else { None }
+}
+
+/// The query with its files filled in, if it loads any.
+pub(crate) async fn look_up<'q>(query: &'q Query, warehouse: &Warehouse, leader: &Leader) -> Result<Cow<'q, Query>> {
+    let Some(CopyIn { origin: CopyOrigin::Files { pattern, is_parquet, .. }, .. }) = load_of(query) else {
         return Ok(Cow::Borrowed(query));
     };
     let sharing = if warehouse.config.load_folder.is_some() { Sharing::OneFolder } else { Sharing::FolderOnEachHost };

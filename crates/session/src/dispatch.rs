@@ -182,17 +182,12 @@ impl Dispatch {
         Ok(())
     }
 
-    async fn admit(
-        &self,
-        planned: &Planned,
-        memory: MemoryNeed,
-        segments: usize,
-        is_load: bool,
-    ) -> Result<Option<Ticket>> {
+    async fn admit(&self, planned: &Planned, memory: MemoryNeed, segments: usize) -> Result<Option<Ticket>> {
         if segments == 0 {
             return Ok(None);
         }
         let work = Duration::from_nanos((planned.plan.cost / segments as f64) as u64);
+        let is_load = crate::copy_files::load_of(&self.query).is_some();
         self.warehouse.admission.admit(Demand { memory, work, is_load }).await.map(Some)
     }
 
@@ -216,7 +211,7 @@ impl Dispatch {
         self.record.queue(&planned, segments.len());
         // A query waits out a failover before it queues, so as not to keep the others from the segments that are up.
         find_routes().await?;
-        let _ticket = self.admit(&planned, need, segments.len(), client_data.is_some()).await?;
+        let _ticket = self.admit(&planned, need, segments.len()).await?;
         let routes = find_routes().await?;
 
         let addresses =
