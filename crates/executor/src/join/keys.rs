@@ -10,7 +10,7 @@ use std::hash::{BuildHasher, Hasher};
 
 use arrow::array::{Array, ArrayRef, AsArray, downcast_primitive_array};
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::{ArrowNativeType, Int16Type, Int32Type, Int64Type, ToByteSlice, UInt32Type};
+use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, Int16Type, Int32Type, Int64Type, ToByteSlice, UInt32Type};
 use foldhash::fast::FixedState;
 use model::Layout;
 use model::copying::positions_of;
@@ -204,6 +204,9 @@ pub fn hash(keys: &[ArrayRef], seed: u64, rows: usize, hashes: &mut Vec<u64>) {
 /// NULL equals NULL here: a NULL that matches nothing was given no code, and so has no partner.
 pub fn drop_unequal(probe: &[ArrayRef], build: &[ArrayRef], partners: &mut [u32]) {
     for (probe, build) in probe.iter().zip(build) {
+        if probe.null_count() + build.null_count() == 0 && drop_unequal_numbers(probe, build, partners).is_some() {
+            continue;
+        }
         let (left, right) = (Bytes::of(probe), Bytes::of(build));
         let (left_nulls, right_nulls) = (probe.nulls(), build.nulls());
         for (first, partners) in (0..).step_by(CACHED_ROWS).zip(partners.chunks_mut(CACHED_ROWS)) {
@@ -225,6 +228,34 @@ pub fn drop_unequal(probe: &[ArrayRef], build: &[ArrayRef], partners: &mut [u32]
             }
         }
     }
+}
+
+/// The same for one key without NULLs, if it can be done without looking at bytes: for integers and small dictionaries.
+fn drop_unequal_numbers(probe: &ArrayRef, build: &ArrayRef, partners: &mut [u32]) -> Option<()> {
+    fn keep_if<T: Copy>(own: &[T], others: &[T], partners: &mut [u32], are_equal: impl Fn(T, T) -> bool) {
+        let Some(last) = others.len().checked_sub(1) else { return };
+        for (partner, &own) in partners.iter_mut().zip(own) {
+            *partner |= u32::from(are_equal(own, others[last.min(*partner as usize)])).wrapping_sub(1);
+        }
+    }
+    fn integers<T: ArrowPrimitiveType>(probe: &ArrayRef, build: &ArrayRef, partners: &mut [u32]) {
+        keep_if(probe.as_primitive::<T>().values(), build.as_primitive::<T>().values(), partners, |a, b| a == b);
+    }
+    match Layout::of(probe) {
+        Layout::I32 => integers::<Int32Type>(probe, build, partners),
+        Layout::I64 => integers::<Int64Type>(probe, build, partners),
+        _ => {
+            let (probe, build) = (probe.as_dictionary_opt::<UInt32Type>()?, build.as_dictionary_opt::<UInt32Type>()?);
+            let (left, right) = (&Bytes::of(probe.values()), &Bytes::of(build.values()));
+            let width = Some(right.len()).filter(|width| width * left.len() <= partners.len() / 4)?;
+            let pairs =
+                (0..left.len()).flat_map(|own| (0..width).map(move |other| left.entry(own) == right.entry(other)));
+            let equal: Vec<bool> = pairs.collect();
+            let are_equal = |own: u32, other: u32| equal[own as usize * width + other as usize];
+            keep_if(probe.keys().values(), build.keys().values(), partners, are_equal);
+        }
+    }
+    Some(())
 }
 
 /// The values of an array of any layout, as bytes.

@@ -6,8 +6,10 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use arrow::array::{ArrayRef, UInt32Array, new_empty_array};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, new_empty_array};
+use arrow::datatypes::UInt32Type;
 use memory::Reservation;
+use model::copying::look_up;
 use model::{Batch, Result};
 
 use super::band::Bounds;
@@ -297,13 +299,23 @@ impl Table {
     /// Sets `groups` to the group of each row of an arranged probe batch, or [`NONE`]. `codes` is scratch space.
     pub fn find(&self, shape: &Shape, batch: &Batch, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
         let keys = shape.probe.keys_of(batch);
-        self.coding.encode(&keys, &shape.nulls_equal, batch.rows(), codes);
+        let only_text = if let [key] = &keys[..] { key.as_dictionary_opt::<UInt32Type>() } else { None };
+        // Each of a small dictionary's values is looked up once.
+        let Some(text) = only_text.filter(|text| text.null_count() == 0 && text.values().len() * 2 < text.len()) else {
+            return self.find_keys(shape, &keys, batch.rows(), codes, groups);
+        };
+        self.find_keys(shape, std::slice::from_ref(text.values()), text.values().len(), codes, groups);
+        *groups = look_up(groups, text.keys().values(), |group| group);
+    }
+
+    fn find_keys(&self, shape: &Shape, keys: &[ArrayRef], rows: usize, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
+        self.coding.encode(keys, &shape.nulls_equal, rows, codes);
         groups.clear();
         self.index.find(codes, groups);
         if !self.keys.is_empty() {
             let mut partners = groups.clone();
             self.members.pick_one(&mut partners);
-            keys::drop_unequal(&keys, &self.keys, &mut partners);
+            keys::drop_unequal(keys, &self.keys, &mut partners);
             groups.iter_mut().zip(partners).for_each(|(group, row)| *group = if row == NONE { NONE } else { *group });
         }
     }

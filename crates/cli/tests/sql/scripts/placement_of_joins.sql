@@ -57,3 +57,11 @@ SELECT count(*), count(kind), sum(length(kind) * p.k), sum(size::numeric * p.k),
 SELECT count(*), count(kind), sum(size::numeric * p.k), sum(big), sum(rate) FROM often_probing p LEFT JOIN often_built b ON b.k = p.k AND b.rate <> 77;
 SELECT count(*), count(kind), sum(size::numeric * p.k), sum(big), sum(rate) FROM often_probing p JOIN often_built b ON b.k * 9 = p.k;
 SELECT count(*), count(kind), sum(size::numeric * p.k), sum(big), sum(rate) FROM often_probing p JOIN often_built b ON b.k / 6 = p.k / 6 AND b.k <> p.k;
+
+-- Text keys with few values are matched by their numbers, although each side numbers them in its own way.
+CREATE TABLE coded_rate (day int, unit text, rate int) DISTRIBUTED BY (rate);
+CREATE TABLE coded_line (id int, day int, unit text) DISTRIBUTED BY (id);
+INSERT INTO coded_rate SELECT i / 7, 'unit ' || 9 - i % 7, i FROM generate_series(1, 7000) g(i);
+INSERT INTO coded_line SELECT i, i % 1100, 'unit ' || i % 9 FROM generate_series(1, 90000) g(i);
+SELECT l.unit, count(*), sum(rate) FROM coded_line l LEFT JOIN coded_rate r ON r.day = l.day AND r.unit = l.unit GROUP BY 1 ORDER BY 1;
+SELECT l.unit, count(*), sum(rate) FROM coded_line l LEFT JOIN coded_rate r ON r.day = 3 AND r.unit = l.unit GROUP BY 1 ORDER BY 1;
