@@ -59,6 +59,7 @@ that exceeds 38 digits gives up places beyond the 16th. An unmarked one gives up
 - One loop for all row-at-a-time functions keeps the crate's code to 0.86 MB, but costs more than expected: `round(price, 1)`
   took 31 ns a row and `substr` 30. With kernels of their own they take 3.5 and 15.
 
-## Not measured
+## Roots and logarithms
 
-`ln`, `exp`, `sqrt` and `^` of numerics use 100-place big integers, chosen for correct rounding and not for speed. Division has no kernel.
+`ln`, `exp`, `sqrt` and `^` of numerics use 100-place big integers, chosen for correct rounding and not for speed. That proved
+[a cliff](unseen-workloads.md), so roots, whole powers and logarithms now try 128 or 256 bits first. `exp` and fractional powers do not.
