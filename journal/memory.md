@@ -71,6 +71,8 @@ sessions that hold over 4 MiB, since nothing can be taken back from them.
   batch carries its reservation, and a stalled query that cannot borrow runs ahead to disk: 753 MiB with 40 such clients.
 - A session that held all it might could not parse its own ROLLBACK. Very short statements are now always parsed.
 - Weighing sees a vector only after it has doubled, which copies it. `SELECT *,*,...` reached 977 MiB. A leap now needs real room for the next.
+- Room made for an oversize value, and then the copies that filled it, were both counted. A load of 15 MB rows was refused at its first attempt in at least 7 of 26
+  runs, and once in a test at its second too. Counting them once, it was in none of 25 (a development build).
 - Cancelling was not enough. A victim frees nothing until its tasks get a thread, and 40 joins at once touched 256 MiB in a development build.
   We had cancelled only what was beyond the tolerance, and let the rest run on. Now the others pause before each batch until the process has shrunk,
   and nine trials of 40 or 100 queries at once peaked at 230 to 245 MiB. 97 of their 540 queries took a second chance: admission had guessed

@@ -57,7 +57,7 @@ pub(crate) fn take_charge() {
     let usual = USUAL_HOOKS.get_or_init(|| unsafe { *read::<*const Hooks>(c"arena.0.extent_hooks") });
     let ours = Hooks { alloc: Some(map), dalloc: None, commit: Some(commit), decommit: Some(decommit), ..*usual };
     write(c"arena.0.dirty_decay_ms", -1isize);
-    write(c"arena.0.extent_hooks", &raw const *Box::leak(Box::new(ours)));
+    write(c"arena.0.extent_hooks", Box::into_raw(Box::new(ours)));
     // To jemalloc, all that it had mapped by now is committed for good, until it is used and freed.
     let mapped = freed_bytes() + read::<usize>(c"stats.active") + read::<usize>(c"stats.retained");
     COMMITTED.store(mapped as isize, Relaxed);

@@ -3,6 +3,7 @@
 //! Operators reserve what they mean to keep, but not the batches that pass between them, and they can be wrong. This
 //! count cannot. A block is often freed by another thread than took it, so its owner is looked up by its address.
 //! Small blocks are left out: they are nearly all of the calls, and little of the memory.
+//! So are blocks for which a running [`crate::step`] has made room, until it ends, or they would count twice.
 
 use std::cell::Cell;
 use std::ptr::{null, null_mut};
@@ -20,6 +21,33 @@ static OWNERS: [AtomicPtr<Tab>; 1 << 20] = [const { AtomicPtr::new(null_mut()) }
 thread_local! {
     /// Null, or from an `Arc` that outlives its time here.
     static PAYER: Cell<*const Tab> = const { Cell::new(null()) };
+    static ROOM: Cell<Room> = const { Cell::new(Room::NONE) };
+}
+
+/// What the ledger already counts for the blocks that this thread is about to take.
+#[derive(Clone, Copy)]
+struct Room {
+    made: usize,
+    filled: usize,
+}
+
+impl Room {
+    const NONE: Room = Room { made: 0, filled: 0 };
+}
+
+pub(crate) fn prepay(bytes: usize) {
+    ROOM.set(Room { made: ROOM.get().made + bytes, ..ROOM.get() });
+}
+
+/// Moves bytes from the payer's tab to its room, or back, so that as nearly as possible `filled` of them are there.
+fn fill_room(filled: impl FnOnce(usize) -> usize) {
+    let before = ROOM.get();
+    // SAFETY: `charging` borrows the `Arc` that this came from.
+    if let Some(tab) = unsafe { PAYER.get().as_ref() }.filter(|_| before.made > 0) {
+        let filled = filled(before.filled).min(before.made);
+        ROOM.set(Room { filled, ..before });
+        tab.0.fetch_add(before.filled as isize - filled as isize, Relaxed);
+    }
 }
 
 /// The bytes in one owner's large blocks.
@@ -33,13 +61,15 @@ impl Tab {
 }
 
 pub(crate) fn charging<T>(tab: Option<&Arc<Tab>>, work: impl FnOnce() -> T) -> T {
-    struct Restore(*const Tab);
+    struct Restore(*const Tab, Room);
     impl Drop for Restore {
         fn drop(&mut self) {
+            fill_room(|_| 0);
             PAYER.set(self.0);
+            ROOM.set(self.1);
         }
     }
-    let _restore = Restore(PAYER.replace(tab.map_or(null(), Arc::as_ptr)));
+    let _restore = Restore(PAYER.replace(tab.map_or(null(), Arc::as_ptr)), ROOM.replace(Room::NONE));
     work()
 }
 
@@ -63,6 +93,7 @@ pub(crate) fn taken(block: *mut u8, bytes: usize) {
         Arc::from_raw(PAYER.get())
     };
     tab.0.fetch_add(bytes as isize, Relaxed);
+    fill_room(|filled| filled + bytes);
     credit(entry(block).swap(Arc::into_raw(tab).cast_mut(), AcqRel), bytes);
 }
 
@@ -70,6 +101,7 @@ pub(crate) fn taken(block: *mut u8, bytes: usize) {
 #[inline]
 pub(crate) fn freeing(block: *mut u8, bytes: usize) {
     if bytes > SMALL_BYTES {
+        fill_room(|filled| filled.saturating_sub(bytes));
         credit(entry(block).swap(null_mut(), AcqRel), bytes);
     }
 }

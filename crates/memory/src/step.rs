@@ -64,6 +64,7 @@ fn reserve_scratch(bytes: usize) -> Result<()> {
         if more > 0 {
             step.account.reserve_scratch(more)?;
             step.scratch += more;
+            owners::prepay(more);
         }
         Ok(())
     })
@@ -82,5 +83,23 @@ mod tests {
         assert_eq!(broker.claimed_bytes(), 0);
         let _unreserved = account.step(|| std::hint::black_box(Vec::<u8>::with_capacity(20 << 20)));
         assert!(account.step(|| make_room(16 << 20)).is_err());
+    }
+
+    #[test]
+    fn copies_for_which_room_was_made_count_once_and_still_count_after_the_step() {
+        let broker = Broker::unguarded(64 << 20, std::env::temp_dir());
+        let account = broker.account(0, false);
+        let block = |mebibytes: usize| std::hint::black_box(Vec::<u8>::with_capacity(mebibytes << 20));
+        let claimed_mebibytes = || account.check().map(|_| broker.claimed_bytes() >> 20).unwrap();
+        let _kept = account.step(|| {
+            make_room(10 << 20).unwrap();
+            drop(block(25));
+            let kept = block(20);
+            assert_eq!(claimed_mebibytes(), 30);
+            let _beyond_the_room = block(15);
+            assert_eq!(claimed_mebibytes(), 35);
+            kept
+        });
+        assert_eq!(claimed_mebibytes(), 20);
     }
 }
