@@ -28,6 +28,8 @@ const ENTRY_BYTES: f64 = 12.0;
 const HOLD_PER_BYTE: f64 = 0.3;
 const CROWDING_BYTES: f64 = 5e6;
 const SPILL_PER_BYTE: f64 = 1.5;
+/// What a byte costs the two kernels when it goes to another machine.
+const CROSSING_PER_BYTE: f64 = 2.5;
 const MOTION_START: f64 = 200e3;
 const STREAM_START: f64 = 15e3;
 
@@ -88,6 +90,16 @@ pub fn copy(rows: Flow) -> f64 {
 /// `streams` is the number of peers that the busiest site talks to.
 pub fn motion(sent: Flow, received: Flow, streams: f64) -> f64 {
     MOTION_START + STREAM_START * streams + sent.rows * 0.5 * sent.width + received.rows * (1.0 + 0.5 * received.width)
+}
+
+/// What rows cost besides, if they change machines.
+pub fn crossing(rows: Flow) -> f64 {
+    CROSSING_PER_BYTE * rows.bytes()
+}
+
+/// Sorting rows, which already say where they are going, into a batch for each receiver.
+pub fn relay(rows: Flow) -> f64 {
+    rows.rows * (4.0 + 0.3 * rows.width)
 }
 
 /// Hashing rows, and sorting them into a batch for each receiver.

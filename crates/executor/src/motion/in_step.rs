@@ -4,7 +4,7 @@
 //! were made. Left alone, a fast sender runs months ahead of a slow one, and every block holds rows of both. So
 //! the receiver reads next from the sender that has sent fewest messages, and the others soon run out of credit.
 //!
-//! Invariant: this is only a preference. No sender is waited for longer than [`PATIENCE`] while another has rows, so
+//! Invariant: this is only a preference. No sender is waited for longer than a short while when another has rows, so
 //! two receivers that each wait for a sender that the other holds up are never stuck. If that keeps happening,
 //! because rows are spread unevenly, the receiver gives up on order.
 
@@ -15,13 +15,16 @@ use interconnect::MotionReceiver;
 use model::{Batch, Result};
 
 const PATIENCE: Duration = Duration::from_millis(100);
-/// Waiting in vain may take this long, and a quarter of the load's time besides.
-const SPARE: Duration = Duration::from_millis(500);
+/// Behind a relay is a whole row of senders, and the slowest of them all sets the pace.
+const RELAYED_PATIENCE: Duration = Duration::from_millis(1000);
+/// So many waits may be in vain, and besides them as many as take a quarter of the load's time.
+const SPARE_WAITS: u32 = 5;
 
 pub struct InStep {
     receiver: MotionReceiver,
     /// Those that have not ended.
     senders: Vec<Sender>,
+    patience: Duration,
     began: Instant,
     wasted: Duration,
     has_waited_in_vain: bool,
@@ -36,11 +39,12 @@ struct Sender {
 }
 
 impl InStep {
-    pub fn new(receiver: MotionReceiver, senders: usize) -> Self {
+    pub fn new(receiver: MotionReceiver, senders: usize, is_relayed: bool) -> Self {
         let senders = (0..senders).map(|position| Sender { position, messages: 0, is_silent: false }).collect();
         Self {
             receiver,
             senders,
+            patience: if is_relayed { RELAYED_PATIENCE } else { PATIENCE },
             began: Instant::now(),
             wasted: Duration::ZERO,
             has_waited_in_vain: false,
@@ -59,8 +63,8 @@ impl InStep {
             self.senders[sender].is_silent = false;
             // However long all the senders pause together, as for a slow client, it counts as one wait.
             if std::mem::take(&mut self.has_waited_in_vain) {
-                self.wasted += PATIENCE;
-                self.has_given_up = self.wasted > SPARE + self.began.elapsed() / 4;
+                self.wasted += self.patience;
+                self.has_given_up = self.wasted > self.patience * SPARE_WAITS + self.began.elapsed() / 4;
             }
             return Ok(Some(batch));
         }
@@ -74,7 +78,7 @@ impl InStep {
         }
         let (i, last) =
             self.senders.iter().enumerate().min_by_key(|(_, sender)| (sender.is_silent, sender.messages))?;
-        if let Ok(message) = tokio::time::timeout(PATIENCE, self.receiver.next_from(last.position)).await {
+        if let Ok(message) = tokio::time::timeout(self.patience, self.receiver.next_from(last.position)).await {
             return Some((i, message));
         }
         self.senders.iter_mut().for_each(|sender| sender.is_silent = true);

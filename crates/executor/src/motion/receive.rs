@@ -48,7 +48,7 @@ pub fn listen(
         })]);
     }
     if senders.len() > 1 && run.loading.contains(&node.id) {
-        let mut in_step = InStep::new(receiver, senders.len());
+        let mut in_step = InStep::new(receiver, senders.len(), run.grid.has_relays());
         return Ok(vec![stream::generate(|output| async move {
             while let Some(message) = in_step.next().await? {
                 emit(message, &output).await;

@@ -108,8 +108,10 @@ async fn send_leg(
     workers: Vec<Rows>,
 ) -> Result<()> {
     // A buffer's rows are mixed with those of other senders, so a load keeps its order better with a small one.
+    // Each leg mixes them anew.
     let is_loading = run.loading.contains(&node.id);
-    let parts = if is_loading { 4 } else { workers.len() };
+    let legs = if run.grid.has_relays() { 2 } else { 1 };
+    let parts = if is_loading { 4 * legs } else { workers.len() };
     let outlet = Arc::new(Outlet {
         sender: run.streams.sender((motion.id, leg), stops),
         receivers: stops.len() as u16,

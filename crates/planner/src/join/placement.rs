@@ -274,12 +274,16 @@ impl Rules {
         if kept < 1.0 && reaches_the_scan {
             total -= saved * inputs[probe].cost;
             total += cost::runtime_filter(inputs[probe].flow.rows * self.cluster.share(inputs[probe].locus.sites));
-            inputs[probe].flow.rows *= kept;
+            // If the filter disappoints, every one of very many segments pays for the whole of a broadcast.
+            let is_gamble = placement.moves[probe] == Move::Broadcast && self.cluster.grid.has_relays();
+            inputs[probe].flow.rows *= if is_gamble { kept.sqrt() } else { kept };
         }
         let local = [LEFT, RIGHT].map(|side| {
             let Input { locus, flow, .. } = inputs[side];
             let share = self.share_after(split, placement, side, locus.sites);
-            total += self.cluster.motion_cost(locus.sites, placement.moves[side], flow, share);
+            let staying = placement.keys.first().filter(|_| placement.hot == Some(side));
+            let staying = staying.map_or(0.0, |key| split.keys()[*key].operands[side].hot.1);
+            total += self.cluster.motion_cost(locus.sites, placement.moves[side], flow, share, staying);
             flow.times(share)
         });
         let share = self.cluster.share(placement.sites);

@@ -184,7 +184,7 @@ impl<'a> Search<'a> {
                     memo.offer(Way { step, rows: groups.rows / share, cost: before + cost, ..way });
                 } else if let Some(key) = key {
                     let (groups, moved) = (all_groups.times(share), Flow { rows: way.rows, ..all_groups });
-                    let cost = self.rules.cluster.motion_cost(Sites::Spread, Move::Redistribute, moved, share)
+                    let cost = self.rules.cluster.motion_cost(Sites::Spread, Move::Redistribute, moved, share, 0.0)
                         + cost::aggregate(flow, groups);
                     let locus =
                         with_equalities(Locus::hashed(Sites::Spread, [key.id.into()].into_iter()), self.graph, set);
@@ -262,7 +262,7 @@ impl Memo<'_> {
         let cluster = self.rules.cluster;
         let how = if way.locus.sites.has_copies() { Move::Broadcast } else { Move::Redistribute };
         let flow = Flow { rows: way.rows, width: self.entry.width };
-        best + cluster.motion_cost(Sites::Spread, how, flow, cluster.share(Sites::Spread)) < self.score(way)
+        best + cluster.motion_cost(Sites::Spread, how, flow, cluster.share(Sites::Spread), 0.0) < self.score(way)
     }
 
     fn offer(&mut self, way: Way) {

@@ -47,24 +47,23 @@ impl Cluster {
     }
 
     /// The cost of moving all of `rows`, of which the busiest receiver gets the fraction `received`.
-    pub fn motion_cost(self, from: Sites, how: Move, rows: Flow, received: f64) -> f64 {
-        let sent = rows.times(self.share(from));
-        let scattered = |sent: Flow, received: Flow, peers: u16| {
-            let scatter = if how == Move::Redistribute { cost::scatter(sent) } else { 0.0 };
-            scatter + cost::motion(sent, received, 2.0 * f64::from(peers))
-        };
-        let (width, height) = (self.grid.width(), self.grid.height());
-        let peers = f64::from(width + height - 1);
-        match how {
-            Move::Stay => 0.0,
-            Move::Gather => cost::motion(sent, rows, if from == Sites::Spread { peers } else { 1.0 }),
+    /// The fraction `staying` is routed like the rest, but to the segment that has it.
+    pub fn motion_cost(self, from: Sites, how: Move, rows: Flow, received: f64, staying: f64) -> f64 {
+        let (sent, received) = (rows.times(self.share(from)), rows.times(received));
+        let peers = f64::from(self.grid.width() + self.grid.height() - 1);
+        let scatter = if how == Move::Redistribute { cost::scatter(sent) } else { 0.0 };
+        let direct = match how {
+            Move::Stay => return 0.0,
+            Move::Gather => return cost::motion(sent, rows, if from == Sites::Spread { peers } else { 1.0 }),
             // A batch is encoded once, and sent many times.
             Move::Broadcast => cost::motion(sent, rows, 2.0 * peers) + cost::copy(sent) * self.segments,
-            Move::Deal | Move::Redistribute if self.grid.has_relays() => {
-                let relayed = rows.times(received.min(self.share(from)));
-                scattered(sent, relayed, width) + scattered(relayed, rows.times(received), height)
-            }
-            Move::Deal | Move::Redistribute => scattered(sent, rows.times(received), height),
+            Move::Deal | Move::Redistribute => scatter + cost::motion(sent, received, 2.0 * peers),
+        };
+        // A cluster with relays is on many machines. Nearly all of a broadcast's bytes are in its second leg.
+        match how {
+            _ if !self.grid.has_relays() => direct,
+            Move::Broadcast => direct + cost::crossing(rows),
+            _ => direct + cost::relay(sent) + 2.0 * (1.0 - staying) * cost::crossing(received),
         }
     }
 }
@@ -124,7 +123,7 @@ impl Planner<'_> {
 
     fn motion(&self, path: Path, routing: Routing, how: Move, locus: Locus, width: f64) -> Path {
         let (from, rows) = (path.locus.sites, path.rows);
-        let cost = self.cluster.motion_cost(from, how, Flow { rows, width }, self.cluster.share(locus.sites));
+        let cost = self.cluster.motion_cost(from, how, Flow { rows, width }, self.cluster.share(locus.sites), 0.0);
         let motion = Motion { id: MotionId::default(), senders: from.gang(self.environment.any_segment), routing };
         Path::new(Operator::Motion(motion), vec![Rc::new(path)], locus, rows, cost)
     }
