@@ -47,3 +47,10 @@ Two of the planted bugs got through, and each showed a gap in the checker.
   clients' own patience, and neither version held that time to a limit. `bench/faults` now does, with clients that reconnect.
 - **`a_leader_that_slept_through_an_election…` reads a view** (eee7bbb). Stricter, since no segment can refuse in the coordinator's place.
   With the confirmation removed it failed 5 runs of 6, and without that bug 0 of 6. It is a race, so one pass proves little.
+
+## A fault that the rig did not list
+
+`bench/faults` pauses each host to copy its disk, with the clients running, and
+did not say so. On an overloaded machine one run had 18 readers cut off at about that moment, with no fault to explain it. Its logs were not kept, but
+holding the leader's pause for 3.4 s gave the same report, with 18 and 20 readers: the standbys had rightly elected another.
+A pause of over a second is now listed and judged like any other. The usual one, of 0.1 to 0.6 s, still excuses nothing.

@@ -128,6 +128,14 @@ class Fault:
         if self.await_line(is_acknowledged, since=since):
             self.await_line(lambda line: "rows" in line, since=since)
 
+    def await_recovery(self):
+        """Once the fault is undone. Returns the healthy cluster's status."""
+        self.rig.await_health()
+        self.await_service()
+        status = self.rig.await_health()
+        self.line["healthy"] = now()
+        return status
+
     def endure(self, at_least=0):
         """One in five ends early, perhaps before it has been noticed, or in the middle of the failover."""
         if self.may_be_brief and self.random.random() < 0.2:

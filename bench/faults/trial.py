@@ -15,6 +15,8 @@ from .rig import HOSTS, Rig, Stuck, wait_for
 # History, so that a backfill takes long enough to be interrupted.
 BALLAST_ROWS = 1_000_000
 BALLAST = f"CREATE TABLE ballast AS SELECT n, md5(n::text) AS hash FROM generate_series(1, {BALLAST_ROWS}) n DISTRIBUTED BY (n)"
+# The cluster gives up on nobody this soon, so no client may notice a pause that is shorter.
+HARMLESS_PAUSE_SECONDS = 1
 
 
 def copies_are_equal(rig, segment):
@@ -24,16 +26,25 @@ def copies_are_equal(rig, segment):
         return len(contents) == 2 and contents[0] and contents[0] == contents[1]
 
 
+def back_up_all(rig, recording, random, faults):
+    """A host is paused while its disk is copied. If a busy machine makes that long, it is a fault, though none was dealt."""
+    status = rig.status()
+    for host in HOSTS:
+        pause = Fault(rig, recording, random, status)
+        rig.back_up(pause.hit_host(host))
+        if now() - pause.line["at"] > HARMLESS_PAUSE_SECONDS:
+            pause.line |= {"what": f"back up: {host}", "until": now(), "is_incidental": True}
+            faults.append(pause.line)
+            status = pause.await_recovery()
+
+
 def inflict_all(rig, recording, random, plan, faults, may_be_brief=True):
     status = rig.await_health()
     for name, *arguments in plan:
         fault = Fault(rig, recording, random, status, may_be_brief)
         faults.append(fault.line)
         fault.inflict(name, *arguments)
-        rig.await_health()
-        fault.await_service()
-        status = rig.await_health()
-        fault.line["healthy"] = now()
+        status = fault.await_recovery()
 
 
 def conclude(rig, recording, faults, problems):
@@ -42,7 +53,8 @@ def conclude(rig, recording, faults, problems):
     verdict = judge(recording.lines, faults)
     (rig.folder / "report.txt").write_text(verdict.report() + "\n")
     problems += verdict.problems()
-    summary = {"problems": problems, "tally": verdict.tally, "outages": verdict.outages, "peaks": rig.peaks}
+    dealt = [outage for outage in verdict.outages if not outage[0].get("is_incidental")]
+    summary = {"problems": problems, "tally": verdict.tally, "outages": dealt, "peaks": rig.peaks}
     (rig.folder / "verdict.json").write_text(json.dumps(summary))
 
 
@@ -61,9 +73,8 @@ def run(args, folder, seed, plan):
         Fault(rig, recording, Random(seed), rig.status()).await_service()
         if args.paged and not wait_for(lambda: any(map(is_paging, rig.status()["processes"])), 30, every=1):
             problems.append("no segment paged its manifest")
-        for host in HOSTS:
-            rig.back_up(host)
         try:
+            back_up_all(rig, recording, Random(seed), faults)
             inflict_all(rig, recording, Random(seed), [*plan, ["lose_every_primary"]], faults)
         except Stuck as stuck:
             problems.append(f"after {faults[-1]['what']}: {stuck}")
