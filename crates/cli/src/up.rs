@@ -13,8 +13,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use model::config::{ByteSize, ClusterConfig};
-use model::{ClusterId, HostId};
+use model::config::ClusterConfig;
+use model::{ByteSize, ClusterId, HostId};
 use tokio::time::{Instant, sleep};
 
 use crate::down::down;

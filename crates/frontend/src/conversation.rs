@@ -147,9 +147,7 @@ impl Conversation {
             let out = &mut self.wire.outgoing;
             let tag = match outcome {
                 Outcome::Done(tag) => tag,
-                Outcome::CopyOut(mut rows, options) => {
-                    Tag::Counted("COPY").spell(copy_out(&self.session, &mut rows, &options, out).await?)
-                }
+                Outcome::CopyOut(rows, options) => copy_out(&self.session, rows, &options, out).await?,
                 Outcome::Rows(mut rows, tag) => {
                     let formats = formats(&[], rows.fields.len())?;
                     out.send(description(&rows.fields, &formats));
@@ -243,9 +241,7 @@ impl Conversation {
         let out = &mut self.wire.outgoing;
         let tag = match outcome {
             Outcome::Done(tag) => tag,
-            Outcome::CopyOut(mut rows, options) => {
-                Tag::Counted("COPY").spell(copy_out(&self.session, &mut rows, &options, out).await?)
-            }
+            Outcome::CopyOut(rows, options) => copy_out(&self.session, rows, &options, out).await?,
             Outcome::Rows(mut rows, tag) => {
                 // The client will decode these bytes by the description that it was given.
                 let oids = |fields: &Fields| fields.iter().map(|field| oids::oid(field.ty)).collect::<Vec<_>>();

@@ -7,7 +7,7 @@ use model::{Batch, Result, SqlError, SqlState, Type};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
 use pgwire::messages::data::RowDescription;
 use plan::{CopyFormat, CopyOptions};
-use session::{Field, Fields, Rows, Session};
+use session::{Field, Fields, Rows, Session, Tag};
 
 use crate::wire::{Outgoing, protocol_violation};
 
@@ -90,8 +90,8 @@ fn write_rows(
     Ok(())
 }
 
-/// COPY TO STDOUT. Returns the number of rows.
-pub async fn copy_out(session: &Session, rows: &mut Rows, options: &CopyOptions, out: &mut Outgoing) -> Result<u64> {
+/// COPY TO STDOUT. Returns its command tag.
+pub async fn copy_out(session: &Session, mut rows: Rows, options: &CopyOptions, out: &mut Outgoing) -> Result<String> {
     let (binary, columns) = (options.format == CopyFormat::Binary, rows.fields.len());
     let fields: Vec<_> = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
     let at_once = rows_at_once(&rows.fields)?;
@@ -107,7 +107,7 @@ pub async fn copy_out(session: &Session, rows: &mut Rows, options: &CopyOptions,
     out.send(CopyOutResponse::new(binary.into(), columns as i16, vec![binary.into(); columns]));
     writer.header().filter(|_| !binary).inspect(|header| emit(out, header));
     let mut sent = 0;
-    while let Some(batch) = session.fetch(rows, at_once).await? {
+    while let Some(batch) = session.fetch(&mut rows, at_once).await? {
         let mut bytes = 0;
         writer.write(&batch, &mut |row| {
             bytes += row.len() as u64;
@@ -119,5 +119,5 @@ pub async fn copy_out(session: &Session, rows: &mut Rows, options: &CopyOptions,
     }
     writer.trailer().inspect(|trailer| emit(out, trailer));
     out.send(CopyDone::new());
-    Ok(sent)
+    Ok(Tag::Counted("COPY").spell(sent))
 }

@@ -25,15 +25,13 @@
 //! Invariant: every address is a function of this file alone, so no process has to discover another.
 
 use std::collections::BTreeSet;
-use std::fmt;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 use crate::call::Address;
-use crate::{ClusterId, CoordinatorId, HostId, Result, Slot, SqlError, SqlState};
+use crate::{ByteSize, ClusterId, CoordinatorId, HostId, Result, Slot, SqlError, SqlState};
 
 /// Two cannot tell a crash from a partition.
 pub const COORDINATORS: usize = 3;
@@ -51,15 +49,15 @@ pub struct ClusterConfig {
     /// Primaries. Each host also holds as many mirrors.
     pub segments_per_host: u16,
     /// The cap of each primary, mirror and host process.
-    #[serde(default = "ByteSize::default_for_segment")]
+    #[serde(default = "default_segment_memory")]
     pub segment_memory: ByteSize,
-    #[serde(default = "ByteSize::default_for_coordinator")]
+    #[serde(default = "default_coordinator_memory")]
     pub coordinator_memory: ByteSize,
     /// See [`ClusterConfig::worker_threads`].
     #[serde(default)]
     pub threads_per_segment: Option<usize>,
     /// How much a copy that is catching up fetches in a second, and how much one that is verifying its files reads.
-    #[serde(default = "ByteSize::default_for_backfill")]
+    #[serde(default = "default_backfill_rate")]
     pub backfill_rate: ByteSize,
     /// The folder that COPY may read from, if every host sees the same files there.
     #[serde(default)]
@@ -102,10 +100,10 @@ impl ClusterConfig {
         let mut config = Self {
             cluster_id,
             segments_per_host,
-            segment_memory: ByteSize::default_for_segment(),
-            coordinator_memory: ByteSize::default_for_coordinator(),
+            segment_memory: default_segment_memory(),
+            coordinator_memory: default_coordinator_memory(),
             threads_per_segment: None,
-            backfill_rate: ByteSize::default_for_backfill(),
+            backfill_rate: default_backfill_rate(),
             load_folder: None,
             authentication: None,
             client_tls: None,
@@ -361,67 +359,16 @@ impl ClusterConfig {
     }
 }
 
-/// An amount of memory, written as `256MiB` or `1GiB`. As in PostgreSQL, `MB` and `GB` are powers of two as well.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct ByteSize(pub u64);
-
-impl ByteSize {
-    fn default_for_segment() -> Self {
-        Self(256 << 20)
-    }
-
-    fn default_for_coordinator() -> Self {
-        Self(1 << 30)
-    }
-
-    fn default_for_backfill() -> Self {
-        Self(100 << 20)
-    }
-
-    pub fn bytes(self) -> usize {
-        self.0 as usize
-    }
+fn default_segment_memory() -> ByteSize {
+    ByteSize(256 << 20)
 }
 
-impl FromStr for ByteSize {
-    type Err = SqlError;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let malformed = || invalid(format!("\"{text}\" is not a size such as 256MiB or 1GiB"));
-        let (digits, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len()));
-        let shift = match unit.trim().to_ascii_lowercase().as_str() {
-            "" | "b" => 0,
-            "k" | "kb" | "kib" => 10,
-            "m" | "mb" | "mib" => 20,
-            "g" | "gb" | "gib" => 30,
-            "t" | "tb" | "tib" => 40,
-            _ => return Err(malformed()),
-        };
-        digits.parse::<u64>().ok().and_then(|count| count.checked_mul(1 << shift)).map(Self).ok_or_else(malformed)
-    }
+fn default_coordinator_memory() -> ByteSize {
+    ByteSize(1 << 30)
 }
 
-impl fmt::Display for ByteSize {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let exact = [(30, "GiB"), (20, "MiB"), (10, "KiB")].into_iter().find(|unit| self.0.trailing_zeros() >= unit.0);
-        let (shift, unit) = exact.unwrap_or((0, "B"));
-        write!(f, "{}{unit}", self.0 >> shift)
-    }
-}
-
-impl TryFrom<String> for ByteSize {
-    type Error = SqlError;
-
-    fn try_from(text: String) -> Result<Self> {
-        text.parse()
-    }
-}
-
-impl From<ByteSize> for String {
-    fn from(size: ByteSize) -> String {
-        size.to_string()
-    }
+fn default_backfill_rate() -> ByteSize {
+    ByteSize(100 << 20)
 }
 
 fn invalid(message: impl Into<String>) -> SqlError {

@@ -12,11 +12,6 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::batch::{comparable, flatten};
 use crate::{Layout, Numeric, Result, SegmentId, Type, Value};
 
-/// Whether equal values of these two types always go to the same segment.
-pub fn hash_alike(a: Type, b: Type) -> bool {
-    a == b || a.is_exact_number() && b.is_exact_number() || a.is_string() && b.is_string()
-}
-
 pub fn hash_rows(keys: &[(ArrayRef, Type)], rows: usize) -> Result<Vec<u64>> {
     let mut hashes = vec![0; rows];
     for (array, ty) in keys {

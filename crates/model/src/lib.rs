@@ -2,6 +2,7 @@
 
 pub mod batch;
 pub mod bits;
+mod byte_size;
 pub mod call;
 pub mod catalog;
 pub mod config;
@@ -19,6 +20,7 @@ mod value;
 pub mod vocabulary;
 
 pub use batch::Batch;
+pub use byte_size::ByteSize;
 pub use error::{Result, SqlError, SqlState};
 pub use ids::*;
 pub use lock::LockMode;

@@ -72,15 +72,6 @@ impl Logical {
         used.into_values().filter(|column| !made.contains(&column.id)).collect()
     }
 
-    /// Substitutes for columns in every expression of the plan.
-    pub fn replace_columns(&mut self, replacements: &HashMap<ColumnId, Expr>) {
-        self.visit_mut(&mut |node| {
-            for expr in node.exprs_mut() {
-                expr.replace(&mut |part| replacements.get(&part.as_column()?.id).cloned());
-            }
-        });
-    }
-
     /// A copy that can stand in the same plan as the original, and what each of the original's columns became.
     pub fn duplicate(&self, columns: &mut Columns) -> (Logical, HashMap<ColumnId, Column>) {
         let mut renamed = HashMap::new();

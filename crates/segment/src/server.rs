@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use interconnect::Network;
-use model::config::{ByteSize, ClusterConfig};
-use model::{Result, SegmentId, SqlError, StorageId};
+use model::config::ClusterConfig;
+use model::{ByteSize, Result, SegmentId, SqlError, StorageId};
 use parking_lot::Mutex;
 use protocol::{Directive, Incarnation, Layout, Member, Place, Readiness, Replica, Report};
 use storage::{Identity, Recovered, Store};

@@ -14,8 +14,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use model::call::{Address, Call};
-use model::config::ByteSize;
-use model::{CoordinatorId, HostId, Result, SegmentId, Site, SqlError, StorageId};
+use model::{ByteSize, CoordinatorId, HostId, Result, SegmentId, Site, SqlError, StorageId};
 use segment::{Measure, SliceSize, TakeVitals, Vitals};
 use serde::{Deserialize, Serialize};
 

@@ -58,7 +58,10 @@ impl SecretsFolder {
             fs::rename(draft.path(), &self.0)?;
             Ok(File::open(parent)?.sync_all()?)
         };
-        match self.member_file().exists().then_some(Ok(())).unwrap_or_else(make) {
+        if self.member_file().exists() {
+            return Ok(());
+        }
+        match make() {
             Err(error) if !self.member_file().exists() => {
                 Err(io::Error::other(format!("cannot make secrets in {}: {error}", self.0.display())))
             }

@@ -4,8 +4,8 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use model::config::{ByteSize, ClusterConfig};
-use model::{HostId, Slot};
+use model::config::ClusterConfig;
+use model::{ByteSize, HostId, Slot};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::time::Instant;
 

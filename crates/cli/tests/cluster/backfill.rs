@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use model::config::ByteSize;
+use model::ByteSize;
 use testbed::{Cluster, Process, Role, Session, Status, eventually};
 
 use crate::LEDGERLINE;

@@ -4,8 +4,8 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
 
-use model::config::{ByteSize, ClusterConfig};
-use model::{HostId, Slot};
+use model::config::ClusterConfig;
+use model::{ByteSize, HostId, Slot};
 use testbed::{Cluster, Process, Role, Status, eventually};
 
 use crate::LEDGERLINE;

@@ -61,7 +61,8 @@ async fn a_leader_whose_network_or_disk_limps_gives_up_its_office_and_its_roles(
 async fn assert_promises_kept(faults: usize, choice: &[&str]) {
     let probe = std::process::Command::new("unshare").args(["--map-root-user", "--net", "--mount", "true"]).status();
     if !probe.is_ok_and(|status| status.success()) {
-        // The harness would swallow `eprintln!`. The cluster tests' random faults need no namespaces, and still run.
+        // The cluster tests' random faults need no namespaces, and still run.
+        #[expect(clippy::explicit_write, reason = "the harness would swallow `eprintln!`")]
         return writeln!(stderr(), "SKIPPED bench/faults: this machine does not allow user namespaces").unwrap();
     }
     let options = ["--ledgerline", LEDGERLINE, "--faults", &faults.to_string(), "--clusters", "2"];

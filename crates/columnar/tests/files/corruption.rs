@@ -1,3 +1,5 @@
+//! Damage to a file is repaired from the other copy or reported, and never read as data.
+
 use std::sync::atomic::Ordering::Relaxed;
 
 use ledgerline_columnar::{Sketch, VisibleFile};

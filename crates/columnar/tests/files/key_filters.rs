@@ -1,3 +1,5 @@
+//! A filter made of a join's keys passes every row that could match, and few others.
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 

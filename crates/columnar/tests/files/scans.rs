@@ -1,3 +1,5 @@
+//! A scan returns what was written, and reads no more than it has to.
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 

@@ -1,3 +1,5 @@
+//! Files' sketches add up to the statistics of a table.
+
 use ledgerline_columnar::{Sketch, VisibleFile};
 use model::statistics::{ColumnStatistics, TableStatistics};
 use model::{ColumnNumber, Type, Value};

@@ -1,3 +1,5 @@
+//! Aggregation against a plain reference, in ample memory and in the least.
+
 use expr::AggregateFunction::{self, *};
 use model::{Numeric, SqlState, Type, Value};
 use rand::prelude::*;

@@ -1,3 +1,5 @@
+//! Sorting and merging, in ample memory and in the least.
+
 use expr::SortKey;
 use model::{Type, Value};
 use plan::physical::Operator;

@@ -1,3 +1,5 @@
+//! Window functions against their definitions, in ample memory and in the least.
+
 use std::ops::Range;
 
 use expr::{Aggregate, AggregateFunction, Expr, SortKey};
