@@ -87,6 +87,8 @@ pub struct Inbox<T> {
     parcels: VecDeque<Parcel<T>>,
     wants: VecDeque<(Site, usize)>,
     pool_used: usize,
+    /// The bytes of the parcels that came within allowances.
+    allowances_used: usize,
     hung_up: bool,
     is_read_by_sender: bool,
     /// What the driver must now send.
@@ -109,6 +111,7 @@ impl<T> Default for Inbox<T> {
             parcels,
             wants,
             pool_used: 0,
+            allowances_used: 0,
             hung_up,
             is_read_by_sender,
             answers,
@@ -137,6 +140,7 @@ impl<T> Inbox<T> {
             Notice::Rows { rows, bytes, granted, total } => {
                 stream.rows += rows;
                 stream.on_the_way = stream.on_the_way.saturating_sub(if granted { bytes } else { 0 });
+                self.allowances_used += if granted { 0 } else { bytes };
                 self.parcels.push_back(Parcel { from, bytes, granted, contents });
                 total.map_or(Ok(()), |total| self.end(from, total))?;
             }
@@ -199,13 +203,14 @@ impl<T> Inbox<T> {
             let open = self.streams.iter().filter(|(_, stream)| !stream.ended);
             self.answers.extend(open.map(|(&site, _)| (site, Answer::HangUp)));
             self.parcels.clear();
+            self.allowances_used = 0;
             self.wants.clear();
         }
     }
 
-    /// The pool's bytes that are buffered or on their way, which an oversize batch takes past the budget.
-    pub fn granted_bytes(&self) -> usize {
-        self.pool_used
+    /// The bytes that are buffered, or granted and on their way. An oversize batch takes them past the budget.
+    pub fn held_bytes(&self) -> usize {
+        self.pool_used + self.allowances_used
     }
 
     /// The senders whose end the reader has yet to see.
@@ -220,6 +225,7 @@ impl<T> Inbox<T> {
             self.pool_used = self.pool_used.saturating_sub(parcel.bytes);
             return self.grant_in_turn();
         }
+        self.allowances_used -= parcel.bytes;
         stream.to_refill += parcel.bytes;
         // Nobody ever waits for a refill, so it can be put off until it is worth a message.
         if !stream.ended && self.terms.is_some_and(|terms| stream.to_refill * 2 >= terms.allowance) {

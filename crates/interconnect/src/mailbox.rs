@@ -52,7 +52,7 @@ pub struct Outflow {
 #[derive(Default)]
 pub struct MailboxState {
     pub inboxes: HashMap<Channel, (Inbox<Contents>, Arc<Notify>)>,
-    /// For each open inbox, the least that it reserves, and the reservation.
+    /// For each open inbox, its budget, and the memory that it has come to need.
     pub buffers: HashMap<Channel, (usize, Reservation)>,
     pub outflows: HashMap<(Channel, Site), Outflow>,
     /// How rows go to each receiver. A query keeps to one connection, so a reconnection cannot reorder its rows.
@@ -81,8 +81,9 @@ impl Mailbox {
         let state = &mut *guard;
         let (inbox, changed) = state.inboxes.entry(channel).or_default();
         let outcome = step(inbox, changed);
+        // Admission counts on a motion of few rows taking little. One of many keeps its budget between messages.
         if let Some((budget, buffer)) = state.buffers.get_mut(&channel)
-            && let Err(error) = buffer.require(inbox.granted_bytes().max(*budget))
+            && let Err(error) = buffer.require(inbox.held_bytes().max(buffer.size().min(*budget)))
         {
             // The grant is never sent.
             inbox.answers.clear();

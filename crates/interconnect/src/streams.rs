@@ -280,8 +280,7 @@ impl MotionReceiver {
         let Ends { mailbox, budget, allowance, memory, .. } = &*self.ends;
         let mut is_open = self.is_open.lock();
         if !*is_open {
-            let buffer = memory.require(*budget)?;
-            mailbox.state.lock().buffers.insert(self.channel, (*budget, buffer));
+            mailbox.state.lock().buffers.insert(self.channel, (*budget, memory.reservation()));
             mailbox.with_inbox(self.channel, |inbox, _| inbox.open(&self.senders, *budget, *allowance))?;
             *is_open = true;
         }

@@ -70,6 +70,18 @@ async fn every_row_arrives_once_whatever_the_budget() {
 }
 
 #[tokio::test]
+async fn motions_of_few_rows_take_little_memory_however_large_their_budgets() {
+    let (sites, streams) = query(2, 1 << 29).await;
+    let mut open = Vec::new();
+    for channel in (0..8).map(|motion| (MotionId(motion), Leg::First)) {
+        streams[0].sender(channel, &sites[1..]).send(0, &numbers(0..10), false).await.unwrap();
+        let receiver = streams[1].receiver(channel, &sites[..1]);
+        assert_eq!(receiver.next().await.unwrap().unwrap().rows(), 10);
+        open.push(receiver);
+    }
+}
+
+#[tokio::test]
 async fn a_receiver_that_hangs_up_releases_a_waiting_sender() {
     let (sites, streams) = query(2, 1).await;
     let sender = streams[0].sender(MOTION, &sites[1..]);

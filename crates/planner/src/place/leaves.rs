@@ -24,6 +24,7 @@ use crate::scalar::{as_bound, as_literal, columns_of, size, uncast, widened_colu
 const UNKNOWN_TABLE_ROWS: f64 = 1000.0;
 const UNKNOWN_SERIES_ROWS: f64 = 100.0;
 const COPY_ROWS: f64 = 1e6;
+const COPY_ROWS_A_SEGMENT: f64 = 125e3;
 const FILE_VALUE_BYTES: f64 = 4.0;
 /// A series with this many values is worth sharing among the segments.
 const SPLIT_SERIES_ROWS: f64 = 10_000.0;
@@ -171,7 +172,10 @@ impl Planner<'_> {
     pub(super) fn copy_in(&mut self, mut copy: CopyIn) -> Choices {
         let outputs = copy.columns.iter().map(|(column, _)| *column).collect_vec();
         let (source, sites, rows) = match &mut copy.origin {
-            CopyOrigin::Client => (Operator::ClientData, Sites::Coordinator, COPY_ROWS),
+            // Its size is unknown and it cannot be run again, so every segment must be ready for full buffers.
+            CopyOrigin::Client => {
+                (Operator::ClientData, Sites::Coordinator, COPY_ROWS.max(COPY_ROWS_A_SEGMENT * self.cluster.segments))
+            }
             CopyOrigin::Files { files, is_parquet, .. } => {
                 let files = std::mem::take(files);
                 let bytes: f64 = files.iter().map(|file| file.version.bytes as f64).sum();
