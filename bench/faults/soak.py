@@ -15,6 +15,7 @@ import threading
 import time
 from collections import Counter, defaultdict
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -125,8 +126,16 @@ def processor_seconds(pids):
     return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
-def measure(rig, office):
-    """Returns the figures of the whole cluster, and of each process."""
+def note_leaders(rig, have_led, done):
+    while not done.wait(1):
+        have_led.update(it["pid"] for it in rig.status()["processes"] if it["role"] in ("coordinator", "primary"))
+
+
+def measure(rig, office, have_led):
+    """Returns the figures of the whole cluster, and of each process.
+
+    One that has once been the leader, or a primary, keeps that role's connections. So from then on it has another name.
+    """
     pids, waits = [it["pid"] for it in rig.await_health()["processes"]], []
     before = processor_seconds(pids)
     with meanwhile(*office.bookkeeping(waits)):
@@ -139,30 +148,23 @@ def measure(rig, office):
     for process in rig.await_health()["processes"]:
         folder = Path(f"/proc/{process['pid']}")
         resident, threads = map(int, re.findall(r"(?:VmRSS|Threads):\s*(\d+)", (folder / "status").read_text()))
-        name = f"{process['host']}/{Path(process['dir']).name} ({process['pid']})"
+        name = f"{process['host']}/{Path(process['dir']).name} ({process['pid']}){' since it led' * (process['pid'] in have_led)}"
         figures[name] = {"memory MiB": resident / 1024, "descriptors": len(os.listdir(folder / "fd")), "threads": threads}
     return figures
 
 
 def creep(rounds):
-    """Compares the ends of each life that is long enough, but for its first round, which is its warming up.
-
-    A process that has once led, or been a primary, keeps its connections. So it may grow to what any of its kind began with.
-    """
-    series, began_with = defaultdict(list), Counter()
+    """A process's first round is its warming up."""
+    series = defaultdict(list)
     for figures in rounds:
         for who, own in figures.items():
             for what in own.keys() & CREEP.keys():
                 series[who, what].append(own[what])
-    kind = lambda who: re.sub(r"\d", "", who)
-    thirds = {key: (values[:third], values[-third:]) for key, (_, *values) in series.items() if (third := len(values) // 3) >= 2}
-    for (who, what), (early, _) in thirds.items():
-        if who in rounds[0]:
-            began_with[kind(who), what] = max(began_with[kind(who), what], statistics.median(early))
-    for (who, what), (_, late) in thirds.items():
-        first, last, (factor, amount) = began_with[kind(who), what], statistics.median(late), CREEP[what]
-        if last > first * factor + amount:
-            yield f"{what} of {who} crept from {first:.0f} to {last:.0f}"
+    for (who, what), (_, *values) in series.items():
+        if (third := len(values) // 3) >= 2:
+            first, last, (factor, amount) = statistics.median(values[:third]), statistics.median(values[-third:]), CREEP[what]
+            if last > first * factor + amount:
+                yield f"{what} of {who} crept from {first:.0f} to {last:.0f}"
 
 
 def summary(figures):
@@ -173,7 +175,7 @@ def summary(figures):
 
 def run(args, folder, seed, plan):
     rig, random = Rig(args.ledgerline, folder, patience=TIMEOUT), Random(seed)
-    office, rounds, outages = Office(rig), [], []
+    office, rounds, outages, have_led = Office(rig), [], [], set()
     for host in HOSTS:
         rig.back_up(host)
     # The close's clients do not try again when a disk is full.
@@ -184,7 +186,7 @@ def run(args, folder, seed, plan):
         cards, faults = list(itertools.islice(gentle_card if minutes < args.soak / 2 else any_card, FAULTS_A_ROUND)), []
         try:
             with Recording(rig.dsn, rig.folder / f"record-{len(rounds)}.jsonl", f"{seed} {len(rounds)}") as recording:
-                with meanwhile(office.keep_analysing, *office.bookkeeping([]), *office.loading()):
+                with meanwhile(office.keep_analysing, *office.bookkeeping([]), *office.loading(), partial(note_leaders, rig, have_led)):
                     inflict_all(rig, recording, random, cards, faults)
             (rig.folder / f"faults-{len(rounds)}.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
             verdict = judge(recording.lines, faults)
@@ -193,7 +195,7 @@ def run(args, folder, seed, plan):
             outages += verdict.outages
             with psycopg.connect(rig.dsn, autocommit=True) as connection:
                 connection.execute("TRUNCATE audit_journal, audit_entries, audit_archive")
-            rounds.append(measure(rig, office))
+            rounds.append(measure(rig, office, have_led))
         except Stuck as stuck:
             office.problems.append(f"after {faults[-1]['what']}: {stuck}")
             break
