@@ -13,6 +13,6 @@ A figure is what was measured at the time, on the machine that the entry names. 
 | Memory | [admission](admission.md) · [the broker and the guard](memory.md) |
 | Right answers | [other people's queries](outside-suites.md) · [the fuzzer](right-answers.md) |
 | Clients | [the system catalogs](system-catalogs.md) |
-| Security | [roles and grants](roles-and-grants.md) |
+| Security | [members and TLS](members-and-tls.md) · [roles and grants](roles-and-grants.md) |
 | Operating | [watching a cluster](watching-a-cluster.md) |
 | Speed | [the baseline and the results](speed.md) · [a second workload](text-keys.md) · [a third, and its cliffs](unseen-workloads.md) · [less work for each row](work-per-row.md) |

@@ -39,14 +39,14 @@ pub(crate) struct Identity {
 
 impl Identity {
     pub fn for_members() -> Fallible<Identity> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = CertificateParams::new([MEMBER_NAME.to_owned()])?.self_signed(&key)?;
         Ok(Identity { certificate: certificate.pem(), key: key.serialize_pem() })
     }
 
     /// The authority that clients are to trust.
     pub fn for_authority(cluster: ClusterId) -> Fallible<Identity> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Identity { certificate: authority(cluster).self_signed(&key)?.pem(), key: key.serialize_pem() })
     }
 
@@ -56,7 +56,7 @@ impl Identity {
         request.distinguished_name.push(DnType::CommonName, "Ledgerline coordinators");
         request.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         request.use_authority_key_identifier_extension = true;
-        let (key, issuer) = (KeyPair::generate()?, Issuer::new(authority(cluster), KeyPair::from_pem(authority_key)?));
+        let (key, issuer) = (new_key()?, Issuer::new(authority(cluster), KeyPair::from_pem(authority_key)?));
         Ok(Identity { certificate: request.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
     }
 
@@ -80,6 +80,11 @@ impl Identity {
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is small and builds with only a C compiler")]
 pub(crate) fn provider() -> CryptoProvider {
     rustls::crypto::ring::default_provider()
+}
+
+/// P-256, for which ring has fast code. With P-384, a handshake takes milliseconds.
+fn new_key() -> Fallible<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn authority(cluster: ClusterId) -> CertificateParams {
