@@ -35,17 +35,24 @@ from a trusted peer. Its first replacement (67c2bd2) gave up too much, as a revi
 and nothing but the processes was checked after forged calls. Now there are two rounds, both beside sqlsmith. In the first, three
 in four of the greetings have the real id and are followed by anything but the nine calls that give orders; any 40001, 57P01 or 57P03 is a fault.
 The second is the original attack, and is excused only unavailability. Both passed at 3,000 statements, and at 55 seconds with seed 4.
-**No full hour has passed.**
 
-Forging only directives put a segment out of service again within 16 seconds. Forging only Raft's votes and appends ended a term, and the
-cluster recovered, so the coordinator's lasting outage is still unexplained. These defects are **not fixed**:
+Peers now [prove that they are members](members-and-tls.md), and the other defects that this hour showed are fixed:
 
-- `status` calls a member up if the appointed process answers, whatever epoch it reports. So it says healthy while a segment cannot serve,
-  and nothing repairs a copy whose epoch is ahead of the coordinator's.
-- Peers are not authenticated. `up` draws 63 random bits for the id, but [deploy.md](../docs/deploy.md) lets an operator choose one, with a date
-  as its example; guesses are not limited, and the id is in each host's log. Whoever has it can stop the cluster.
-- Calls are decoded without a check for trailing bytes, which makes a chance call likelier.
-- A peer's unfinished frames are not counted against the cap (below). The script floods only as a stranger.
+- **A copy that was ahead of its leader** answered heartbeats while it refused all work, so `status` said healthy and nothing repaired it. The leader could have
+  compared epochs, but a term from the future does the same harm and is in no report. So the copy refuses such heartbeats, and after fifty in a row starts over (67ee02c).
+- **The coordinators' outage** had not come back when only Raft's calls were forged. It did once each forgery was sent at every length, as the old decoder had ignored
+  trailing bytes: 13 silent outages in eight minutes. Each followed a heartbeat or a snapshot of a later term that its supposed sender had not won. In the one that we traced,
+  it named the sitting leader. That became a candidate in the new term and yet went on sending its old heartbeats, so no poll for an election could succeed.
+  No coordinator sends such a message, and now none accepts it (09fa00f). It fits the hour's symptoms, but that run's logs cannot confirm it.
+- **Unfinished frames** share one budget of 65 MiB, and a very long one waits until the process has room (5086365, 4f32be0).
+
+The script (87dcc00) keeps both rounds. Garbage that begins properly now gets a real login or proof of membership, so it still reaches the handlers, and a round fails if none was answered.
+A third sender has no secret: it forges orders behind false, replayed and relayed proofs, spoils TLS and logins, and sits on 5,000 sockets. It fails the run if it is told
+one byte more than the challenge.
+
+**The next hour on a plain cluster was void** (09fa00f, seed 4). After three minutes sqlsmith called `pg_cancel_backend` on itself for each row. The rest of the batch
+cancelled the ROLLBACK that followed, so every later statement was refused with 25P02, which the script did not count as a fault. We stopped it after 45 minutes.
+Now a statement cancels itself only once, nothing cancels ROLLBACK, and the script checks that it worked (627b98d).
 
 Size did harm too. A listener used to greet first, so a stranger could echo the greeting and pass for a peer, who may send
 frames of 65 MiB. Five unfinished frames took a host process, a primary or a mirror to 312-316 MiB, over the cap of 256. Counting frames
