@@ -41,7 +41,7 @@ Peers now [prove that they are members](members-and-tls.md), and the other defec
 - **A copy that was ahead of its leader** answered heartbeats while it refused all work, so `status` said healthy and nothing repaired it. The leader could have
   compared epochs, but a term from the future does the same harm and is in no report. So the copy refuses such heartbeats, and after fifty in a row starts over (67ee02c).
 - **The coordinators' outage** had not come back when only Raft's calls were forged. It did once each forgery was sent at every length, as the old decoder had ignored
-  trailing bytes: 13 silent outages in eight minutes. Each followed a heartbeat or a snapshot of a later term that its supposed sender had not won. In the one that we traced,
+  trailing bytes: 13 silent outages in 150 seconds, on three clusters at a time. Each followed a heartbeat or a snapshot of a later term that its supposed sender had not won. In the one that we traced,
   it named the sitting leader. That became a candidate in the new term and yet went on sending its old heartbeats, so no poll for an election could succeed.
   No coordinator sends such a message, and now none accepts it (09fa00f). It fits the hour's symptoms, but that run's logs cannot confirm it.
 - **Unfinished frames** share one budget of 65 MiB, and a very long one waits until the process has room (5086365, 4f32be0).

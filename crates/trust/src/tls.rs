@@ -16,7 +16,7 @@ use rcgen::{
 };
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::cipher_suite;
+use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
@@ -113,6 +113,7 @@ impl MemberTls {
     pub(crate) fn new(identity: &Identity) -> Fallible<MemberTls> {
         let mut provider = provider();
         provider.cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
+        provider.kx_groups = vec![kx_group::X25519];
         let (provider, versions) = (Arc::new(provider), [&rustls::version::TLS13]);
         let mut itself = RootCertStore::empty();
         itself.add_parsable_certificates(identity.chain()?);
