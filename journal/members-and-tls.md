@@ -36,10 +36,11 @@ With 1,000 connections to one host process, by its anonymous resident memory and
 | --- | --- | --- |
 | Memory, after a small call | 6.8 KiB | 11.0 KiB |
 | Memory, after a call of 200 kB | 7.0 KiB | 12.4 KiB |
-| CPU to connect and answer one call | 0.05 ms | TLSMS |
+| CPU to connect and answer one call | 0.05 ms | 0.6 ms |
 
 So with a connection each way to 191 other segments, TLS adds about 2 MiB to a segment, and with a thousand, 10 MiB (reasoned, not measured).
-We had guessed 0.3 ms for a handshake, and first measured 3.0: the certificate library's default key was on P-384, for which ring has no fast code.
+We had guessed 0.3 ms for a handshake, and first measured 3.0. Both the default key and the default key exchange were on P-384, for which ring has no fast code.
+Keys on P-256 made it 1.2, and X25519 0.6. The figures for the close below are from before that.
 
 5,000 silent strangers on that port left it with 2,524 open files (an eighth of its limit, and its own) and 4.3 MiB more, at 20 µs each.
 On a standby's SQL port they first took it to 158 MiB, because each got two zeroed buffers of 64 KiB. Those now grow with the traffic.

@@ -54,6 +54,9 @@ one byte more than the challenge.
 cancelled the ROLLBACK that followed, so every later statement was refused with 25P02, which the script did not count as a fault. We stopped it after 45 minutes.
 Now a statement cancels itself only once, nothing cancels ROLLBACK, and the script checks that it worked (627b98d).
 
+**Two hours beside that one passed**, on the same commit and seed, with the load average between 90 and 230: the first round with passwords and TLS, and the second round on a plain cluster.
+[compatibility.md](../docs/compatibility.md) has the figures. They met the same `pg_cancel_backend`, and escaped it by timing.
+
 Size did harm too. A listener used to greet first, so a stranger could echo the greeting and pass for a peer, who may send
 frames of 65 MiB. Five unfinished frames took a host process, a primary or a mirror to 312-316 MiB, over the cap of 256. Counting frames
 against the broker was not tried, since whoever reads a link must never wait or refuse. Now the dialler speaks first (6ad6986), and the
