@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use model::catalog::Table;
 use model::{LockMode, ObjectId, OwnWrites, Result, SegmentId, SqlError, StatementNumber, StorageId, TxnId};
+use protocol::Compact;
 use roaring::RoaringBitmap;
-use segment::Compact;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Changes, Leader, Snapshot};

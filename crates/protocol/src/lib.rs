@@ -21,7 +21,7 @@ mod state;
 mod watch;
 
 pub use membership::{Incarnation, Member, Membership, Place};
-pub use messages::{Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
+pub use messages::{Compact, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
 pub use outcomes::TxnStatus;
 pub use placement::Layout;
 pub use replica::{Ledger, Preparation, Readiness, Replica};

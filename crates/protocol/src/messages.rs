@@ -1,9 +1,11 @@
 //! What the leader and a segment's copies say to each other. The leader always calls, and a copy only answers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use model::call::{Call, Lane};
-use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId, Term, TxnId};
+use model::catalog::Table;
+use model::{CommitNumber, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -134,5 +136,24 @@ impl Call for Prepare {
     type Reply = Vote;
     const NAME: &'static str = "prepare";
     const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}
+
+/// Rewrites some of a table's small and mostly deleted files, as the one statement of the transaction in `stamp`.
+///
+/// It needs no lock. The transaction must then commit under the lock that UPDATE takes; rows deleted in the meantime
+/// are deleted from the new files too. Each call does a bounded amount, and replies whether it wrote anything.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Compact {
+    pub table: Arc<Table>,
+    pub stamp: SegmentStamp,
+    /// Whether to take whatever can be improved, as VACUUM does, rather than only what repays the work.
+    pub thorough: bool,
+}
+
+impl Call for Compact {
+    type Reply = bool;
+    const NAME: &'static str = "compact";
+    const LANE: Lane = Lane::Queries;
     const CANCELLABLE: bool = true;
 }

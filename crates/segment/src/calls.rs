@@ -1,12 +1,10 @@
-//! What a coordinator can ask of a primary, besides running a job and preparing a transaction.
+//! What a coordinator can ask of a primary, besides running a job, and what `protocol` has for commits and compaction.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use columnar::Sketch;
 use futures::{Stream, StreamExt};
 use model::call::{Address, Call, Lane};
-use model::catalog::Table;
 use model::{SegmentStamp, StorageId};
 use serde::{Deserialize, Serialize};
 
@@ -43,25 +41,6 @@ impl Description {
 impl Call for Describe {
     type Reply = Description;
     const NAME: &'static str = "describe";
-    const LANE: Lane = Lane::Queries;
-    const CANCELLABLE: bool = true;
-}
-
-/// Rewrites some of a table's small and mostly deleted files, as the one statement of the transaction in `stamp`.
-///
-/// It needs no lock. The transaction must then commit under the lock that UPDATE takes; rows deleted in the meantime
-/// are deleted from the new files too. Each call does a bounded amount, and replies whether it wrote anything.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Compact {
-    pub table: Arc<Table>,
-    pub stamp: SegmentStamp,
-    /// Whether to take whatever can be improved, as VACUUM does, rather than only what repays the work.
-    pub thorough: bool,
-}
-
-impl Call for Compact {
-    type Reply = bool;
-    const NAME: &'static str = "compact";
     const LANE: Lane = Lane::Queries;
     const CANCELLABLE: bool = true;
 }

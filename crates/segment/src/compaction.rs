@@ -9,12 +9,13 @@ use columnar::{FileWriter, ScanCursor};
 use executor::{NewFile, Tables};
 use memory::{Account, Broker};
 use model::{ColumnNumber, Result, SegmentStamp, SqlError, StorageId, Type};
+use protocol::Compact;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
+use crate::blocking;
 use crate::server::Server;
 use crate::statements::SegmentTables;
-use crate::{Compact, blocking};
 
 /// Admission does not know of compaction, so a process runs one at a time.
 static TURN: Semaphore = Semaphore::const_new(1);

@@ -38,9 +38,9 @@ use memory::Broker;
 use model::call::Call;
 use model::config::ClusterConfig;
 use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
-use protocol::{Directive, Place, Prepare};
+use protocol::{Compact, Directive, Place, Prepare};
 
-pub use calls::{Compact, Describe, Description, ListFiles, Measure, SliceSize};
+pub use calls::{Describe, Description, ListFiles, Measure, SliceSize};
 pub use vitals::{Backfill, TakeVitals, Vitals};
 
 use crate::mirroring::{Mirror, Offer};
