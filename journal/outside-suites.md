@@ -44,6 +44,7 @@ Peers now [prove that they are members](members-and-tls.md), and the other defec
   trailing bytes: 13 silent outages in 150 seconds, on three clusters at a time. Each followed a heartbeat or a snapshot of a later term that its supposed sender had not won. In the one that we traced,
   it named the sitting leader. That became a candidate in the new term and yet went on sending its old heartbeats, so no poll for an election could succeed.
   No coordinator sends such a message, and now none accepts it (09fa00f). It fits the hour's symptoms, but that run's logs cannot confirm it.
+  The same forging afterwards gave no panic and one outage: a member's forged request for a *vote* in the leader's name can still do it. That is **not fixed**.
 - **Unfinished frames** share one budget of 65 MiB, and a very long one waits until the process has room (5086365, 4f32be0).
 
 The script (87dcc00) keeps both rounds. Garbage that begins properly now gets a real login or proof of membership, so it still reaches the handlers, and a round fails if none was answered.
@@ -57,10 +58,9 @@ Now a statement cancels itself only once, nothing cancels ROLLBACK, and the scri
 **Two hours beside that one passed**, on the same commit and seed, with the load average between 90 and 230: the first round with passwords and TLS, and the second round on a plain cluster.
 [compatibility.md](../docs/compatibility.md) has the figures. They met the same `pg_cancel_backend`, and escaped it by timing.
 
-Size did harm too. A listener used to greet first, so a stranger could echo the greeting and pass for a peer, who may send
-frames of 65 MiB. Five unfinished frames took a host process, a primary or a mirror to 312-316 MiB, over the cap of 256. Counting frames
-against the broker was not tried, since whoever reads a link must never wait or refuse. Now the dialler speaks first (6ad6986), and the
-same flood leaves them at 15 MiB. The id is not a password: it travels in the clear.
+Size did harm too, before there were secrets. A listener greeted first, so a stranger could echo the greeting and pass for a peer, who may send
+frames of 65 MiB. Five unfinished frames took a host process, a primary or a mirror to 312-316 MiB, over the cap of 256. Having the dialler
+speak first (6ad6986) stopped that for strangers, but not for whoever knew the id.
 
 ## TPC-H and TPC-DS
 
