@@ -55,6 +55,20 @@ Kestrel's 16 plans are the same but for one grouping fewer in a ROLLUP. Its deck
 events, against 6.5 and 6.5 without these changes. At `fd99dc9`, 28 of TPC's 121 plans had changed. By the rows that their
 operators output, none grew by more than an eighth, and every answer was right.
 
+## Under load, on a quiet machine
+
+40 clients and the writer, on 32 AMD EPYC threads that ran nothing else: three rounds in turn, at seed 1 and draw 1. Thaler had
+30 million postings and two decks, and Kestrel 50 million events and ten. The two commits differ by a few other changes too.
+
+| Queries an hour, median and range | Before (`2fc4e6c`) | After (`e1da4e3`) | DuckDB, 64 GiB |
+| --- | ---: | ---: | ---: |
+| Thaler | 96,920 (94,777 to 107,388) | 150,804 (140,371 to 152,937) | 50,333 (45,550 to 50,767) |
+| Its short queries' p95, seconds | 2.68 | 1.26 | 3.35 |
+| Kestrel | 467,714 (460,083 to 485,152) | 466,322 (459,132 to 489,062) | |
+
+No query failed, and no primary passed 204 MiB. The answers of one run of Thaler were checked, and all were right. Do not read
+3 x DuckDB as typical: it spends about half of a deck's processor time on two queries, the as-of subquery and the OR-join.
+
 ## What was tried and dropped
 
 - **Making the sum of numerics quick**, in place of rewriting `ELSE 0`. It took the query from 1,659 to 1,058 ms. Values of 32 bytes
