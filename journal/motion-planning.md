@@ -73,4 +73,4 @@ milliseconds of processor time over all processes, best of 3, from two rounds on
   for joins on one key. A window's largest partition is still on one segment, unless it is a
   [running total](sorting-and-windows.md).
 - No stage is planned again once true sizes are known.
-- A redistribution is to one segment or to all; there is no width in between.
+- A redistribution is to one segment or to all; there is no width in between. [many-segments.md](many-segments.md) has what a large cluster does instead.
