@@ -53,7 +53,7 @@ At 24 segments relays saved a tenth of the time for half as many bytes again, so
 - **Larger and denser messages.** Above 8 segments a sender borrows up to four times its buffer while memory is spare.
   Between machines, integers are cut to the bit.
 - **Probes** between hosts were 9,000 of the 10,500 messages a second of an idle 48 x 4, and grew with the square.
-  Hosts that share no segment now probe each other less often as the cluster grows, which leaves 5,500. The price is that a cut
+  Hosts that share no segment now probe each other less often as the cluster grows, which leaves about 4,500 and 0.65 of a core. The price is that a cut
   between two such hosts is found up to 15 s later.
 
 ## What went wrong
@@ -80,6 +80,9 @@ These three were found on separate machines, with 2 billion events.
 | 12 queries of four 192 x 192 motions at once | 105 sockets and 2 workers a primary, as before them; at most 4.2 MB a motion |
 | A query on one key | one segment, 7 or 8 messages |
 | A commit on every segment | 25 to 39 ms at the median; no torn snapshot |
+
+In those three runs, five seconds without queries just after a restart and the shuffles showed 50 MB/s and 1.2 to 2 cores. I could not
+make that happen again, and do not know what it was; compaction of the earlier runs' writes is the guess.
 
 400 segments also ran the close rightly on one machine, with 10 million events. The skewed join failed its check there, at 2.25:
 statistics keep no key with less than 0.1% of the rows, which is 0.4 of a segment's share.
