@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use tikv_jemallocator::Jemalloc;
 
-use crate::{heap, owners, shelves};
+use crate::{heap, owners};
 
 const STRIDE: usize = 256 << 10;
 /// Stacks and jemalloc's own books, as they usually are. When they are more, the resident size shows it.
@@ -85,7 +85,6 @@ pub(crate) fn watch(cap_bytes: usize) {
 /// Call it on each of a pool of so many busy threads, so that what they cache does not grow with their number.
 pub fn share_thread_caches(threads: usize) {
     if let Some(watch) = WATCH.get() {
-        shelves::assign();
         heap::limit_thread_cache(watch.cap_bytes / CAP_PER_THREAD_CACHES / threads);
     }
 }
@@ -197,21 +196,14 @@ struct Guarded;
 unsafe impl GlobalAlloc for Guarded {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let kept = shelves::take(layout.size(), layout.align());
         // SAFETY: the caller's promises are jemalloc's.
-        taken(if kept.is_null() { unsafe { Jemalloc.alloc(layout) } } else { kept }, layout.size())
+        taken(unsafe { Jemalloc.alloc(layout) }, layout.size())
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        let kept = shelves::take(layout.size(), layout.align());
-        if kept.is_null() {
-            // SAFETY: as above.
-            return taken(unsafe { Jemalloc.alloc_zeroed(layout) }, layout.size());
-        }
-        // SAFETY: the block is at least this long.
-        unsafe { kept.write_bytes(0, layout.size()) };
-        taken(kept, layout.size())
+        // SAFETY: as above.
+        taken(unsafe { Jemalloc.alloc_zeroed(layout) }, layout.size())
     }
 
     #[inline]
@@ -239,10 +231,6 @@ unsafe impl GlobalAlloc for Guarded {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         owners::freeing(block, layout.size());
         // SAFETY: as above.
-        unsafe {
-            if layout.align() > 4096 || !shelves::put(block, layout.size()) {
-                Jemalloc.dealloc(block, layout);
-            }
-        }
+        unsafe { Jemalloc.dealloc(block, layout) }
     }
 }

@@ -20,7 +20,6 @@ mod ledger;
 mod owners;
 pub mod packing;
 mod paging;
-mod shelves;
 mod spill;
 mod step;
 mod weighing;
