@@ -68,6 +68,10 @@ pub fn flatten(tree: Logical) -> Flat {
 impl Flat {
     /// Has each average divided out once in the relation that it comes from, and not for every row that it is joined to.
     pub fn take_means_early(&mut self, columns: &mut Columns) {
+        // A lone leaf would get back the projections that were just taken off it, and be planned again for ever.
+        if self.leaves.len() == 1 {
+            return;
+        }
         let conditions = self.conditions.iter_mut().map(|(condition, _)| condition);
         for expr in conditions.chain(self.projections.0.iter_mut().flatten().map(|(_, expr)| expr)) {
             expr.replace(&mut |part| {
