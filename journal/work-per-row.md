@@ -21,7 +21,7 @@ Processor seconds for a deck, old and new in turn, each on freshly loaded data, 
 | Bazaar, 50 million rows, one deck | 160, 160, 155 | 129, 124, 127 | 21% less |
 
 **Queries an hour were not measured on a quiet machine**, nor were the waits, so [speed.md](speed.md) is not brought up to date by this. Page faults rose, on Bazaar from about 640,000
-a deck to 1,560,000; whether that comes from these changes or from the guard's, which were made at the same time, is not known. At another draw, 300 answers of the close and 100 of Bazaar were
+a deck to 1,560,000; the new build still had the shelves below and a new guard, and which caused that is not known. It was not measured again without the shelves. At another draw, 300 answers of the close and 100 of Bazaar were
 checked and right, as were TPC-H and TPC-DS at scale 1.
 
 ## What was changed

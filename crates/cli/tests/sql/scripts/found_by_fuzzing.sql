@@ -32,3 +32,10 @@ FROM ((VALUES (9223372036854775807), (-9223372036854775807 - 1), (0)) UNION ALL 
 
 -- A CASE whose branches are all NULL lost its length.
 SELECT mode() WITHIN GROUP (ORDER BY CASE id WHEN 1 THEN NULL::char(7) END) FROM spread;
+
+-- Several averages beneath several computing projections overflowed the planner's stack.
+CREATE TABLE averaged (k int, v int) DISTRIBUTED BY (k);
+INSERT INTO averaged VALUES (1, 1), (1, 2), (2, 5), (3, 1);
+SELECT w + 1 FROM (SELECT w + 1 AS w FROM (SELECT w + 1 AS w
+FROM (SELECT (SELECT avg(v) + avg(v + 1) + avg(v + 2) + avg(v + 3) + avg(v + 4) + count(*) FROM averaged b WHERE b.k = a.k) AS w FROM averaged a) p) q) r
+ORDER BY 1;
