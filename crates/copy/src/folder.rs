@@ -2,7 +2,8 @@
 //!
 //! Invariant: nothing outside it is listed or read, and no error tells whether something outside it exists. A path is
 //! followed one step at a time, and each step must really lie inside. A link could be changed after that check, so
-//! the kernel is asked where an open file is before any of it is read.
+//! the kernel is asked where an open file is before any of it is read. The cluster's own secrets and data count as
+//! outside, even if the folder was chosen so as to hold them.
 
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
@@ -66,7 +67,7 @@ impl LoadFolder {
         let (name, (_, root)) = (&version.name, self.root()?);
         let path = resolve(&root, name)?.filter(|path| path.is_file()).ok_or_else(|| changed(name))?;
         let file = File::open(path).map_err(|error| unreadable(name, error))?;
-        if !fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?.starts_with(&root) {
+        if !is_inside(&root, &fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?) {
             return Err(outside(name));
         }
         let file = OpenFile { file, version: version.clone() };
@@ -167,12 +168,22 @@ impl Walk {
 fn resolve(root: &Path, name: &str) -> Result<Option<PathBuf>> {
     let path = root.join(name);
     match path.canonicalize() {
-        Ok(real) if real.starts_with(root) => Ok(Some(real)),
+        Ok(real) if is_inside(root, &real) => Ok(Some(real)),
         Ok(_) => Err(outside(name)),
         Err(_) if path.is_symlink() => Err(outside(name)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(unreadable(name, error)),
     }
+}
+
+fn is_inside(root: &Path, real: &Path) -> bool {
+    real.starts_with(root) && !real.ancestors().take_while(|each| each.starts_with(root)).any(is_a_clusters_own)
+}
+
+/// A folder of secrets, or a host's. They are told by their contents, since other hosts' may be on this machine too.
+fn is_a_clusters_own(directory: &Path) -> bool {
+    let holds = |name| directory.join(name).exists();
+    holds("member.toml") || holds("run") && holds("secrets/member.toml")
 }
 
 fn join(directory: &str, entry: &str) -> String {
@@ -196,7 +207,7 @@ pub fn no_load_folder() -> SqlError {
 
 fn outside(name: &str) -> SqlError {
     SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied to COPY from \"{name}\""))
-        .detail("The path must lead to something inside the load folder, and must not use \"..\".")
+        .detail("The path must lead to something inside the load folder that is not the cluster's own, and must not use \"..\".")
 }
 
 fn changed(name: &str) -> SqlError {

@@ -143,6 +143,20 @@ async fn nothing_outside_the_folder_is_read() {
 }
 
 #[tokio::test]
+async fn a_folder_that_holds_the_cluster_gives_away_neither_its_secrets_nor_its_data() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = reconfigure(&cluster, |config| config.load_folder = Some(cluster.dir().to_owned())).await;
+    write(&cluster.dir(), "incoming/file", "plain\n");
+    symlink("../secrets/password", cluster.dir().join("incoming/link")).unwrap();
+    session.run("CREATE TABLE lines (line text); COPY lines FROM 'incoming/file'").await;
+    for path in ["secrets/password", "s*/ca.key", "incoming/link", "h1/secrets/member.toml", "h2/logs", "h0/none"] {
+        let error = session.error(&format!("COPY lines FROM '{path}'")).await;
+        assert!(error.starts_with("42501"), "{path}: {error}");
+    }
+    assert_eq!(session.rows("TABLE lines").await, ["plain"]);
+}
+
+#[tokio::test]
 async fn rejected_rows_are_counted_and_their_record_commits_with_the_load() {
     let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
     let rows =
