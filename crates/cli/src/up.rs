@@ -62,14 +62,13 @@ fn parse_size(text: &str) -> Result<ByteSize, String> {
 }
 
 pub async fn detached(options: &Options) -> Result<()> {
-    announce(&up(options).await?, &options.dir);
-    Ok(())
+    announce(&up(options).await?, &options.dir)
 }
 
 /// Stops the cluster on Ctrl-C, and returns when it has stopped for any reason.
 pub async fn in_foreground(options: &Options) -> Result<()> {
     let run = async {
-        announce(&up(options).await?, &options.dir);
+        announce(&up(options).await?, &options.dir)?;
         println!("Ctrl-C stops it too.");
         let cluster = ClusterFolder::open(&options.dir)?;
         while cluster.hosts.iter().any(|(_, folder)| folder.pid_of(Process::Host).is_some()) {
@@ -85,10 +84,18 @@ pub async fn in_foreground(options: &Options) -> Result<()> {
     down(&options.dir).await
 }
 
-fn announce(status: &Status, dir: &Path) {
+fn announce(status: &Status, dir: &Path) -> Result<()> {
     println!("Ledgerline is up. Connect with:\n\n    psql \"{}\"\n", status.dsn);
+    let ClusterFolder { config, secrets, .. } = ClusterFolder::open(dir)?;
+    if config.requires_authentication() {
+        println!("The first password is in {}", secrets.password_file().display());
+    }
+    if config.encrypts_clients() {
+        println!("Clients can verify its certificate by {}", secrets.authority_file().display());
+    }
     println!("Its console is at {}", status.console);
     println!("`ledgerline down --dir {}` stops it.", dir.display());
+    Ok(())
 }
 
 /// Returns once the cluster takes writes, and leaves it running.
