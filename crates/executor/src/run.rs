@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use expr::{Context, Sleep};
+use expr::{Context, Interest, Sleep};
 use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use interconnect::{Network, Streams};
@@ -58,12 +58,12 @@ impl Executor {
         };
         let memory = self.broker.account(minimum, tuning.force_spill);
         let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
-        let sleep = Arc::new(Sleep::default());
+        let (sleep, interest) = (Arc::new(Sleep::default()), Interest::default());
         let (budget, most_senders) = (tuning.motion_buffer_bytes, plan.grid.most_senders());
         let run = Arc::new(Run {
             here,
             grid: plan.grid,
-            context: Arc::new(Context { sleep: Some(sleep.clone()), ..context }),
+            context: Arc::new(Context { sleep: Some(sleep.clone()), wanted: interest.wanted(), ..context }),
             sleep,
             tuning,
             loading: phases::loading(&plan.root),

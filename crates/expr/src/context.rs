@@ -5,9 +5,9 @@ use std::sync::Arc;
 use model::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::Sleep;
 use crate::system::System;
 use crate::time::zone::Zone;
+use crate::{Sleep, Wanted};
 
 /// It is the same on every site of a query.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,9 +20,11 @@ pub struct Context {
     /// Except for this, which only the coordinator has.
     #[serde(skip)]
     pub system: Option<Arc<dyn System>>,
-    /// And this, which each site makes for itself when it starts to run a plan.
+    /// And these, which each site makes for itself when it starts to run a plan.
     #[serde(skip)]
     pub sleep: Option<Arc<Sleep>>,
+    #[serde(skip)]
+    pub wanted: Wanted,
 }
 
 /// A [`Context`] whose time zone has been looked up.
@@ -30,6 +32,7 @@ pub struct Context {
 pub(crate) struct Clock {
     pub zone: Zone,
     pub sleep: Option<Arc<Sleep>>,
+    pub wanted: Wanted,
     pub transaction_start: i64,
     pub statement_start: i64,
     pub system: Option<Arc<dyn System>>,
@@ -38,8 +41,9 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn new(context: &Context) -> Result<Self> {
         let zone = if context.time_zone.is_empty() { Zone::default() } else { Zone::named(&context.time_zone)? };
-        let &Context { transaction_start, statement_start, ref system, ref sleep, .. } = context;
-        Ok(Self { zone, transaction_start, statement_start, system: system.clone(), sleep: sleep.clone() })
+        let &Context { transaction_start, statement_start, .. } = context;
+        let (system, sleep, wanted) = (context.system.clone(), context.sleep.clone(), context.wanted.clone());
+        Ok(Self { zone, transaction_start, statement_start, system, sleep, wanted })
     }
 
     /// What a clock on the session's wall showed when the transaction began.

@@ -164,7 +164,8 @@ impl Dispatch {
             options: self.options,
         };
         let query = crate::copy_files::look_up(&self.query, &self.warehouse, leader).await?;
-        self.memory.reservation().weigh(|| planner::plan(query.into_owned(), &environment))
+        let plan = || self.memory.reservation().weigh(|| planner::plan(query.into_owned(), &environment));
+        self.warehouse.plan_queue.run(&self.query, plan).await
     }
 
     async fn prepare_system_functions(&self) -> Result<()> {

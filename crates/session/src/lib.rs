@@ -20,6 +20,7 @@ mod live;
 mod login;
 mod parsing;
 mod pg_settings;
+mod planning;
 mod queries;
 mod rows;
 mod session;

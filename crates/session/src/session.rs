@@ -131,11 +131,10 @@ impl Session {
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
         let transaction_start = self.transaction.as_ref().map_or(now, |transaction| transaction.started);
         expr::Context {
-            sleep: None,
             time_zone: self.settings.text("timezone").to_owned(),
             transaction_start,
             statement_start: now,
-            system: None,
+            ..expr::Context::default()
         }
     }
 

@@ -19,6 +19,7 @@ use crate::admission::Admission;
 use crate::interrupt::Handle;
 use crate::login::Entry;
 use crate::parsing::ParseQueue;
+use crate::planning::PlanQueue;
 use crate::queries::Queries;
 use crate::statistics::Statistics;
 use crate::temporary;
@@ -44,6 +45,7 @@ pub struct Warehouse {
     /// Held by the one query that is running again after it was refused memory.
     pub(crate) second_chance: tokio::sync::Mutex<()>,
     pub(crate) parse_queue: ParseQueue,
+    pub(crate) plan_queue: PlanQueue,
     pub(crate) statistics: Statistics,
     pub(crate) queries: Queries,
     /// Held by the one statement that is asking the segments about the nodes of their jobs.
@@ -69,6 +71,7 @@ impl Warehouse {
             admission: Admission::new(memory::lendable_bytes(config.segment_memory.bytes())),
             second_chance: tokio::sync::Mutex::default(),
             parse_queue: ParseQueue::new(config.coordinator_memory.bytes()),
+            plan_queue: PlanQueue::new(),
             statistics: Statistics::new(network.clone()),
             config,
             entry,

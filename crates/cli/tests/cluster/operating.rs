@@ -187,6 +187,38 @@ async fn a_session_whose_client_has_stopped_reading_can_be_terminated() {
 }
 
 #[tokio::test]
+async fn statements_that_are_slow_to_plan_leave_the_operator_a_thread() {
+    let (cluster, admin) = books(3).await;
+    let terms: Vec<_> = (0..400).map(|n| format!("length(repeat('x', {}))", 16_000_000 + n)).collect();
+    // More than there are threads for sessions.
+    let mut analysts = Vec::new();
+    for _ in 0..24 {
+        analysts.push(Wire::connect(cluster.port(), "").await);
+    }
+    for analyst in &mut analysts {
+        analyst.send('Q', format!("SELECT {}\0", terms.join(" + ")).as_bytes()).await;
+    }
+    await_value(&admin, "SELECT count(*) > 16 FROM pg_stat_activity WHERE query_state = 'planning'", "t").await;
+}
+
+#[tokio::test]
+async fn a_cancelled_query_gives_up_its_threads_in_the_middle_of_a_batch() {
+    let (cluster, admin) = books(3).await;
+    let terms: Vec<_> = (0..800)
+        .map(|n| format!("length(regexp_replace(repeat('a', {} + g), 'a', 'b', 'g'))", 4_000_000 + n))
+        .collect();
+    let minutes_a_row = format!("SELECT {} FROM generate_series(1, 1) g", terms.join(" + "));
+    // Between them, they would hold every one of the coordinator's workers.
+    for _ in 0..4 {
+        let ann = log_in(&cluster, "ann").await;
+        ann.run("SET statement_timeout = '2s'").await;
+        assert!(ann.error(&minutes_a_row).await.starts_with("57014"));
+    }
+    admin.run("SET statement_timeout = '30s'").await;
+    assert_eq!(admin.value("SELECT count(*) FROM t").await, "30000");
+}
+
+#[tokio::test]
 async fn an_analyst_neither_sees_nor_stops_anothers_query_and_nobody_sees_a_password() {
     let (cluster, admin) = books(3).await;
     let anns = Analyst::start(&cluster, "ann", ENDLESS).await;

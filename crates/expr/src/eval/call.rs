@@ -51,6 +51,7 @@ impl Call {
     }
 
     pub(super) fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
+        self.clock.wanted.check()?;
         let overload = self.overload;
         if overload.is_strict && args.iter().any(Datum::is_null_scalar) {
             return Ok(Datum::null(self.ty));
