@@ -46,3 +46,16 @@ call, and cancelled nobody. An expression that has an effect is now computed aft
 
 A table would need every segment up in order to say that one is down. So the history is worked out as the coordinators apply their log, and kept in its
 snapshots. An entry gained only its proposer and a time, and the state machine that the simulation checks is unchanged. It therefore says what changed, and not why.
+
+## An operator must be able to get a word in
+
+`pg_cancel_backend` is itself a query, so it needs a session thread and one of the coordinator's four workers. A review found two ways
+for a role without grants to take all of either. The times are from a machine with a load of about 200.
+
+- **Planning.** 24 statements, each a sum of 400 `length(repeat('x', 16000000))`, held the eight session threads while their constants
+  were computed. An operator's query had no answer after 38 s. Statements with over 32 calls are now planned four at a time, off those
+  threads, and that query answers at once. Doing so for every statement was not tried: it would cost each short query a change of thread.
+- **One long batch.** Four cancelled queries went on computing their one row, and a `count(*)` timed out behind them after 30 s. An
+  expression now looks, before each function, whether its query is still wanted.
+
+Still open: the binder computes a `LIMIT` and a few other constants in place, and twelve such statements held up a `SELECT 1` for 4.3 s.
