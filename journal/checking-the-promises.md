@@ -37,6 +37,21 @@ Two of the planted bugs got through, and each showed a gap in the checker.
   mirror to be replaced while a commit is on its way. Slowing the coordinators' flushes by 100 ms while a host returns opens
   it wide enough: four such faults lost a segment. The simulation finds this one in 32 seeds of 100, and is the better guard.
 
+Three more mistakes were in the checks that came with relays, roles and the soak.
+
+- **A journal entry of 64 lines missed some of 36 segments.** So a commit passed a paused mirror, which the fault then took for stale, and
+  its rightful promotion was reported as a breach. The coordinator's log showed that it had the segment's last commit. An entry now has as many lines as it takes.
+- **The check of placement writes, but was judged as a reader**, and got `40001` as roles went home. That race is real, and
+  [protocol.md](../docs/protocol.md#what-is-not-promised) now admits it.
+- **A standby that has once led keeps some 75 more descriptors**, and a mirror that has been a primary some 30. That is a step and no leak. Letting each
+  process grow to its busiest peer's level would have hidden a quiet one's leak, so a process is now compared with itself, afresh from when it first led.
+
+## Does the close slow down?
+
+A restart hides a leak, so the soak kills nothing in its first half. It compares processor time, since waits on a shared machine vary
+twofold between rounds. Separately, on 50 million rows in memory at 5bef575, 1,500 of the writer's transactions left the cost of one at 0.112 to 0.118 s of processor
+time, and that of the same 200 queries at 30 to 33 s, with no trend. That does not rule out a cause in a real disk.
+
 ## Three changes to the older fault tests, reviewed
 
 - **`Processes::pause` waits until every thread has stopped** (18a7ca5). As strict. It changes no assertion, and the test that

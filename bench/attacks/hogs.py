@@ -14,6 +14,7 @@ import psycopg
 # Out of memory, over the spill quota, or one of PostgreSQL's own limits.
 CLEAN_FAILURES = {"53200", "53100", "54000", "54001", "54011"}
 MB = 1_000_000
+ENDLESS_SECONDS = 15
 # 400 bytes for each of the first events, which nothing can compute later or keep in a dictionary.
 FAT = "(SELECT event_id, shipment_id, shipper_id, delay_minutes, lpad(event_id::text, 400, 'x') AS pad FROM shipment_event WHERE event_id < 4000000 OFFSET 0)"
 # Rows of 1 to 15 MB, of which a tenth does not compress.
@@ -35,6 +36,20 @@ def query(sql):
     def run(connection):
         for _ in connection.cursor().stream(sql() if callable(sql) else sql):
             pass
+
+    return run
+
+
+def endless(sql):
+    """It spills, so it runs until its time is up or it meets the spill quota."""
+
+    def run(connection):
+        connection.execute(f"SET statement_timeout = '{ENDLESS_SECONDS}s'")
+        try:
+            connection.execute(sql)
+        except psycopg.errors.QueryCanceled:
+            return "timed out"
+        raise AssertionError("a query without an end was answered")
 
     return run
 
@@ -162,6 +177,7 @@ TOO_LARGE = {
     "long_fan_out": query("SELECT max(s || event_id) FROM hog_long JOIN shipment_event ON n = event_id % 30 WHERE event_id < 100"),
     "long_window": query("SELECT max(l) FROM (SELECT lag(s) OVER (ORDER BY n) AS l FROM hog_long) w"),
     "long_unread": stop_reading("SELECT * FROM hog_long"),
+    "runaway_recursion": endless("WITH RECURSIVE r(n, s) AS (SELECT 1::bigint, '' UNION SELECT 2 * n + b, lpad(n::text, 400) FROM r, generate_series(0, 1) b) SELECT max(s) FROM r"),
     "doubling": query("WITH RECURSIVE r(s) AS (SELECT 'x' UNION ALL SELECT s || s FROM r) SELECT max(length(s)) FROM r"),
     "copy_long_rows": copy_rows(8, 7 * MB),
     "copy_huge_row": copy_rows(1, 100 * MB),
@@ -194,10 +210,10 @@ def attempt(dsn, name):
     try:
         connection = psycopg.connect(dsn, autocommit=True, prepare_threshold=None, cursor_factory=psycopg.RawCursor)
         try:
-            (SPILLS | TOO_LARGE)[name](connection)
+            ending = (SPILLS | TOO_LARGE)[name](connection)
         finally:
             connection.close()
-        return "answered", True
+        return ending or "answered", True
     except psycopg.Error as error:
         is_clean = name in TOO_LARGE and error.sqlstate in CLEAN_FAILURES and bool(error.diag.message_hint)
         return error.sqlstate if is_clean else f"{error.sqlstate} {error.diag.message_detail or str(error)[:100]}", is_clean

@@ -45,6 +45,11 @@ async fn values_that_cannot_fit_fail_only_their_own_queries() {
 }
 
 #[tokio::test]
+async fn a_recursion_without_an_end_is_stopped_within_the_caps() {
+    set_hogs_on_a_cluster("--rows 200000 --clients 1 runaway_recursion").await;
+}
+
+#[tokio::test]
 async fn statements_and_sessions_that_cannot_fit_harm_no_other() {
     let hogs = "huge_statement huge_literal repeated_parameter sunk_literal longest_list subqueries stars";
     set_hogs_on_a_cluster(&format!("--rows 200000 --clients 4 {hogs} prepared cursors savepoints")).await;
