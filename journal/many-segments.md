@@ -81,8 +81,12 @@ These three were found on separate machines, with 2 billion events.
 | A query on one key | one segment, 7 or 8 messages |
 | A commit on every segment | 25 to 39 ms at the median; no torn snapshot |
 
-In those three runs, five seconds without queries just after a restart and the shuffles showed 50 MB/s and 1.2 to 2 cores. I could not
-make that happen again, and do not know what it was; compaction of the earlier runs' writes is the guess.
+Those runs idled at 1.2 to 2 cores and 50 MB/s: the parcels that time links between neighbours had just been added, 384 of 256 KiB every 2 s.
+A cluster of that size now sends them every 10 s, and so finds a slow link up to 8 s later.
+
+250 hosts of one segment held on 12 machines. 1,000 did not: the probes' first dials, one for each pair of hosts, swamped the handshakes, and
+starting took 296 s. Above 256 hosts only neighbours now probe each other, so there **a cut between two other hosts is not routed around**,
+and queries that need that link fail until it heals.
 
 400 segments also ran the close rightly on one machine, with 10 million events. The skewed join failed its check there, at 2.25:
 statistics keep no key with less than 0.1% of the rows, which is 0.4 of a segment's share.

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{HEARTBEAT, Place};
 
+/// In a larger cluster only neighbours probe each other: a connection for every pair would keep it from starting.
+const MOST_HOSTS_ALL_PROBED: u16 = 256;
 const PROBES_A_HEARTBEAT: u16 = 8;
 /// Leaves most of the minute within which service must resume.
 const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(15);
@@ -64,7 +66,11 @@ impl Layout {
         let is_mine = move |other: &u16| {
             *other != place.host.0 && (u32::from(*other) + u32::from(place.host.0)) % homes == u32::from(place.slot.0)
         };
-        (0..self.hosts).filter(is_mine).map(move |other| Place { host: HostId(other), ..place })
+        let layout = *self;
+        let is_tried = move |other: &u16| {
+            layout.hosts <= MOST_HOSTS_ALL_PROBED || layout.are_neighbours(place.host, HostId(*other))
+        };
+        (0..self.hosts).filter(is_mine).filter(is_tried).map(move |other| Place { host: HostId(other), ..place })
     }
 
     /// How often two hosts probe each other. Neighbours do so at every heartbeat, since a commit waits on that link.
@@ -82,6 +88,13 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn among_a_thousand_hosts_a_host_probes_only_those_that_it_shares_segments_with() {
+        let layout = Layout { hosts: 1000, segments_per_host: 1, slots_per_host: 4 };
+        let probed = (0..2).flat_map(|slot| layout.probed_by(Place { host: HostId(0), slot: Slot(slot) }));
+        assert_eq!(probed.map(|place| place.host.0).collect::<BTreeSet<_>>(), BTreeSet::from([1, 999]));
+    }
 
     #[test]
     fn homes_never_collide_and_a_hosts_mirrors_are_spread() {

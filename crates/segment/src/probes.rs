@@ -26,6 +26,9 @@ use crate::peers::Peers;
 
 const PARCEL_BYTES: usize = 256 << 10;
 const PARCEL_EVERY: Duration = Duration::from_secs(2);
+/// Larger clusters send them less often, by up to the second factor, so that they stay cheap when idle.
+const HOSTS_AT_FULL_RATE: u16 = 8;
+const MOST_PARCEL_SLOWDOWN: u16 = 5;
 /// Above 14 Mbit/s.
 const QUICK_PARCEL: Duration = Duration::from_millis(150);
 /// Below 3 Mbit/s.
@@ -56,6 +59,7 @@ pub struct Probes(BTreeMap<Place, Probed>);
 struct Probed {
     interval: Duration,
     is_neighbour: bool,
+    parcel_interval: Duration,
     answered: Mutex<Instant>,
     parcels: Mutex<Parcels>,
 }
@@ -82,7 +86,9 @@ impl Parcels {
 
 impl Probes {
     pub fn of(here: Place, layout: Layout) -> Probes {
+        let slowdown = layout.hosts.div_ceil(HOSTS_AT_FULL_RATE).min(MOST_PARCEL_SLOWDOWN);
         let probed = |place: Place| Probed {
+            parcel_interval: PARCEL_EVERY * slowdown.into(),
             interval: layout.probe_interval(here.host, place.host),
             is_neighbour: layout.are_neighbours(here.host, place.host),
             answered: Instant::now().into(),
@@ -121,12 +127,13 @@ impl Probed {
                 *self.answered.lock() = Instant::now();
                 self.parcels.lock().overtakes.iter_mut().for_each(|overtakes| *overtakes += 1);
             }
-            sleep(if has_answered { self.interval } else { HEARTBEAT }).await;
+            // Hosts that are too busy to answer must not be dialled all the more for it.
+            sleep(if has_answered { self.interval } else { HEARTBEAT.max(self.interval / 2) }).await;
         }
     }
 
     async fn keep_sending_parcels(&self, peers: &Peers, place: Place) {
-        sleep(PARCEL_EVERY.mul_f64(rand::random())).await;
+        sleep(self.parcel_interval.mul_f64(rand::random())).await;
         loop {
             self.parcels.lock().overtakes.get_or_insert(0);
             let sent = Instant::now();
@@ -137,7 +144,7 @@ impl Probed {
                 parcels.overtakes.is_some_and(|overtakes| overtakes < OVERTAKES_THAT_ARE_SLOW)
             };
             if !is_in_doubt {
-                sleep(PARCEL_EVERY).await;
+                sleep(self.parcel_interval).await;
             }
         }
     }
