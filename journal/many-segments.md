@@ -82,7 +82,7 @@ These three were found on separate machines, with 2 billion events.
 | A commit on every segment | 25 to 39 ms at the median; no torn snapshot |
 
 Those runs idled at 1.2 to 2 cores and 50 MB/s: the parcels that time links between neighbours had just been added, 384 of 256 KiB every 2 s.
-A cluster of that size now sends them every 10 s, and so finds a slow link up to 8 s later.
+A cluster of that size now sends them every 10 s, and so finds a slow link up to 8 s later. It idles at 0.75 of a core.
 
 250 hosts of one segment held on 12 machines. 1,000 did not: the probes' first dials, one for each pair of hosts, swamped the handshakes, and
 starting took 296 s. Above 256 hosts only neighbours now probe each other, so there **a cut between two other hosts is not routed around**,
