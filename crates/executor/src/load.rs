@@ -10,7 +10,7 @@ use plan::physical::Node;
 use plan::{CopyOptions, LoadFile};
 
 use crate::rejects::Rejects;
-use crate::rowwise::{pieces, positions};
+use crate::rowwise::{positions, usual_batches};
 use crate::run::Run;
 use crate::stream::{self, Rows};
 
@@ -40,7 +40,7 @@ pub fn parse(run: &Run, node: &Node, copy: &CopyIn, mut input: Rows) -> Result<R
                     Some(rejects) => parser.sift(Piece::unpack(&batch, row), &mut |row| rejects.add(row))?,
                     None => parser.parse(Piece::unpack(&batch, row))?,
                 };
-                for rows in pieces(parsed.project(&outputs)) {
+                for rows in usual_batches(parsed.project(&outputs)) {
                     output.emit(rows).await;
                 }
                 output.still_working().await;

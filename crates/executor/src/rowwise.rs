@@ -63,7 +63,7 @@ pub fn keep(batch: Batch, bits: BooleanBuffer) -> Result<Batch> {
 }
 
 /// Cuts a batch of any size into equal batches of at most the usual size.
-pub fn pieces(batch: Batch) -> impl Iterator<Item = Batch> {
+pub fn usual_batches(batch: Batch) -> impl Iterator<Item = Batch> {
     let (rows, count) = (batch.rows(), batch.rows().div_ceil(BATCH_ROWS));
     let size = rows.div_ceil(count.max(1)).next_multiple_of(64).max(1);
     (0..rows).step_by(size).map(move |start| batch.slice(start, size.min(rows - start)))
@@ -80,7 +80,7 @@ pub fn values(node: &Node, columns: &[Column], rows: &[Vec<Expr>], context: &Con
     };
     let arrays: Result<_> = positions(&node.columns, &ids(columns))?.into_iter().map(column).collect();
     // A value that fails does so only if the rows are read.
-    let mut batches = arrays.map(|arrays| pieces(Batch::new(arrays, rows.len())));
+    let mut batches = arrays.map(|arrays| usual_batches(Batch::new(arrays, rows.len())));
     Ok(stream::pull(move || batches.as_mut().map(Iterator::next).map_err(|error| error.clone())))
 }
 

@@ -19,7 +19,7 @@ use super::key_set::KeySet;
 use super::keys::{self, Coding, Extent, NONE};
 use super::shape::Shape;
 use crate::rowset::block::offsets;
-use crate::rowwise::pieces;
+use crate::rowwise::usual_batches;
 use crate::spool::compact;
 
 /// A table that will be probed this many times for each of its rows is worth laying out for that.
@@ -124,7 +124,7 @@ impl BuildRows {
         let mut distinct = Self::new(shape);
         let kept = if let Members::One(rows) = members { whole.take(&rows.into())? } else { whole };
         // In batches of the usual size, in case they have to be spilled after all.
-        pieces(kept).try_for_each(|piece| compact(&piece).map(|piece| distinct.push(shape, piece)))?;
+        usual_batches(kept).try_for_each(|piece| compact(&piece).map(|piece| distinct.push(shape, piece)))?;
         Ok(distinct)
     }
 

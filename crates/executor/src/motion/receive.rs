@@ -7,7 +7,7 @@ use model::{Batch, Result, Site};
 use plan::physical::{Gang, Motion, Node, Routing};
 
 use super::in_step::InStep;
-use crate::rowwise::{self, pieces, positions};
+use crate::rowwise::{self, positions, usual_batches};
 use crate::run::Run;
 use crate::sort::{MergeStep, Merger};
 use crate::stream::{self, Output, Rows};
@@ -72,7 +72,7 @@ pub fn listen(
 }
 
 async fn emit(message: Batch, output: &Output) {
-    for batch in pieces(message) {
+    for batch in usual_batches(message) {
         output.emit(batch).await;
     }
 }
