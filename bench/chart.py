@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Draws docs/speed.svg from speed.csv: a bar for each median, and a dot for each run."""
+"""Draws docs/speed.svg from speed.csv and docs/scale.svg from scale.csv: a bar for each median, and a dot for each run."""
 
 import csv
+from collections import defaultdict
 from pathlib import Path
 from statistics import median
 
@@ -16,26 +17,41 @@ PANELS = [
 PANEL_WIDTH, PANEL_HEIGHT, LABEL_WIDTH, LONGEST_BAR, ROW_HEIGHT = 410, 125, 90, 240, 28
 
 
-def panel(runs, title, workload, figure):
-    runs = [run for run in runs if run["workload"] == workload]
-    scale = LONGEST_BAR / max(int(run[figure]) for run in runs)
+def panel(title, bars):
+    scale = LONGEST_BAR / max(max(values) for values in bars.values())
     yield f'<text x="12" y="24" font-weight="bold">{title}</text>'
-    for row, (system, colour) in enumerate(COLOURS.items()):
-        if values := [int(run[figure]) for run in runs if run["system"] == system]:
-            top = 36 + row * ROW_HEIGHT
-            yield f'<text x="12" y="{top + 15}">{system}</text>'
-            yield f'<rect x="{LABEL_WIDTH}" y="{top}" width="{median(values) * scale:.0f}" height="20" fill="{colour}"/>'
-            yield from (f'<circle cx="{LABEL_WIDTH + value * scale:.0f}" cy="{top + 10}" r="2.5"/>' for value in values)
-            yield f'<text x="{LABEL_WIDTH + max(values) * scale + 8:.0f}" y="{top + 15}">{median(values):,.0f}</text>'
+    for row, (label, values) in enumerate(bars.items()):
+        top, colour = 36 + row * ROW_HEIGHT, COLOURS.get(label, COLOURS["Ledgerline"])
+        yield f'<text x="12" y="{top + 15}">{label}</text>'
+        yield f'<rect x="{LABEL_WIDTH}" y="{top}" width="{median(values) * scale:.0f}" height="20" fill="{colour}"/>'
+        yield from (f'<circle cx="{LABEL_WIDTH + value * scale:.0f}" cy="{top + 10}" r="2.5"/>' for value in values)
+        yield f'<text x="{LABEL_WIDTH + max(values) * scale + 8:.0f}" y="{top + 15}">{median(values):,.0f}</text>'
+
+
+def draw(name, panels):
+    size = f'width="{2 * PANEL_WIDTH}" height="{(len(panels) + 1) // 2 * PANEL_HEIGHT + 5}"'
+    svg = [f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="13">', f'<rect {size} fill="white"/>']
+    for place, (title, bars) in enumerate(panels.items()):
+        svg += [f'<g transform="translate({place % 2 * PANEL_WIDTH} {place // 2 * PANEL_HEIGHT})">', *panel(title, bars), "</g>"]
+    (BENCH.parent / "docs" / name).write_text("\n".join([*svg, "</svg>\n"]))
+
+
+def read(name):
+    return list(csv.DictReader((BENCH / name).read_text().splitlines()))
+
+
+def speed_bars(workload, figure):
+    runs = [run for run in read("speed.csv") if run["workload"] == workload]
+    bars = {system: [int(run[figure]) for run in runs if run["system"] == system] for system in COLOURS}
+    return {system: values for system, values in bars.items() if values}
 
 
 def main():
-    runs = list(csv.DictReader((BENCH / "speed.csv").read_text().splitlines()))
-    size = f'width="{2 * PANEL_WIDTH}" height="{2 * PANEL_HEIGHT - 20}"'
-    svg = [f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="13">', f'<rect {size} fill="white"/>']
-    for place, description in enumerate(PANELS):
-        svg += [f'<g transform="translate({place % 2 * PANEL_WIDTH} {place // 2 * PANEL_HEIGHT})">', *panel(runs, *description), "</g>"]
-    (BENCH.parent / "docs/speed.svg").write_text("\n".join([*svg, "</svg>\n"]))
+    draw("speed.svg", {title: speed_bars(workload, figure) for title, workload, figure in PANELS})
+    panels = defaultdict(lambda: defaultdict(list))
+    for run in read("scale.csv"):
+        panels[run["panel"]][run["label"]].append(int(run["value"]))
+    draw("scale.svg", panels)
 
 
 if __name__ == "__main__":
