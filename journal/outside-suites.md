@@ -53,7 +53,8 @@ one byte more than the challenge.
 
 **The next hour on a plain cluster was void** (09fa00f, seed 4). After three minutes sqlsmith called `pg_cancel_backend` on itself for each row. The rest of the batch
 cancelled the ROLLBACK that followed, so every later statement was refused with 25P02, which the script did not count as a fault. We stopped it after 45 minutes.
-Now a statement cancels itself only once, nothing cancels ROLLBACK, and the script checks that it worked (627b98d).
+Now a statement cancels itself only once, nothing cancels ROLLBACK, and the script checks that it worked (627b98d). A repeat of that hour was begun, but its script was gone after some
+25 minutes without printing a result; the cluster was still whole, with no change of roles and no copy above 193 MiB. So that round has passed its hour only with `--secure`.
 
 **Two hours beside that one passed**, on the same commit and seed, with the load average between 90 and 230: the first round with passwords and TLS, and the second round on a plain cluster.
 [compatibility.md](../docs/compatibility.md) has the figures. They met the same `pg_cancel_backend`, and escaped it by timing.

@@ -127,3 +127,14 @@ Each entry under "Answered differently" was asked one question: can it give othe
 | `RANGE BETWEEN 'infinity' PRECEDING` over an infinite key | The two cancelled to NaN, which sorts last. |
 
 A `bigint` key under a RANGE offset is now compared as a decimal, so that no edge overflows. That is slower, and was not measured.
+
+## The long run, after that work on speed
+
+`FUZZ_SEED=70000 FUZZ_ROUNDS=230 FUZZ_CLIENTS=8` at e5a0e20: 103,614 queries and 9,045 writes agreed, and none gave other rows or crashed. **The run
+still counts as failed**, for three statements that PostgreSQL answers and Ledgerline did not:
+
+- Seed 70052 was refused with 54001, for the depth of its subqueries.
+- Seeds 70017 and 70075 passed the 120 s that count as a hang, in a development build on a busy machine. They were not stuck. Each makes some 100 million
+  rows on one side of a join whose result is empty, and PostgreSQL ends within 3 s. A release build gave its answers in 91 and 69 s.
+
+None of the three is fixed.
