@@ -13,6 +13,8 @@ PANELS = [
     ("The close: peak MiB, all processes together", "kestrel", "all_mib"),
     ("Text and sparse keys: queries an hour", "bazaar", "queries_per_hour"),
     ("Text and sparse keys: peak MiB", "bazaar", "all_mib"),
+    ("A bank's postings: queries an hour", "thaler", "queries_per_hour"),
+    ("A bank's postings: peak MiB", "thaler", "all_mib"),
 ]
 PANEL_WIDTH, PANEL_HEIGHT, LABEL_WIDTH, LONGEST_BAR, ROW_HEIGHT = 410, 125, 90, 240, 28
 

@@ -8,26 +8,151 @@ Everything here ran on a virtual machine with 32 AMD EPYC threads and 125 GiB, c
 tenants, so "lost" gives the processor seconds that it spent waiting for them. Commands need `cargo build --release` and
 `pip install -r bench/requirements.txt`. Waits are in seconds, and memory is VmHWM in MiB.
 
-## The targets
+## The targets (`e5a0e20`)
+
+Each figure is the median of three alternating runs. All but TPC's, whose data is fixed, used new seeds and draws.
 
 | Target | Measured | |
 | --- | --- | --- |
-| Throughput of 1.0 x DuckDB's | 230,084 against 124,424: 1.85 x, and 2.35 x the baseline | met |
-| The long-term goal of 2 x | 2.07, 1.94 and 1.80 x in the three rounds | **missed** |
-| Short queries' p95 no more than DuckDB's | 0.043 against 0.311 | met |
-| p99 of all within 2 x DuckDB's | 4.54 against 7.85 | met |
-| The writer's p95 under a second | 0.305 | met |
-| All processes' peak memory | 1,879 against 17,110 | |
-| A query alone within 2 x DuckDB's | 26.3 ms against 59.3: 0.44 x | met |
-| TPC-H at scale 10 within 3 x, no query over 20 x | 1.3 s against 2.1; the worst is 1.9 x | met |
-| TPC-DS at scale 1, the same | 2.4 s against 3.1; the worst is 2.7 x | met |
-| One COPY stream at 300 MB/s | 444 MB/s, in one run | met |
+| Throughput of 1.0 x DuckDB's | 248,322 against 105,516: 2.35 x | met |
+| The long-term goal of 2 x | at least 2.07 x in each of six rounds, but 1.85 x DuckDB's best day | in these rounds |
+| Short queries' p95 no more than DuckDB's | 0.044 against 0.361 | met |
+| p99 of all within 2 x DuckDB's | 5.15 against 10.39 | met |
+| The writer's p95 under a second | 0.320 | met |
+| All processes' peak memory | 1,919 against 17,433 | |
+| A query alone within 2 x DuckDB's | 25.7 ms against 65.6: 0.39 x | met |
+| TPC-H at scale 10 within 3 x, no query over 20 x | 1.43 s against 2.14; the worst is 2.1 x | met |
+| TPC-DS at scale 1, the same | 2.52 s against 3.67; the worst is 2.1 x | met |
+| One COPY stream at 300 MB/s | 443 MB/s | met |
 | At most 2.5 GB a copy | 2.2 GB (4.41 GB for the whole cluster's folder) | met |
 
-Loading from files is in [loading.md](loading.md). Only the first six rows used fresh seeds and `84e97bf`; the rest were
-measured on `25cf89f`.
+Loading from files is in [loading.md](loading.md), and the cost of TLS in [members-and-tls.md](members-and-tls.md). Neither was
+measured again, and all runs here are without TLS.
 
-## The close: the baseline, `84e97bf` and DuckDB in turn
+## The close
+
+```sh
+bench/close.py --idle-sessions 260 --seed 154 --draw 754     # the draw is always the seed plus 600
+bench/closebench.py run check --dsn duckdb --duckdb-memory 64GiB --rows 100000000 --seed 154 --draw 754
+```
+
+To save time, the answers were checked against the rows that DuckDB returned in a timed run of the same queries, and not by
+asking it again. That run is "DuckDB, keeping its rows". Every run of Ledgerline had 0 wrong, 0 failed and no retries, and no process
+went over its cap or restarted. DuckDB has no writer, mirror or socket to serve, and its memory includes its clients'.
+
+### Beside `8d412da`, from before roles, the catalogs and the system views
+
+| Seed | System | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | All processes |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 151 | `8d412da` | 195,090 | 0.043 | 5.30 | 0.315 | 214 | 1,946 |
+| 151 | Ledgerline | 250,556 | 0.050 | 4.81 | 0.373 | 199 | 1,905 |
+| 151 | DuckDB, keeping its rows | 105,041 | 0.363 | 9.62 | | | 17,149 |
+| 152 | `8d412da` | 214,258 | 0.042 | 4.58 | 0.893 | 222 | 1,912 |
+| 152 | Ledgerline | 255,618 | 0.048 | 4.75 | 0.392 | 200 | 1,910 |
+| 152 | DuckDB, keeping its rows | 101,103 | 0.418 | 10.39 | | | 18,087 |
+| 153 | `8d412da` | 207,281 | 0.042 | 5.61 | 0.319 | 202 | 1,876 |
+| 153 | Ledgerline | 261,268 | 0.049 | 4.67 | 0.304 | 194 | 1,877 |
+| 153 | DuckDB, keeping its rows | 102,369 | 0.333 | 9.72 | | | 17,288 |
+| median | **`8d412da`** | **207,281** | 0.042 | 5.30 | 0.319 | 214 | 1,912 |
+| median | **Ledgerline** | **255,618** | 0.049 | 4.75 | 0.373 | 199 | 1,905 |
+| median | **DuckDB, keeping its rows** | **102,369** | 0.363 | 9.72 | | | 17,288 |
+
+The close is 1.23 x as fast as it was, and no slower in any round. Short queries' p95 is **worse** in all three, by about 6 ms.
+The coordinator's peak rose from 63 MiB to 80. COPY took its 10,098 MB at 462, 508 and 472 MB/s before, and at 489, 480 and 479 now.
+The rounds lost 31, 26 and 22 s, loading included.
+
+### Once more, because DuckDB seemed slow
+
+DuckDB had done 124,424 [before](#earlier-runs), so we suspected that keeping its rows had slowed it. These rounds, on a fresh machine,
+ran it both ways. They are the ones in the README and the table of targets, since they include the unchanged command and give the smaller lead.
+
+| Seed | System | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | All processes |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 154 | Ledgerline | 221,943 | 0.055 | 6.07 | 0.320 | 204 | 1,915 |
+| 154 | DuckDB | 95,719 | 0.415 | 10.60 | | | 18,047 |
+| 154 | DuckDB, keeping its rows | 100,868 | 0.377 | 10.16 | | | 17,851 |
+| 155 | Ledgerline | 248,322 | 0.044 | 5.15 | 0.337 | 198 | 1,919 |
+| 155 | DuckDB | 105,516 | 0.361 | 10.39 | | | 17,003 |
+| 155 | DuckDB, keeping its rows | 119,772 | 0.339 | 8.44 | | | 17,459 |
+| 156 | Ledgerline | 271,171 | 0.042 | 5.00 | 0.283 | 203 | 1,940 |
+| 156 | DuckDB | 120,973 | 0.356 | 8.81 | | | 17,433 |
+| 156 | DuckDB, keeping its rows | 113,005 | 0.399 | 9.22 | | | 18,360 |
+| median | **Ledgerline** | **248,322** | 0.044 | 5.15 | 0.320 | 203 | 1,919 |
+| median | **DuckDB** | **105,516** | 0.361 | 10.39 | | | 17,433 |
+| median | **DuckDB, keeping its rows** | **113,005** | 0.377 | 9.22 | | | 17,851 |
+
+Keeping the rows made no difference that we can see. The host did: the rounds lost 127, 21 and 3 s, and both systems sped up as that fell.
+It may not be the whole reason, since `8d412da` was 10% below the 230,084 of its earlier runs (which were loaded by SQL, not COPY) and DuckDB 18% below its own.
+Against DuckDB's 124,424 the lead would be 2.0 x, and against the 134,000 of its best day 1.85 x.
+COPY ran at 417, 443 and 522 MB/s, and the coordinator peaked at 81 MiB.
+
+## A query alone
+
+`--clients 1 --each-once --decks 3` with draws 761 to 763, after the close in the rounds of seeds 151 to 153. The geometric mean of the 16 queries'
+median waits was 25.7, 27.4 and 24.1 ms, and DuckDB's 65.6, 71.2 and 62.7. Every answer was right. Medians in milliseconds:
+
+| Query | Ledgerline | DuckDB | Query | Ledgerline | DuckDB |
+| --- | ---: | ---: | --- | ---: | ---: |
+| carrier_scorecard | 7 | 16 | receivables_aging | 111 | 171 |
+| contract_accrual | 93 | 1,429 | revenue_rollup | 14 | 33 |
+| customer_reach | **52** | 51 | shipper_fortnight | 5 | 10 |
+| dozen_joins | 55 | 135 | shipper_statement | 4 | 8 |
+| dwell_time | 105 | 612 | slow_facilities | 5 | 11 |
+| history_by_industry | 58 | 202 | top_shipper_trend | 35 | 83 |
+| on_time_by_route | 12 | 38 | track_shipment | 3 | 6 |
+| rebate_threshold | 215 | 334 | unbilled_deliveries | 67 | 176 |
+
+## TPC-H and TPC-DS
+
+`bench/tpc.py tpch --scale 10` and `bench/tpc.py tpcds`, three times on data loaded once. In a run, a query's time is its best of three.
+Every answer was right each time, by DuckDB for TPC-H and by PostgreSQL's cached answers for TPC-DS, and every cap held.
+The rounds lost 159 s (with the loading), 20 s and 14 s.
+
+| Suite | Round | Total s | DuckDB | Ratios' geometric mean | Worst ratios | Worst primary |
+| --- | --- | ---: | ---: | ---: | --- | ---: |
+| TPC-H | 1 | 1.56 | 2.48 | 0.57 | query 1: 2.0; 13: 1.1 | 156 |
+| TPC-H | 2 | 1.43 | 2.14 | 0.62 | query 1: 2.1; 11: 1.0 | 139 |
+| TPC-H | 3 | 1.43 | 2.08 | 0.63 | query 1: 2.1; 16: 1.2 | 144 |
+| TPC-DS | 1 | 2.52 | 3.67 | 0.64 | query 23: 2.0; 95: 1.8 | 73 |
+| TPC-DS | 2 | 2.60 | 3.83 | 0.64 | query 95: 2.1; 23: 1.6 | 69 |
+| TPC-DS | 3 | 2.51 | 3.65 | 0.64 | query 95: 2.3; 23: 2.0 | 73 |
+
+## The second and third workloads
+
+The close's commands with `--via sql --decks 2` and no idle sessions. DuckDB kept its rows. All answers were right, every cap held,
+and no round lost as much as 3 s. First [text and sparse keys](text-keys.md), `--workload bench/bazaar --rows 50000000`:
+
+| Seed | System | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | All processes |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 151 | Ledgerline | 55,970 | 0.217 | 10.00 | 0.205 | 204 | 1,916 |
+| 151 | DuckDB | 24,368 | 1.095 | 26.38 | | | 32,160 |
+| 152 | Ledgerline | 52,349 | 0.200 | 11.05 | 0.185 | 201 | 1,913 |
+| 152 | DuckDB | 38,663 | 0.550 | 14.12 | | | 30,156 |
+| 153 | Ledgerline | 56,687 | 0.208 | 10.54 | 0.183 | 202 | 1,911 |
+| 153 | DuckDB | 38,804 | 0.448 | 15.88 | | | 36,619 |
+| median | **Ledgerline** | **55,970** | 0.208 | 10.54 | 0.185 | 202 | 1,913 |
+| median | **DuckDB** | **38,663** | 0.550 | 15.88 | | | 32,160 |
+
+That is 1.45 x, and short queries no longer wait longer than DuckDB's. DuckDB again had one slow run, which we did not investigate.
+Then [the bank](unseen-workloads.md), `--workload bench/thaler --rows 30000000`:
+
+| Seed | System | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | All processes |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 151 | Ledgerline | 173,874 | 0.825 | 2.68 | 0.201 | 195 | 1,835 |
+| 151 | DuckDB | 57,308 | 2.699 | 8.32 | | | 10,646 |
+| 152 | Ledgerline | 153,404 | 0.631 | 2.93 | 0.264 | 194 | 1,810 |
+| 152 | DuckDB | 55,784 | 2.887 | 9.73 | | | 11,369 |
+| 153 | Ledgerline | 172,421 | 0.787 | 2.66 | 0.282 | 194 | 1,859 |
+| 153 | DuckDB | 49,722 | 2.765 | 8.32 | | | 7,744 |
+| median | **Ledgerline** | **172,421** | 0.787 | 2.68 | 0.264 | 194 | 1,835 |
+| median | **DuckDB** | **55,784** | 2.765 | 8.32 | | | 10,646 |
+
+That is 3.1 x, but we have tuned for this workload too by now, and DuckDB spends about half of its time on two of the queries.
+`bench/speed.csv` has the runs behind the README's chart, which `bench/chart.py` draws. Its baseline is from the earlier runs.
+
+## Earlier runs
+
+### The close: the baseline, `84e97bf` and DuckDB in turn
 
 ```sh
 bench/close.py --via sql --idle-sessions 260 --seed 131 --draw 731     # then 132 and 732, 133 and 733
@@ -57,7 +182,7 @@ The baseline left half the machine idle. Most of the gain since is from using it
 a query fell by only a fifth. The price is that short queries wait half as long again, and that more of the cap is used.
 DuckDB has done 134,000 on such a machine on another day, and against that the lead would be 1.7 x.
 
-## The second workload, in the same rounds
+### The second workload, in the same rounds
 
 The same commands with `--workload bench/bazaar --rows 50000000 --decks 2`, and no idle sessions. All were right and within
 their caps. [text-keys.md](text-keys.md) says why this one is harder.
@@ -72,10 +197,9 @@ their caps. [text-keys.md](text-keys.md) says why this one is harder.
 | 133 | DuckDB | 39,519 | 0.557 | 13.55 | | | 30,293 |
 
 That is 1.21 x by the medians, and 1.14 x DuckDB's best run. Short queries wait **longer** than DuckDB's, 0.750 against 0.557.
-Neither the writer's one slow run nor DuckDB's was investigated. Both tables are in `bench/speed.csv`, from which
-`bench/chart.py` draws the README's chart.
+Neither the writer's one slow run nor DuckDB's was investigated.
 
-## A query alone (`25cf89f`)
+### A query alone (`25cf89f`)
 
 `bench/closebench.py run check --rows 100000000 --clients 1 --each-once --decks 3`, with draws 11, 12 and 13 at seed 1, on
 each system in turn. The geometric mean of the 16 queries' median waits was 26.2, 26.4 and 26.3 ms, and DuckDB's 58.2,
@@ -92,7 +216,7 @@ each system in turn. The geometric mean of the 16 queries' median waits was 26.2
 | on_time_by_route | 11 | 34 | track_shipment | 2 | 5 |
 | rebate_threshold | 222 | 300 | unbilled_deliveries | 67 | 158 |
 
-## TPC-H and TPC-DS (`25cf89f`)
+### TPC-H and TPC-DS (`25cf89f`)
 
 One run of each, in which a query's time is its best of three. Each lost under a second.
 
@@ -101,7 +225,7 @@ One run of each, in which a query's time is its best of three. Each lost under a
 | `bench/tpc.py tpch --scale 10` | 22 of 22, by DuckDB | 1.3 | 2.1 | 0.59 | query 1: 1.9; 13 and 16: 1.1 | 141 |
 | `bench/tpc.py tpcds` | 99 of 99, by PostgreSQL's cached answers | 2.4 | 3.1 | 0.72 | query 95: 2.7; 90: 2.1; 67: 2.0 | 69 |
 
-## Other sizes, layouts and loads (`25cf89f`)
+### Other sizes, layouts and loads (`25cf89f`)
 
 One run each, at seed 1 and draw 1. These test answers and caps, not speed: the first lost 102 s to the host, and the
 rest ran beside one another. Every checked run had 0 wrong and 0 failed, and no run had a process over its cap or restarted.
@@ -123,7 +247,7 @@ rest ran beside one another. Every checked run had 0 wrong and 0 failed, and no 
 The first hostile run was stopped at 240 s, while its answers were being checked; by then only two hostile statements
 had ended, both with 53200. In the second, seven got 53200 and five were answered, and the writer's p95 was well over a second.
 
-## Once more on the code of `84e97bf`
+### Once more on the code of `84e97bf`
 
 The margin under the cap was widened after `25cf89f`, so the harder runs were repeated, side by side and with 267 s lost
 to the host. No process went over its cap or restarted. Two of the runs reached a limit of 236 s while their answers were
