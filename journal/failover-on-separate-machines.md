@@ -54,6 +54,18 @@ leader's. A new machine had all of its roles back 4.5 s after it started with 1.
 
 Each machine sent 46 MB/s, for which the tunnels and the kernel took 1.1 of its cores, against 1.5 for the segments' own work.
 
+### Again, with TLS
+
+At e5a0e20, after [limping hosts](limping-hosts.md) and paged manifests, on 8 VMs of 8 cores. The close ran through the first three faults (3,000 answers, all right), and
+`bench/promises` through all four: 2,304 acknowledged writes and **no broken promise**. Throughput with one dead was not measured again.
+
+| Fault | Longest gap: reads | commits | The close's slowest batch |
+|---|---|---|---|
+| power cut, one machine | 4.3 s | 4.7 s | 5.6 s |
+| the leader's machine cut off | 7.3 s | 7.7 s | 9.8 s |
+| a machine's disk held to 10 operations a second | 1.0 s | 2.0 s | 3.7 s |
+| power cut, all eight (from when power returns) | 0.8 s | 0.8 s | |
+
 ## Earlier, on three machines
 
 3 VMs of 2 cores, each with 4 segments and a coordinator, and a fourth for the clients. Every figure is from one run.
