@@ -52,8 +52,8 @@ A restart hides a leak, so the soak kills nothing in its first half. It compares
 twofold between rounds. Separately, on 50 million rows in memory at 5bef575, 1,500 of the writer's transactions left the cost of one at 0.112 to 0.118 s of processor
 time, and that of the same 200 queries at 30 to 33 s, with no trend. That does not rule out a cause in a real disk.
 
-In the soak a resting primary did grow, from 42 to 56 MiB in half an hour, which looked like a leak. 120,000 small queries added nothing once warm. Then 157,000
-small writing transactions on bdcd03d, with a reading after 20 s of rest every 19,200, gave two levels with no trend in either: 45 to 53 MiB of heap, or 79 to 86, with
+In the soak a resting primary did grow, from 42 to 56 MiB in half an hour, which looked like a leak. 120,000 small queries added nothing once warm. Then 234,000
+small writing transactions on bdcd03d, with a reading after 20 s of rest every 19,200, gave two levels with no trend in either: 45 to 53 MiB of heap, or 79 to 90, with
 a few readings between. The likely cause of the rise is the 16 MiB cache of footers, which keeps those of deleted files until it is full. That was reasoned, and not measured.
 
 ## Three changes to the older fault tests, reviewed
