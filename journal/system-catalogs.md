@@ -61,3 +61,8 @@ Each test runs one program against Ledgerline and PostgreSQL, and compares what 
 - SQLAlchemy asks for `default_table_access_method`, and psql's `\dd` for the hidden column `tableoid`.
 - dbt's snapshots qualify columns with the database's name, which the binder did not allow.
 - sqlsmith aborts unless every type in `pg_proc` is in `pg_type`, and it showed that `pg_operator` listed the binder's private names.
+
+## A plain CREATE INDEX
+
+pandas' `to_sql` sends one by default, so refusing it with 0A000 broke that client. It now gives a notice and makes nothing, which cannot change an
+answer. A unique index could, and is still refused. Nothing was measured for this choice.
