@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 use tikv_jemalloc_sys::{extent_hooks_t as Hooks, mallctl};
 
 /// One arena, so that what one thread frees another can use; no huge pages, which round every block up to 2 MiB.
-#[unsafe(export_name = "_rjem_malloc_conf")]
+#[unsafe(export_name = "malloc_conf")]
 static OPTIONS: &[u8; 79] = b"narenas:1,thp:never,oversize_threshold:0,dirty_decay_ms:10000,muzzy_decay_ms:0\0";
 
 /// What a thread's cache holds if it has one block of each size that is over a kilobyte, and ten of each other.

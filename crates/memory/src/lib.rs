@@ -30,4 +30,4 @@ pub use owners::on_the_house;
 pub use paging::{PageFile, Pageable};
 pub use spill::{SpillFile, SpillPages, SpillReader, SpillWriter};
 pub use step::{OVERSIZE_BYTES, make_room};
-pub use weighing::checkpoint;
+pub use weighing::{checkpoint, reserve_ahead};

@@ -65,6 +65,21 @@ pub fn checkpoint() {
     }
 }
 
+/// Reserves for a step of the work that has no checkpoints and takes up to `bytes`, such as a call into C.
+pub fn reserve_ahead(bytes: usize) -> Result<()> {
+    let needed = net_bytes().saturating_add(bytes.try_into().unwrap_or(i64::MAX / 2));
+    if NEXT_LOOK.get().is_none_or(|next| needed <= next) {
+        return Ok(());
+    }
+    SCALES.with_borrow_mut(|scales| {
+        let Scales { reservation, tare } = scales.as_mut().expect("something is being weighed");
+        reservation.require(needed.saturating_sub(*tare) as usize)?;
+        reservation.check_headroom(bytes)
+    })?;
+    NEXT_LOOK.set(Some(needed));
+    Ok(())
+}
+
 #[cold]
 fn catch_up() {
     let reserved = SCALES.with_borrow_mut(|scales| {

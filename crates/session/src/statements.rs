@@ -244,12 +244,12 @@ impl Session {
     pub(crate) async fn run_on_session(&mut self, statement: Statement) -> Result<Outcome> {
         let fields = self.fields_of(&statement).unwrap_or_default();
         match statement {
-            Statement::Begin(mode) => {
+            Statement::Begin { tag, mode } => {
                 if std::mem::replace(&mut self.open_transaction().is_explicit, true) {
                     let message = "there is already a transaction in progress";
                     self.notices.push(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
                 }
-                self.open_transaction().set_mode(mode).and(done("BEGIN"))
+                self.open_transaction().set_mode(mode).and(done(tag))
             }
             Statement::SetTransaction(mode) => self.open_transaction().set_mode(mode).and(done("SET")),
             Statement::Rollback => {

@@ -8,17 +8,16 @@ use model::catalog::{Catalog, CatalogChange, Table, View};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::Columns;
 use plan::logical::Logical;
-use sqlparser::ast;
 
 use crate::query::Cte;
 use crate::relation::Usage;
 use crate::scalar::Deferred;
 use crate::scope::{Clause, Level};
-use crate::syntax::{Command, Name, Parsed, too_complex};
+use crate::syntax::{Command, Name, Parsed, ast, too_complex};
 use crate::{Environment, Statement};
 
 /// The planner and the executor recurse over expressions and plans, so neither may be deeper than this.
-const MAX_DEPTH: usize = 1000;
+pub(crate) const MAX_DEPTH: usize = 1000;
 /// Views and BETWEEN can each double a statement with a few more words. These bound what it may grow to.
 const MAX_JOINS: usize = 5000;
 const MAX_COLUMNS: usize = 1_000_000;
@@ -147,7 +146,12 @@ impl<'a> Binder<'a> {
 
     fn command(&mut self, command: &Command) -> Result<Statement> {
         Ok(match command {
-            Command::Query(query) => self.query_or_write(query)?,
+            Command::Query(query) => {
+                let rows = self.query(query)?;
+                Statement::Query(self.finish(rows)?)
+            }
+            Command::Write(write) => self.write(write)?,
+            Command::Refused(error) => return Err(error.clone()),
             Command::Session(statement) => Statement::clone(statement),
             Command::Explain { command, analyze, costs } => {
                 let statement = Box::new(self.command(command)?);
@@ -254,10 +258,10 @@ impl<'a> Binder<'a> {
         matches!(self.parameters, Parameters::Types(_))
     }
 
-    pub fn parameter(&mut self, spelling: &str) -> Result<Expr> {
-        let missing = || SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter {spelling}"));
-        let number = spelling.strip_prefix('$').and_then(|digits| digits.parse::<u16>().ok());
-        let index = usize::from(number.and_then(|number| number.checked_sub(1)).ok_or_else(missing)?);
+    pub fn parameter(&mut self, number: i32) -> Result<Expr> {
+        let missing = || SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${number}"));
+        let index = u16::try_from(number).ok().and_then(|number| number.checked_sub(1));
+        let index = usize::from(index.ok_or_else(missing)?);
         match self.parameters {
             Parameters::Values(values) => {
                 values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty)).ok_or_else(missing)

@@ -7,11 +7,10 @@
 use expr::{Aggregate, Column, Expr};
 use model::{Result, SqlError, SqlState};
 use plan::Window;
-use sqlparser::ast;
 
 use crate::binder::Binder;
 use crate::query::Set;
-use crate::syntax::{Name, syntax_error};
+use crate::syntax::{Name, ast};
 
 #[derive(Clone)]
 pub(crate) struct Field {
@@ -90,7 +89,7 @@ pub(crate) struct Level {
     pub aggregates: Vec<(Column, Aggregate)>,
     /// The calls of `GROUPING()`.
     pub groupings: Vec<(Column, Vec<Expr>)>,
-    pub named_windows: Vec<(String, ast::WindowSpec)>,
+    pub named_windows: Vec<(String, ast::Window)>,
     pub windows: Vec<Window>,
     /// The functions in the select list that return sets.
     pub sets: Vec<Set>,
@@ -102,23 +101,23 @@ impl Source {
     }
 
     /// Applies `AS name (columns)`.
-    pub fn aliased(mut self, alias: Option<&ast::TableAlias>) -> Result<Self> {
+    pub fn aliased(mut self, alias: Option<&ast::Alias>) -> Result<Self> {
         let Some(alias) = alias else { return Ok(self) };
-        self.name = vec![alias.name.value.clone()];
+        self.name = vec![alias.name.clone()];
         rename_fields(&mut self.fields, alias, "table")?;
         Ok(self)
     }
 }
 
-pub(crate) fn rename_fields(fields: &mut [Field], alias: &ast::TableAlias, kind: &str) -> Result<()> {
-    let ast::TableAlias { explicit: _, name, columns, at } = alias;
-    refuse(at.is_some() || columns.iter().any(|column| column.data_type.is_some()), "a column definition list")?;
+pub(crate) fn rename_fields(fields: &mut [Field], alias: &ast::Alias, kind: &str) -> Result<()> {
+    let ast::Alias { name, columns } = alias;
     if columns.len() > fields.len() {
-        let (name, available, specified) = (&name.value, fields.len(), columns.len());
+        let available = fields.len();
+        let specified = columns.len();
         let message = format!("{kind} \"{name}\" has {available} columns available but {specified} columns specified");
         return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
     }
-    fields.iter_mut().zip(columns).for_each(|(field, column)| field.name.clone_from(&column.name.value));
+    fields.iter_mut().zip(columns).for_each(|(field, column)| field.name.clone_from(column));
     Ok(())
 }
 
@@ -232,18 +231,6 @@ fn find_field<'a>(sources: impl Iterator<Item = &'a Source>, name: &str) -> Resu
         }
         (found, None) => Ok(found.map(|field| field.column)),
     }
-}
-
-pub(crate) fn name_parts(name: &ast::ObjectName) -> Result<Name> {
-    let part = |part: &ast::ObjectNamePart| part.as_ident().map(|ident| ident.value.clone());
-    let parts: Option<Name> = name.0.iter().map(part).collect();
-    parts.filter(|parts| !parts.is_empty()).ok_or_else(|| syntax_error(format!("syntax error at or near \"{name}\"")))
-}
-
-/// A name that may not have dots.
-pub(crate) fn simple_name(name: &ast::ObjectName) -> Result<String> {
-    let [name] = name_parts(name)?.try_into().map_err(|_| syntax_error("syntax error at or near \".\""))?;
-    Ok(name)
 }
 
 pub(crate) fn refuse(present: bool, what: &str) -> Result<()> {

@@ -31,7 +31,10 @@ pub enum Statement {
     Vacuum(Vec<Arc<Table>>),
     /// `LOCK TABLE`: taking [`crate::Bound::locks`] is all there is to do.
     Lock,
-    Begin(TransactionMode),
+    Begin {
+        tag: &'static str,
+        mode: TransactionMode,
+    },
     SetTransaction(TransactionMode),
     Commit,
     Rollback,

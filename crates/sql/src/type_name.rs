@@ -2,9 +2,9 @@
 
 use model::oids::TYPES;
 use model::{Result, SqlError, SqlState, Type};
-use sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, ExactNumberInfo, TimezoneInfo, TypeModifier};
 
-use crate::scope::{name_parts, refuse};
+use crate::scope::refuse;
+use crate::syntax::ast;
 
 const MAX_TEXT_LENGTH: u64 = 10_485_760;
 
@@ -16,8 +16,6 @@ const MISSING: &str = "bigserial bit box cidr circle daterange inet int4range in
 /// A type as it was named.
 pub(crate) struct NamedType {
     pub ty: Type,
-    /// Its name in `pg_type`, which a cast gives to its column.
-    pub name: String,
     /// For a time: the digits of a second to round to, if fewer than all six.
     pub second_digits: Option<u8>,
 }
@@ -29,65 +27,17 @@ impl NamedType {
     }
 }
 
-pub(crate) fn resolve(data_type: &DataType) -> Result<NamedType> {
-    let unsupported = || SqlError::unsupported(format!("type {}", data_type.to_string().to_lowercase()));
-    let length = |length: &Option<CharacterLength>| match length {
-        None => Ok(None),
-        Some(CharacterLength::IntegerLength { length, unit: None }) => Ok(Some(*length)),
-        Some(_) => Err(unsupported()),
+pub(crate) fn resolve(written: &ast::TypeName) -> Result<NamedType> {
+    let ast::TypeName { name, modifiers, is_array } = written;
+    refuse(name == "interval" && !modifiers.is_empty(), "an interval type with fields or a precision")?;
+    let unsigned = |modifier: &i32| {
+        u64::try_from(*modifier).map_err(|_| SqlError::unsupported(format!("type {name} with a negative modifier")))
     };
-    let zoned = |zone: &TimezoneInfo| matches!(zone, TimezoneInfo::WithTimeZone | TimezoneInfo::Tz);
-    match data_type {
-        DataType::Character(n) | DataType::Char(n) => by_name("bpchar", &[length(n)?.unwrap_or(1)]),
-        DataType::CharacterVarying(n) | DataType::CharVarying(n) | DataType::Varchar(n) => {
-            by_name("varchar", length(n)?.as_slice())
-        }
-        DataType::Numeric(digits) | DataType::Decimal(digits) | DataType::Dec(digits) => match *digits {
-            ExactNumberInfo::None => by_name("numeric", &[]),
-            ExactNumberInfo::Precision(precision) => by_name("numeric", &[precision]),
-            ExactNumberInfo::PrecisionAndScale(precision, scale) => {
-                by_name("numeric", &[precision, u64::try_from(scale).map_err(|_| unsupported())?])
-            }
-        },
-        DataType::Float(ExactNumberInfo::Precision(1..=24)) => by_name("float4", &[]),
-        DataType::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) | DataType::DoublePrecision => {
-            by_name("float8", &[])
-        }
-        DataType::Time(digits, zone) => by_name(if zoned(zone) { "timetz" } else { "time" }, digits.as_slice()),
-        DataType::Timestamp(digits, zone) => {
-            by_name(if zoned(zone) { "timestamptz" } else { "timestamp" }, digits.as_slice())
-        }
-        DataType::Interval { fields: None, precision: None } => by_name("interval", &[]),
-        // As in PostgreSQL, a declared size or number of dimensions means nothing.
-        DataType::Array(ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::Qualified(element, _)) => {
-            let mut element = &**element;
-            while let DataType::Array(ArrayElemTypeDef::SquareBracket(inner, _)) = element {
-                element = inner;
-            }
-            resolve(element)?.into_array()
-        }
-        DataType::Custom(name, modifiers) => {
-            let number = |modifier: &TypeModifier| match modifier {
-                TypeModifier::Number(digits, _) => digits.parse().map_err(|_| unsupported()),
-                _ => Err(unsupported()),
-            };
-            let modifiers = modifiers.iter().map(number).collect::<Result<Vec<u64>>>()?;
-            let parts = name_parts(name)?;
-            by_name(parts.strip_prefix(&["pg_catalog".to_owned()]).unwrap_or(&parts).join(".").as_str(), &modifiers)
-        }
-        _ => Err(unsupported()),
-    }
+    let named = by_name(name, &modifiers.iter().map(unsigned).collect::<Result<Vec<_>>>()?)?;
+    if *is_array { named.into_array() } else { Ok(named) }
 }
 
 pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
-    let name = match name {
-        "boolean" => "bool",
-        "smallint" => "int2",
-        "int" | "integer" => "int4",
-        "bigint" => "int8",
-        "real" => "float4",
-        other => other,
-    };
     let invalid = |message: String| Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
     let mut second_digits = None;
     let ty = match (name, modifiers) {
@@ -131,7 +81,7 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
         }
         _ => return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"))),
     };
-    Ok(NamedType { ty, name: name.to_owned(), second_digits })
+    Ok(NamedType { ty, second_digits })
 }
 
 /// Text is always compared as bytes, so only the names for that are accepted.

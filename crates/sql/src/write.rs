@@ -11,14 +11,13 @@ use itertools::Itertools;
 use model::catalog::{Privileges, Relation, Table, TableColumn};
 use model::{LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::{Check, Logical, ScanColumn};
-use sqlparser::ast;
 
 use crate::binder::Binder;
-use crate::query::{Rows, check_table_clauses, is_unordered};
+use crate::query::Rows;
 use crate::relation::{columns_of, no_such_relation};
-use crate::scalar::{coerce_or, is_keyword, is_null, not, round_time, row_fields, unnested};
-use crate::scope::{Clause, Field, Level, Source, name_parts, refuse, simple_name};
-use crate::syntax::{parse_expr, syntax_error};
+use crate::scalar::{coerce_or, is_null, not, round_time};
+use crate::scope::{Clause, Field, Level, Source};
+use crate::syntax::{ast, parse_expr, syntax_error};
 use crate::{Statement, Write, WriteVerb};
 
 /// The rows that an UPDATE or DELETE has found.
@@ -85,48 +84,29 @@ pub(crate) fn row_of(table: &Table, values: &[Column]) -> Source {
 }
 
 impl Binder<'_> {
-    pub fn query_or_write(&mut self, query: &ast::Query) -> Result<Statement> {
-        let (verb, name, returning) = match &*query.body {
-            ast::SetExpr::Insert(ast::Statement::Insert(insert)) => {
-                (WriteVerb::Insert, insert_target(insert)?, &insert.returning)
-            }
-            ast::SetExpr::Update(ast::Statement::Update(update)) => {
-                (WriteVerb::Update, target(update_target(update)?)?.0, &update.returning)
-            }
-            ast::SetExpr::Delete(ast::Statement::Delete(delete)) => {
-                (WriteVerb::Delete, target(delete_target(delete)?)?.0, &delete.returning)
-            }
-            ast::SetExpr::Select(select) if let Some(into) = &select.into => {
-                return self.create_table_by_select(query, select, into);
-            }
-            _ => {
-                let rows = self.query(query)?;
-                return Ok(Statement::Query(self.finish(rows)?));
-            }
-        };
-        let name = name_parts(name)?;
-        let Relation::Table(table) = self.find_relation(&name)?.ok_or_else(|| no_such_relation(&name))? else {
+    pub fn write(&mut self, write: &ast::Write) -> Result<Statement> {
+        let ast::Write { with, table: name, alias, action, returning } = write;
+        let alias = alias.as_ref();
+        let Relation::Table(table) = self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? else {
             return Err(SqlError::unsupported("writing to a view"));
         };
-        let (mode, privilege) = match verb {
-            WriteVerb::Insert => (LockMode::Append, Privileges::INSERT),
-            WriteVerb::Update => (LockMode::Modify, Privileges::UPDATE),
-            _ => (LockMode::Modify, Privileges::DELETE),
+        let (verb, mode, privilege) = match action {
+            ast::WriteAction::Insert { .. } => (WriteVerb::Insert, LockMode::Append, Privileges::INSERT),
+            ast::WriteAction::Update { .. } => (WriteVerb::Update, LockMode::Modify, Privileges::UPDATE),
+            ast::WriteAction::Delete(_) => (WriteVerb::Delete, LockMode::Modify, Privileges::DELETE),
         };
         self.lock(table.id, mode);
         self.require_on_rows(table.id, privilege);
-        let rows = self.with_ctes(query.with.as_ref(), |binder| {
+        let rows = self.with_ctes(with.as_ref(), |binder| {
             binder.in_level(Level::default(), |binder| {
-                let plan = match &*query.body {
-                    ast::SetExpr::Insert(ast::Statement::Insert(insert)) => binder.insert(&table, insert)?,
-                    ast::SetExpr::Update(ast::Statement::Update(update)) => binder.update(&table, update)?,
-                    ast::SetExpr::Delete(ast::Statement::Delete(delete)) => {
-                        let using = delete.using.as_deref().unwrap_or_default();
-                        binder
-                            .find_rows(&table, delete_target(delete)?, using, delete.selection.as_ref())?
-                            .delete(&table)
+                let plan = match action {
+                    ast::WriteAction::Insert { columns, rows } => {
+                        binder.insert(&table, alias, columns, rows.as_ref())?
                     }
-                    _ => unreachable!("only writes come this far"),
+                    ast::WriteAction::Update { assignments, search } => {
+                        binder.update(&table, alias, assignments, search)?
+                    }
+                    ast::WriteAction::Delete(search) => binder.find_rows(&table, alias, search)?.delete(&table),
                 };
                 let Some(items) = returning else { return Ok(binder.count_rows(plan)) };
                 // The table's own constraints have read the new row.
@@ -155,22 +135,23 @@ impl Binder<'_> {
         Ok(Statement::Write(Write { verb, table, changes, query, returning }))
     }
 
-    fn insert(&mut self, table: &Arc<Table>, insert: &ast::Insert) -> Result<Logical> {
-        let names: Vec<_> = insert.columns.iter().map(simple_name).try_collect()?;
-        let positions = column_positions(table, &names)?;
+    fn insert(
+        &mut self,
+        table: &Arc<Table>,
+        alias: Option<&ast::Alias>,
+        names: &[String],
+        rows: Option<&ast::Query>,
+    ) -> Result<Logical> {
+        let positions = column_positions(table, names)?;
         let check_width = |width: usize| match width {
             _ if width > positions.len() => Err(syntax_error("INSERT has more expressions than target columns")),
             _ if width < names.len() => Err(syntax_error("INSERT has more target columns than expressions")),
             _ => Ok(()),
         };
-        let (plan, given) = match insert.source.as_deref() {
+        let (plan, given) = match rows {
             None => (Logical::unit(), Vec::new()),
-            Some(query)
-                if let ast::SetExpr::Values(values) = &*query.body
-                    && query.with.is_none()
-                    && is_unordered(query)? =>
-            {
-                check_width(values.rows.first().map_or(0, |row| row.content.len()))?;
+            Some(ast::Query { with: None, body: ast::Body::Values(values), ordering }) if ordering.is_empty() => {
+                check_width(values[0].len())?;
                 let rows =
                     self.value_rows(values, |binder, n, value| binder.assigned(value, &table.columns[positions[n]]))?;
                 let stored = positions.iter().take(rows[0].len()).map(|position| &table.columns[*position]);
@@ -188,8 +169,8 @@ impl Binder<'_> {
             }
         };
         let (plan, mut row) = self.store_with_defaults(plan, table, positions.into_iter().zip(given).collect())?;
-        if let Some(alias) = &insert.table_alias {
-            row.name = vec![alias.alias.value.clone()];
+        if let Some(alias) = alias {
+            row.name = vec![alias.name.clone()];
         }
         self.level().sources = vec![row];
         Ok(plan)
@@ -197,7 +178,7 @@ impl Binder<'_> {
 
     /// A value for a column, which may be the word DEFAULT.
     fn assigned(&mut self, value: &ast::Expr, column: &TableColumn) -> Result<Expr> {
-        if is_keyword(unnested(value), "default") {
+        if *value == ast::Expr::Default {
             self.default_of(column)
         } else {
             assign(self.scalar(value)?, column, "expression")
@@ -257,37 +238,29 @@ impl Binder<'_> {
     }
 
     /// Leaves the table as the level's first source, and the other FROM items after it.
-    fn find_rows(
-        &mut self,
-        table: &Arc<Table>,
-        spelled: &ast::TableWithJoins,
-        others: &[ast::TableWithJoins],
-        condition: Option<&ast::Expr>,
-    ) -> Result<Found> {
-        let alias = target(spelled)?.1;
+    fn find_rows(&mut self, table: &Arc<Table>, alias: Option<&ast::Alias>, search: &ast::Search) -> Result<Found> {
         let names = columns_of(&Relation::Table(table.clone()));
-        let (mut scan, source) = self.scan(table, &names, alias.map(|alias| alias.name.value.as_str()));
+        let (mut scan, source) = self.scan(table, &names, alias.map(|alias| alias.name.as_str()));
         let (segment_id, row_id) = (source.hidden[0].column, self.columns.add("row_id", Type::Int8));
         scan.columns.push((row_id, ScanColumn::RowId));
         self.level().sources.push(source.aliased(alias)?);
-        let plan = self.cross_join_items(Some(Logical::Scan(scan)), others)?;
-        let plan = self.where_clause(plan, condition)?;
+        let plan = self.cross_join_items(Some(Logical::Scan(scan)), &search.others)?;
+        let plan = self.where_clause(plan, search.condition.as_ref())?;
         self.require_select_if_target_is_read(table);
         Ok(Found { plan, segment_id, row_id })
     }
 
-    fn update(&mut self, table: &Arc<Table>, update: &ast::Update) -> Result<Logical> {
-        let others = match &update.from {
-            None => &[][..],
-            Some(ast::UpdateTableFromKind::AfterSet(others)) => others,
-            Some(ast::UpdateTableFromKind::BeforeSet(_)) => {
-                return Err(syntax_error("syntax error at or near \"FROM\""));
-            }
-        };
-        let mut found = self.find_rows(table, &update.table, others, update.selection.as_ref())?;
+    fn update(
+        &mut self,
+        table: &Arc<Table>,
+        alias: Option<&ast::Alias>,
+        assignments: &[ast::Assignment],
+        search: &ast::Search,
+    ) -> Result<Logical> {
+        let mut found = self.find_rows(table, alias, search)?;
         let mut values: Vec<_> = self.level().sources[0].fields.iter().map(|field| field.column).collect();
         let mut computed = Vec::new();
-        for assignment in &update.assignments {
+        for assignment in assignments {
             for (position, value) in self.in_clause(Clause::Set, |binder| binder.assignment(table, assignment))? {
                 let column = &table.columns[position];
                 if computed.iter().any(|(new, _)| *new == values[position]) {
@@ -307,18 +280,25 @@ impl Binder<'_> {
 
     /// The positions that one item of SET assigns to, with their values.
     fn assignment(&mut self, table: &Table, assignment: &ast::Assignment) -> Result<Vec<(usize, Expr)>> {
-        let ast::Assignment { target, value } = assignment;
-        let position = |name| column_position(table, &name_parts(name)?.join("."));
-        let (positions, fields): (Vec<_>, _) = match target {
-            ast::AssignmentTarget::ColumnName(name) => (vec![position(name)?], Some(vec![value])),
-            ast::AssignmentTarget::Tuple(names) => (names.iter().map(position).try_collect()?, row_fields(value)),
+        let (names, value, fields) = match assignment {
+            ast::Assignment::Column(name, value) => {
+                (std::slice::from_ref(name), value, Some(std::slice::from_ref(value)))
+            }
+            ast::Assignment::Row(names, value @ ast::Expr::Row(fields)) => (&names[..], value, Some(&fields[..])),
+            ast::Assignment::Row(names, value @ ast::Expr::Subquery(_)) => (&names[..], value, None),
+            ast::Assignment::Row(..) => {
+                return Err(SqlError::unsupported(
+                    "assigning to several columns from anything but a subquery or a row",
+                ));
+            }
         };
+        let positions: Vec<_> = names.iter().map(|name| column_position(table, name)).try_collect()?;
         let mismatch = || Err(syntax_error("number of columns does not match number of values"));
         let columns = positions.iter().map(|position| &table.columns[*position]);
         let values: Vec<_> = match fields {
             Some(fields) if fields.len() != positions.len() => return mismatch(),
             Some(fields) => {
-                fields.into_iter().zip(columns).map(|(field, column)| self.assigned(field, column)).try_collect()?
+                fields.iter().zip(columns).map(|(field, column)| self.assigned(field, column)).try_collect()?
             }
             None => match self.row(value)? {
                 row if row.len() != positions.len() => return mismatch(),
@@ -330,53 +310,5 @@ impl Binder<'_> {
             },
         };
         Ok(positions.into_iter().zip(values).collect())
-    }
-}
-
-/// The name and alias of the table that an UPDATE or DELETE changes.
-fn target(table: &ast::TableWithJoins) -> Result<(&ast::ObjectName, Option<&ast::TableAlias>)> {
-    check_table_clauses(&table.relation)?;
-    match &table.relation {
-        ast::TableFactor::Table { name, alias, args: None, .. } if table.joins.is_empty() => Ok((name, alias.as_ref())),
-        _ => Err(syntax_error("syntax error: only one table can be changed")),
-    }
-}
-
-fn insert_target(insert: &ast::Insert) -> Result<&ast::ObjectName> {
-    // There are no identity columns for OVERRIDING to apply to.
-    #[rustfmt::skip]
-    let ast::Insert {
-        insert_token: _, optimizer_hints: _, table_alias: _, columns: _, source: _, returning: _, overriding: _, on,
-        table: ast::TableObject::TableName(name), into: true, or: None, ignore: false, by_name: false, overwrite: false,
-        partitioned: None, has_table_keyword: false, output: None, replace_into: false, priority: None,
-        insert_alias: None, settings: None, format_clause: None, multi_table_insert_type: None,
-        multi_table_into_clauses: _, multi_table_when_clauses: _, multi_table_else_clause: _, assignments, after_columns,
-    } = insert else {
-        return Err(SqlError::unsupported("this form of INSERT"));
-    };
-    refuse(on.is_some(), "ON CONFLICT")?;
-    refuse(!assignments.is_empty() || !after_columns.is_empty(), "this form of INSERT")?;
-    Ok(name)
-}
-
-fn update_target(update: &ast::Update) -> Result<&ast::TableWithJoins> {
-    match update {
-        #[rustfmt::skip]
-        ast::Update {
-            update_token: _, optimizer_hints: _, assignments: _, from: _, selection: _, returning: _, table, order_by,
-            on_cluster: None, output: None, or: None, limit: None, settings: None,
-        } if order_by.is_empty() => Ok(table),
-        _ => Err(SqlError::unsupported("this form of UPDATE")),
-    }
-}
-
-fn delete_target(delete: &ast::Delete) -> Result<&ast::TableWithJoins> {
-    match delete {
-        #[rustfmt::skip]
-        ast::Delete {
-            delete_token: _, optimizer_hints: _, using: _, selection: _, returning: _, tables, order_by,
-            from: ast::FromTable::WithFromKeyword(from), on_cluster: None, output: None, limit: None, settings: None,
-        } if tables.is_empty() && order_by.is_empty() && from.len() == 1 => Ok(&from[0]),
-        _ => Err(SqlError::unsupported("this form of DELETE")),
     }
 }

@@ -15,6 +15,7 @@ mod query;
 mod round;
 mod scalar;
 mod scope;
+mod syntax;
 mod tables;
 mod tally;
 mod window;

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use model::catalog::{Distribution, Privileges, QualifiedName, Relation, Table, View};
 use model::{ObjectId, Result, SqlError, SqlState, Value};
 
-use super::table::{check_column_name, respell_columns};
+use super::table::check_column_name;
 use crate::Statement;
 use crate::binder::Binder;
 use crate::relation::{no_such_relation, wrong_kind};
 use crate::scope::refuse;
-use crate::syntax::{Alteration, ColumnDefinition, ObjectKind};
+use crate::syntax::{Alteration, ColumnDefinition, ObjectKind, respell_columns};
 use crate::write::{column_position, no_such_column};
 
 fn column_exists(table: &Table, name: &str) -> SqlError {

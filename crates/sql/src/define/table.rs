@@ -1,19 +1,17 @@
 //! CREATE TABLE, in all its forms, and TRUNCATE.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use model::catalog::{CheckConstraint, Distribution, Privileges, QualifiedName, Relation, Table, TableColumn};
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
-use sqlparser::ast;
 
 use crate::binder::Binder;
 use crate::query::Rows;
 use crate::relation::SEGMENT_ID;
 use crate::scope::Field;
 use crate::syntax::{
-    CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, byte_range,
-    parse_expr, syntax_error,
+    CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, respell_columns,
+    syntax_error,
 };
 use crate::write::{check_distinct_columns, column_position, row_of};
 use crate::{Statement, WriteVerb};
@@ -76,23 +74,6 @@ impl Binder<'_> {
                 }
             }
         }
-    }
-
-    /// `SELECT ... INTO`.
-    pub fn create_table_by_select(
-        &mut self,
-        query: &ast::Query,
-        select: &ast::Select,
-        into: &ast::SelectInto,
-    ) -> Result<Statement> {
-        let ast::SelectInto { temporary, unlogged: _, table: _, targets } = into;
-        let name: Name = match targets.as_slice() {
-            [ast::Expr::Identifier(name)] => vec![name.value.clone()],
-            [ast::Expr::CompoundIdentifier(parts)] => parts.iter().map(|part| part.value.clone()).collect(),
-            _ => return Err(syntax_error("syntax error: INTO needs the name of a table")),
-        };
-        let (rows, name) = (self.select_into(query, select)?, self.place(&name, *temporary)?);
-        self.create_table_as(name, rows, None)
     }
 
     /// With no distribution given, the rows stay wherever the query left them.
@@ -283,28 +264,4 @@ impl Binder<'_> {
         }
         Ok(self.defined("TRUNCATE TABLE"))
     }
-}
-
-/// Drops the table's name from the columns in a CHECK, so that it survives a rename or a copy; and renames one column.
-pub(super) fn respell_columns(sql: &str, rename: Option<(&str, &str)>) -> Result<String> {
-    let mut edits = Vec::new();
-    let _: ControlFlow<()> = ast::visit_expressions(&parse_expr(sql)?, |expr| {
-        let parts = match expr {
-            ast::Expr::Identifier(name) => std::slice::from_ref(name),
-            ast::Expr::CompoundIdentifier(parts) => parts.as_slice(),
-            _ => &[],
-        };
-        if let (Some(first), Some(last)) = (parts.first(), parts.last()) {
-            let spelling = match rename {
-                Some((old, new)) if old == last.value => expr::quote_identifier(new),
-                _ => sql[byte_range(last.span)].to_owned(),
-            };
-            edits.push((byte_range(first.span).start..byte_range(last.span).end, spelling));
-        }
-        ControlFlow::Continue(())
-    });
-    edits.sort_by_key(|(range, _)| std::cmp::Reverse(range.start));
-    let mut sql = sql.to_owned();
-    edits.into_iter().for_each(|(range, spelling)| sql.replace_range(range, &spelling));
-    Ok(sql)
 }

@@ -7,13 +7,11 @@ use expr::Column;
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type};
 use plan::logical::{CteId, JoinKind, Logical};
-use sqlparser::ast;
 
-use super::set_operation::is_all;
-use super::{Rows, columns_of, is_unordered};
+use super::{Rows, columns_of};
 use crate::binder::Binder;
 use crate::scope::{Field, Source, refuse, rename_fields};
-use crate::syntax::syntax_error;
+use crate::syntax::{ast, syntax_error};
 
 pub(crate) struct Cte {
     name: String,
@@ -41,25 +39,24 @@ impl Binder<'_> {
         with: Option<&ast::With>,
         bind: impl FnOnce(&mut Self) -> Result<Rows>,
     ) -> Result<Rows> {
-        let Some(ast::With { with_token: _, recursive, cte_tables }) = with else { return bind(self) };
-        if let Some(name) = cte_tables.iter().map(|cte| &cte.alias.name.value).duplicates().next() {
+        let Some(ast::With { recursive, ctes }) = with else { return bind(self) };
+        if let Some(name) = ctes.iter().map(|cte| &cte.alias.name).duplicates().next() {
             let message = format!("WITH query name \"{name}\" specified more than once");
             return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
         }
         let in_scope = self.ctes.len();
-        for cte in cte_tables.iter().filter(|_| *recursive) {
-            self.ctes.push(Cte { name: cte.alias.name.value.clone(), rows: Err(NotYet::DefinedLater) });
+        for cte in ctes.iter().filter(|_| *recursive) {
+            self.ctes.push(Cte { name: cte.alias.name.clone(), rows: Err(NotYet::DefinedLater) });
         }
         let mut definitions = Vec::new();
-        for ast::Cte { alias, query, from, materialized, closing_paren_token: _ } in cte_tables {
-            refuse(from.is_some(), "FROM after a WITH query")?;
+        for ast::Cte { alias, query, materialized } in ctes {
             self.count_join()?;
             let rows = if *recursive { self.recursive_definition(alias, query) } else { self.query(query) }?;
             let (plan, mut fields) = self.materialize(rows)?;
             rename_fields(&mut fields, alias, "WITH query")?;
             let id = self.columns.add_cte();
-            self.ctes.push(Cte { name: alias.name.value.clone(), rows: Ok((id, fields)) });
-            definitions.push((id, plan, *materialized == Some(ast::CteAsMaterialized::Materialized)));
+            self.ctes.push(Cte { name: alias.name.clone(), rows: Ok((id, fields)) });
+            definitions.push((id, plan, *materialized));
         }
         let mut rows = bind(self)?;
         rows.plan = self.attach(rows.plan, rows.outputs.iter().map(|(_, output)| output))?;
@@ -93,24 +90,21 @@ impl Binder<'_> {
     }
 
     /// A definition under WITH RECURSIVE, which may turn out not to use itself.
-    fn recursive_definition(&mut self, alias: &ast::TableAlias, query: &ast::Query) -> Result<Rows> {
-        if let ast::SetExpr::Query(inner) = &*query.body
-            && query.with.is_none()
-            && is_unordered(query)?
-        {
-            return self.recursive_definition(alias, inner);
-        }
-        let (name, id, position) = (&alias.name.value, self.columns.add_cte(), self.ctes.len());
+    fn recursive_definition(&mut self, alias: &ast::Alias, query: &ast::Query) -> Result<Rows> {
+        let (name, id, position) = (&alias.name, self.columns.add_cte(), self.ctes.len());
         self.ctes.push(Cte { name: name.clone(), rows: Err(NotYet::InItsOwnSeed) });
-        let rows = match &*query.body {
-            ast::SetExpr::SetOperation { left, op: ast::SetOperator::Union, set_quantifier, right }
-                if is_unordered(query)? =>
+        let rows = match &query.body {
+            ast::Body::SetOperations(first, operations)
+                if let [earlier @ .., ast::SetOperation { operator: ast::SetOperator::Union, all, right }] =
+                    operations.as_slice()
+                    && query.ordering.is_empty() =>
             {
                 self.with_ctes(query.with.as_ref(), |binder| {
-                    let seed = binder.body(left)?;
+                    let seed = binder.set_operations(first, earlier)?;
                     let fields = binder.working_fields(&seed, alias)?;
                     binder.ctes[position].rows = Ok((id, fields.clone()));
-                    let (step, distinct) = (binder.body(right)?, !is_all(*set_quantifier)?);
+                    let step = binder.query(right)?;
+                    let distinct = !all;
                     match count_scans(&step.plan, id) {
                         0 => binder.union(vec![seed, step], distinct),
                         1 => binder.recursive_union(name, id, fields, [seed, step], distinct),
@@ -125,7 +119,7 @@ impl Binder<'_> {
     }
 
     /// The seed's columns, without the limits on length or scale that later rounds need not keep to.
-    fn working_fields(&mut self, seed: &Rows, alias: &ast::TableAlias) -> Result<Vec<Field>> {
+    fn working_fields(&mut self, seed: &Rows, alias: &ast::Alias) -> Result<Vec<Field>> {
         let mut fields = Vec::new();
         for (name, output) in &seed.outputs {
             let ty = match crate::scalar::resolve_unknown(output.clone())?.ty() {

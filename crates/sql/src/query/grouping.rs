@@ -9,13 +9,12 @@ use expr::{Aggregate, AggregateFunction, Coercion, Column, ColumnId, CompareOp, 
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
-use sqlparser::ast;
 
 use super::ordering::Targets;
 use crate::binder::Binder;
-use crate::scalar::{Deferred, is_null, plain_call, resolve_unknown, row_fields, unnested};
+use crate::scalar::{Deferred, is_null, resolve_unknown};
 use crate::scope::{Clause, unqualified_fields};
-use crate::syntax::{GROUPING_SETS, Marker};
+use crate::syntax::ast;
 
 const MAX_SETS: usize = 4096;
 const MAX_CUBE_ELEMENTS: usize = 12;
@@ -50,15 +49,17 @@ fn integer(value: usize) -> Expr {
 }
 
 impl Binder<'_> {
-    pub(super) fn group_by(&mut self, clause: &ast::GroupByExpr, targets: &mut Targets) -> Result<Option<GroupBy>> {
-        let items = match clause {
-            ast::GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items.as_slice(),
-            _ => return Err(SqlError::unsupported("this form of GROUP BY")),
-        };
-        let Some(first) = items.first() else { return Ok(None) };
-        let distinct = Marker::of(first) == Some(Marker::GroupByDistinct);
+    pub(super) fn group_by(
+        &mut self,
+        items: &[ast::GroupingItem],
+        distinct: bool,
+        targets: &mut Targets,
+    ) -> Result<Option<GroupBy>> {
+        if items.is_empty() {
+            return Ok(None);
+        }
         let GroupBy { mut keys, mut sets } = GroupBy::default();
-        for item in &items[usize::from(distinct)..] {
+        for item in items {
             let choices = self.grouping_sets(item, &mut keys, targets)?;
             check_set_count(sets.len() * choices.len())?;
             let merged = |(set, choice): (&Set, &Set)| set.iter().chain(choice).copied().sorted().dedup().collect();
@@ -71,19 +72,24 @@ impl Binder<'_> {
     }
 
     /// The sets that one item of GROUP BY stands for.
-    fn grouping_sets(&mut self, item: &ast::Expr, keys: &mut Vec<Expr>, targets: &mut Targets) -> Result<Vec<Set>> {
-        if let Some(listed) = plain_call(item, GROUPING_SETS) {
-            let mut sets = Vec::new();
-            for item in listed {
-                sets.extend(self.grouping_sets(item, keys, targets)?);
-                check_set_count(sets.len())?;
+    fn grouping_sets(
+        &mut self,
+        item: &ast::GroupingItem,
+        keys: &mut Vec<Expr>,
+        targets: &mut Targets,
+    ) -> Result<Vec<Set>> {
+        let (is_cube, elements) = match item {
+            ast::GroupingItem::Keys(item) => return Ok(vec![self.grouping_set(item, keys, targets)?]),
+            ast::GroupingItem::Cube(elements) => (true, elements),
+            ast::GroupingItem::Rollup(elements) => (false, elements),
+            ast::GroupingItem::Sets(listed) => {
+                let mut sets = Vec::new();
+                for item in listed {
+                    sets.extend(self.nested(|binder| binder.grouping_sets(item, keys, targets))?);
+                    check_set_count(sets.len())?;
+                }
+                return Ok(sets);
             }
-            return Ok(sets);
-        }
-        let (is_cube, elements) = match (plain_call(item, "cube"), plain_call(item, "rollup")) {
-            (Some(elements), _) => (true, elements),
-            (_, Some(elements)) => (false, elements),
-            _ => return Ok(vec![self.grouping_set(item, keys, targets)?]),
         };
         if is_cube && elements.len() > MAX_CUBE_ELEMENTS {
             return Err(SqlError::new(
@@ -93,7 +99,7 @@ impl Binder<'_> {
         }
         check_set_count(elements.len())?;
         let elements =
-            elements.into_iter().map(|item| self.grouping_set(item, keys, targets)).collect::<Result<Vec<_>>>()?;
+            elements.iter().map(|item| self.grouping_set(item, keys, targets)).collect::<Result<Vec<_>>>()?;
         Ok(match is_cube {
             true => elements.into_iter().powerset().map(|chosen| chosen.concat()).collect(),
             false => (0..=elements.len()).rev().map(|length| elements[..length].concat()).collect(),
@@ -101,8 +107,8 @@ impl Binder<'_> {
     }
 
     fn grouping_set(&mut self, item: &ast::Expr, keys: &mut Vec<Expr>, targets: &mut Targets) -> Result<Set> {
-        if let Some(items) = row_fields(item) {
-            return items.into_iter().map(|item| self.grouping_set(item, keys, targets)).flatten_ok().collect();
+        if let ast::Expr::Row(items) = item {
+            return items.iter().map(|item| self.grouping_set(item, keys, targets)).flatten_ok().collect();
         }
         let key = self.grouping_key(item, targets)?;
         Ok(vec![keys.iter().position(|existing| *existing == key).unwrap_or_else(|| {
@@ -113,8 +119,8 @@ impl Binder<'_> {
 
     /// Here, unlike in ORDER BY, a column of FROM wins over an output of the same name.
     fn grouping_key(&mut self, item: &ast::Expr, targets: &mut Targets) -> Result<Expr> {
-        let is_input = matches!(unnested(item), ast::Expr::Identifier(name)
-            if unqualified_fields(&self.level().sources).any(|field| field.name == name.value));
+        let is_input = matches!(item, ast::Expr::Column(name)
+            if unqualified_fields(&self.level().sources).any(|field| *name == [field.name.as_str()]));
         let named = if is_input { None } else { targets.output(item, "GROUP BY")? };
         let Some(output) = named.or_else(|| self.output_spelled_like(item)) else {
             return resolve_unknown(self.in_clause(Clause::GroupBy, |binder| binder.scalar(item))?);

@@ -4,20 +4,11 @@ use expr::{Coercion, Column, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState};
 use plan::logical::{JoinKind, Logical};
-use sqlparser::ast::{JoinConstraint, JoinOperator};
 
 use super::from::FromItem;
 use crate::binder::Binder;
-use crate::scope::{Clause, Field, Source, check_distinct_names, simple_name, unqualified_fields};
-use crate::syntax::syntax_error;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Preserved {
-    Neither,
-    Left,
-    Right,
-    Both,
-}
+use crate::scope::{Clause, Field, Source, check_distinct_names, unqualified_fields};
+use crate::syntax::ast::{JoinConstraint, Preserved};
 
 /// What a USING list gives.
 struct Using {
@@ -30,15 +21,13 @@ struct Using {
 }
 
 impl Binder<'_> {
-    pub(super) fn join(&mut self, left: FromItem, right: FromItem, operator: &JoinOperator) -> Result<FromItem> {
-        let (preserved, constraint) = match operator {
-            JoinOperator::CrossJoin(none @ JoinConstraint::None) => (Preserved::Neither, none),
-            JoinOperator::Join(on) | JoinOperator::Inner(on) => (Preserved::Neither, on),
-            JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (Preserved::Left, on),
-            JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (Preserved::Right, on),
-            JoinOperator::FullOuter(on) => (Preserved::Both, on),
-            _ => return Err(SqlError::unsupported("this kind of join")),
-        };
+    pub(super) fn join(
+        &mut self,
+        left: FromItem,
+        right: FromItem,
+        preserved: Preserved,
+        constraint: &JoinConstraint,
+    ) -> Result<FromItem> {
         self.count_join()?;
         check_distinct_names(&left.sources, &right.sources)?;
         if matches!(preserved, Preserved::Right | Preserved::Both) && uses_any(right.plan.free_columns(), &left.plan) {
@@ -47,17 +36,12 @@ impl Binder<'_> {
         }
         let mut sources = [left.sources.as_slice(), &right.sources].concat();
         let names: Vec<String> = match constraint {
-            JoinConstraint::None if !matches!(operator, JoinOperator::CrossJoin(_)) => {
-                return Err(syntax_error("syntax error: JOIN needs ON or USING"));
-            }
-            JoinConstraint::None => Vec::new(),
+            JoinConstraint::Cross => Vec::new(),
             JoinConstraint::On(on) => {
                 let condition = self.seeing(sources.clone(), |binder| binder.condition(Clause::On, on))?;
                 return Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?, sources });
             }
-            JoinConstraint::Using(names) | JoinConstraint::UsingAlias(names, _) => {
-                names.iter().map(simple_name).try_collect()?
-            }
+            JoinConstraint::Using { columns, .. } => columns.clone(),
             JoinConstraint::Natural => unqualified_fields(&left.sources)
                 .map(|field| field.name.clone())
                 .filter(|name| unqualified_fields(&right.sources).any(|field| field.name == *name))
@@ -69,9 +53,9 @@ impl Binder<'_> {
         if !names.is_empty() {
             sources.retain(|source| !source.name.is_empty());
             sources.iter_mut().for_each(|source| source.needs_qualifier = true);
-            if let JoinConstraint::UsingAlias(_, alias) = constraint {
+            if let JoinConstraint::Using { alias: Some(alias), .. } = constraint {
                 sources.push(Source {
-                    name: vec![alias.value.clone()],
+                    name: vec![alias.clone()],
                     needs_qualifier: true,
                     ..Source::anonymous(merged.clone())
                 });

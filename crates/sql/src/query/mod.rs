@@ -16,17 +16,14 @@ use std::collections::HashSet;
 
 pub(crate) use cte::Cte;
 use expr::{Column, Expr};
-pub(crate) use from::check_table_clauses;
-use model::{Result, SqlError, Type};
-use ordering::Ordering;
+use model::{Result, Type};
 use plan::logical::{Logical, Query};
 pub(crate) use sets::{Set, natural_order, returns_set};
-use sqlparser::ast;
 
 use crate::binder::Binder;
 use crate::scalar::{Deferred, resolve_unknown, unify_in_place};
 use crate::scope::{Clause, Field, Level, Source, refuse};
-use crate::syntax::syntax_error;
+use crate::syntax::{ast, syntax_error};
 
 pub(crate) struct Rows {
     pub plan: Logical,
@@ -42,39 +39,15 @@ impl Rows {
 impl Binder<'_> {
     pub fn query(&mut self, query: &ast::Query) -> Result<Rows> {
         self.nested(|binder| {
-            let ordering = Ordering::of(query)?;
-            binder.with_ctes(query.with.as_ref(), |binder| binder.ordered_body(&query.body, &ordering))
+            binder.with_ctes(query.with.as_ref(), |binder| binder.ordered_body(&query.body, &query.ordering))
         })
     }
 
-    fn body(&mut self, body: &ast::SetExpr) -> Result<Rows> {
-        self.nested(|binder| binder.ordered_body(body, &Ordering::default()))
-    }
-
-    fn ordered_body(&mut self, body: &ast::SetExpr, ordering: &Ordering) -> Result<Rows> {
+    fn ordered_body(&mut self, body: &ast::Body, ordering: &ast::Ordering) -> Result<Rows> {
         let rows = match body {
-            ast::SetExpr::Select(select) => {
-                if select.into.is_some() {
-                    return Err(syntax_error("SELECT ... INTO is not allowed here"));
-                }
-                return self.select(select, ordering);
-            }
-            ast::SetExpr::Query(inner) if inner.with.is_none() && Ordering::of(inner)?.is_empty() => {
-                return self.nested(|binder| binder.ordered_body(&inner.body, ordering));
-            }
-            ast::SetExpr::Query(inner) => self.query(inner)?,
-            ast::SetExpr::SetOperation { .. } => self.set_operations(body)?,
-            ast::SetExpr::Values(values) => self.values(values)?,
-            ast::SetExpr::Table(table) => {
-                let name: Vec<_> =
-                    table.schema_name.iter().chain(&table.table_name).map(|part| part.value.clone()).collect();
-                let (plan, source) = self.read_named(&name, None)?;
-                self.usage.columns.extend(source.fields.iter().map(|field| field.column.id));
-                Rows::new(plan, source.fields)
-            }
-            ast::SetExpr::Insert(_) | ast::SetExpr::Update(_) | ast::SetExpr::Delete(_) | ast::SetExpr::Merge(_) => {
-                return Err(SqlError::unsupported("a data-modifying statement inside another"));
-            }
+            ast::Body::Select(select) => return self.select(select, ordering),
+            ast::Body::SetOperations(first, operations) => self.set_operations(first, operations)?,
+            ast::Body::Values(values) => self.values(values)?,
         };
         if ordering.is_empty() {
             return Ok(rows);
@@ -85,7 +58,7 @@ impl Binder<'_> {
         self.in_level(level, |binder| {
             let Rows { plan, outputs } = Rows::new(plan, fields);
             let targets = binder.targets(outputs, ordering, None)?;
-            let is_set_operation = matches!(body, ast::SetExpr::SetOperation { .. });
+            let is_set_operation = matches!(body, ast::Body::SetOperations(..));
             refuse(
                 is_set_operation && targets.exprs.len() > targets.names.len(),
                 "ordering a set operation by an expression",
@@ -94,13 +67,7 @@ impl Binder<'_> {
         })
     }
 
-    /// The plan of `SELECT ... INTO`, whose target the caller has dealt with.
-    pub fn select_into(&mut self, query: &ast::Query, select: &ast::Select) -> Result<Rows> {
-        let ordering = Ordering::of(query)?;
-        self.with_ctes(query.with.as_ref(), |binder| binder.select(select, &ordering))
-    }
-
-    fn values(&mut self, values: &ast::Values) -> Result<Rows> {
+    fn values(&mut self, values: &[Vec<ast::Expr>]) -> Result<Rows> {
         let mut rows = self.value_rows(values, |binder, _, value| binder.scalar(value))?;
         let mut fields = Vec::new();
         for position in 0..rows[0].len() {
@@ -113,17 +80,15 @@ impl Binder<'_> {
     /// Binds each value of a VALUES list, given its position. There is at least one row, and all have one length.
     pub fn value_rows(
         &mut self,
-        values: &ast::Values,
+        rows: &[Vec<ast::Expr>],
         mut bind: impl FnMut(&mut Self, usize, &ast::Expr) -> Result<Expr>,
     ) -> Result<Vec<Vec<Expr>>> {
-        let ast::Values { explicit_row, value_keyword, rows } = values;
-        refuse(*explicit_row || *value_keyword || rows.is_empty(), "this form of VALUES")?;
-        if rows.iter().any(|row| row.content.len() != rows[0].content.len()) {
+        if rows.iter().any(|row| row.len() != rows[0].len()) {
             return Err(syntax_error("VALUES lists must all be the same length"));
         }
         self.in_level(Level { clause: Clause::Values, ..Level::default() }, |binder| {
             let mut row = |row: &[ast::Expr]| row.iter().enumerate().map(|(n, value)| bind(binder, n, value)).collect();
-            rows.iter().map(|values| row(&values.content)).collect()
+            rows.iter().map(|values| row(values)).collect()
         })
     }
 
@@ -177,9 +142,4 @@ impl Binder<'_> {
 
 pub(crate) fn columns_of(fields: &[Field]) -> Vec<Column> {
     fields.iter().map(|field| field.column).collect()
-}
-
-/// Checks that a query has no ORDER BY, LIMIT or the like.
-pub(crate) fn is_unordered(query: &ast::Query) -> Result<bool> {
-    Ok(Ordering::of(query)?.is_empty())
 }

@@ -1,80 +1,16 @@
 //! The end of a query: its outputs, DISTINCT, ORDER BY and LIMIT.
 
-use std::sync::LazyLock;
-
 use expr::{CompareOp, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
 use plan::{Frame, Window, WindowCall, WindowFunction};
-use sqlparser::ast;
 
 use super::Rows;
 use crate::binder::Binder;
-use crate::scalar::{is_null, resolve_unknown, unnested};
-use crate::scope::{Clause, refuse};
+use crate::scalar::{is_null, resolve_unknown};
+use crate::scope::Clause;
+use crate::syntax::ast::{self, Ordering};
 use crate::syntax::syntax_error;
-
-/// What follows a query's body.
-#[derive(Default)]
-pub(super) struct Ordering<'a> {
-    order_by: &'a [ast::OrderByExpr],
-    offset: Option<&'a ast::Expr>,
-    limit: Option<&'a ast::Expr>,
-    with_ties: bool,
-}
-
-impl<'a> Ordering<'a> {
-    pub fn of(query: &'a ast::Query) -> Result<Self> {
-        let ast::Query {
-            with: _,
-            body: _,
-            order_by,
-            limit_clause,
-            fetch,
-            locks,
-            for_clause,
-            settings,
-            format_clause,
-            pipe_operators,
-        } = query;
-        refuse(!locks.is_empty(), "locking rows with FOR UPDATE or FOR SHARE")?;
-        let foreign =
-            for_clause.is_some() || settings.is_some() || format_clause.is_some() || !pipe_operators.is_empty();
-        refuse(foreign, "this clause of a query")?;
-        let mut ordering = Ordering::default();
-        match order_by {
-            None => {}
-            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), interpolate: None }) => {
-                ordering.order_by = keys
-            }
-            Some(_) => return Err(SqlError::unsupported("this form of ORDER BY")),
-        }
-        match limit_clause {
-            None => {}
-            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
-                (ordering.limit, ordering.offset) = (limit.as_ref(), offset.as_ref().map(|offset| &offset.value));
-            }
-            Some(_) => return Err(syntax_error("LIMIT #,# syntax is not supported")),
-        }
-        if let Some(ast::Fetch { with_ties, percent, quantity }) = fetch {
-            refuse(*percent, "FETCH ... PERCENT")?;
-            static ONE: LazyLock<ast::Expr> =
-                LazyLock::new(|| ast::Expr::value(ast::Value::Number("1".to_owned(), false)));
-            if ordering.limit.replace(quantity.as_ref().unwrap_or(&ONE)).is_some() {
-                return Err(syntax_error("multiple LIMIT clauses not allowed"));
-            }
-            if *with_ties && ordering.order_by.is_empty() {
-                return Err(syntax_error("WITH TIES cannot be specified without ORDER BY clause"));
-            }
-            ordering.with_ties = *with_ties;
-        }
-        Ok(ordering)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.order_by.is_empty() && self.offset.is_none() && self.limit.is_none()
-    }
-}
 
 /// All that a query computes for each row: its outputs, then what it only sorts by.
 /// Other clauses name these by position, so that `SELECT random() ... ORDER BY 1` draws once.
@@ -101,25 +37,24 @@ enum Distinct {
 impl Targets {
     /// The output that an item of `clause` names by its number or its name, if it does.
     pub fn output(&self, item: &ast::Expr, clause: &str) -> Result<Option<usize>> {
-        match unnested(item) {
-            ast::Expr::Identifier(name) => {
-                let mut matches = (0..self.names.len()).filter(|n| self.names[*n] == name.value);
+        match item {
+            ast::Expr::Column(name) if let [name] = name.as_slice() => {
+                let mut matches = (0..self.names.len()).filter(|n| self.names[*n] == *name);
                 let first = matches.next();
                 if first.is_some_and(|first| matches.any(|other| self.exprs[other] != self.exprs[first])) {
-                    let message = format!("{clause} \"{}\" is ambiguous", name.value);
+                    let message = format!("{clause} \"{name}\" is ambiguous");
                     return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message));
                 }
                 Ok(first)
             }
-            ast::Expr::Value(value) if matches!(value.value, ast::Value::Placeholder(_)) => Ok(None),
-            constant if is_constant(constant) => match constant.to_string().parse::<i32>() {
-                Ok(number) if (1..=self.names.len() as i32).contains(&number) => Ok(Some(number as usize - 1)),
-                Ok(number) => {
+            ast::Expr::Literal(ast::Literal::Number(digits)) if let Ok(number) = digits.parse::<i32>() => {
+                if !(1..=self.names.len() as i32).contains(&number) {
                     let message = format!("{clause} position {number} is not in select list");
-                    Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message))
+                    return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
                 }
-                Err(_) => Err(syntax_error(format!("non-integer constant in {clause}"))),
-            },
+                Ok(Some(number as usize - 1))
+            }
+            ast::Expr::Literal(_) => Err(syntax_error(format!("non-integer constant in {clause}"))),
             _ => Ok(None),
         }
     }
@@ -140,37 +75,11 @@ impl Targets {
     }
 }
 
-fn is_constant(expr: &ast::Expr) -> bool {
-    match expr {
-        ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } => {
-            matches!(&**expr, ast::Expr::Value(value) if matches!(value.value, ast::Value::Number(..)))
-        }
-        _ => matches!(expr, ast::Expr::Value(_)),
-    }
-}
-
-/// Whether a key is descending, and whether its NULLs come first.
-fn direction(key: &ast::OrderByExpr) -> Result<(bool, bool)> {
-    let ast::OrderByExpr { expr: _, options: ast::OrderByOptions { sort, nulls_first }, with_fill } = key;
-    refuse(with_fill.is_some(), "WITH FILL")?;
-    let descending = match sort {
-        None | Some(ast::OrderBySort::Asc) => false,
-        Some(ast::OrderBySort::Desc) => true,
-        Some(ast::OrderBySort::Using(operator)) => match operator.to_string().as_str() {
-            "<" => false,
-            ">" => true,
-            other => return Err(SqlError::unsupported(format!("ORDER BY ... USING {other}"))),
-        },
-    };
-    Ok((descending, nulls_first.unwrap_or(descending)))
-}
-
 impl Binder<'_> {
     /// The ORDER BY of a window or an aggregate, in which numbers and names do not mean outputs.
-    pub fn sort_keys(&mut self, keys: &[ast::OrderByExpr]) -> Result<Vec<SortKey>> {
-        let bind = |key: &ast::OrderByExpr| {
-            let (descending, nulls_first) = direction(key)?;
-            Ok(SortKey { expr: resolve_unknown(self.scalar(&key.expr)?)?, descending, nulls_first })
+    pub fn sort_keys(&mut self, keys: &[ast::OrderKey]) -> Result<Vec<SortKey>> {
+        let bind = |&ast::OrderKey { ref expr, descending, nulls_first }| {
+            Ok(SortKey { expr: resolve_unknown(self.scalar(expr)?)?, descending, nulls_first })
         };
         keys.iter().map(bind).collect()
     }
@@ -183,23 +92,22 @@ impl Binder<'_> {
     ) -> Result<Targets> {
         let (names, exprs) = outputs.into_iter().unzip();
         let mut targets = Targets { exprs, names, order_by: Vec::new(), distinct: Distinct::No };
-        for key in ordering.order_by {
-            let (target, (descending, nulls_first)) =
-                (self.target(&mut targets, &key.expr, "ORDER BY")?, direction(key)?);
+        for &ast::OrderKey { ref expr, descending, nulls_first } in &ordering.order_by {
+            let target = self.target(&mut targets, expr, "ORDER BY")?;
             if targets.order_by.iter().all(|earlier| earlier.target != target) {
                 targets.order_by.push(TargetKey { target, descending, nulls_first });
             }
         }
         let invalid = |message: &str| Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         targets.distinct = match distinct {
-            None | Some(ast::Distinct::All) => Distinct::No,
-            Some(ast::Distinct::Distinct) if targets.names.is_empty() => {
+            None => Distinct::No,
+            Some(ast::Distinct::Rows) if targets.names.is_empty() => {
                 return Err(syntax_error("SELECT DISTINCT must have at least one column"));
             }
-            Some(ast::Distinct::Distinct) if targets.exprs.len() > targets.names.len() => {
+            Some(ast::Distinct::Rows) if targets.exprs.len() > targets.names.len() => {
                 return invalid("for SELECT DISTINCT, ORDER BY expressions must appear in select list");
             }
-            Some(ast::Distinct::Distinct) => {
+            Some(ast::Distinct::Rows) => {
                 (0..targets.exprs.len()).try_for_each(|target| targets.settle_type(target))?;
                 Distinct::Rows
             }
@@ -298,9 +206,14 @@ impl Binder<'_> {
         let mut count = |clause, count: Option<&ast::Expr>| {
             count.map_or(Ok(Expr::null(Type::Int8)), |count| self.count(clause, count))
         };
-        let (offset, limit) = (count(Clause::Offset, ordering.offset)?, count(Clause::Limit, ordering.limit)?);
+        let (offset, limit) =
+            (count(Clause::Offset, ordering.offset.as_ref())?, count(Clause::Limit, ordering.limit.as_ref())?);
         let known_offset = self.row_count(&offset, Clause::Offset, SqlState::INVALID_ROW_COUNT_IN_OFFSET)?;
         let known_limit = self.row_count(&limit, Clause::Limit, SqlState::INVALID_ROW_COUNT_IN_LIMIT)?;
+        if ordering.with_ties && ordering.limit == Some(ast::Expr::Literal(ast::Literal::Null)) {
+            let message = "row count cannot be null in FETCH FIRST ... WITH TIES clause";
+            return Err(SqlError::new(SqlState::INVALID_ROW_COUNT_IN_LIMIT, message));
+        }
         let sorted =
             |plan| if keys.is_empty() { plan } else { Logical::Sort { input: Box::new(plan), keys: keys.clone() } };
         match (known_offset, known_limit) {

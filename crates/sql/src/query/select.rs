@@ -7,30 +7,27 @@
 use expr::Expr;
 use model::{Result, SqlError, SqlState};
 use plan::logical::Logical;
-use sqlparser::ast;
 
-use super::ordering::Ordering;
 use super::{Rows, Set};
 use crate::binder::Binder;
-use crate::scope::{Clause, Field, Level, name_parts, refuse, unqualified_fields};
-use crate::syntax::{check_shallow, syntax_error};
+use crate::scope::{Clause, Level, unqualified_fields};
+use crate::syntax::{ast, syntax_error};
 
 const MAX_OUTPUTS: usize = 1664;
 
 impl Binder<'_> {
-    pub(super) fn select(&mut self, select: &ast::Select, ordering: &Ordering) -> Result<Rows> {
-        check_dialect(select)?;
+    pub(super) fn select(&mut self, select: &ast::Select, ordering: &ast::Ordering) -> Result<Rows> {
         self.in_level(Level::default(), |binder| {
             let plan = binder.cross_join_items(None, &select.from)?;
-            let mut plan = binder.where_clause(plan, select.selection.as_ref())?;
+            let mut plan = binder.where_clause(plan, select.condition.as_ref())?;
 
             binder.level().clause = Clause::Select;
-            binder.define_windows(&select.named_window)?;
-            let outputs = binder.select_list(&select.projection)?;
+            binder.define_windows(&select.windows)?;
+            let outputs = binder.select_list(&select.outputs)?;
             let having = select.having.as_ref().map(|having| binder.condition(Clause::Having, having));
             let mut having = having.transpose()?;
             let mut targets = binder.targets(outputs, ordering, select.distinct.as_ref())?;
-            let group_by = binder.group_by(&select.group_by, &mut targets)?;
+            let group_by = binder.group_by(&select.group_by, select.distinct_sets, &mut targets)?;
 
             let Level { aggregates, groupings, mut windows, mut sets, .. } = std::mem::take(binder.level());
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
@@ -69,32 +66,14 @@ impl Binder<'_> {
         Ok(plan)
     }
 
-    pub fn select_list(&mut self, items: &[ast::SelectItem]) -> Result<Vec<(String, Expr)>> {
+    pub fn select_list(&mut self, items: &[ast::Output]) -> Result<Vec<(String, Expr)>> {
         let mut outputs = Vec::new();
-        for item in items {
-            match item {
-                ast::SelectItem::UnnamedExpr(item) => {
-                    let bound = self.output(item, outputs.len())?;
-                    outputs.push((self.output_name(item, &bound), bound));
-                }
-                ast::SelectItem::ExprWithAlias { expr, alias } => {
-                    outputs.push((alias.value.clone(), self.output(expr, outputs.len())?))
-                }
-                ast::SelectItem::Wildcard(options) => {
-                    let sources = &self.level().sources;
-                    if sources.is_empty() {
-                        return Err(syntax_error("SELECT * with no tables specified is not valid"));
-                    }
-                    let fields = unqualified_fields(sources).cloned().collect();
-                    outputs.extend(self.wildcard(fields, options)?);
-                }
-                ast::SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
-                    let fields = self.source(&name_parts(name)?)?.1.fields.clone();
-                    outputs.extend(self.wildcard(fields, options)?);
-                }
-                ast::SelectItem::QualifiedWildcard(..) | ast::SelectItem::ExprWithAliases { .. } => {
-                    return Err(SqlError::unsupported("expanding a composite value"));
-                }
+        for ast::Output { expr: item, alias } in items {
+            if let ast::Expr::Star(qualifier) = item {
+                outputs.extend(self.wildcard(qualifier)?);
+            } else {
+                let bound = self.output(item, outputs.len())?;
+                outputs.push((alias.clone().unwrap_or_else(|| self.output_name(item, &bound)), bound));
             }
             if outputs.len() > MAX_OUTPUTS {
                 let message = format!("target lists can have at most {MAX_OUTPUTS} entries");
@@ -106,7 +85,7 @@ impl Binder<'_> {
 
     fn output(&mut self, item: &ast::Expr, position: usize) -> Result<Expr> {
         let bound = self.scalar(item)?;
-        if self.has_deferred(&bound) && check_shallow(item).is_ok() {
+        if self.has_deferred(&bound) {
             self.level().outputs_with_subqueries.push((item.clone(), position));
         }
         Ok(bound)
@@ -116,28 +95,15 @@ impl Binder<'_> {
         self.level().outputs_with_subqueries.iter().find(|(output, _)| output == item).map(|(_, position)| *position)
     }
 
-    fn wildcard(
-        &mut self,
-        fields: Vec<Field>,
-        options: &ast::WildcardAdditionalOptions,
-    ) -> Result<Vec<(String, Expr)>> {
-        refuse(*options != ast::WildcardAdditionalOptions::default(), "an option after *")?;
+    fn wildcard(&mut self, qualifier: &[String]) -> Result<Vec<(String, Expr)>> {
+        let fields: Vec<_> = match qualifier {
+            [] if self.level().sources.is_empty() => {
+                return Err(syntax_error("SELECT * with no tables specified is not valid"));
+            }
+            [] => unqualified_fields(&self.level().sources).cloned().collect(),
+            _ => self.source(qualifier)?.1.fields.clone(),
+        };
         self.usage.columns.extend(fields.iter().map(|field| field.column.id));
         Ok(fields.into_iter().map(|field| (field.name, field.column.into())).collect())
     }
-}
-
-/// Refuses the clauses of other dialects.
-fn check_dialect(select: &ast::Select) -> Result<()> {
-    #[rustfmt::skip]
-    let ast::Select {
-        distinct: _, projection: _, into: _, from: _, selection: _, group_by: _, having: _, named_window: _,
-        select_token: _, optimizer_hints: _, top_before_distinct: _, window_before_qualify: _,
-        select_modifiers, top, exclude, lateral_views, prewhere, connect_by, cluster_by, distribute_by, sort_by, qualify,
-        value_table_mode, flavor,
-    } = select;
-    let present = [select_modifiers.is_some(), top.is_some(), exclude.is_some(), prewhere.is_some(), qualify.is_some()];
-    let lengths = [lateral_views.len(), connect_by.len(), cluster_by.len(), distribute_by.len(), sort_by.len()];
-    let is_standard = value_table_mode.is_none() && *flavor == ast::SelectFlavor::Standard;
-    refuse(present.contains(&true) || lengths != [0; 5] || !is_standard, "this clause of SELECT")
 }

@@ -5,36 +5,22 @@
 
 use expr::{Aggregate, AggregateFunction, Coercion, Column, CompareOp, Expr};
 use itertools::Itertools;
-use model::{Result, SqlError, Type, Value};
+use model::{Result, Type, Value};
 use plan::logical::{Logical, Series};
-use sqlparser::ast::{self, SetOperator, SetQuantifier};
 
 use super::{Rows, columns_of};
 use crate::binder::Binder;
 use crate::scalar::unify_in_place;
 use crate::scope::Field;
+use crate::syntax::ast::{self, SetOperator};
 use crate::syntax::syntax_error;
 
-/// Whether an operation keeps duplicates.
-pub(super) fn is_all(quantifier: SetQuantifier) -> Result<bool> {
-    match quantifier {
-        SetQuantifier::All => Ok(true),
-        SetQuantifier::None | SetQuantifier::Distinct => Ok(false),
-        _ => Err(SqlError::unsupported("BY NAME")),
-    }
-}
-
 impl Binder<'_> {
-    pub(super) fn set_operations(&mut self, mut first: &ast::SetExpr) -> Result<Rows> {
-        let mut steps = Vec::new();
-        while let ast::SetExpr::SetOperation { left, op, set_quantifier, right } = first {
-            steps.push((*op, is_all(*set_quantifier)?, &**right));
-            first = left;
-        }
+    pub(super) fn set_operations(&mut self, first: &ast::Query, operations: &[ast::SetOperation]) -> Result<Rows> {
         // The operations so far are the union of `arms`.
-        let (mut arms, mut distinct) = (vec![self.body(first)?], false);
-        for (operator, all, right) in steps.into_iter().rev() {
-            let right = self.body(right)?;
+        let (mut arms, mut distinct) = (vec![self.query(first)?], false);
+        for &ast::SetOperation { operator, all, ref right } in operations {
+            let right = self.query(right)?;
             if operator == SetOperator::Union && !(all && distinct) {
                 distinct = !all;
                 arms.push(right);
@@ -89,7 +75,8 @@ impl Binder<'_> {
     fn compare_counts(&mut self, mut left: Rows, mut right: Rows, operator: SetOperator, all: bool) -> Result<Rows> {
         left.outputs.push(("side".to_owned(), Expr::TRUE));
         right.outputs.push(("side".to_owned(), Expr::Literal(Value::Null, Type::Bool)));
-        let (plan, mut fields) = self.concatenate(vec![left, right], &operator.to_string())?;
+        let operation = if operator == SetOperator::Intersect { "INTERSECT" } else { "EXCEPT" };
+        let (plan, mut fields) = self.concatenate(vec![left, right], operation)?;
         let side = fields.pop().expect("a tag was added").column;
 
         let (in_both, in_left) = (self.columns.add("rows", Type::Int8), self.columns.add("left_rows", Type::Int8));

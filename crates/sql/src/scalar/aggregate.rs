@@ -8,11 +8,12 @@ use model::{Result, SqlError, SqlState, Type};
 use plan::WindowFunction;
 
 use super::array::array_agg;
-use super::function::{Call, no_such_function, wrong_use};
+use super::function::{no_such_function, wrong_use};
 use super::window::Over;
 use super::{coerce_or, resolve_unknown, statistics};
 use crate::binder::Binder;
 use crate::scope::{Clause, refuse};
+use crate::syntax::ast::{self, Call};
 
 const PLAIN: [&str; 12] = [
     "count",
@@ -207,22 +208,22 @@ impl Binder<'_> {
         check_syntax(call)?;
         let first_reference = self.referenced_levels.len();
         let clause = if call.over.is_some() { Clause::WindowArgument } else { Clause::AggregateArgument };
-        let keys = if call.within_group.is_empty() { call.order_by } else { call.within_group };
+        let keys = if call.within_group.is_empty() { &call.order_by } else { &call.within_group };
         let (args, mut order_by) =
             self.in_clause(clause, |binder| Ok((binder.aggregate_arguments(call)?, binder.sort_keys(keys)?)))?;
         let args: Vec<_> = args.into_iter().map(expr::fixed_scale).collect();
-        let filter = call.filter.map(|filter| self.condition(Clause::Filter, filter)).transpose()?;
+        let filter = call.filter.as_ref().map(|filter| self.condition(Clause::Filter, filter)).transpose()?;
         if call.distinct && order_by.iter().any(|key| !args.contains(&expr::fixed_scale(key.expr.clone()))) {
             let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
         let filter = filter.map(|filter| self.evaluated_once(filter));
-        let place = match call.over {
+        let place = match &call.over {
             Some(over) => Place::Window(self.over(over)?),
             None => Place::Group(self.aggregate_level(first_reference, "aggregate functions")?),
         };
         let mut request = Request { binder: self, distinct: call.distinct, filter, place };
-        match call.within_group {
+        match call.within_group.as_slice() {
             [] => request.plain(&call.name, args, order_by),
             [_] => request.ordered_set(&call.name, args, order_by.remove(0)),
             _ => Err(no_such_function(&call.name, &args)),
@@ -234,11 +235,11 @@ impl Binder<'_> {
         let fields = match call.args.as_slice() {
             [only]
                 if call.name == "count"
-                    && let Some(fields) = super::row_fields(only) =>
+                    && let Some(fields) = super::comparison::row_fields(only) =>
             {
                 self.scalars(fields)?
             }
-            args => return self.scalars(args.iter().copied()),
+            args => return self.scalars(args),
         };
         let spell = |field: Expr| {
             let is_ambiguous = matches!(field.ty(), Type::Float4 | Type::Float8 | Type::Interval)
@@ -251,10 +252,10 @@ impl Binder<'_> {
         Ok(vec![expr::call("concat_ws", parts.collect::<Result<_>>()?)?])
     }
 
-    pub(super) fn grouping_call(&mut self, args: &[&sqlparser::ast::Expr]) -> Result<Expr> {
+    pub(super) fn grouping_call(&mut self, args: &[ast::Expr]) -> Result<Expr> {
         refuse(args.len() > MAX_GROUPING_ARGUMENTS, "GROUPING with more than 31 arguments")?;
         let first_reference = self.referenced_levels.len();
-        let args = self.in_clause(Clause::AggregateArgument, |binder| binder.scalars(args.iter().copied()))?;
+        let args = self.in_clause(Clause::AggregateArgument, |binder| binder.scalars(args))?;
         let level = self.aggregate_level(first_reference, "grouping operations")?;
         let groupings = &mut self.levels[level].groupings;
         let existing = groupings.iter().find(|(_, other)| *other == args).map(|(column, _)| *column);
@@ -288,14 +289,8 @@ fn check_syntax(call: &Call) -> Result<()> {
     if !is_ordered_set && !call.within_group.is_empty() {
         return Err(wrong_use(format!("{name} is not an ordered-set aggregate, so it cannot have WITHIN GROUP")));
     }
-    if is_ordered_set && (call.distinct || !call.order_by.is_empty()) {
-        return Err(crate::syntax::syntax_error("cannot use DISTINCT or ORDER BY with WITHIN GROUP"));
-    }
     if name == "count" && call.args.is_empty() && !call.star {
         return Err(wrong_use("count(*) must be used to call a parameterless aggregate function".to_owned()));
-    }
-    if call.star && call.distinct {
-        return Err(crate::syntax::syntax_error("syntax error at or near \"*\""));
     }
     let is_ordered = call.distinct || is_ordered_set || !call.order_by.is_empty();
     refuse(call.over.is_some() && is_ordered, "a window function with DISTINCT, ORDER BY or WITHIN GROUP")

@@ -6,15 +6,14 @@ use expr::{Aggregate, AggregateFunction, Coercion, CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{JoinKind, Logical};
-use sqlparser::ast::{self, AccessExpr, Subscript};
 
 use super::comparison::{any, compare_op, opposite};
 use super::function::wrong_use;
-use super::{Deferred, coerce_or, not_if, unnested};
+use super::{Deferred, coerce_or, not_if};
 use crate::binder::Binder;
 use crate::query::natural_order;
 use crate::scope::refuse;
-use crate::syntax::syntax_error;
+use crate::syntax::{ast, syntax_error};
 
 /// A list takes a few hundred bytes for each item on every segment. A longer array is joined with instead.
 const MAX_LISTED: usize = 50_000;
@@ -31,29 +30,11 @@ pub(super) fn array_agg(value: Expr, distinct: bool, order_by: Vec<SortKey>) -> 
     Ok(Aggregate { distinct, order_by, ..Aggregate::new(AggregateFunction::ArrayAgg, args, ty) })
 }
 
-/// The query of `ARRAY(query)`.
-pub(super) fn array_query(expr: &ast::Expr) -> Option<&ast::Query> {
-    match unnested(expr) {
-        ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::Subquery(query), .. })
-            if name.to_string() == "array" =>
-        {
-            Some(query)
-        }
-        _ => None,
-    }
-}
-
 impl Binder<'_> {
     /// `element` is given when a cast follows, which then applies to each item.
-    pub(super) fn array(&mut self, array: &ast::Array, element: Option<Type>) -> Result<Expr> {
-        refuse(
-            array.elem.iter().any(|item| matches!(item, ast::Expr::Array(_))),
-            "an array of more than one dimension",
-        )?;
-        if !array.named {
-            return Err(syntax_error("syntax error at or near \"[\""));
-        }
-        let items = self.scalars(&array.elem)?;
+    pub(super) fn array(&mut self, items: &[ast::Expr], element: Option<Type>) -> Result<Expr> {
+        refuse(items.iter().any(|item| matches!(item, ast::Expr::Array(_))), "an array of more than one dimension")?;
+        let items = self.scalars(items)?;
         match element {
             Some(element) if items.is_empty() => Ok(expr::empty_array(expr::array_type(element)?)),
             Some(element) => {
@@ -79,50 +60,39 @@ impl Binder<'_> {
     }
 
     /// `t.a[1]`, `(record).field` and the like.
-    pub(super) fn access(&mut self, root: &ast::Expr, chain: &[AccessExpr]) -> Result<Expr> {
-        let (mut value, mut chain) = match root {
-            ast::Expr::Identifier(first) => {
-                let names = [first].into_iter().chain(chain.iter().map_while(field_name)).cloned().collect_vec();
-                let rest = &chain[names.len() - 1..];
-                (self.scalar(&ast::Expr::CompoundIdentifier(names))?, rest)
-            }
-            _ => (self.scalar(root)?, chain),
-        };
-        while let Some(access) = chain.split_off_first() {
-            value = match (access, field_name(access)) {
-                (AccessExpr::Subscript(subscript), _) => {
-                    let has_more = matches!(chain.first(), Some(AccessExpr::Subscript(_)));
-                    refuse(has_more && value.ty().element().is_some(), "an array of more than one dimension")?;
-                    self.subscript(value, subscript)?
+    pub(super) fn access(&mut self, root: &ast::Expr, mut path: &[ast::Access]) -> Result<Expr> {
+        let mut value = self.scalar(root)?;
+        while let Some(step) = path.split_off_first() {
+            let has_more = matches!(path.first(), Some(ast::Access::Index(_) | ast::Access::Slice(..)));
+            value = match step {
+                ast::Access::Field(name) => field(value, name)?,
+                _ if has_more && value.ty().element().is_some() => {
+                    return Err(SqlError::unsupported("an array of more than one dimension"));
                 }
-                (_, Some(name)) => field(value, &name.value)?,
-                (_, None) => return Err(SqlError::unsupported("this kind of field selection")),
+                ast::Access::Index(index) => self.subscript("subscript", value, &[(Some(index), 0)])?,
+                ast::Access::Slice(lower, upper) => {
+                    self.subscript("slice", value, &[(lower.as_ref(), i32::MIN), (upper.as_ref(), i32::MAX)])?
+                }
             };
         }
         Ok(value)
     }
 
-    fn subscript(&mut self, array: Expr, subscript: &Subscript) -> Result<Expr> {
+    /// Each bound comes with the value that it has if it was left out.
+    fn subscript(&mut self, function: &str, array: Expr, bounds: &[(Option<&ast::Expr>, i32)]) -> Result<Expr> {
         let mismatch = |message: String| SqlError::new(SqlState::DATATYPE_MISMATCH, message);
         refuse(array.ty() == Type::Name, "a subscript of a name")?;
         if array.ty().element().is_none() {
             let ty = array.ty();
             return Err(mismatch(format!("cannot subscript type {ty} because it does not support subscripting")));
         }
-        let mut bound = |given: Option<&ast::Expr>, default: i32| match given {
+        let bound = |&(given, default): &(Option<&ast::Expr>, i32)| match given {
             Some(given) => coerce_or(self.scalar(given)?, Type::Int4, Coercion::Assignment, |_| {
                 mismatch("array subscript must have type integer".to_owned())
             }),
             None => Ok(Expr::Literal(Value::Int(default.into()), Type::Int4)),
         };
-        match subscript {
-            Subscript::Index { index } => expr::call("subscript", vec![array, bound(Some(index), 0)?]),
-            Subscript::Slice { lower_bound, upper_bound, stride: None } => {
-                let (lower, upper) = (bound(lower_bound.as_ref(), i32::MIN)?, bound(upper_bound.as_ref(), i32::MAX)?);
-                expr::call("slice", vec![array, lower, upper])
-            }
-            Subscript::Slice { .. } => Err(syntax_error("syntax error at or near \":\"")),
-        }
+        expr::call(function, [Ok(array)].into_iter().chain(bounds.iter().map(bound)).try_collect()?)
     }
 
     /// `value op ANY (array)`, or ALL.
@@ -191,10 +161,6 @@ fn extremes(elements: impl Iterator<Item = Value>) -> Vec<Value> {
         elements.filter_map(|element| if element.is_null() { null.replace(element).and(None) } else { Some(element) });
     let ends = known.minmax_by(|a, b| a.compare(b).unwrap_or(Ordering::Equal)).into_option();
     ends.into_iter().flat_map(<[Value; 2]>::from).chain(null).collect()
-}
-
-pub(super) fn field_name(access: &AccessExpr) -> Option<&ast::Ident> {
-    if let AccessExpr::Dot(ast::Expr::Identifier(name)) = access { Some(name) } else { None }
 }
 
 fn field(record: Expr, name: &str) -> Result<Expr> {

@@ -6,13 +6,10 @@ use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, Type};
 use plan::logical::Logical;
-use sqlparser::ast;
 
-use super::array::array_query;
-use super::{is_null, not, not_if, plain_call, resolve_unknown, unnested};
+use super::{is_null, not, not_if, resolve_unknown};
 use crate::binder::Binder;
-use crate::scope::name_parts;
-use crate::syntax::{Marker, syntax_error, too_complex};
+use crate::syntax::{ast, syntax_error, too_complex};
 
 /// Each further field of `<` between rows nests the expression, and repeats all before it.
 const MAX_ORDERED_FIELDS: usize = 100;
@@ -20,7 +17,7 @@ const MAX_ORDERED_FIELDS: usize = 100;
 pub(super) fn compare_op(symbol: &str) -> Option<CompareOp> {
     Some(match symbol {
         "=" => CompareOp::Eq,
-        "<>" | "!=" => CompareOp::NotEq,
+        "<>" => CompareOp::NotEq,
         "<" => CompareOp::Lt,
         "<=" => CompareOp::LtEq,
         ">" => CompareOp::Gt,
@@ -34,20 +31,17 @@ pub(super) fn any(mut parts: Vec<Expr>) -> Expr {
 }
 
 /// The fields of `(a, b)` or `ROW(a, b)`.
-pub(crate) fn row_fields(expr: &ast::Expr) -> Option<Vec<&ast::Expr>> {
-    match unnested(expr) {
-        ast::Expr::Tuple(fields) => Some(fields.iter().collect()),
-        other => plain_call(other, "row"),
-    }
+pub(super) fn row_fields(expr: &ast::Expr) -> Option<&[ast::Expr]> {
+    if let ast::Expr::Row(fields) = expr { Some(fields) } else { None }
 }
 
 impl Binder<'_> {
     /// A row's fields, a subquery's columns, or else one value.
     pub fn row(&mut self, expr: &ast::Expr) -> Result<Vec<Expr>> {
-        match (row_fields(expr), unnested(expr)) {
-            (Some(fields), _) => self.scalars(fields),
-            (None, ast::Expr::Subquery(query)) => self.subquery_row(query),
-            (None, _) => Ok(vec![self.scalar(expr)?]),
+        match expr {
+            ast::Expr::Row(fields) => self.scalars(fields),
+            ast::Expr::Subquery(query) => self.subquery_row(query),
+            _ => Ok(vec![self.scalar(expr)?]),
         }
     }
 
@@ -86,9 +80,9 @@ impl Binder<'_> {
 
     /// A row IS NULL when all its fields are, and IS NOT NULL when none is.
     pub(super) fn null_test(&mut self, operand: &ast::Expr, negated: bool) -> Result<Expr> {
-        let fields = match unnested(operand) {
-            ast::Expr::QualifiedWildcard(name, _) => self.whole_row(&name_parts(name)?)?,
-            _ => self.scalars(row_fields(operand).unwrap_or_else(|| vec![operand]))?,
+        let fields = match operand {
+            ast::Expr::Star(name) => self.whole_row(name)?,
+            _ => self.scalars(row_fields(operand).unwrap_or(std::slice::from_ref(operand)))?,
         };
         let test = |field| resolve_unknown(field).map(|field| not_if(negated, is_null(field)));
         Ok(Expr::all(fields.into_iter().map(test).try_collect()?))
@@ -99,17 +93,9 @@ impl Binder<'_> {
         value: &ast::Expr,
         low: &ast::Expr,
         high: &ast::Expr,
+        symmetric: bool,
         negated: bool,
     ) -> Result<Expr> {
-        let (symmetric, low) = match low {
-            ast::Expr::Tuple(parts)
-                if let [marker, low] = parts.as_slice()
-                    && Marker::of(marker).is_some() =>
-            {
-                (true, low)
-            }
-            _ => (false, low),
-        };
         let (value, low, high) = (self.row(value)?, self.row(low)?, self.row(high)?);
         let mut within = |low: &[Expr], high: &[Expr]| {
             let mut against = |op, bound: &[Expr]| {
@@ -129,29 +115,19 @@ impl Binder<'_> {
         })
     }
 
-    pub(super) fn membership(&mut self, value: &ast::Expr, target: &ast::InTarget) -> Result<Expr> {
-        match target {
-            ast::InTarget::Subquery(query) => self.quantified_subquery(value, "=", query, false),
-            ast::InTarget::List(items)
-                if let [only] = items.as_slice()
-                    && let ast::Expr::Subquery(query) = unnested(only) =>
-            {
-                self.quantified_subquery(value, "=", query, false)
-            }
-            ast::InTarget::List(items) if row_fields(value).is_some() => {
-                let value = self.row(value)?;
-                let equal = |item| {
-                    let (value, item) = (self.copy_of_row(&value)?, self.row(item)?);
-                    self.compare_rows(CompareOp::Eq, value, item)
-                };
-                Ok(any(items.iter().map(equal).try_collect()?))
-            }
-            ast::InTarget::List(items) => {
-                let (value, items) = (self.scalar(value)?, self.scalars(items)?);
-                self.in_list(value, items)
-            }
-            ast::InTarget::Unnest(_) | ast::InTarget::Table { .. } => Err(SqlError::unsupported("this form of IN")),
+    pub(super) fn membership(&mut self, value: &ast::Expr, items: &[ast::Expr]) -> Result<Expr> {
+        if row_fields(value).is_none() {
+            let value = self.scalar(value)?;
+            let items = self.scalars(items)?;
+            return self.in_list(value, items);
         }
+        let value = self.row(value)?;
+        let equal = |item| {
+            let value = self.copy_of_row(&value)?;
+            let item = self.row(item)?;
+            self.compare_rows(CompareOp::Eq, value, item)
+        };
+        Ok(any(items.iter().map(equal).try_collect()?))
     }
 
     /// The constants make a list, and each other item an equality, which the planner can join on.
@@ -171,17 +147,28 @@ impl Binder<'_> {
     }
 
     /// `value op ANY (...)`, or ALL.
-    pub(super) fn quantified(&mut self, value: &ast::Expr, symbol: &str, set: &ast::Expr, all: bool) -> Result<Expr> {
-        let query = if let ast::Expr::Subquery(query) = unnested(set) { Some(&**query) } else { array_query(set) };
-        if let Some(query) = query {
-            return self.quantified_subquery(value, symbol, query, all);
+    pub(super) fn quantified(
+        &mut self,
+        value: &ast::Expr,
+        symbol: &str,
+        set: &ast::QuantifiedSet,
+        all: bool,
+    ) -> Result<Expr> {
+        match set {
+            ast::QuantifiedSet::Query(query) => self.quantified_subquery(value, symbol, query, all),
+            ast::QuantifiedSet::Array(array) if let ast::Expr::ArraySubquery(query) = &**array => {
+                self.quantified_subquery(value, symbol, query, all)
+            }
+            ast::QuantifiedSet::Array(array) => {
+                let value = self.scalar(value)?;
+                let array = self.scalar(array)?;
+                self.quantified_array(value, symbol, array, all)
+            }
         }
-        let (value, array) = (self.scalar(value)?, self.scalar(set)?);
-        self.quantified_array(value, symbol, array, all)
     }
 
     fn quantified_subquery(&mut self, value: &ast::Expr, symbol: &str, query: &ast::Query, all: bool) -> Result<Expr> {
-        let value = self.scalars(row_fields(value).unwrap_or_else(|| vec![value]))?;
+        let value = self.scalars(row_fields(value).unwrap_or(std::slice::from_ref(value)))?;
         let value: Vec<_> = value.into_iter().map(|field| self.evaluated_once(field)).collect();
         let (plan, columns) = self.subquery(query)?;
         if columns.len() != value.len() {
@@ -216,10 +203,10 @@ impl Binder<'_> {
     }
 
     /// Whether two periods, each given by its ends or by its start and length, share a moment.
-    pub(super) fn overlaps(&mut self, left: &ast::Expr, right: &ast::Expr) -> Result<Expr> {
-        let mut period = |row: &ast::Expr| {
-            let [start, end] = <[Expr; 2]>::try_from(self.row(row)?)
-                .map_err(|_| syntax_error("wrong number of parameters in OVERLAPS expression"))?;
+    pub(super) fn overlaps(&mut self, left: [&ast::Expr; 2], right: [&ast::Expr; 2]) -> Result<Expr> {
+        let mut period = |[start, end]: [&ast::Expr; 2]| {
+            let start = self.scalar(start)?;
+            let end = self.scalar(end)?;
             let end = if end.ty() == Type::Interval { expr::call("+", vec![self.copy_of(&start)?, end])? } else { end };
             // As in PostgreSQL, a period with one NULL end starts at the other.
             let ends = [start, end];

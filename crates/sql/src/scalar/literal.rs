@@ -1,56 +1,41 @@
 //! Literals and casts.
 
 use expr::{Coercion, Expr};
-use model::{Result, SqlError, SqlState, Type, Value};
-use sqlparser::ast::{self, DateTimeField};
+use model::{Result, Type, Value};
 
 use crate::binder::Binder;
-use crate::scope::refuse;
+use crate::syntax::ast;
 use crate::type_name;
-
-pub(super) fn digits(expr: &ast::Expr) -> Option<&str> {
-    match expr {
-        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, false), .. }) => Some(digits),
-        _ => None,
-    }
-}
 
 /// A quoted literal, whose type its context decides.
 pub(super) fn quoted(text: impl Into<String>) -> Expr {
     Expr::Literal(Value::Text(text.into()), Type::Unknown)
 }
 
+pub(super) fn literal(value: &ast::Literal) -> Result<Expr> {
+    match value {
+        ast::Literal::Number(digits) => expr::number_literal(digits),
+        ast::Literal::Text(text) => Ok(quoted(text)),
+        ast::Literal::Bool(value) => Ok(Expr::Literal(Value::Bool(*value), Type::Bool)),
+        ast::Literal::Null => Ok(Expr::null(Type::Unknown)),
+    }
+}
+
 impl Binder<'_> {
-    pub(super) fn literal(&mut self, value: &ast::Value) -> Result<Expr> {
-        match value {
-            ast::Value::Number(digits, false) => expr::number_literal(digits),
-            ast::Value::SingleQuotedString(text)
-            | ast::Value::EscapedStringLiteral(text)
-            | ast::Value::UnicodeStringLiteral(text)
-            | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, tag: _ }) => Ok(quoted(text)),
-            ast::Value::NationalStringLiteral(text) => expr::coerce(quoted(text), Type::Char(None), Coercion::Explicit),
-            ast::Value::Boolean(value) => Ok(Expr::Literal(Value::Bool(*value), Type::Bool)),
-            ast::Value::Null => Ok(Expr::null(Type::Unknown)),
-            ast::Value::Placeholder(spelling) => self.parameter(spelling),
-            _ => Err(SqlError::unsupported(format!("the literal {value}"))),
+    pub(super) fn cast(&mut self, operand: &ast::Expr, written: &ast::TypeName) -> Result<Expr> {
+        if let ast::Expr::Literal(ast::Literal::Text(text)) = operand
+            && let [fields, precision @ ..] = written.modifiers.as_slice()
+            && written.name == "interval"
+            && !written.is_array
+        {
+            let interval = interval_with_fields(text, *fields)?;
+            return self.round_interval(interval, precision.first().copied());
         }
-    }
-
-    /// `type 'text'`. Unlike in a cast, `char` here has no length.
-    pub(super) fn typed_literal(&mut self, text: Expr, data_type: &ast::DataType) -> Result<Expr> {
-        match data_type {
-            _ if text.ty() != Type::Unknown => {
-                Err(crate::syntax::syntax_error("syntax error: a type must be followed by a quoted literal"))
-            }
-            ast::DataType::Char(None) | ast::DataType::Character(None) => {
-                expr::coerce(text, Type::Char(None), Coercion::Explicit)
-            }
-            _ => self.cast(text, data_type),
-        }
-    }
-
-    pub(super) fn cast(&mut self, input: Expr, data_type: &ast::DataType) -> Result<Expr> {
-        let target = type_name::resolve(data_type)?;
+        let target = type_name::resolve(written)?;
+        let input = match operand {
+            ast::Expr::Array(items) => self.array(items, target.ty.element())?,
+            _ => self.scalar(operand)?,
+        };
         let cast = round_time(expr::coerce(input, target.ty, Coercion::Explicit)?, target.second_digits)?;
         // A name that means nothing is an error even if no row comes to need it.
         if matches!(target.ty, Type::Reg(_))
@@ -63,32 +48,38 @@ impl Binder<'_> {
         Ok(cast)
     }
 
-    /// `INTERVAL 'text' [field [TO field]]`. The last field is the unit of a bare number, and all finer ones are cut.
-    pub(super) fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
-        let ast::Interval { value, leading_field, leading_precision, last_field, fractional_seconds_precision } =
-            interval;
-        refuse(leading_precision.is_some() || fractional_seconds_precision.is_some(), "an interval's precision")?;
-        let Expr::Literal(Value::Text(text), Type::Unknown) = self.scalar(value)? else {
-            return Err(SqlError::new(SqlState::SYNTAX_ERROR, "syntax error: INTERVAL needs a quoted literal"));
-        };
-        let read = |text: String| expr::coerce(quoted(text), Type::Interval, Coercion::Explicit);
-        let Some(finest) = last_field.as_ref().or(leading_field.as_ref()) else { return read(text) };
-        let (text, unit) = (text.trim(), finest.to_string().to_lowercase());
-        let value = match text.rsplit(' ').next().is_some_and(|last| last.parse::<f64>().is_ok()) {
-            true if *finest == DateTimeField::Hour && text.split(' ').count() == 2 => read(format!("{text}:00"))?,
-            true => read(format!("{text} {unit}"))?,
-            false
-                if *leading_field == Some(DateTimeField::Minute)
-                    && last_field.is_some()
-                    && text.matches(':').count() == 1 =>
-            {
-                read(text.strip_prefix('-').map_or_else(|| format!("0:{text}"), |rest| format!("-0:{rest}")))?
-            }
-            false => read(text.to_owned())?,
-        };
-        let is_exact = *finest == DateTimeField::Second || text.parse::<i64>().is_ok();
-        if is_exact { Ok(value) } else { expr::call("date_trunc", vec![quoted(unit), value]) }
+    /// Rounds a constant to so many digits of a second. Halves go away from zero.
+    fn round_interval(&mut self, interval: Expr, digits: Option<i32>) -> Result<Expr> {
+        let Some(digits @ 0..6) = digits else { return Ok(interval) };
+        let Some(Value::Interval(mut value)) = self.constant(&interval)? else { return Ok(interval) };
+        let unit = 10_i64.pow(6 - digits as u32);
+        value.micros = value.micros.saturating_add(value.micros.signum() * unit / 2) / unit * unit;
+        Ok(Expr::Literal(Value::Interval(value), Type::Interval))
     }
+}
+
+/// The bit that stands for each field in an interval's first type modifier, finest first.
+const INTERVAL_FIELDS: [(&str, i32); 6] =
+    [("second", 1 << 12), ("minute", 1 << 11), ("hour", 1 << 10), ("day", 1 << 3), ("month", 1 << 1), ("year", 1 << 2)];
+
+/// `INTERVAL 'text' field [TO field]`. The last field is the unit of a bare number, and all finer ones are cut.
+fn interval_with_fields(text: &str, mask: i32) -> Result<Expr> {
+    let read = |text: String| expr::coerce(quoted(text), Type::Interval, Coercion::Explicit);
+    let fields: Vec<_> = INTERVAL_FIELDS.iter().filter(|(_, bit)| mask & bit != 0).map(|(name, _)| *name).collect();
+    let Some(&unit) = fields.first().filter(|_| fields.len() < INTERVAL_FIELDS.len()) else {
+        return read(text.to_owned());
+    };
+    let text = text.trim();
+    let value = match text.rsplit(' ').next().is_some_and(|last| last.parse::<f64>().is_ok()) {
+        true if unit == "hour" && text.split(' ').count() == 2 => read(format!("{text}:00"))?,
+        true => read(format!("{text} {unit}"))?,
+        false if fields == ["second", "minute"] && text.matches(':').count() == 1 => {
+            read(text.strip_prefix('-').map_or_else(|| format!("0:{text}"), |rest| format!("-0:{rest}")))?
+        }
+        false => read(text.to_owned())?,
+    };
+    let is_exact = unit == "second" || text.parse::<i64>().is_ok();
+    if is_exact { Ok(value) } else { expr::call("date_trunc", vec![quoted(unit), value]) }
 }
 
 pub(crate) fn round_time(time: Expr, digits: Option<u8>) -> Result<Expr> {

@@ -1,13 +1,9 @@
 //! The name that an output gets when it is given none.
 
 use expr::Expr;
-use sqlparser::ast;
 
-use super::array::field_name;
-use super::unnested;
 use crate::binder::Binder;
-use crate::scope::name_parts;
-use crate::type_name;
+use crate::syntax::ast;
 
 impl Binder<'_> {
     pub fn output_name(&self, item: &ast::Expr, bound: &Expr) -> String {
@@ -17,29 +13,27 @@ impl Binder<'_> {
     /// A name that survives a cast, or being the ELSE of a CASE.
     fn own_name(&self, item: &ast::Expr, bound: &Expr) -> Option<String> {
         use ast::Expr as Node;
-        let name = match unnested(item) {
-            Node::Identifier(name) => &name.value,
-            Node::CompoundIdentifier(parts) => &parts.last()?.value,
-            Node::Function(function) => return name_parts(&function.name).ok()?.pop(),
-            Node::Array(_) => "array",
-            Node::CompoundFieldAccess { root, access_chain } => match access_chain.iter().rev().find_map(field_name) {
-                Some(field) => &field.value,
-                None => return self.own_name(root, bound),
+        let name = match item {
+            Node::Column(name) => name.last()?,
+            Node::Call(call) => call.name.rsplit('.').next()?,
+            Node::Grouping(_) => "grouping",
+            Node::Array(_) | Node::ArraySubquery(_) => "array",
+            Node::Access(root, path) => match path.iter().rfind(|step| matches!(step, ast::Access::Field(_))) {
+                Some(ast::Access::Field(field)) => field,
+                _ => return self.own_name(root, bound),
             },
-            Node::Cast { expr, .. } | Node::Collate { expr, .. } => return self.own_name(expr, bound),
-            Node::Case { else_result, .. } => {
+            Node::Cast(operand, _) | Node::Collate(operand) => return self.own_name(operand, bound),
+            Node::Case { otherwise: written, .. } => {
                 let otherwise = if let Expr::Case { otherwise, .. } = bound { otherwise } else { bound };
-                return self.own_name(else_result.as_deref()?, otherwise);
+                return self.own_name(written.as_deref()?, otherwise);
             }
-            Node::Subquery(_) => self.columns.name(*bound.columns().last()?),
-            Node::Exists { negated: false, .. } => "exists",
-            Node::Extract { .. } => "extract",
-            Node::Position { .. } => "position",
-            Node::Substring { .. } => "substring",
-            Node::Overlay { .. } => "overlay",
-            Node::AtTimeZone { .. } => "timezone",
-            Node::Trim { trim_where, .. } => super::function::trim_function(*trim_where),
-            Node::BinaryOp { op: ast::BinaryOperator::Overlaps, .. } => "overlaps",
+            // Whatever wraps the subquery has it as its first operand.
+            Node::Subquery(_) => {
+                let mut first = None;
+                bound.visit(&mut |part| first = first.or(part.as_column()));
+                self.columns.name(first?.id)
+            }
+            Node::Exists(_) => "exists",
             _ => return None,
         };
         Some(name.to_owned())
@@ -47,12 +41,9 @@ impl Binder<'_> {
 }
 
 fn fallback_name(item: &ast::Expr) -> Option<String> {
-    match unnested(item) {
-        ast::Expr::Cast { data_type, .. } | ast::Expr::TypedString(ast::TypedString { data_type, .. }) => {
-            Some(type_name::resolve(data_type).map_or_else(|_| data_type.to_string(), |named| named.name))
-        }
-        ast::Expr::Collate { expr, .. } | ast::Expr::CompoundFieldAccess { root: expr, .. } => fallback_name(expr),
-        ast::Expr::Interval(_) => Some("interval".to_owned()),
+    match item {
+        ast::Expr::Cast(_, target) => Some(target.name.clone()),
+        ast::Expr::Collate(operand) | ast::Expr::Access(operand, _) => fallback_name(operand),
         ast::Expr::Case { .. } => Some("case".to_owned()),
         _ => None,
     }

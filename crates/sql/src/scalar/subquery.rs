@@ -10,12 +10,12 @@ use std::collections::BTreeSet;
 use expr::{Column, ColumnId, Expr};
 use model::{Result, SqlError, Type};
 use plan::logical::{JoinKind, Logical};
-use sqlparser::ast;
 
 use super::{is_null, not};
 use crate::binder::Binder;
 use crate::query::columns_of;
 use crate::scope::Clause;
+use crate::syntax::ast;
 
 /// How to make a column that an expression already uses.
 pub(crate) enum Deferred {

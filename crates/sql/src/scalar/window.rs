@@ -2,14 +2,13 @@
 
 use expr::{Coercion, CompareOp, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type, Value};
-use plan::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};
-use sqlparser::ast::{self, WindowFrameBound};
+use plan::{Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 
-use super::function::{Call, no_such_function, wrong_use};
+use super::function::{no_such_function, wrong_use};
 use super::{coerce_or, resolve_unknown, unify};
 use crate::binder::Binder;
 use crate::scope::{Clause, refuse};
-use crate::syntax::{Marker, check_shallow};
+use crate::syntax::ast::{self, Call};
 
 const FUNCTIONS: [&str; 11] = [
     "row_number",
@@ -40,52 +39,41 @@ fn windowing_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::WINDOWING_ERROR, message)
 }
 
-/// A window's EXCLUDE clause, and what it is really partitioned by.
-fn split_exclusion(window: &ast::WindowSpec) -> (FrameExclusion, &[ast::Expr]) {
-    match window.partition_by.first().and_then(Marker::of) {
-        Some(Marker::Exclude(exclusion)) => (exclusion, &window.partition_by[1..]),
-        _ => (FrameExclusion::NoOthers, &window.partition_by),
-    }
-}
-
 impl Binder<'_> {
-    pub fn define_windows(&mut self, definitions: &[ast::NamedWindowDefinition]) -> Result<()> {
-        for ast::NamedWindowDefinition(name, definition) in definitions {
+    pub fn define_windows(&mut self, definitions: &[(String, ast::Window)]) -> Result<()> {
+        for (name, definition) in definitions {
             if self.named_window(name).is_ok() {
-                return Err(windowing_error(format!("window \"{}\" is already defined", name.value)));
+                return Err(windowing_error(format!("window \"{name}\" is already defined")));
             }
-            let window = match definition {
-                ast::NamedWindowExpr::NamedWindow(other) => self.named_window(other)?,
-                ast::NamedWindowExpr::WindowSpec(window) => self.inherit(window)?,
-            };
-            self.level().named_windows.push((name.value.clone(), window));
+            let window = self.inherit(definition)?;
+            self.level().named_windows.push((name.clone(), window));
         }
         Ok(())
     }
 
-    fn named_window(&mut self, name: &ast::Ident) -> Result<ast::WindowSpec> {
-        let found = self.level().named_windows.iter().find(|(defined, _)| *defined == name.value);
-        let missing = || SqlError::new(SqlState::UNDEFINED_OBJECT, format!("window \"{}\" does not exist", name.value));
+    fn named_window(&mut self, name: &str) -> Result<ast::Window> {
+        let found = self.level().named_windows.iter().find(|(defined, _)| defined == name);
+        let missing = || SqlError::new(SqlState::UNDEFINED_OBJECT, format!("window \"{name}\" does not exist"));
         found.map(|(_, window)| window.clone()).ok_or_else(missing)
     }
 
     /// Fills in what a window takes from the one that it names.
-    fn inherit(&mut self, window: &ast::WindowSpec) -> Result<ast::WindowSpec> {
-        check_shallow(window)?;
-        let Some(name) = &window.window_name else { return Ok(window.clone()) };
-        let (base, name) = (self.named_window(name)?, &name.value);
-        if !split_exclusion(window).1.is_empty() {
+    fn inherit(&mut self, window: &ast::Window) -> Result<ast::Window> {
+        memory::checkpoint();
+        let Some(name) = &window.base else { return Ok(window.clone()) };
+        let base = self.named_window(name)?;
+        if !window.partition_by.is_empty() {
             Err(windowing_error(format!("cannot override PARTITION BY clause of window \"{name}\"")))
         } else if !window.order_by.is_empty() && !base.order_by.is_empty() {
             Err(windowing_error(format!("cannot override ORDER BY clause of window \"{name}\"")))
-        } else if base.window_frame.is_some() {
+        } else if base.frame.is_some() {
             Err(windowing_error(format!("cannot copy window \"{name}\" because it has a frame clause")))
         } else {
-            Ok(ast::WindowSpec {
-                window_name: None,
-                partition_by: [window.partition_by.clone(), base.partition_by].concat(),
+            Ok(ast::Window {
+                base: None,
+                partition_by: base.partition_by,
                 order_by: [window.order_by.clone(), base.order_by].concat(),
-                window_frame: window.window_frame.clone(),
+                frame: window.frame.clone(),
             })
         }
     }
@@ -93,11 +81,12 @@ impl Binder<'_> {
     pub(super) fn window_function(&mut self, call: &Call) -> Result<Expr> {
         let name = call.name.as_str();
         refuse(!call.within_group.is_empty(), &format!("{name} as a hypothetical-set aggregate"))?;
-        let over = call.over.ok_or_else(|| wrong_use(format!("window function {name} requires an OVER clause")))?;
+        let over =
+            call.over.as_ref().ok_or_else(|| wrong_use(format!("window function {name} requires an OVER clause")))?;
         if let Some(part) = call.aggregate_syntax() {
             return Err(SqlError::unsupported(format!("{part} for a window function that is not an aggregate")));
         }
-        let args = self.in_clause(Clause::WindowArgument, |binder| binder.scalars(call.args.iter().copied()))?;
+        let args = self.in_clause(Clause::WindowArgument, |binder| binder.scalars(&call.args))?;
         let missing = no_such_function(name, &args);
         let integer = |arg: &Expr| coerce_or(arg.clone(), Type::Int4, Coercion::Implicit, |_| missing.clone());
         let typed = |arg: &Expr| resolve_unknown(arg.clone()).map(|arg| (arg.ty(), arg));
@@ -149,7 +138,7 @@ impl Binder<'_> {
         column.into()
     }
 
-    pub(super) fn over(&mut self, over: &ast::WindowType) -> Result<Over> {
+    pub(super) fn over(&mut self, over: &ast::Window) -> Result<Over> {
         match self.level().clause {
             Clause::Select => self.count_join()?,
             Clause::WindowArgument => return Err(windowing_error("window function calls cannot be nested")),
@@ -162,36 +151,33 @@ impl Binder<'_> {
             clause => return Err(windowing_error(format!("window functions are not allowed in {}", clause.name()))),
         }
         let window = match over {
-            ast::WindowType::NamedWindow(name) => self.named_window(name)?,
-            ast::WindowType::WindowSpec(window) => self.inherit(window)?,
+            // PostgreSQL lets only `OVER w` take a frame from its window. Greenplum lets `OVER (w)` too.
+            ast::Window { base: Some(name), partition_by, order_by, frame: None }
+                if partition_by.is_empty() && order_by.is_empty() =>
+            {
+                self.named_window(name)?
+            }
+            _ => self.inherit(over)?,
         };
         self.in_clause(Clause::WindowDefinition, |binder| {
-            let (exclusion, partition_by) = split_exclusion(&window);
-            let partition_by = binder.scalars(partition_by)?.into_iter().map(resolve_unknown);
+            let partition_by = binder.scalars(&window.partition_by)?.into_iter().map(resolve_unknown);
             let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;
             let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::by_key).collect();
-            let frame = window.window_frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
-            Ok(Over { partition_by, order_by, frame: Frame { exclusion, ..frame.unwrap_or_default() } })
+            let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
+            Ok(Over { partition_by, order_by, frame: frame.unwrap_or_default() })
         })
     }
 
-    fn frame(&mut self, frame: &ast::WindowFrame, order_by: &mut [SortKey]) -> Result<Frame> {
-        let ast::WindowFrame { units, start_bound: start, end_bound } = frame;
-        let end = end_bound.as_ref().unwrap_or(&WindowFrameBound::CurrentRow);
-        check_bounds(start, end)?;
-        let units = match units {
-            ast::WindowFrameUnits::Rows => FrameUnits::Rows,
-            ast::WindowFrameUnits::Range => FrameUnits::Range,
-            ast::WindowFrameUnits::Groups if order_by.is_empty() => {
-                return Err(windowing_error("GROUPS mode requires an ORDER BY clause"));
-            }
-            ast::WindowFrameUnits::Groups => FrameUnits::Groups,
-        };
-        let mut bind = |bound: &WindowFrameBound, which: &str| match bound {
-            WindowFrameBound::CurrentRow => Ok(FrameBound::CurrentRow),
-            WindowFrameBound::Preceding(None) | WindowFrameBound::Following(None) => Ok(FrameBound::Unbounded),
-            WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) => {
-                let is_before = matches!(bound, WindowFrameBound::Preceding(_));
+    fn frame(&mut self, frame: &ast::Frame, order_by: &mut [SortKey]) -> Result<Frame> {
+        let &ast::Frame { units, ref start, ref end, exclusion } = frame;
+        if units == FrameUnits::Groups && order_by.is_empty() {
+            return Err(windowing_error("GROUPS mode requires an ORDER BY clause"));
+        }
+        let mut bind = |bound: &ast::FrameBound, which: &str| match bound {
+            ast::FrameBound::CurrentRow => Ok(FrameBound::CurrentRow),
+            ast::FrameBound::Unbounded => Ok(FrameBound::Unbounded),
+            ast::FrameBound::Preceding(offset) | ast::FrameBound::Following(offset) => {
+                let is_before = matches!(bound, ast::FrameBound::Preceding(_));
                 match (units, &*order_by) {
                     (FrameUnits::Range, [key]) => {
                         self.range_bound(key, offset, is_before, which).map(FrameBound::Value)
@@ -219,7 +205,7 @@ impl Binder<'_> {
             values.push(&mut key.expr);
             super::unify_in_place("RANGE", values)?;
         }
-        Ok(Frame { units, start, end, exclusion: FrameExclusion::NoOthers })
+        Ok(Frame { units, start, end, exclusion })
     }
 
     fn range_bound(&mut self, key: &SortKey, offset: &ast::Expr, is_before: bool, which: &str) -> Result<Expr> {
@@ -283,15 +269,4 @@ fn widened(key: Expr) -> Result<Expr> {
         Type::Time => expr::coerce(key, Type::Interval, Coercion::Explicit),
         _ => Ok(key),
     }
-}
-
-fn check_bounds(start: &WindowFrameBound, end: &WindowFrameBound) -> Result<()> {
-    use WindowFrameBound::{CurrentRow, Following, Preceding};
-    Err(windowing_error(match (start, end) {
-        (Following(None), _) => "frame start cannot be UNBOUNDED FOLLOWING",
-        (_, Preceding(None)) => "frame end cannot be UNBOUNDED PRECEDING",
-        (CurrentRow, Preceding(_)) => "frame starting from current row cannot have preceding rows",
-        (Following(_), Preceding(_) | CurrentRow) => "frame starting from following row cannot have preceding rows",
-        _ => return Ok(()),
-    }))
 }

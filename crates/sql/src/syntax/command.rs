@@ -1,18 +1,19 @@
 //! Statements as they were written, before their names are looked up.
 
-use model::catalog::Privileges;
-use model::{LockMode, Type};
-use sqlparser::ast;
+use model::catalog::{ObjectClass, Privileges};
+use model::{LockMode, SqlError, Type};
 
-use super::{GrantCommand, RoleCommand, RoleName};
+use super::ast;
 use crate::Statement;
 
 /// The dotted parts of a name.
 pub(crate) type Name = Vec<String>;
 
 pub(crate) enum Command {
-    /// A query, INSERT, UPDATE or DELETE.
     Query(Box<ast::Query>),
+    Write(Box<ast::Write>),
+    /// Its grammar is good, but it is wrong or not implemented. Binding it gives this error.
+    Refused(SqlError),
     /// Needs no binding.
     Session(Box<Statement>),
     Explain {
@@ -187,4 +188,98 @@ pub(crate) enum Alteration {
     SetDefault { column: String, default: Option<String> },
     DropNotNull(String),
     DropConstraint { name: String, if_exists: bool },
+}
+
+/// A role as a statement names it.
+pub(crate) enum RoleName {
+    Named(String),
+    CurrentUser,
+    SessionUser,
+    Public,
+}
+
+pub(crate) enum RoleCommand {
+    Create {
+        name: String,
+        is_user: bool,
+        options: Vec<RoleOption>,
+    },
+    Alter {
+        role: RoleName,
+        options: Vec<RoleOption>,
+    },
+    Rename {
+        old: String,
+        new: String,
+    },
+    /// No value means the default, and no name means every setting.
+    Set {
+        role: RoleName,
+        name: Option<String>,
+        value: Option<String>,
+    },
+    Drop {
+        names: Vec<String>,
+        if_exists: bool,
+    },
+}
+
+pub(crate) enum RoleOption {
+    Superuser(bool),
+    Inherit(bool),
+    CreateRole(bool),
+    CreateDatabase(bool),
+    Login(bool),
+    ConnectionLimit(i32),
+    /// In the clear, or as a verifier.
+    Password(Option<String>),
+    ValidUntil(String),
+    InRoles(Vec<RoleName>),
+    Members(Vec<RoleName>),
+    Admins(Vec<RoleName>),
+}
+
+pub(crate) enum GrantCommand {
+    OnObjects(Granted, Grant),
+    /// ALTER DEFAULT PRIVILEGES. No creator means the current user, and no schema means all.
+    ByDefault {
+        creators: Vec<RoleName>,
+        schemas: Vec<String>,
+        class: ObjectClass,
+        grant: Grant,
+    },
+    /// Revoking with `admin_option` takes only that away.
+    Membership {
+        verb: GrantVerb,
+        groups: Vec<String>,
+        members: Vec<RoleName>,
+        admin_option: bool,
+    },
+    ReassignOwned {
+        from: Vec<RoleName>,
+        to: RoleName,
+    },
+    DropOwned {
+        roles: Vec<RoleName>,
+        cascade: bool,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum GrantVerb {
+    Grant,
+    Revoke,
+}
+
+pub(crate) struct Grant {
+    pub verb: GrantVerb,
+    pub privileges: Privileges,
+    pub grantees: Vec<RoleName>,
+}
+
+pub(crate) enum Granted {
+    Relations(Vec<Name>),
+    AllRelationsIn(Vec<String>),
+    Schemas(Vec<String>),
+    Database(String),
 }

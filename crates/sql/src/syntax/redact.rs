@@ -2,6 +2,8 @@
 //!
 //! It does not parse the text. A statement with a typing mistake holds the same password as one without.
 
+use model::{SqlError, SqlState};
+
 const KEYWORD: &[u8] = b"password";
 const NOUNS: [&[u8]; 3] = [b"role", b"user", b"group"];
 
@@ -18,6 +20,24 @@ pub fn without_passwords(sql: &str) -> &str {
     end_of(&NOUNS, 0).and_then(|noun| end_of(&[KEYWORD], noun)).map_or(sql, |end| &sql[..end])
 }
 
+/// Keeps a syntax error from quoting what may be a password.
+pub(super) fn error_without_passwords(sql: &str, error: SqlError) -> SqlError {
+    let Some((problem, quoted)) = error.message.split_once(" at or near ") else { return error };
+    // The word PASSWORD may be what was misspelt or left out.
+    let is_string = quoted.contains(['\'', '$']);
+    let names_role =
+        sql.split_whitespace().any(|word| NOUNS.iter().any(|noun| word.as_bytes().eq_ignore_ascii_case(noun)));
+    let defines = sql
+        .split_whitespace()
+        .next()
+        .is_some_and(|verb| ["create", "alter"].iter().any(|it| verb.eq_ignore_ascii_case(it)));
+    if without_passwords(sql).len() < sql.len() || is_string && names_role && defines {
+        SqlError::new(SqlState::SYNTAX_ERROR, problem)
+    } else {
+        error
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -26,5 +46,19 @@ mod tests {
     fn nothing_after_a_roles_password_is_shown_even_if_the_statement_is_misspelt() {
         assert_eq!(without_passwords("SELECT 1; ALTR User é Password'x'; SELECT 2"), "SELECT 1; ALTR User é Password");
         assert_eq!(without_passwords("SELECT password FROM users"), "SELECT password FROM users");
+    }
+
+    #[test]
+    fn no_syntax_error_quotes_a_password() {
+        for sql in [
+            "CREATE ROLE a PASSWORD 'secret",
+            "CREATE ROLE a PASSWORD secret",
+            "ALTER ROLE a PASSWORD 'top' 'secret'",
+            "ALTER USER a WITH 'secret'",
+            "CREATE ROLE a PASWORD 'secret'",
+        ] {
+            let error = crate::parse(sql).unwrap_err();
+            assert!(!error.message.contains("secret"), "{}", error.message);
+        }
     }
 }

@@ -1,0 +1,72 @@
+//! The call into libpg_query's parser, and the SQLSTATEs of its errors.
+//!
+//! `pg_query::parse` is not used, because it decodes the tree without checkpoints and then walks all of it.
+
+use std::ffi::{CStr, CString, c_int, c_void};
+
+use model::{Result, SqlError, SqlState};
+
+use crate::{syntax_error, too_complex};
+
+#[allow(dead_code)]
+#[path = "../bindgen/src/declarations.rs"]
+mod c;
+
+unsafe extern "C" {
+    fn assign_max_stack_depth(kilobytes: c_int, extra: *mut c_void);
+}
+
+/// The most that libpg_query ever allows itself.
+const STACK_KILOBYTES: c_int = 2048;
+
+/// libpg_query reports only messages. Any that has none of these phrases is a syntax error.
+const STATES: [(&str, SqlState); 10] = [
+    ("frame ", SqlState::WINDOWING_ERROR),
+    ("precision for type float", SqlState::INVALID_PARAMETER_VALUE),
+    ("invalid byte sequence", SqlState::CHARACTER_NOT_IN_REPERTOIRE),
+    ("role name ", SqlState::RESERVED_NAME),
+    ("out of memory", SqlState::OUT_OF_MEMORY),
+    ("not yet implemented", SqlState::FEATURE_NOT_SUPPORTED),
+    ("no longer supported", SqlState::FEATURE_NOT_SUPPORTED),
+    ("cannot include schema elements", SqlState::FEATURE_NOT_SUPPORTED),
+    ("constraints cannot be", SqlState::FEATURE_NOT_SUPPORTED),
+    ("current database cannot be changed", SqlState::FEATURE_NOT_SUPPORTED),
+];
+
+/// The serialised tree of a text.
+pub(crate) fn parse(sql: &str) -> Result<Vec<u8>> {
+    let sql = CString::new(sql).map_err(|_| zero_byte())?;
+    // SAFETY: this sets a variable of the calling thread. The library works its limit out again if it finds itself on
+    // the thread's own stack, and otherwise keeps this one. The caller has made room for the tree's depth.
+    unsafe { assign_max_stack_depth(STACK_KILOBYTES, std::ptr::null_mut()) };
+    // SAFETY: the text ends in NUL. The result holds either an error with a message or `len` bytes, which are copied
+    // before it is freed, once.
+    unsafe {
+        let result = c::pg_query_parse_protobuf_opts(sql.as_ptr(), 0);
+        let outcome = match result.error.as_ref() {
+            Some(failure) => Err(error(&CStr::from_ptr(failure.message).to_string_lossy())),
+            None => Ok(std::slice::from_raw_parts(result.parse_tree.data.cast(), result.parse_tree.len).to_vec()),
+        };
+        c::pg_query_free_protobuf_parse_result(result);
+        outcome
+    }
+}
+
+pub(crate) fn zero_byte() -> SqlError {
+    error("invalid byte sequence for encoding \"UTF8\": 0x00")
+}
+
+pub(crate) fn error(message: &str) -> SqlError {
+    // What follows a quote is the client's text.
+    let wording = message.split('"').next().unwrap_or(message);
+    if ["stack depth", "memory exhausted", "nested too deeply"].iter().any(|phrase| wording.contains(phrase)) {
+        return too_complex();
+    }
+    if wording == "invalid Unicode escape" {
+        return SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, message);
+    }
+    match STATES.iter().find(|(phrase, _)| wording.contains(phrase)) {
+        Some((_, state)) => SqlError::new(*state, message),
+        None => syntax_error(message),
+    }
+}

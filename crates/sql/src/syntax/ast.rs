@@ -1,0 +1,335 @@
+//! Queries, writes and expressions as they were written, before their names are looked up.
+//!
+//! There is room here only for what Ledgerline implements. Parentheses leave no trace, and syntax that PostgreSQL
+//! defines as a call (`EXTRACT`, `TRIM`, `AT TIME ZONE`, `CURRENT_DATE`) or an operator (`LIKE`) is that call or operator.
+//!
+//! Invariant: no tree is deeper than [`crate::binder::MAX_DEPTH`], so any thread may compare, clone or drop one.
+
+use std::sync::Arc;
+
+use plan::{FrameExclusion, FrameUnits};
+
+use super::Name;
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum Expr {
+    Column(Name),
+    /// `name.*`, or `*` if the name is empty.
+    Star(Name),
+    Literal(Literal),
+    Parameter(i32),
+    /// The word DEFAULT.
+    Default,
+    Cast(Box<Expr>, Box<TypeName>),
+    /// The collation is one that compares bytes, as all text is compared.
+    Collate(Box<Expr>),
+    Prefix(String, Box<Expr>),
+    Infix(Box<Expr>, String, Box<Expr>),
+    And(Vec<Expr>),
+    Or(Vec<Expr>),
+    Not(Box<Expr>),
+    IsNull {
+        operand: Box<Expr>,
+        negated: bool,
+    },
+    /// IS TRUE, IS FALSE, or without a value IS UNKNOWN.
+    IsTruth {
+        operand: Box<Expr>,
+        value: Option<bool>,
+        negated: bool,
+    },
+    IsDistinct {
+        left: Box<Expr>,
+        right: Box<Expr>,
+        negated: bool,
+    },
+    Between {
+        value: Box<Expr>,
+        low: Box<Expr>,
+        high: Box<Expr>,
+        symmetric: bool,
+        negated: bool,
+    },
+    InList {
+        value: Box<Expr>,
+        items: Vec<Expr>,
+        negated: bool,
+    },
+    /// `value op ANY (set)`, or ALL. `IN (query)` is `= ANY`.
+    Quantified {
+        value: Box<Expr>,
+        operator: String,
+        set: QuantifiedSet,
+        all: bool,
+    },
+    Case {
+        operand: Option<Box<Expr>>,
+        /// Each WHEN, with its THEN.
+        branches: Vec<(Expr, Expr)>,
+        otherwise: Option<Box<Expr>>,
+    },
+    Exists(Arc<Query>),
+    Subquery(Arc<Query>),
+    ArraySubquery(Arc<Query>),
+    Array(Vec<Expr>),
+    Row(Vec<Expr>),
+    Access(Box<Expr>, Vec<Access>),
+    Call(Box<Call>),
+    Grouping(Vec<Expr>),
+    /// `name => value`, among the arguments of a call.
+    NamedArgument(String, Box<Expr>),
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum Literal {
+    Null,
+    Bool(bool),
+    /// With its minus sign, if it has one.
+    Number(String),
+    Text(String),
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct TypeName {
+    /// As in `pg_type`: `int4` for INTEGER.
+    pub name: String,
+    pub modifiers: Vec<i32>,
+    pub is_array: bool,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum QuantifiedSet {
+    Array(Box<Expr>),
+    Query(Arc<Query>),
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum Access {
+    Field(String),
+    Index(Expr),
+    Slice(Option<Expr>, Option<Expr>),
+}
+
+/// A call, with everything that may hang on it.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Call {
+    /// Without `pg_catalog.`.
+    pub name: String,
+    pub args: Vec<Expr>,
+    pub star: bool,
+    pub distinct: bool,
+    pub order_by: Vec<OrderKey>,
+    pub within_group: Vec<OrderKey>,
+    pub filter: Option<Expr>,
+    pub over: Option<Window>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct OrderKey {
+    pub expr: Expr,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct Window {
+    /// The named window that it builds on.
+    pub base: Option<String>,
+    pub partition_by: Vec<Expr>,
+    pub order_by: Vec<OrderKey>,
+    pub frame: Option<Frame>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) struct Frame {
+    pub units: FrameUnits,
+    pub start: FrameBound,
+    pub end: FrameBound,
+    pub exclusion: FrameExclusion,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum FrameBound {
+    Unbounded,
+    CurrentRow,
+    Preceding(Expr),
+    Following(Expr),
+}
+
+#[derive(PartialEq)]
+pub(crate) struct Query {
+    pub with: Option<With>,
+    pub body: Body,
+    pub ordering: Ordering,
+}
+
+#[derive(PartialEq)]
+pub(crate) struct With {
+    pub recursive: bool,
+    pub ctes: Vec<Cte>,
+}
+
+#[derive(PartialEq)]
+pub(crate) struct Cte {
+    pub alias: Alias,
+    pub query: Query,
+    pub materialized: bool,
+}
+
+#[derive(PartialEq)]
+pub(crate) enum Body {
+    Select(Box<Select>),
+    Values(Vec<Vec<Expr>>),
+    /// Applied from left to right. It is a list so that a long chain is not a deep tree.
+    SetOperations(Box<Query>, Vec<SetOperation>),
+}
+
+#[derive(PartialEq)]
+pub(crate) struct SetOperation {
+    pub operator: SetOperator,
+    pub all: bool,
+    pub right: Query,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SetOperator {
+    Union,
+    Intersect,
+    Except,
+}
+
+/// What follows a query's body.
+#[derive(Default, PartialEq)]
+pub(crate) struct Ordering {
+    pub order_by: Vec<OrderKey>,
+    pub offset: Option<Expr>,
+    pub limit: Option<Expr>,
+    pub with_ties: bool,
+}
+
+impl Ordering {
+    pub fn is_empty(&self) -> bool {
+        self.order_by.is_empty() && self.offset.is_none() && self.limit.is_none()
+    }
+}
+
+#[derive(PartialEq)]
+pub(crate) struct Select {
+    pub distinct: Option<Distinct>,
+    pub outputs: Vec<Output>,
+    pub from: Vec<FromItem>,
+    pub condition: Option<Expr>,
+    pub group_by: Vec<GroupingItem>,
+    /// GROUP BY DISTINCT.
+    pub distinct_sets: bool,
+    pub having: Option<Expr>,
+    pub windows: Vec<(String, Window)>,
+}
+
+#[derive(PartialEq)]
+pub(crate) enum Distinct {
+    Rows,
+    On(Vec<Expr>),
+}
+
+#[derive(PartialEq)]
+pub(crate) struct Output {
+    pub expr: Expr,
+    pub alias: Option<String>,
+}
+
+#[derive(PartialEq)]
+pub(crate) enum GroupingItem {
+    /// One key, or a row of any number.
+    Keys(Expr),
+    Rollup(Vec<Expr>),
+    Cube(Vec<Expr>),
+    Sets(Vec<GroupingItem>),
+}
+
+#[derive(PartialEq)]
+pub(crate) struct FromItem {
+    pub source: FromSource,
+    pub alias: Option<Alias>,
+}
+
+#[derive(PartialEq)]
+pub(crate) enum FromSource {
+    /// A table, a view or a WITH query.
+    Named(Name),
+    Function {
+        name: String,
+        args: Vec<Expr>,
+        with_ordinality: bool,
+    },
+    Subquery {
+        query: Box<Query>,
+        lateral: bool,
+    },
+    Join(Box<Join>),
+}
+
+#[derive(PartialEq)]
+pub(crate) struct Alias {
+    pub name: String,
+    pub columns: Vec<String>,
+}
+
+#[derive(PartialEq)]
+pub(crate) struct Join {
+    pub left: FromItem,
+    pub right: FromItem,
+    pub preserved: Preserved,
+    pub constraint: JoinConstraint,
+}
+
+/// The sides of a join whose rows are kept even if they match nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Preserved {
+    Neither,
+    Left,
+    Right,
+    Both,
+}
+
+#[derive(PartialEq)]
+pub(crate) enum JoinConstraint {
+    Cross,
+    On(Expr),
+    Using { columns: Vec<String>, alias: Option<String> },
+    Natural,
+}
+
+/// INSERT, UPDATE or DELETE.
+pub(crate) struct Write {
+    pub with: Option<With>,
+    pub table: Name,
+    pub alias: Option<Alias>,
+    pub action: WriteAction,
+    pub returning: Option<Vec<Output>>,
+}
+
+pub(crate) enum WriteAction {
+    /// No query means DEFAULT VALUES.
+    Insert {
+        columns: Vec<String>,
+        rows: Option<Query>,
+    },
+    Update {
+        assignments: Vec<Assignment>,
+        search: Search,
+    },
+    Delete(Search),
+}
+
+/// Which rows an UPDATE or DELETE changes.
+pub(crate) struct Search {
+    /// FROM or USING.
+    pub others: Vec<FromItem>,
+    pub condition: Option<Expr>,
+}
+
+pub(crate) enum Assignment {
+    Column(String, Expr),
+    Row(Vec<String>, Expr),
+}

@@ -1,0 +1,258 @@
+//! The clauses that Greenplum has and PostgreSQL has not.
+//!
+//! Each is a row of [`CLAUSES`]: the statements that may have it, the words that begin it, and a function that reads
+//! it. It is read from the tokens into [`Extensions`] and then blanked out, so that PostgreSQL's grammar sees only its
+//! own language. To add a clause, add a row and a field.
+
+use grammar::{Token, TokenKind};
+use model::{Result, SqlError, SqlState};
+use plan::RejectLimit;
+
+use super::{DistributedBy, Name, RejectClause, Text, ast, parse_expr, syntax_error};
+
+#[derive(Default)]
+pub(super) struct Extensions {
+    pub distribution: Option<DistributedBy>,
+    pub rejects: Option<RejectClause>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    CreateTable,
+    AlterTable,
+    Copy,
+    Role,
+    /// Any other CREATE, ALTER or DROP.
+    Definition,
+}
+
+/// Where in a statement a clause may begin.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    /// At the second word.
+    Noun,
+    /// Outside all brackets.
+    Top,
+    /// The same, but not in the query of CREATE TABLE AS.
+    Head,
+    /// In the definition of a column.
+    Column,
+}
+
+type Read = fn(&mut Reader, &mut Extensions) -> Result<()>;
+
+const CLAUSES: &[(Kind, Place, &str, Read)] = &[
+    (Kind::CreateTable, Place::Top, "distributed by (", distribution),
+    (Kind::CreateTable, Place::Top, "distributed randomly", distribution),
+    (Kind::CreateTable, Place::Top, "distributed replicated", distribution),
+    // Greenplum's values, such as `orientation=row`, are more than PostgreSQL's grammar takes.
+    (Kind::CreateTable, Place::Head, "with (", storage_options),
+    (Kind::CreateTable, Place::Column, "encoding (", storage_options),
+    (Kind::CreateTable, Place::Top, "partition by", refuse),
+    (Kind::AlterTable, Place::Column, "encoding (", storage_options),
+    (Kind::AlterTable, Place::Top, "set distributed", refuse),
+    (Kind::AlterTable, Place::Top, "set with (", refuse),
+    (Kind::AlterTable, Place::Top, "expand table", refuse),
+    (Kind::AlterTable, Place::Top, "exchange partition", refuse),
+    (Kind::AlterTable, Place::Top, "split partition", refuse),
+    (Kind::AlterTable, Place::Top, "split default partition", refuse),
+    (Kind::AlterTable, Place::Top, "truncate partition", refuse),
+    (Kind::Copy, Place::Top, "log errors", reject_clause),
+    (Kind::Copy, Place::Top, "segment reject", reject_clause),
+    (Kind::Role, Place::Top, "resource queue", refuse),
+    (Kind::Role, Place::Top, "resource group", refuse),
+    (Kind::Definition, Place::Noun, "external", refuse),
+    (Kind::Definition, Place::Noun, "readable external", refuse),
+    (Kind::Definition, Place::Noun, "writable external", refuse),
+    (Kind::Definition, Place::Noun, "resource", refuse),
+];
+
+/// These ask for a way of storing rows. Ledgerline has one way, and none of them changes an answer.
+const STORAGE_OPTIONS: &[&str] = &[
+    "appendonly",
+    "appendoptimized",
+    "orientation",
+    "compresstype",
+    "compresslevel",
+    "blocksize",
+    "checksum",
+    "fillfactor",
+    "autovacuum_enabled",
+    "oids",
+];
+
+pub(super) fn take_from(text: &mut Text) -> Result<Extensions> {
+    let mut extensions = Extensions::default();
+    let Some((kind, start)) = kind_of(text) else { return Ok(extensions) };
+    let query_start = text.find(start, "as").unwrap_or(usize::MAX);
+    let column_depth = isize::from(kind == Kind::CreateTable);
+    let mut taken = Vec::new();
+    let mut depth = 0;
+    let mut position = start;
+    while position < text.tokens.len() {
+        let is_here = |place| match place {
+            Place::Noun => position == start + 1,
+            Place::Top => depth == 0,
+            Place::Head => depth == 0 && position < query_start,
+            Place::Column => depth == column_depth && position < query_start,
+        };
+        let clause = CLAUSES.iter().find(|(statement, place, words, _)| {
+            *statement == kind && is_here(*place) && text.has_words(position, words)
+        });
+        if let Some((_, _, words, read)) = clause {
+            let mut reader = Reader { text, position, first_words: words };
+            read(&mut reader, &mut extensions)?;
+            taken.push(position..reader.position);
+            position = reader.position;
+        } else {
+            depth += text.tokens[position].nesting();
+            position += 1;
+        }
+    }
+    text.remove(&taken);
+    Ok(extensions)
+}
+
+/// The kind of a statement that may have extensions, and the position of its verb.
+fn kind_of(text: &Text) -> Option<(Kind, usize)> {
+    use TokenKind::{Alter, Copy, Create, Drop, Explain, Global, GroupP, Local, Role, Table, Temp, Temporary};
+    use TokenKind::{Unlogged, User};
+    let start = if text.tokens.first()?.kind == Explain { text.find(0, "create")? } else { 0 };
+    let mut words = text.tokens[start..].iter().map(|token| token.kind);
+    let verb = words.next()?;
+    let noun = words.find(|word| !matches!(word, Global | Local | Temp | Temporary | Unlogged))?;
+    let kind = match (verb, noun) {
+        (Copy, _) => Kind::Copy,
+        (Create, Table) => Kind::CreateTable,
+        (Alter, Table) => Kind::AlterTable,
+        (Create | Alter, Role | User | GroupP) => Kind::Role,
+        (Create | Alter | Drop, _) => Kind::Definition,
+        _ => return None,
+    };
+    Some((kind, start))
+}
+
+fn refuse(reader: &mut Reader, _: &mut Extensions) -> Result<()> {
+    Err(SqlError::unsupported(reader.first_words.trim_end_matches(" (").to_uppercase()))
+}
+
+fn distribution(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> {
+    reader.expect("distributed")?;
+    extensions.distribution = Some(if reader.eat("randomly") {
+        DistributedBy::Randomly
+    } else if reader.eat("replicated") {
+        DistributedBy::Replicated
+    } else {
+        reader.expect("by")?;
+        DistributedBy::Columns(reader.list(Reader::identifier)?)
+    });
+    if reader.text.has_words(reader.position, "partition by") { Ok(()) } else { reader.expect_end() }
+}
+
+/// `WITH (...)` or `ENCODING (...)`.
+fn storage_options(reader: &mut Reader, _: &mut Extensions) -> Result<()> {
+    reader.next()?;
+    let option = |reader: &mut Reader| {
+        let name = reader.identifier()?;
+        if reader.eat("=") {
+            reader.eat("-");
+            reader.next()?;
+        }
+        if STORAGE_OPTIONS.contains(&name.as_str()) {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("unrecognized parameter \"{name}\"")))
+    };
+    reader.list(option).map(drop)
+}
+
+fn reject_clause(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> {
+    let logs = reader.eat("log errors");
+    let into = if logs && reader.eat("into") { Some(reader.name()?) } else { None };
+    reader.expect("segment reject limit")?;
+    let count = reader.next()?;
+    let count = reader.text.sql[count.range()].parse();
+    let is_percent = !reader.eat("rows") && reader.eat("percent");
+    let limit = match (count, is_percent) {
+        (Ok(percent @ 1..=100), true) => RejectLimit::Percent(percent),
+        (_, true) => return Err(syntax_error("invalid PERCENT value. Should be (1 - 100)")),
+        (Ok(rows @ 2..), false) => RejectLimit::Rows(rows),
+        _ => return Err(syntax_error("invalid (ROWS) reject limit. Should be 2 or larger")),
+    };
+    extensions.rejects = Some(RejectClause { logs, into, limit });
+    reader.expect_end()
+}
+
+/// A position in a clause.
+struct Reader<'a> {
+    text: &'a Text<'a>,
+    position: usize,
+    first_words: &'static str,
+}
+
+impl Reader<'_> {
+    fn unexpected(&self) -> SqlError {
+        match self.text.tokens.get(self.position) {
+            Some(token) => syntax_error(format!("syntax error at or near \"{}\"", &self.text.sql[token.range()])),
+            None => syntax_error("syntax error at end of input"),
+        }
+    }
+
+    fn next(&mut self) -> Result<Token> {
+        let token = self.text.tokens.get(self.position).filter(|token| !token.is_semicolon() && token.nesting() == 0);
+        let token = *token.ok_or_else(|| self.unexpected())?;
+        self.position += 1;
+        Ok(token)
+    }
+
+    fn eat(&mut self, words: &str) -> bool {
+        let is_next = self.text.has_words(self.position, words);
+        if is_next {
+            self.position += words.split(' ').count();
+        }
+        is_next
+    }
+
+    fn expect(&mut self, words: &str) -> Result<()> {
+        if self.eat(words) { Ok(()) } else { Err(self.unexpected()) }
+    }
+
+    fn expect_end(&self) -> Result<()> {
+        if self.text.tokens.get(self.position).is_none_or(Token::is_semicolon) {
+            Ok(())
+        } else {
+            Err(self.unexpected())
+        }
+    }
+
+    /// A name with any periods. The grammar reads it as it would a column's, so quoting and case work as everywhere.
+    fn name(&mut self) -> Result<Name> {
+        let start = self.position;
+        let unexpected = self.unexpected();
+        self.next()?;
+        while self.eat(".") {
+            self.next()?;
+        }
+        match parse_expr(self.text.between(start..self.position)) {
+            Ok(ast::Expr::Column(name)) => Ok(name),
+            Err(error) if error.state == SqlState::OUT_OF_MEMORY => Err(error),
+            _ => Err(unexpected),
+        }
+    }
+
+    fn identifier(&mut self) -> Result<String> {
+        let [name] = self.name()?.try_into().map_err(|_| syntax_error("syntax error at or near \".\""))?;
+        Ok(name)
+    }
+
+    /// One or more items in parentheses.
+    fn list<T>(&mut self, item: impl Fn(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        self.expect("(")?;
+        let mut items = vec![item(self)?];
+        while self.eat(",") {
+            items.push(item(self)?);
+        }
+        self.expect(")")?;
+        Ok(items)
+    }
+}

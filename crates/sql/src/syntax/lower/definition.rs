@@ -1,0 +1,295 @@
+//! CREATE, ALTER and DROP. A constraint that would not be enforced is refused.
+
+use grammar::raw::{self, AlterTableType, ConstrType, Node, ObjectType, OnCommitAction};
+use model::{Result, SqlError};
+
+use super::expression::type_name;
+use super::roles::role_name;
+use super::{Kind, Lowering, contents, items, kind, malformed, non_empty, relation_name, required, string, strings};
+use crate::scope::refuse;
+use crate::syntax::ast::Query;
+use crate::syntax::{
+    Alteration, CheckDefinition, ColumnDefinition, Command, CreateTable, CreateView, ObjectKind, RoleCommand, RoleName,
+    TableContent, TableElement, syntax_error,
+};
+use crate::type_name::{NamedType, check_collation, resolve};
+
+impl Lowering<'_> {
+    pub(super) fn object_kind(&self, kind: ObjectType) -> Result<ObjectKind> {
+        match kind {
+            ObjectType::ObjectTable => Ok(ObjectKind::Table),
+            ObjectType::ObjectView => Ok(ObjectKind::View),
+            ObjectType::ObjectSchema => Ok(ObjectKind::Schema),
+            _ => Err(self.unsupported_statement()),
+        }
+    }
+
+    pub(super) fn drop_objects(&self, drop: &raw::DropStmt) -> Result<Command> {
+        Ok(Command::Drop {
+            kind: self.object_kind(drop.remove_type())?,
+            names: drop.objects.iter().map(|name| strings(items(name))).collect::<Result<_>>()?,
+            if_exists: drop.missing_ok,
+            cascade: drop.behavior() == raw::DropBehavior::DropCascade,
+        })
+    }
+
+    pub(super) fn create_view(&self, view: &raw::ViewStmt) -> Result<Command> {
+        refuse(!view.options.is_empty(), "CREATE VIEW ... WITH")?;
+        refuse(view.with_check_option() != raw::ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
+        let relation = required(&view.view)?;
+        let name_position = self.text.position_at(relation.location);
+        refuse(self.text.has_words(name_position - 2, "recursive"), "CREATE RECURSIVE VIEW")?;
+        let start = self.text.find(name_position, "as").ok_or_else(malformed)? + 1;
+        Ok(Command::CreateView(CreateView {
+            name: relation_name(relation),
+            temporary: is_temporary(relation),
+            replace: view.replace,
+            column_names: strings(&view.aliases)?,
+            sql: self.text.between(start..self.text.end_of_list(start)).to_owned(),
+        }))
+    }
+
+    pub(super) fn create_table(&mut self, create: &raw::CreateStmt) -> Result<Command> {
+        refuse(create.partbound.is_some() || create.partspec.is_some(), "a partitioned table")?;
+        refuse(!create.inh_relations.is_empty(), "CREATE TABLE ... INHERITS")?;
+        refuse(create.of_typename.is_some(), "CREATE TABLE ... OF")?;
+        check_storage(&create.access_method, &create.tablespacename)?;
+        let elements = self.each(&create.table_elts, |lowering, element| lowering.table_element(element))?;
+        self.table(
+            required(&create.relation)?,
+            create.oncommit(),
+            create.if_not_exists,
+            TableContent::Elements(elements),
+        )
+    }
+
+    pub(super) fn create_table_as(&mut self, create: &raw::CreateTableAsStmt) -> Result<Command> {
+        self.object_kind(create.objtype())?;
+        let query = required(&create.query)?;
+        refuse(matches!(kind(query)?, Kind::ExecuteStmt(_)), "CREATE TABLE AS EXECUTE")?;
+        let query = self.query(query)?;
+        self.table_from_query(required(&create.into)?, query, create.if_not_exists)
+    }
+
+    pub(super) fn table_from_query(
+        &mut self,
+        into: &raw::IntoClause,
+        query: Query,
+        if_not_exists: bool,
+    ) -> Result<Command> {
+        check_storage(&into.access_method, &into.table_space_name)?;
+        let column_names = strings(&into.col_names)?;
+        let content = TableContent::Query { column_names, query: Box::new(query), with_data: !into.skip_data };
+        self.table(required(&into.rel)?, into.on_commit(), if_not_exists, content)
+    }
+
+    fn table(
+        &mut self,
+        relation: &raw::RangeVar,
+        on_commit: OnCommitAction,
+        if_not_exists: bool,
+        content: TableContent,
+    ) -> Result<Command> {
+        refuse(on_commit == OnCommitAction::OncommitDeleteRows, "CREATE TABLE ... ON COMMIT DELETE ROWS")?;
+        Ok(Command::CreateTable(CreateTable {
+            name: relation_name(relation),
+            temporary: is_temporary(relation),
+            if_not_exists,
+            drops_at_commit: on_commit == OnCommitAction::OncommitDrop,
+            content,
+            distribution: self.extensions.distribution.take(),
+        }))
+    }
+
+    fn table_element(&self, element: &Node) -> Result<TableElement> {
+        const LIKE_CONSTRAINTS: u32 = 1 << 2;
+        const LIKE_DEFAULTS: u32 = 1 << 3;
+        Ok(match kind(element)? {
+            Kind::ColumnDef(column) => TableElement::Column(self.column_definition(column)?),
+            Kind::Constraint(constraint) => TableElement::Check(self.check(constraint)?),
+            Kind::TableLikeClause(like) => TableElement::Like {
+                table: relation_name(required(&like.relation)?),
+                defaults: like.options & LIKE_DEFAULTS != 0,
+                constraints: like.options & LIKE_CONSTRAINTS != 0,
+            },
+            _ => return Err(malformed()),
+        })
+    }
+
+    /// Refuses any other kind of constraint.
+    fn check(&self, constraint: &raw::Constraint) -> Result<CheckDefinition> {
+        let unenforced = |name| Err(SqlError::unsupported(name).hint("Leave the constraint out."));
+        match constraint.contype() {
+            // No table inherits from another, and a new table has no rows to validate.
+            ConstrType::ConstrCheck if constraint.is_enforced => {}
+            ConstrType::ConstrPrimary => return unenforced("PRIMARY KEY"),
+            ConstrType::ConstrUnique => return unenforced("UNIQUE"),
+            ConstrType::ConstrForeign => return unenforced("FOREIGN KEY"),
+            ConstrType::ConstrExclusion => return unenforced("EXCLUDE"),
+            ConstrType::ConstrIdentity | ConstrType::ConstrGenerated => return Err(SqlError::unsupported("GENERATED")),
+            _ => return Err(SqlError::unsupported("this form of constraint")),
+        }
+        let start = self.after_keyword(constraint.location, "check (")? + 1;
+        let sql = self.text.between(start..self.text.end_of_list(start)).to_owned();
+        Ok(CheckDefinition { name: non_empty(&constraint.conname), sql })
+    }
+
+    /// The position after the first of some words, which come at a location or later.
+    fn after_keyword(&self, location: i32, words: &str) -> Result<usize> {
+        Ok(self.text.find(self.text.position_at(location), words).ok_or_else(malformed)? + 1)
+    }
+
+    fn column_definition(&self, definition: &raw::ColumnDef) -> Result<ColumnDefinition> {
+        refuse(!definition.compression.is_empty(), "COMPRESSION")?;
+        refuse(!definition.storage_name.is_empty(), "STORAGE")?;
+        refuse(!definition.fdwoptions.is_empty(), "OPTIONS")?;
+        if let Some(collate) = &definition.coll_clause {
+            check_collation(&strings(&collate.collname)?)?;
+        }
+        let name = definition.colname.clone();
+        let conflict = |problem: &str| Err(syntax_error(format!("{problem} for column \"{}\"", definition.colname)));
+        let NamedType { ty, second_digits } = resolve(&type_name(required(&definition.type_name)?)?)?;
+        let mut column =
+            ColumnDefinition { name, ty, second_digits, not_null: false, default: None, checks: Vec::new() };
+        let mut nullable = false;
+        for (number, constraint) in definition.constraints.iter().enumerate() {
+            let constraint = contents!(constraint, Constraint)?;
+            match constraint.contype() {
+                ConstrType::ConstrNotnull => column.not_null = true,
+                ConstrType::ConstrNull => nullable = true,
+                ConstrType::ConstrDefault if column.default.is_some() => {
+                    return conflict("multiple default values specified");
+                }
+                ConstrType::ConstrDefault => {
+                    // The expression runs up to the next constraint or COLLATE.
+                    let start = self.after_keyword(constraint.location, "default")?;
+                    let next = definition.constraints.get(number + 1).map(|next| contents!(next, Constraint));
+                    let next = next.transpose()?.map(|next| next.location);
+                    let collate = definition.coll_clause.as_ref().map(|collate| collate.location);
+                    let later = next.into_iter().chain(collate).map(|location| self.text.position_at(location));
+                    let end = later.filter(|position| *position > start).fold(self.text.end_of_item(start), usize::min);
+                    column.default = Some(self.text.between(start..end).to_owned());
+                }
+                _ => column.checks.push(self.check(constraint)?),
+            }
+        }
+        if nullable && column.not_null { conflict("conflicting NULL/NOT NULL declarations") } else { Ok(column) }
+    }
+
+    pub(super) fn alter_table(&self, alter: &raw::AlterTableStmt) -> Result<Command> {
+        let kind = self.object_kind(alter.objtype())?;
+        let mut actions = Vec::new();
+        let mut start = 0;
+        for action in &alter.cmds {
+            actions.push(self.alteration(contents!(action, AlterTableCmd)?, start)?);
+            start = self.text.end_of_item(start) + 1;
+        }
+        Ok(Command::Alter {
+            kind,
+            name: relation_name(required(&alter.relation)?),
+            if_exists: alter.missing_ok,
+            actions,
+        })
+    }
+
+    /// The action is written between the position `start` and the next comma.
+    fn alteration(&self, action: &raw::AlterTableCmd, start: usize) -> Result<Alteration> {
+        let name = action.name.clone();
+        Ok(match action.subtype() {
+            AlterTableType::AtAddColumn => {
+                let column = self.column_definition(contents!(required(&action.def)?, ColumnDef)?)?;
+                Alteration::AddColumn { column, if_not_exists: action.missing_ok }
+            }
+            AlterTableType::AtDropColumn => {
+                let cascade = action.behavior() == raw::DropBehavior::DropCascade;
+                Alteration::DropColumn { name, if_exists: action.missing_ok, cascade }
+            }
+            AlterTableType::AtColumnDefault if action.def.is_none() => {
+                Alteration::SetDefault { column: name, default: None }
+            }
+            AlterTableType::AtColumnDefault => {
+                let start = self.text.find(start, "set default").ok_or_else(malformed)? + 2;
+                let default = self.text.between(start..self.text.end_of_item(start)).to_owned();
+                Alteration::SetDefault { column: name, default: Some(default) }
+            }
+            AlterTableType::AtDropNotNull => Alteration::DropNotNull(name),
+            AlterTableType::AtDropConstraint => Alteration::DropConstraint { name, if_exists: action.missing_ok },
+            AlterTableType::AtChangeOwner => Alteration::Owner(role_name(required(&action.newowner)?)?),
+            AlterTableType::AtAddConstraint => return Err(SqlError::unsupported("ALTER TABLE ... ADD CONSTRAINT")),
+            AlterTableType::AtAlterColumnType | AlterTableType::AtSetNotNull => {
+                return Err(SqlError::unsupported("this form of ALTER COLUMN"));
+            }
+            _ => return Err(SqlError::unsupported("this form of ALTER TABLE")),
+        })
+    }
+
+    pub(super) fn rename(&self, rename: &raw::RenameStmt) -> Result<Command> {
+        let old = rename.subname.clone();
+        let new = rename.newname.clone();
+        let (kind, action) = match rename.rename_type() {
+            ObjectType::ObjectRole => return Ok(Command::Role(RoleCommand::Rename { old, new })),
+            ObjectType::ObjectSchema => return Err(SqlError::unsupported("ALTER SCHEMA ... RENAME")),
+            ObjectType::ObjectTabconstraint => return Err(SqlError::unsupported("ALTER TABLE ... RENAME CONSTRAINT")),
+            ObjectType::ObjectColumn => (rename.relation_type(), Alteration::RenameColumn { old, new }),
+            kind => (kind, Alteration::Rename(new)),
+        };
+        self.alter_once(kind, &rename.relation, rename.missing_ok, action)
+    }
+
+    pub(super) fn set_schema(&self, alter: &raw::AlterObjectSchemaStmt) -> Result<Command> {
+        let action = Alteration::SetSchema(alter.newschema.clone());
+        self.alter_once(alter.object_type(), &alter.relation, alter.missing_ok, action)
+    }
+
+    fn alter_once(
+        &self,
+        kind: ObjectType,
+        relation: &Option<raw::RangeVar>,
+        if_exists: bool,
+        action: Alteration,
+    ) -> Result<Command> {
+        let kind = self.object_kind(kind)?;
+        Ok(Command::Alter { kind, name: relation_name(required(relation)?), if_exists, actions: vec![action] })
+    }
+
+    /// The owner of a table or view is set by an action of ALTER TABLE instead.
+    pub(super) fn set_owner(&self, alter: &raw::AlterOwnerStmt) -> Result<Command> {
+        if alter.object_type() != ObjectType::ObjectSchema {
+            return Err(self.unsupported_statement());
+        }
+        Ok(Command::GiveSchema {
+            name: string(required(&alter.object)?)?,
+            owner: role_name(required(&alter.newowner)?)?,
+        })
+    }
+}
+
+/// UNLOGGED only gives leave to lose rows, so it is the same as permanent.
+fn is_temporary(relation: &raw::RangeVar) -> bool {
+    relation.relpersistence == "t"
+}
+
+fn check_storage(access_method: &str, tablespace: &str) -> Result<()> {
+    refuse(!["", "heap", "ao_row", "ao_column"].contains(&access_method), "this access method")?;
+    refuse(!tablespace.is_empty(), "CREATE TABLE ... TABLESPACE")
+}
+
+pub(super) fn create_schema(schema: &raw::CreateSchemaStmt) -> Result<Command> {
+    refuse(!schema.schema_elts.is_empty(), "CREATE SCHEMA with statements inside it")?;
+    let owner = schema.authrole.as_ref().map_or(Ok(RoleName::CurrentUser), role_name)?;
+    Ok(Command::CreateSchema { name: non_empty(&schema.schemaname), owner, if_not_exists: schema.if_not_exists })
+}
+
+/// Only one over plain columns, of which nothing is kept.
+pub(super) fn create_index(index: &raw::IndexStmt) -> Result<Command> {
+    refuse(index.unique, "CREATE UNIQUE INDEX")?;
+    refuse(!index.index_including_params.is_empty(), "CREATE INDEX ... INCLUDE")?;
+    refuse(!index.options.is_empty(), "CREATE INDEX ... WITH")?;
+    refuse(!index.table_space.is_empty(), "CREATE INDEX ... TABLESPACE")?;
+    refuse(index.where_clause.is_some(), "CREATE INDEX ... WHERE")?;
+    let column = |node: &Node| {
+        non_empty(&contents!(node, IndexElem)?.name).ok_or_else(|| SqlError::unsupported("an index on an expression"))
+    };
+    let columns = index.index_params.iter().map(column).collect::<Result<_>>()?;
+    Ok(Command::CreateIndex { table: relation_name(required(&index.relation)?), columns })
+}

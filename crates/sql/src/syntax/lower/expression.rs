@@ -1,0 +1,315 @@
+//! Expressions, types and windows.
+
+use std::sync::Arc;
+
+use grammar::raw::a_const::Val;
+use grammar::raw::{self, AExprKind, BoolExprType, BoolTestType, Node, SqlValueFunctionOp, SubLinkType};
+use model::{Result, SqlError};
+use plan::{FrameExclusion, FrameUnits};
+
+use super::{Kind, Lowering, builtin_name, contents, items, kind, malformed, non_empty, required, string, strings};
+use crate::scope::refuse;
+use crate::syntax::ast::{Access, Call, Expr, Frame, FrameBound, Literal, OrderKey, QuantifiedSet, TypeName, Window};
+use crate::syntax::syntax_error;
+use crate::type_name::check_collation;
+
+/// The bits of a window's `frame_options`. Each bit about the start of a frame is followed by its like for the end.
+mod frame_option {
+    pub const GIVEN: i32 = 0x1;
+    pub const ROWS: i32 = 0x4;
+    pub const GROUPS: i32 = 0x8;
+    pub const START_CURRENT_ROW: i32 = 0x200;
+    pub const START_PRECEDING: i32 = 0x800;
+    pub const START_FOLLOWING: i32 = 0x2000;
+    pub const EXCLUDE_CURRENT_ROW: i32 = 0x8000;
+    pub const EXCLUDE_GROUP: i32 = 0x10000;
+    pub const EXCLUDE_TIES: i32 = 0x20000;
+}
+
+impl Lowering<'_> {
+    pub(super) fn expr(&mut self, node: &Node) -> Result<Expr> {
+        self.nested(|lowering| lowering.expr_node(node))
+    }
+
+    pub(super) fn exprs(&mut self, nodes: &[Node]) -> Result<Vec<Expr>> {
+        self.each(nodes, Self::expr)
+    }
+
+    pub(super) fn optional_expr(&mut self, node: &Option<Box<Node>>) -> Result<Option<Expr>> {
+        node.as_deref().map(|node| self.expr(node)).transpose()
+    }
+
+    fn operand(&mut self, node: &Option<Box<Node>>) -> Result<Box<Expr>> {
+        self.expr(required(node)?).map(Box::new)
+    }
+
+    fn expr_node(&mut self, node: &Node) -> Result<Expr> {
+        Ok(match kind(node)? {
+            Kind::ColumnRef(column) => self.column(column)?,
+            Kind::AConst(constant) => Expr::Literal(literal(constant)?),
+            Kind::ParamRef(parameter) => Expr::Parameter(parameter.number),
+            Kind::SetToDefault(_) => Expr::Default,
+            Kind::TypeCast(cast) => {
+                Expr::Cast(self.operand(&cast.arg)?, Box::new(type_name(required(&cast.type_name)?)?))
+            }
+            Kind::CollateClause(collate) => {
+                check_collation(&strings(&collate.collname)?)?;
+                Expr::Collate(self.operand(&collate.arg)?)
+            }
+            Kind::AExpr(operation) => self.operation(operation)?,
+            Kind::BoolExpr(logic) => match (logic.boolop(), logic.args.as_slice()) {
+                (BoolExprType::AndExpr, args) => Expr::And(self.exprs(args)?),
+                (BoolExprType::OrExpr, args) => Expr::Or(self.exprs(args)?),
+                (BoolExprType::NotExpr, [operand]) => Expr::Not(Box::new(self.expr(operand)?)),
+                _ => return Err(malformed()),
+            },
+            Kind::NullTest(test) => {
+                let negated = test.nulltesttype() == raw::NullTestType::IsNotNull;
+                Expr::IsNull { operand: self.operand(&test.arg)?, negated }
+            }
+            Kind::BooleanTest(test) => self.truth_test(test)?,
+            Kind::CaseExpr(case) => self.case(case)?,
+            Kind::SubLink(link) => self.subquery(link)?,
+            Kind::AArrayExpr(array) => Expr::Array(self.exprs(&array.elements)?),
+            Kind::RowExpr(row) => Expr::Row(self.exprs(&row.args)?),
+            Kind::AIndirection(path) => {
+                Expr::Access(self.operand(&path.arg)?, self.each(&path.indirection, Self::access)?)
+            }
+            Kind::FuncCall(call) => self.call(call)?,
+            Kind::CoalesceExpr(call) => plain_call("coalesce", self.exprs(&call.args)?),
+            Kind::MinMaxExpr(call) if call.op() == raw::MinMaxOp::IsLeast => {
+                plain_call("least", self.exprs(&call.args)?)
+            }
+            Kind::MinMaxExpr(call) => plain_call("greatest", self.exprs(&call.args)?),
+            Kind::SqlvalueFunction(function) => value_function(function)?,
+            Kind::GroupingFunc(call) => Expr::Grouping(self.exprs(&call.args)?),
+            Kind::NamedArgExpr(named) => Expr::NamedArgument(named.name.clone(), self.operand(&named.arg)?),
+            Kind::CurrentOfExpr(_) => return Err(SqlError::unsupported("WHERE CURRENT OF")),
+            Kind::XmlExpr(_) | Kind::XmlSerialize(_) => return Err(SqlError::unsupported("XML")),
+            _ => return Err(SqlError::unsupported("this kind of expression")),
+        })
+    }
+
+    fn column(&mut self, column: &raw::ColumnRef) -> Result<Expr> {
+        if let [qualifier @ .., Node { node: Some(Kind::AStar(_)) }] = column.fields.as_slice() {
+            return strings(qualifier).map(Expr::Star);
+        }
+        let name = strings(&column.fields)?;
+        self.mentions.columns.push(self.mention(&name, column.location));
+        Ok(Expr::Column(name))
+    }
+
+    fn operation(&mut self, operation: &raw::AExpr) -> Result<Expr> {
+        use AExprKind::*;
+        let operator = builtin_name(&operation.name)?;
+        let Some(left) = self.optional_expr(&operation.lexpr)?.map(Box::new) else {
+            return Ok(Expr::Prefix(operator, self.operand(&operation.rexpr)?));
+        };
+        let right = required(&operation.rexpr)?;
+        Ok(match operation.kind() {
+            AexprOp | AexprLike | AexprIlike | AexprSimilar => Expr::Infix(left, operator, Box::new(self.expr(right)?)),
+            kind @ (AexprOpAny | AexprOpAll) => {
+                let set = QuantifiedSet::Array(Box::new(self.expr(right)?));
+                Expr::Quantified { value: left, operator, set, all: kind == AexprOpAll }
+            }
+            kind @ (AexprDistinct | AexprNotDistinct) => {
+                Expr::IsDistinct { left, right: Box::new(self.expr(right)?), negated: kind == AexprNotDistinct }
+            }
+            AexprNullif => plain_call("nullif", vec![*left, self.expr(right)?]),
+            AexprIn => Expr::InList { value: left, items: self.exprs(items(right))?, negated: operator == "<>" },
+            kind @ (AexprBetween | AexprNotBetween | AexprBetweenSym | AexprNotBetweenSym) => {
+                let [low, high] = items(right) else { return Err(malformed()) };
+                Expr::Between {
+                    value: left,
+                    low: Box::new(self.expr(low)?),
+                    high: Box::new(self.expr(high)?),
+                    symmetric: matches!(kind, AexprBetweenSym | AexprNotBetweenSym),
+                    negated: matches!(kind, AexprNotBetween | AexprNotBetweenSym),
+                }
+            }
+            Undefined => return Err(malformed()),
+        })
+    }
+
+    fn truth_test(&mut self, test: &raw::BooleanTest) -> Result<Expr> {
+        let (value, negated) = match test.booltesttype() {
+            BoolTestType::IsTrue => (Some(true), false),
+            BoolTestType::IsNotTrue => (Some(true), true),
+            BoolTestType::IsFalse => (Some(false), false),
+            BoolTestType::IsNotFalse => (Some(false), true),
+            BoolTestType::IsUnknown => (None, false),
+            BoolTestType::IsNotUnknown => (None, true),
+            BoolTestType::Undefined => return Err(malformed()),
+        };
+        Ok(Expr::IsTruth { operand: self.operand(&test.arg)?, value, negated })
+    }
+
+    fn case(&mut self, case: &raw::CaseExpr) -> Result<Expr> {
+        let operand = self.optional_expr(&case.arg)?.map(Box::new);
+        let branches = self.each(&case.args, |lowering, branch| {
+            let branch = contents!(branch, CaseWhen)?;
+            Ok((lowering.expr(required(&branch.expr)?)?, lowering.expr(required(&branch.result)?)?))
+        })?;
+        Ok(Expr::Case { operand, branches, otherwise: self.optional_expr(&case.defresult)?.map(Box::new) })
+    }
+
+    fn subquery(&mut self, link: &raw::SubLink) -> Result<Expr> {
+        let query = Arc::new(self.query(required(&link.subselect)?)?);
+        Ok(match link.sub_link_type() {
+            SubLinkType::ExistsSublink => Expr::Exists(query),
+            SubLinkType::ExprSublink => Expr::Subquery(query),
+            SubLinkType::ArraySublink => Expr::ArraySubquery(query),
+            kind @ (SubLinkType::AnySublink | SubLinkType::AllSublink) => Expr::Quantified {
+                value: self.operand(&link.testexpr)?,
+                operator: if link.oper_name.is_empty() { "=".to_owned() } else { builtin_name(&link.oper_name)? },
+                set: QuantifiedSet::Query(query),
+                all: kind == SubLinkType::AllSublink,
+            },
+            _ => return Err(malformed()),
+        })
+    }
+
+    fn access(&mut self, step: &Node) -> Result<Access> {
+        Ok(match kind(step)? {
+            Kind::AIndices(indices) if indices.is_slice => {
+                Access::Slice(self.optional_expr(&indices.lidx)?, self.optional_expr(&indices.uidx)?)
+            }
+            Kind::AIndices(indices) => Access::Index(self.expr(required(&indices.uidx)?)?),
+            Kind::AStar(_) => return Err(SqlError::unsupported("expanding a composite value")),
+            _ => Access::Field(string(step)?),
+        })
+    }
+
+    fn call(&mut self, call: &raw::FuncCall) -> Result<Expr> {
+        refuse(call.func_variadic, "VARIADIC")?;
+        let mut lowered = Call {
+            name: builtin_name(&call.funcname)?,
+            args: self.exprs(&call.args)?,
+            star: call.agg_star,
+            distinct: call.agg_distinct,
+            order_by: self.order_keys(&call.agg_order)?,
+            within_group: Vec::new(),
+            filter: self.optional_expr(&call.agg_filter)?,
+            over: None,
+        };
+        if call.agg_within_group {
+            lowered.within_group = std::mem::take(&mut lowered.order_by);
+        }
+        if let Some(over) = &call.over {
+            // The name is in one field for `OVER w`, and in another for `OVER (w)`.
+            let window = self.window(over)?;
+            lowered.over = Some(Window { base: non_empty(&over.name).or(window.base), ..window });
+        }
+        Ok(Expr::Call(Box::new(lowered)))
+    }
+
+    pub(super) fn order_keys(&mut self, keys: &[Node]) -> Result<Vec<OrderKey>> {
+        self.each(keys, |lowering, key| {
+            let key = contents!(key, SortBy)?;
+            let descending = match key.sortby_dir() {
+                raw::SortByDir::SortbyUsing => match builtin_name(&key.use_op)?.as_str() {
+                    "<" => false,
+                    ">" => true,
+                    other => return Err(SqlError::unsupported(format!("ORDER BY ... USING {other}"))),
+                },
+                direction => direction == raw::SortByDir::SortbyDesc,
+            };
+            let nulls_first = match key.sortby_nulls() {
+                raw::SortByNulls::SortbyNullsFirst => true,
+                raw::SortByNulls::SortbyNullsLast => false,
+                _ => descending,
+            };
+            Ok(OrderKey { expr: lowering.expr(required(&key.node)?)?, descending, nulls_first })
+        })
+    }
+
+    pub(super) fn window(&mut self, window: &raw::WindowDef) -> Result<Window> {
+        let has_frame = window.frame_options & frame_option::GIVEN != 0;
+        Ok(Window {
+            base: non_empty(&window.refname),
+            partition_by: self.exprs(&window.partition_clause)?,
+            order_by: self.order_keys(&window.order_clause)?,
+            frame: has_frame.then(|| self.frame(window)).transpose()?,
+        })
+    }
+
+    fn frame(&mut self, window: &raw::WindowDef) -> Result<Frame> {
+        let has = |option: i32| window.frame_options & option != 0;
+        let units = match () {
+            _ if has(frame_option::ROWS) => FrameUnits::Rows,
+            _ if has(frame_option::GROUPS) => FrameUnits::Groups,
+            _ => FrameUnits::Range,
+        };
+        let exclusion = match () {
+            _ if has(frame_option::EXCLUDE_CURRENT_ROW) => FrameExclusion::CurrentRow,
+            _ if has(frame_option::EXCLUDE_GROUP) => FrameExclusion::Group,
+            _ if has(frame_option::EXCLUDE_TIES) => FrameExclusion::Ties,
+            _ => FrameExclusion::NoOthers,
+        };
+        let start = self.frame_bound(window.frame_options, &window.start_offset)?;
+        let end = self.frame_bound(window.frame_options >> 1, &window.end_offset)?;
+        Ok(Frame { units, start, end, exclusion })
+    }
+
+    fn frame_bound(&mut self, options: i32, offset: &Option<Box<Node>>) -> Result<FrameBound> {
+        Ok(if options & frame_option::START_CURRENT_ROW != 0 {
+            FrameBound::CurrentRow
+        } else if options & frame_option::START_PRECEDING != 0 {
+            FrameBound::Preceding(self.expr(required(offset)?)?)
+        } else if options & frame_option::START_FOLLOWING != 0 {
+            FrameBound::Following(self.expr(required(offset)?)?)
+        } else {
+            FrameBound::Unbounded
+        })
+    }
+}
+
+fn plain_call(name: &str, args: Vec<Expr>) -> Expr {
+    Expr::Call(Box::new(Call { name: name.to_owned(), args, ..Call::default() }))
+}
+
+fn literal(constant: &raw::AConst) -> Result<Literal> {
+    Ok(match &constant.val {
+        None => Literal::Null,
+        Some(Val::Boolval(truth)) => Literal::Bool(truth.boolval),
+        Some(Val::Ival(number)) => Literal::Number(number.ival.to_string()),
+        Some(Val::Fval(number)) => Literal::Number(number.fval.clone()),
+        Some(Val::Sval(text)) => Literal::Text(text.sval.clone()),
+        Some(Val::Bsval(_)) => return Err(SqlError::unsupported("a bit string")),
+    })
+}
+
+/// CURRENT_DATE and the other functions that are written without parentheses.
+fn value_function(function: &raw::SqlValueFunction) -> Result<Expr> {
+    use SqlValueFunctionOp::*;
+    let name = match function.op() {
+        SvfopCurrentDate => "current_date",
+        SvfopCurrentTime | SvfopCurrentTimeN => return Err(SqlError::unsupported("type timetz")),
+        SvfopCurrentTimestamp | SvfopCurrentTimestampN => "current_timestamp",
+        SvfopLocaltime | SvfopLocaltimeN => "localtime",
+        SvfopLocaltimestamp | SvfopLocaltimestampN => "localtimestamp",
+        SvfopCurrentRole => "current_role",
+        SvfopCurrentUser => "current_user",
+        SvfopUser => "user",
+        SvfopSessionUser => "session_user",
+        SvfopCurrentCatalog => "current_catalog",
+        SvfopCurrentSchema => "current_schema",
+        SqlvalueFunctionOpUndefined => return Err(malformed()),
+    };
+    let precision = (function.typmod >= 0).then(|| Expr::Literal(Literal::Number(function.typmod.to_string())));
+    Ok(plain_call(name, precision.into_iter().collect()))
+}
+
+/// As in PostgreSQL, an array's declared size or number of dimensions means nothing.
+pub(super) fn type_name(name: &raw::TypeName) -> Result<TypeName> {
+    refuse(name.setof, "SETOF")?;
+    let modifier = |node| {
+        let number = super::value_text(node).ok().and_then(|text| text.parse().ok());
+        number.ok_or_else(|| syntax_error("type modifiers must be simple constants or identifiers"))
+    };
+    Ok(TypeName {
+        name: builtin_name(&name.names)?,
+        modifiers: name.typmods.iter().map(modifier).collect::<Result<_>>()?,
+        is_array: !name.array_bounds.is_empty(),
+    })
+}

@@ -1,0 +1,117 @@
+//! GRANT, REVOKE, and the statements that act on all that a role has or will create.
+
+use grammar::raw::{self, GrantTargetType, Node, ObjectType};
+use itertools::Itertools;
+use model::catalog::{ObjectClass, Privileges};
+use model::{Result, SqlError, SqlState};
+
+use super::roles::{role_name, role_names};
+use super::{contents, items, options, relation_names, required, string, strings};
+use crate::scope::refuse;
+use crate::syntax::{Grant, GrantCommand, GrantVerb, Granted, syntax_error};
+
+pub(super) fn on_objects(statement: &raw::GrantStmt) -> Result<GrantCommand> {
+    let class = object_class(statement.objtype())?;
+    let granted = match (class, statement.objects.as_slice()) {
+        (_, schemas) if statement.targtype() == GrantTargetType::AclTargetAllInSchema => {
+            Granted::AllRelationsIn(strings(schemas)?)
+        }
+        (ObjectClass::Relation, relations) => Granted::Relations(relation_names(relations)?),
+        (ObjectClass::Schema, schemas) => Granted::Schemas(strings(schemas)?),
+        (ObjectClass::Database, [database]) => Granted::Database(string(database)?),
+        (ObjectClass::Database, _) => return Err(SqlError::unsupported("a privilege on several databases")),
+    };
+    Ok(GrantCommand::OnObjects(granted, grant(statement, class)?))
+}
+
+pub(super) fn by_default(statement: &raw::AlterDefaultPrivilegesStmt) -> Result<GrantCommand> {
+    let mut creators = Vec::new();
+    let mut schemas = Vec::new();
+    for (name, value) in options(&statement.options)? {
+        match name {
+            "schemas" if schemas.is_empty() => schemas = strings(items(required(&value)?))?,
+            "roles" if creators.is_empty() => creators = role_names(items(required(&value)?))?,
+            _ => return Err(syntax_error("conflicting or redundant options")),
+        }
+    }
+    let action = required(&statement.action)?;
+    let class = object_class(action.objtype())?;
+    if class == ObjectClass::Schema && !schemas.is_empty() {
+        return Err(invalid_grant("cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS".into()));
+    }
+    Ok(GrantCommand::ByDefault { creators, schemas, class, grant: grant(action, class)? })
+}
+
+pub(super) fn membership(statement: &raw::GrantRoleStmt) -> Result<GrantCommand> {
+    refuse(statement.grantor.is_some(), "GRANTED BY")?;
+    // WITH ADMIN OPTION turns the option on, and REVOKE ADMIN OPTION FOR turns it off.
+    let admin_option = match options(&statement.opt)?.as_slice() {
+        [] => false,
+        [("admin", Some(value))] if contents!(value, Boolean)?.boolval == statement.is_grant => true,
+        _ => return Err(SqlError::unsupported("this option of a role's membership")),
+    };
+    Ok(GrantCommand::Membership {
+        verb: verb(statement.is_grant),
+        groups: statement.granted_roles.iter().map(privilege_word).try_collect()?,
+        members: role_names(&statement.grantee_roles)?,
+        admin_option,
+    })
+}
+
+pub(super) fn reassign_owned(statement: &raw::ReassignOwnedStmt) -> Result<GrantCommand> {
+    Ok(GrantCommand::ReassignOwned {
+        from: role_names(&statement.roles)?,
+        to: role_name(required(&statement.newrole)?)?,
+    })
+}
+
+pub(super) fn drop_owned(statement: &raw::DropOwnedStmt) -> Result<GrantCommand> {
+    let cascade = statement.behavior() == raw::DropBehavior::DropCascade;
+    Ok(GrantCommand::DropOwned { roles: role_names(&statement.roles)?, cascade })
+}
+
+fn verb(is_grant: bool) -> GrantVerb {
+    if is_grant { GrantVerb::Grant } else { GrantVerb::Revoke }
+}
+
+fn object_class(kind: ObjectType) -> Result<ObjectClass> {
+    match kind {
+        ObjectType::ObjectTable => Ok(ObjectClass::Relation),
+        ObjectType::ObjectSchema => Ok(ObjectClass::Schema),
+        ObjectType::ObjectDatabase => Ok(ObjectClass::Database),
+        other => {
+            Err(SqlError::unsupported(format!("a privilege on {}", other.as_str_name().trim_start_matches("OBJECT_"))))
+        }
+    }
+}
+
+fn grant(statement: &raw::GrantStmt, class: ObjectClass) -> Result<Grant> {
+    refuse(statement.grant_option, "GRANT OPTION")
+        .map_err(|error| error.hint("Make the grantee a member of the role that owns the object."))?;
+    refuse(statement.grantor.is_some(), "GRANTED BY")?;
+    let privilege = |node| {
+        let word = privilege_word(node)?;
+        match Privileges::named(&word) {
+            Some(privilege) if class.privileges().contains(privilege) => Ok(privilege),
+            None if word != "execute" => Err(syntax_error(format!("unrecognized privilege type \"{word}\""))),
+            _ => Err(invalid_grant(format!("invalid privilege type {} for {}", word.to_uppercase(), class.noun()))),
+        }
+    };
+    let privileges = match statement.privileges.as_slice() {
+        [] => class.privileges(),
+        named => named.iter().map(privilege).try_collect()?,
+    };
+    Ok(Grant { verb: verb(statement.is_grant), privileges, grantees: role_names(&statement.grantees)? })
+}
+
+/// The name of a privilege, or of a role that is granted.
+fn privilege_word(node: &Node) -> Result<String> {
+    let privilege = contents!(node, AccessPriv)?;
+    refuse(!privilege.cols.is_empty(), "a privilege on columns")
+        .map_err(|error| error.hint("Grant a view of those columns instead."))?;
+    Ok(privilege.priv_name.clone())
+}
+
+fn invalid_grant(message: String) -> SqlError {
+    SqlError::new(SqlState::INVALID_GRANT_OPERATION, message)
+}

@@ -1,0 +1,240 @@
+//! From the grammar's tree to Ledgerline's own.
+//!
+//! The grammar knows all of PostgreSQL's syntax. This is the one place that decides what Ledgerline takes of it.
+//!
+//! Invariant: a node or a field that could change an answer is either carried over or refused with 0A000.
+
+mod definition;
+mod expression;
+mod grants;
+mod query;
+mod roles;
+mod session;
+mod utility;
+mod write;
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use grammar::raw::node::Node as Kind;
+use grammar::raw::{self, Node};
+use model::{Result, SqlError};
+
+use super::extensions::Extensions;
+use super::{Command, Name, Text, too_complex};
+use crate::Statement;
+use crate::binder::MAX_DEPTH;
+
+/// Where a statement names relations and columns, for [`super::rename`].
+#[derive(Default)]
+pub(super) struct Mentions {
+    /// With whether each has an alias.
+    pub relations: Vec<(Mention, bool)>,
+    pub columns: Vec<Mention>,
+    pub ctes: HashSet<String>,
+}
+
+pub(super) struct Mention {
+    pub name: Name,
+    pub bytes: Range<usize>,
+    pub last_part: Range<usize>,
+}
+
+struct Lowering<'a> {
+    text: &'a Text<'a>,
+    extensions: Extensions,
+    mentions: Mentions,
+    depth: usize,
+    /// The location of the table that `SELECT ... INTO` makes. No other INTO is allowed.
+    into_location: Option<i32>,
+}
+
+pub(super) fn statement(tree: &Node, text: &Text, extensions: Extensions) -> (Command, Mentions) {
+    let mut lowering = Lowering { text, extensions, mentions: Mentions::default(), depth: 0, into_location: None };
+    let command = lowering.command(tree).unwrap_or_else(Command::Refused);
+    (command, lowering.mentions)
+}
+
+impl Lowering<'_> {
+    fn command(&mut self, node: &Node) -> Result<Command> {
+        let session = |statement| Command::Session(Box::new(statement));
+        match kind(node)? {
+            Kind::SelectStmt(select) => self.select_statement(select),
+            Kind::InsertStmt(insert) => self.insert(insert),
+            Kind::UpdateStmt(update) => self.update(update),
+            Kind::DeleteStmt(delete) => self.delete(delete),
+
+            Kind::TransactionStmt(transaction) => session::transaction(transaction).map(session),
+            Kind::VariableSetStmt(set) => session::set(set).map(session),
+            Kind::VariableShowStmt(show) => Ok(session(session::show(show))),
+            Kind::DiscardStmt(discard) => session::discard(discard).map(session),
+            Kind::FetchStmt(fetch) => session::fetch(fetch).map(Statement::Fetch).map(session),
+            Kind::ClosePortalStmt(close) => Ok(session(Statement::Close(non_empty(&close.portalname)))),
+            Kind::DeallocateStmt(deallocate) => Ok(session(Statement::Deallocate(non_empty(&deallocate.name)))),
+            Kind::PrepareStmt(prepare) => self.prepare(prepare).map(session),
+            Kind::ExecuteStmt(execute) => {
+                Ok(Command::Execute { name: execute.name.clone(), arguments: self.exprs(&execute.params)? })
+            }
+
+            Kind::ExplainStmt(explain) => self.explain(explain),
+            Kind::DeclareCursorStmt(declare) => self.declare(declare),
+            Kind::CopyStmt(copy) => self.copy(copy),
+            Kind::LockStmt(lock) => utility::lock(lock),
+            Kind::VacuumStmt(vacuum) => utility::vacuum(vacuum),
+            // There are no sequences to restart, and no foreign keys to follow.
+            Kind::TruncateStmt(truncate) => relation_names(&truncate.relations).map(Command::Truncate),
+            Kind::CommentStmt(comment) => self.comment(comment),
+
+            Kind::CreateStmt(create) => self.create_table(create),
+            Kind::CreateTableAsStmt(create) => self.create_table_as(create),
+            Kind::ViewStmt(view) => self.create_view(view),
+            Kind::IndexStmt(index) => definition::create_index(index),
+            Kind::CreateSchemaStmt(schema) => definition::create_schema(schema),
+            Kind::AlterTableStmt(alter) => self.alter_table(alter),
+            Kind::RenameStmt(rename) => self.rename(rename),
+            Kind::AlterObjectSchemaStmt(alter) => self.set_schema(alter),
+            Kind::AlterOwnerStmt(alter) => self.set_owner(alter),
+            Kind::DropStmt(drop) => self.drop_objects(drop),
+
+            Kind::CreateRoleStmt(create) => roles::create(create).map(Command::Role),
+            Kind::AlterRoleStmt(alter) => roles::alter(alter).map(Command::Role),
+            Kind::AlterRoleSetStmt(alter) => roles::set(alter).map(Command::Role),
+            Kind::DropRoleStmt(drop) => roles::drop(drop).map(Command::Role),
+            Kind::GrantStmt(grant) => grants::on_objects(grant).map(Command::Grant),
+            Kind::GrantRoleStmt(grant) => grants::membership(grant).map(Command::Grant),
+            Kind::AlterDefaultPrivilegesStmt(alter) => grants::by_default(alter).map(Command::Grant),
+            Kind::ReassignOwnedStmt(reassign) => grants::reassign_owned(reassign).map(Command::Grant),
+            Kind::DropOwnedStmt(drop) => grants::drop_owned(drop).map(Command::Grant),
+            _ => Err(self.unsupported_statement()),
+        }
+    }
+
+    /// Names the statement by its first keywords, such as CREATE MATERIALIZED VIEW.
+    fn unsupported_statement(&self) -> SqlError {
+        use grammar::TokenKind as Word;
+        let tokens = &self.text.tokens;
+        let is_modifier = |kind| {
+            matches!(kind, Word::Create | Word::Alter | Word::Drop | Word::Comment | Word::On | Word::Or)
+                || matches!(kind, Word::Replace | Word::Temp | Word::Temporary | Word::Materialized | Word::Foreign)
+                || matches!(kind, Word::Refresh | Word::Set | Word::Event | Word::TextP | Word::Access | Word::Explain)
+        };
+        let modifiers = tokens.iter().take_while(|token| is_modifier(token.kind)).count();
+        let words: Vec<_> = tokens.iter().take(modifiers + 1).map(|token| &self.text.sql[token.range()]).collect();
+        SqlError::unsupported(words.join(" ").to_uppercase())
+    }
+
+    /// Goes one level deeper into the tree.
+    fn nested<T>(&mut self, lower: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth >= MAX_DEPTH {
+            return Err(too_complex());
+        }
+        memory::checkpoint();
+        self.depth += 1;
+        let lowered = lower(self);
+        self.depth -= 1;
+        lowered
+    }
+
+    fn each<T>(&mut self, nodes: &[Node], lower: impl Fn(&mut Self, &Node) -> Result<T>) -> Result<Vec<T>> {
+        let mut lowered = Vec::with_capacity(nodes.len());
+        for node in nodes {
+            lowered.push(lower(self, node)?);
+        }
+        Ok(lowered)
+    }
+
+    /// A dotted name that is written at a location.
+    fn mention(&self, name: &Name, location: i32) -> Mention {
+        let first = self.text.position_at(location);
+        let end = (first + 2 * name.len() - 1).min(self.text.tokens.len());
+        Mention { name: name.clone(), bytes: self.text.bytes(first..end), last_part: self.text.bytes(end - 1..end) }
+    }
+}
+
+/// The contents of a node that the grammar always makes of one kind.
+macro_rules! contents {
+    ($node:expr, $kind:ident) => {
+        match &$node.node {
+            Some(grammar::raw::node::Node::$kind(contents)) => Ok(contents),
+            _ => Err(super::malformed()),
+        }
+    };
+}
+use contents;
+
+fn malformed() -> SqlError {
+    SqlError::internal("the grammar gave a tree of an unexpected shape")
+}
+
+fn kind(node: &Node) -> Result<&Kind> {
+    required(&node.node)
+}
+
+/// A field that the grammar always fills.
+fn required<T>(field: &Option<T>) -> Result<&T> {
+    field.as_ref().ok_or_else(malformed)
+}
+
+/// The tree has an empty string where a name was left out.
+fn non_empty(name: &str) -> Option<String> {
+    (!name.is_empty()).then(|| name.to_owned())
+}
+
+fn string(node: &Node) -> Result<String> {
+    if let Kind::String(string) = kind(node)? { Ok(string.sval.clone()) } else { Err(malformed()) }
+}
+
+fn strings(nodes: &[Node]) -> Result<Vec<String>> {
+    nodes.iter().map(string).collect()
+}
+
+/// The items of a list, or else the node alone.
+fn items(node: &Node) -> &[Node] {
+    if let Some(Kind::List(list)) = &node.node { &list.items } else { std::slice::from_ref(node) }
+}
+
+/// The name of a function, operator or type. Those that exist are all in `pg_catalog`.
+fn builtin_name(parts: &[Node]) -> Result<String> {
+    let parts = strings(parts)?;
+    Ok(match parts.as_slice() {
+        [schema, name] if schema == "pg_catalog" => name.clone(),
+        _ => parts.join("."),
+    })
+}
+
+/// No table inherits from another, so ONLY and `*` mean nothing.
+fn relation_name(relation: &raw::RangeVar) -> Name {
+    [&relation.catalogname, &relation.schemaname, &relation.relname]
+        .into_iter()
+        .filter_map(|part| non_empty(part))
+        .collect()
+}
+
+fn relation_names(nodes: &[Node]) -> Result<Vec<Name>> {
+    let name =
+        |node| if let Kind::RangeVar(relation) = kind(node)? { Ok(relation_name(relation)) } else { Err(malformed()) };
+    nodes.iter().map(name).collect()
+}
+
+/// Each option's name, with its value if it has one.
+fn options(nodes: &[Node]) -> Result<Vec<(&str, Option<&Node>)>> {
+    let option = |node| match kind(node)? {
+        Kind::DefElem(option) => Ok((option.defname.as_str(), option.arg.as_deref())),
+        _ => Err(malformed()),
+    };
+    nodes.iter().map(option).collect()
+}
+
+/// A word, string, number or truth value, as the value of a setting or option.
+fn value_text(node: &Node) -> Result<String> {
+    use raw::a_const::Val;
+    Ok(match kind(node)? {
+        Kind::String(text) | Kind::AConst(raw::AConst { val: Some(Val::Sval(text)), .. }) => text.sval.clone(),
+        Kind::Integer(number) | Kind::AConst(raw::AConst { val: Some(Val::Ival(number)), .. }) => {
+            number.ival.to_string()
+        }
+        Kind::Float(number) | Kind::AConst(raw::AConst { val: Some(Val::Fval(number)), .. }) => number.fval.clone(),
+        Kind::Boolean(truth) => truth.boolval.to_string(),
+        _ => return Err(SqlError::unsupported("this form of value for a setting or option")),
+    })
+}

@@ -1,0 +1,204 @@
+//! SELECT, VALUES and set operations, with their clauses.
+
+use grammar::raw::{self, GroupingSetKind, JoinType, Node, SelectStmt};
+use model::{Result, SqlError};
+
+use super::{Kind, Lowering, contents, items, kind, malformed, non_empty, relation_name, required, strings};
+use crate::scope::refuse;
+use crate::syntax::ast::{
+    Alias, Body, Cte, Distinct, Expr, FromItem, FromSource, GroupingItem, Join, JoinConstraint, Ordering, Output,
+    Preserved, Query, Select, SetOperation, SetOperator, With,
+};
+use crate::syntax::{Command, syntax_error};
+
+impl Lowering<'_> {
+    /// `SELECT ... INTO` is another spelling of CREATE TABLE AS.
+    pub(super) fn select_statement(&mut self, select: &SelectStmt) -> Result<Command> {
+        let leftmost = std::iter::successors(Some(select), |select| select.larg.as_deref()).last().unwrap_or(select);
+        let Some(into) = &leftmost.into_clause else {
+            return Ok(Command::Query(Box::new(self.select_query(select)?)));
+        };
+        self.into_location = Some(required(&into.rel)?.location);
+        let query = self.select_query(select)?;
+        self.table_from_query(into, query, false)
+    }
+
+    pub(super) fn query(&mut self, node: &Node) -> Result<Query> {
+        match kind(node)? {
+            Kind::SelectStmt(select) => self.select_query(select),
+            _ => Err(SqlError::unsupported("a data-modifying statement inside another")),
+        }
+    }
+
+    fn select_query(&mut self, select: &SelectStmt) -> Result<Query> {
+        refuse(!select.locking_clause.is_empty(), "locking rows with FOR UPDATE or FOR SHARE")?;
+        self.nested(|lowering| {
+            let with = lowering.with(&select.with_clause)?;
+            let body = if select.larg.is_some() {
+                lowering.set_operations(select)?
+            } else if select.values_lists.is_empty() {
+                Body::Select(lowering.select(select)?)
+            } else {
+                Body::Values(lowering.each(&select.values_lists, |lowering, row| lowering.exprs(items(row)))?)
+            };
+            let ordering = Ordering {
+                order_by: lowering.order_keys(&select.sort_clause)?,
+                offset: lowering.optional_expr(&select.limit_offset)?,
+                limit: lowering.optional_expr(&select.limit_count)?,
+                with_ties: select.limit_option() == raw::LimitOption::WithTies,
+            };
+            Ok(Query { with, body, ordering })
+        })
+    }
+
+    /// Walks down the left side without recursion, so that a chain may be long.
+    fn set_operations(&mut self, mut select: &SelectStmt) -> Result<Body> {
+        let mut operations = Vec::new();
+        loop {
+            let operator = match select.op() {
+                raw::SetOperation::SetopUnion => SetOperator::Union,
+                raw::SetOperation::SetopIntersect => SetOperator::Intersect,
+                raw::SetOperation::SetopExcept => SetOperator::Except,
+                _ => return Err(malformed()),
+            };
+            operations.push(SetOperation {
+                operator,
+                all: select.all,
+                right: self.select_query(required(&select.rarg)?)?,
+            });
+            select = required(&select.larg)?;
+            let has_own_clauses = select.with_clause.is_some()
+                || !select.sort_clause.is_empty()
+                || select.limit_offset.is_some()
+                || select.limit_count.is_some()
+                || !select.locking_clause.is_empty();
+            if select.larg.is_none() || has_own_clauses {
+                operations.reverse();
+                return Ok(Body::SetOperations(Box::new(self.select_query(select)?), operations));
+            }
+        }
+    }
+
+    pub(super) fn with(&mut self, with: &Option<raw::WithClause>) -> Result<Option<With>> {
+        let Some(with) = with else { return Ok(None) };
+        let ctes = self.each(&with.ctes, |lowering, cte| {
+            let cte = contents!(cte, CommonTableExpr)?;
+            refuse(cte.search_clause.is_some() || cte.cycle_clause.is_some(), "SEARCH or CYCLE after a WITH query")?;
+            lowering.mentions.ctes.insert(cte.ctename.clone());
+            Ok(Cte {
+                alias: Alias { name: cte.ctename.clone(), columns: strings(&cte.aliascolnames)? },
+                query: lowering.query(required(&cte.ctequery)?)?,
+                materialized: cte.ctematerialized() == raw::CteMaterialize::Always,
+            })
+        })?;
+        Ok(Some(With { recursive: with.recursive, ctes }))
+    }
+
+    fn select(&mut self, select: &SelectStmt) -> Result<Box<Select>> {
+        if let Some(into) = &select.into_clause
+            && Some(required(&into.rel)?.location) != self.into_location
+        {
+            return Err(syntax_error("SELECT ... INTO is not allowed here"));
+        }
+        let distinct = match select.distinct_clause.as_slice() {
+            [] => None,
+            [Node { node: None }] => Some(Distinct::Rows),
+            keys => Some(Distinct::On(self.exprs(keys)?)),
+        };
+        Ok(Box::new(Select {
+            distinct,
+            outputs: self.outputs(&select.target_list)?,
+            from: self.each(&select.from_clause, Self::table_reference)?,
+            condition: self.optional_expr(&select.where_clause)?,
+            group_by: self.each(&select.group_clause, Self::grouping_item)?,
+            distinct_sets: select.group_distinct,
+            having: self.optional_expr(&select.having_clause)?,
+            windows: self.each(&select.window_clause, |lowering, window| {
+                let window = contents!(window, WindowDef)?;
+                Ok((window.name.clone(), lowering.window(window)?))
+            })?,
+        }))
+    }
+
+    pub(super) fn outputs(&mut self, targets: &[Node]) -> Result<Vec<Output>> {
+        self.each(targets, |lowering, target| {
+            let target = contents!(target, ResTarget)?;
+            Ok(Output { expr: lowering.expr(required(&target.val)?)?, alias: non_empty(&target.name) })
+        })
+    }
+
+    fn grouping_item(&mut self, node: &Node) -> Result<GroupingItem> {
+        let Kind::GroupingSet(set) = kind(node)? else { return self.expr(node).map(GroupingItem::Keys) };
+        self.nested(|lowering| match set.kind() {
+            GroupingSetKind::GroupingSetEmpty => Ok(GroupingItem::Keys(Expr::Row(Vec::new()))),
+            GroupingSetKind::GroupingSetRollup => lowering.exprs(&set.content).map(GroupingItem::Rollup),
+            GroupingSetKind::GroupingSetCube => lowering.exprs(&set.content).map(GroupingItem::Cube),
+            GroupingSetKind::GroupingSetSets => {
+                lowering.each(&set.content, Self::grouping_item).map(GroupingItem::Sets)
+            }
+            _ => Err(malformed()),
+        })
+    }
+
+    pub(super) fn table_reference(&mut self, node: &Node) -> Result<FromItem> {
+        let (source, given) = match kind(node)? {
+            Kind::RangeVar(relation) => {
+                let name = relation_name(relation);
+                self.mentions.relations.push((self.mention(&name, relation.location), relation.alias.is_some()));
+                (FromSource::Named(name), &relation.alias)
+            }
+            Kind::RangeSubselect(subquery) => {
+                let query = Box::new(self.query(required(&subquery.subquery)?)?);
+                (FromSource::Subquery { query, lateral: subquery.lateral }, &subquery.alias)
+            }
+            Kind::RangeFunction(function) => (self.table_function(function)?, &function.alias),
+            Kind::JoinExpr(join) => (FromSource::Join(self.nested(|lowering| lowering.join(join))?), &join.alias),
+            Kind::RangeTableSample(_) => return Err(SqlError::unsupported("TABLESAMPLE")),
+            _ => return Err(SqlError::unsupported("this kind of FROM item")),
+        };
+        Ok(FromItem { source, alias: alias(given)? })
+    }
+
+    fn table_function(&mut self, function: &raw::RangeFunction) -> Result<FromSource> {
+        let [only] = function.functions.as_slice() else {
+            return Err(SqlError::unsupported("ROWS FROM with several functions"));
+        };
+        let [call, columns] = items(only) else { return Err(malformed()) };
+        refuse(columns.node.is_some() || !function.coldeflist.is_empty(), "a column definition list")?;
+        match self.expr(call)? {
+            Expr::Call(call) if call.aggregate_syntax().is_none() => {
+                Ok(FromSource::Function { name: call.name, args: call.args, with_ordinality: function.ordinality })
+            }
+            _ => Err(SqlError::unsupported("this kind of FROM item")),
+        }
+    }
+
+    fn join(&mut self, join: &raw::JoinExpr) -> Result<Box<Join>> {
+        let left = self.table_reference(required(&join.larg)?)?;
+        let right = self.table_reference(required(&join.rarg)?)?;
+        let preserved = match join.jointype() {
+            JoinType::JoinInner => Preserved::Neither,
+            JoinType::JoinLeft => Preserved::Left,
+            JoinType::JoinRight => Preserved::Right,
+            JoinType::JoinFull => Preserved::Both,
+            _ => return Err(malformed()),
+        };
+        let constraint = match self.optional_expr(&join.quals)? {
+            Some(condition) => JoinConstraint::On(condition),
+            None if join.is_natural => JoinConstraint::Natural,
+            None if join.using_clause.is_empty() => JoinConstraint::Cross,
+            None => JoinConstraint::Using {
+                columns: strings(&join.using_clause)?,
+                alias: join.join_using_alias.as_ref().map(|alias| alias.aliasname.clone()),
+            },
+        };
+        Ok(Box::new(Join { left, right, preserved, constraint }))
+    }
+}
+
+pub(super) fn alias(alias: &Option<raw::Alias>) -> Result<Option<Alias>> {
+    alias
+        .as_ref()
+        .map(|alias| Ok(Alias { name: alias.aliasname.clone(), columns: strings(&alias.colnames)? }))
+        .transpose()
+}

@@ -1,0 +1,130 @@
+//! The statements that work on tables without defining them.
+
+use grammar::raw::{self, Node, ObjectType};
+use model::catalog::Privileges;
+use model::{LockMode, Result, SqlError};
+
+use super::{
+    Kind, Lowering, contents, items, kind, malformed, options, relation_name, relation_names, required, string,
+    strings, value_text,
+};
+use crate::scope::refuse;
+use crate::syntax::{Command, Commented, Copy, CopyRows, OptionValue, syntax_error};
+
+impl Lowering<'_> {
+    pub(super) fn explain(&mut self, explain: &raw::ExplainStmt) -> Result<Command> {
+        let mut analyze = false;
+        let mut costs = true;
+        for (name, value) in option_values(&explain.options)? {
+            match (name.as_str(), &value) {
+                ("analyze", _) => analyze = value.boolean(&name)?,
+                ("costs", _) => costs = value.boolean(&name)?,
+                ("verbose" | "buffers" | "timing" | "summary" | "settings" | "wal", _) => drop(value.boolean(&name)?),
+                ("format", OptionValue::One(format)) if format == "text" => {}
+                ("format", _) => return Err(SqlError::unsupported("EXPLAIN in any format but text")),
+                _ => return Err(syntax_error(format!("unrecognized EXPLAIN option \"{name}\""))),
+            }
+        }
+        match self.command(required(&explain.query)?)? {
+            Command::Execute { .. } => Err(SqlError::unsupported("EXPLAIN EXECUTE")),
+            Command::Declare { .. } => Err(SqlError::unsupported("EXPLAIN DECLARE")),
+            command => Ok(Command::Explain { command: Box::new(command), analyze, costs }),
+        }
+    }
+
+    pub(super) fn declare(&mut self, declare: &raw::DeclareCursorStmt) -> Result<Command> {
+        const BINARY: i32 = 0x1;
+        const SCROLL: i32 = 0x2;
+        const HOLD: i32 = 0x20;
+        refuse(declare.options & BINARY != 0, "DECLARE BINARY")?;
+        refuse(declare.options & SCROLL != 0, "DECLARE SCROLL")?;
+        let query = Box::new(self.query(required(&declare.query)?)?);
+        Ok(Command::Declare { cursor: declare.portalname.clone(), query, hold: declare.options & HOLD != 0 })
+    }
+
+    pub(super) fn copy(&mut self, copy: &raw::CopyStmt) -> Result<Command> {
+        // An empty path looks like no path in the tree.
+        let direction = self.text.find(0, if copy.is_from { "from" } else { "to" }).ok_or_else(malformed)?;
+        let is_client = ["stdin", "stdout"].iter().any(|word| self.text.has_words(direction + 1, word));
+        if copy.is_program || !is_client && !copy.is_from {
+            return Ok(Command::CopyOnServer);
+        }
+        refuse(copy.where_clause.is_some(), "COPY ... WHERE")?;
+        let rejects = self.extensions.rejects.take();
+        if rejects.is_some() && !copy.is_from {
+            return Err(syntax_error("COPY single row error handling only available using COPY FROM"));
+        }
+        let rows = match &copy.relation {
+            Some(table) if copy.is_from => CopyRows::IntoTable(relation_name(table), strings(&copy.attlist)?),
+            Some(table) => CopyRows::OutOfTable(relation_name(table), strings(&copy.attlist)?),
+            None => CopyRows::OutOfQuery(Box::new(self.query(required(&copy.query)?)?)),
+        };
+        let path = (!is_client).then(|| copy.filename.clone());
+        Ok(Command::Copy(Copy { rows, path, options: option_values(&copy.options)?, rejects }))
+    }
+
+    pub(super) fn comment(&self, comment: &raw::CommentStmt) -> Result<Command> {
+        let object = required(&comment.object)?;
+        let subject = match comment.objtype() {
+            ObjectType::ObjectColumn => Commented::Column(strings(items(object))?),
+            ObjectType::ObjectTabconstraint => {
+                let mut table = strings(items(object))?;
+                Commented::Constraint { name: table.pop().ok_or_else(malformed)?, table }
+            }
+            ObjectType::ObjectRole => Commented::Role(string(object)?),
+            ObjectType::ObjectDatabase => Commented::Database,
+            other => Commented::Object(self.object_kind(other)?, strings(items(object))?),
+        };
+        Ok(Command::Comment(subject, comment.comment.clone()))
+    }
+}
+
+pub(super) fn lock(lock: &raw::LockStmt) -> Result<Command> {
+    const ACCESS_SHARE: i32 = 1;
+    const ROW_SHARE: i32 = 2;
+    const ROW_EXCLUSIVE: i32 = 3;
+    const SHARE_UPDATE_EXCLUSIVE: i32 = 4;
+    refuse(lock.nowait, "LOCK ... NOWAIT")?;
+    let changing = Privileges::UPDATE | Privileges::DELETE | Privileges::TRUNCATE;
+    let (mode, privileges) = match lock.mode {
+        ACCESS_SHARE => (None, Privileges::SELECT),
+        ROW_SHARE => (None, changing),
+        ROW_EXCLUSIVE => (Some(LockMode::Append), changing | Privileges::INSERT),
+        SHARE_UPDATE_EXCLUSIVE => (Some(LockMode::Append), changing),
+        _ => (Some(LockMode::Exclusive), changing),
+    };
+    Ok(Command::Lock(relation_names(&lock.relations)?, mode, privileges))
+}
+
+/// VACUUM or ANALYZE. Their options and column lists change no answer.
+pub(super) fn vacuum(vacuum: &raw::VacuumStmt) -> Result<Command> {
+    let name = |node: &Node| required(&contents!(node, VacuumRelation)?.relation).map(relation_name);
+    let tables = vacuum.rels.iter().map(name).collect::<Result<_>>()?;
+    Ok(if vacuum.is_vacuumcmd { Command::Vacuum(tables) } else { Command::Analyze(tables) })
+}
+
+fn option_values(nodes: &[Node]) -> Result<Vec<(String, OptionValue)>> {
+    let lower = |(name, value): (&str, Option<&Node>)| {
+        let Some(value) = value else { return Ok((name.to_owned(), OptionValue::None)) };
+        let value = match kind(value)? {
+            Kind::AStar(_) => OptionValue::Star,
+            Kind::List(list) => OptionValue::Names(strings(&list.items)?),
+            _ => OptionValue::One(value_text(value)?),
+        };
+        Ok((name.to_owned(), value))
+    };
+    options(nodes)?.into_iter().map(lower).collect()
+}
+
+impl OptionValue {
+    pub fn boolean(&self, name: &str) -> Result<bool> {
+        let is_any =
+            |words: [&str; 3]| matches!(self, Self::One(value) if words.contains(&value.to_lowercase().as_str()));
+        match self {
+            Self::None => Ok(true),
+            _ if is_any(["true", "on", "1"]) => Ok(true),
+            _ if is_any(["false", "off", "0"]) => Ok(false),
+            _ => Err(syntax_error(format!("{name} requires a Boolean value"))),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! INSERT, UPDATE and DELETE.
+
+use grammar::raw::{self, Node};
+use model::Result;
+
+use super::query::alias;
+use super::{Kind, Lowering, contents, kind, malformed, relation_name, required};
+use crate::scope::refuse;
+use crate::syntax::Command;
+use crate::syntax::ast::{Assignment, Search, Write, WriteAction};
+
+impl Lowering<'_> {
+    /// There are no identity columns for OVERRIDING to apply to.
+    pub(super) fn insert(&mut self, insert: &raw::InsertStmt) -> Result<Command> {
+        refuse(insert.on_conflict_clause.is_some(), "ON CONFLICT")?;
+        let columns = insert.cols.iter().map(target_column).collect::<Result<_>>()?;
+        let rows = insert.select_stmt.as_deref().map(|query| self.query(query)).transpose()?;
+        self.write(
+            &insert.with_clause,
+            &insert.relation,
+            WriteAction::Insert { columns, rows },
+            &insert.returning_clause,
+        )
+    }
+
+    pub(super) fn update(&mut self, update: &raw::UpdateStmt) -> Result<Command> {
+        let assignments = self.assignments(&update.target_list)?;
+        let search = self.search(&update.from_clause, &update.where_clause)?;
+        let action = WriteAction::Update { assignments, search };
+        self.write(&update.with_clause, &update.relation, action, &update.returning_clause)
+    }
+
+    pub(super) fn delete(&mut self, delete: &raw::DeleteStmt) -> Result<Command> {
+        let action = WriteAction::Delete(self.search(&delete.using_clause, &delete.where_clause)?);
+        self.write(&delete.with_clause, &delete.relation, action, &delete.returning_clause)
+    }
+
+    fn write(
+        &mut self,
+        with: &Option<raw::WithClause>,
+        table: &Option<raw::RangeVar>,
+        action: WriteAction,
+        returning: &Option<raw::ReturningClause>,
+    ) -> Result<Command> {
+        let table = required(table)?;
+        refuse(returning.as_ref().is_some_and(|clause| !clause.options.is_empty()), "RETURNING WITH")?;
+        Ok(Command::Write(Box::new(Write {
+            with: self.with(with)?,
+            table: relation_name(table),
+            alias: alias(&table.alias)?,
+            action,
+            returning: returning.as_ref().map(|clause| self.outputs(&clause.exprs)).transpose()?,
+        })))
+    }
+
+    fn search(&mut self, others: &[Node], condition: &Option<Box<Node>>) -> Result<Search> {
+        Ok(Search { others: self.each(others, Self::table_reference)?, condition: self.optional_expr(condition)? })
+    }
+
+    /// The grammar gives `(a, b) = value` as one item for each column.
+    fn assignments(&mut self, targets: &[Node]) -> Result<Vec<Assignment>> {
+        let mut assignments = Vec::new();
+        for target in targets {
+            let column = target_column(target)?;
+            let value = required(&contents!(target, ResTarget)?.val)?;
+            match (kind(value)?, assignments.last_mut()) {
+                (Kind::MultiAssignRef(part), _) if part.colno == 1 => {
+                    assignments.push(Assignment::Row(vec![column], self.expr(required(&part.source)?)?));
+                }
+                (Kind::MultiAssignRef(_), Some(Assignment::Row(columns, _))) => columns.push(column),
+                (Kind::MultiAssignRef(_), _) => return Err(malformed()),
+                _ => assignments.push(Assignment::Column(column, self.expr(value)?)),
+            }
+        }
+        Ok(assignments)
+    }
+}
+
+fn target_column(target: &Node) -> Result<String> {
+    let target = contents!(target, ResTarget)?;
+    if let Some(Node { node: Some(Kind::String(field)) }) = target.indirection.first() {
+        // Usually the table's name was put before the column's. No column has fields.
+        let message = format!("column \"{}.{}\" does not exist", target.name, field.sval);
+        return Err(model::SqlError::new(model::SqlState::UNDEFINED_COLUMN, message));
+    }
+    refuse(!target.indirection.is_empty(), "assigning to a part of an array")?;
+    Ok(target.name.clone())
+}
