@@ -62,9 +62,6 @@ pub(crate) fn error(message: &str) -> SqlError {
     if ["stack depth", "memory exhausted", "nested too deeply"].iter().any(|phrase| wording.contains(phrase)) {
         return too_complex();
     }
-    if wording == "invalid Unicode escape" {
-        return SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, message);
-    }
     match STATES.iter().find(|(phrase, _)| wording.contains(phrase)) {
         Some((_, state)) => SqlError::new(*state, message),
         None => syntax_error(message),

@@ -6,9 +6,6 @@ use crate::{Token, TokenKind, too_complex};
 
 const MAX_DEPTH: usize = 200_000;
 const MAX_NESTING: usize = 400;
-/// What the C parser takes for a token: its nodes, their copies as messages, and those serialised.
-const BYTES_PER_TOKEN: usize = 768;
-const BYTES_PER_SEPARATOR: usize = 64;
 const COPIES_OF_TEXT: usize = 8;
 
 pub(crate) struct Size {
@@ -51,14 +48,22 @@ impl Group {
     }
 }
 
+/// The most that the C parser takes for a token: its nodes, their copies as messages, and those serialised.
+fn node_bytes(token: &Token) -> usize {
+    match token.kind {
+        _ if token.is_comma() || token.nesting() < 0 => 32,
+        _ if token.nesting() > 0 => 512,
+        TokenKind::Iconst | TokenKind::Fconst | TokenKind::Sconst | TokenKind::Param => 640,
+        _ => 1280,
+    }
+}
+
 impl Size {
     pub fn of(tokens: &[Token]) -> Result<Size> {
         let mut outer = Vec::new();
         let mut group = Group::default();
         for (position, token) in tokens.iter().enumerate() {
-            let is_separator = token.is_comma() || token.nesting() < 0;
-            let bytes = if is_separator { BYTES_PER_SEPARATOR } else { BYTES_PER_TOKEN };
-            group.add_bytes(bytes + COPIES_OF_TEXT * token.range().len());
+            group.add_bytes(node_bytes(token) + COPIES_OF_TEXT * token.range().len());
             match token.kind {
                 _ if token.nesting() > 0 => {
                     if outer.len() == MAX_NESTING {
@@ -147,7 +152,6 @@ mod tests {
             let estimate = Size::of(&crate::scan(&sql).unwrap().1).unwrap().bytes;
             let mut encoded_bytes = 0;
             let peak = peak_bytes(|| encoded_bytes = crate::library::parse(&sql).unwrap().len());
-            println!("{:.2} {}", peak as f64 / estimate as f64, &sql[..30]);
             assert!(peak > 2 * encoded_bytes, "jemalloc saw only {peak} bytes for {}", &sql[..30]);
             assert!(peak <= estimate, "{peak} bytes were taken and {estimate} estimated for {}", &sql[..30]);
         }

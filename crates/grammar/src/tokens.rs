@@ -1,6 +1,6 @@
 //! Text to tokens, as PostgreSQL 15 reads it.
 //!
-//! The library's scanner is that of PostgreSQL 18. It also takes numbers such as `1_000` and `0x10`, which are refused
+//! The library's scanner is that of PostgreSQL 18. It also takes numbers such as `1_000` and `0x10`, and `$1a`, which are refused
 //! here. It reserves the name `system_user` and gives `\v` a meaning, so those two are spelled another way.
 
 use std::borrow::Cow;
@@ -62,7 +62,7 @@ pub fn scan(sql: &str) -> Result<(Cow<'_, str>, Vec<Token>)> {
     let mut respelled = String::new();
     let mut copied = 0;
     for token in &tokens {
-        if let Some(spelling) = spelling_for_version_15(token.kind, &sql[token.range()])? {
+        if let Some(spelling) = spelling_for_version_15(token, sql)? {
             respelled += &sql[copied..token.range().start];
             respelled += &spelling;
             copied = token.range().end;
@@ -85,6 +85,9 @@ fn tokens_of(sql: &str) -> Result<Vec<Token>> {
     memory::reserve_ahead(TEXT_COPIES * sql.len() + BYTES_PER_PUNCTUATION * punctuation)?;
     // With no token to return, `scan_tokens` would make a slice from a null pointer. So one is added.
     let scanned = pg_query::scan_tokens(&format!("{sql}\n;")).map_err(|error| match error {
+        pg_query::Error::Scan(message) if message == "invalid Unicode escape" => {
+            SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, message)
+        }
         pg_query::Error::Scan(message) => library::error(&message.replace("\n;\"", "\"")),
         _ => library::zero_byte(),
     })?;
@@ -94,8 +97,13 @@ fn tokens_of(sql: &str) -> Result<Vec<Token>> {
 }
 
 /// Another spelling of a token, if the library would otherwise not read it as PostgreSQL 15 does.
-fn spelling_for_version_15(kind: TokenKind, text: &str) -> Result<Option<String>> {
-    match kind {
+fn spelling_for_version_15(token: &Token, sql: &str) -> Result<Option<String>> {
+    let text = &sql[token.range()];
+    let begins_name = |next: char| next.is_ascii_alphabetic() || next == '_' || !next.is_ascii();
+    match token.kind {
+        TokenKind::Param if text.contains('_') || sql[token.range().end..].starts_with(begins_name) => {
+            Err(syntax_error(format!("trailing junk after parameter at or near \"{text}\"")))
+        }
         TokenKind::Iconst | TokenKind::Fconst if text.contains(['_', 'x', 'X', 'o', 'O', 'b', 'B']) => {
             Err(syntax_error(format!("trailing junk after numeric literal at or near \"{text}\"")))
         }

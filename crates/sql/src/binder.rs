@@ -65,6 +65,8 @@ pub(crate) struct Binder<'a> {
     /// Those in scope, outermost first.
     pub ctes: Vec<Cte>,
     pub deferred: HashMap<ColumnId, Deferred>,
+    /// The name of the column of each scalar subquery that has been bound.
+    pub subquery_names: HashMap<*const ast::Query, String>,
     /// The views that are being expanded, outermost first.
     pub views: Vec<Arc<View>>,
     pub usage: Usage,
@@ -94,6 +96,7 @@ impl<'a> Binder<'a> {
             referenced_levels: Vec::new(),
             ctes: Vec::new(),
             deferred: HashMap::new(),
+            subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),
             declared_places: HashMap::new(),

@@ -140,7 +140,7 @@ fn deep_or_exploding_statements_are_refused_without_exhausting_stack_or_memory()
         nest("", "::int", 90_000),
         nest("", " + 1", 400_000),
         format!("SELECT 1 FROM load{}", " JOIN load".repeat(20_000)),
-        format!("SELECT {}(SELECT FROM load{})", "- ".repeat(1500), " JOIN load".repeat(390)),
+        format!("SELECT {}(SELECT FROM load{})", "- ".repeat(1500), " CROSS JOIN load".repeat(390)),
         format!("SELECT 1 LIMIT 1{}", " + 1".repeat(90_000)),
         format!("SELECT rank() OVER (ORDER BY 1{})", " + 1".repeat(90_000)),
         nest("", " EXCEPT SELECT 1", 10_000),

@@ -73,7 +73,7 @@ impl Binder<'_> {
                 outputs.extend(self.wildcard(qualifier)?);
             } else {
                 let bound = self.output(item, outputs.len())?;
-                outputs.push((alias.clone().unwrap_or_else(|| self.output_name(item, &bound)), bound));
+                outputs.push((alias.clone().unwrap_or_else(|| self.output_name(item)), bound));
             }
             if outputs.len() > MAX_OUTPUTS {
                 let message = format!("target lists can have at most {MAX_OUTPUTS} entries");

@@ -37,6 +37,14 @@ fn not_if(negated: bool, expr: Expr) -> Expr {
     if negated { not(expr) } else { expr }
 }
 
+fn check_collatable(expr: Expr) -> Result<Expr> {
+    let ty = expr.ty();
+    match ty.element().unwrap_or(ty) {
+        Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => Ok(expr),
+        _ => Err(SqlError::new(SqlState::DATATYPE_MISMATCH, format!("collations are not supported by type {ty}"))),
+    }
+}
+
 /// Coerces, and words the error when no cast applies.
 pub(crate) fn coerce_or(
     expr: Expr,
@@ -101,7 +109,7 @@ impl Binder<'_> {
             Node::Literal(value) => literal::literal(value),
             Node::Parameter(number) => self.parameter(*number),
             Node::Cast(operand, target) => self.cast(operand, target),
-            Node::Collate(operand) => self.scalar(operand),
+            Node::Collate(operand) => self.scalar(operand).and_then(check_collatable),
             Node::Prefix(operator, operand) => self.call(operator, [&**operand]),
             Node::Infix(left, operator, right) => self.binary(left, operator, right),
             Node::And(operands) => self.booleans("AND", operands).map(Expr::And),

@@ -1,17 +1,17 @@
 //! The name that an output gets when it is given none.
 
-use expr::Expr;
+use std::sync::Arc;
 
 use crate::binder::Binder;
 use crate::syntax::ast;
 
 impl Binder<'_> {
-    pub fn output_name(&self, item: &ast::Expr, bound: &Expr) -> String {
-        self.own_name(item, bound).or_else(|| fallback_name(item)).unwrap_or_else(|| "?column?".to_owned())
+    pub fn output_name(&self, item: &ast::Expr) -> String {
+        self.own_name(item).or_else(|| fallback_name(item)).unwrap_or_else(|| "?column?".to_owned())
     }
 
     /// A name that survives a cast, or being the ELSE of a CASE.
-    fn own_name(&self, item: &ast::Expr, bound: &Expr) -> Option<String> {
+    fn own_name(&self, item: &ast::Expr) -> Option<String> {
         use ast::Expr as Node;
         let name = match item {
             Node::Column(name) => name.last()?,
@@ -20,19 +20,11 @@ impl Binder<'_> {
             Node::Array(_) | Node::ArraySubquery(_) => "array",
             Node::Access(root, path) => match path.iter().rfind(|step| matches!(step, ast::Access::Field(_))) {
                 Some(ast::Access::Field(field)) => field,
-                _ => return self.own_name(root, bound),
+                _ => return self.own_name(root),
             },
-            Node::Cast(operand, _) | Node::Collate(operand) => return self.own_name(operand, bound),
-            Node::Case { otherwise: written, .. } => {
-                let otherwise = if let Expr::Case { otherwise, .. } = bound { otherwise } else { bound };
-                return self.own_name(written.as_deref()?, otherwise);
-            }
-            // Whatever wraps the subquery has it as its first operand.
-            Node::Subquery(_) => {
-                let mut first = None;
-                bound.visit(&mut |part| first = first.or(part.as_column()));
-                self.columns.name(first?.id)
-            }
+            Node::Cast(operand, _) | Node::Collate(operand) => return self.own_name(operand),
+            Node::Case { otherwise, .. } => return self.own_name(otherwise.as_deref()?),
+            Node::Subquery(query) => self.subquery_names.get(&Arc::as_ptr(query))?,
             Node::Exists(_) => "exists",
             _ => return None,
         };

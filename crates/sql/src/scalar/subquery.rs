@@ -77,6 +77,7 @@ impl Binder<'_> {
     /// The columns of a subquery that may have one row at most.
     pub(super) fn subquery_row(&mut self, query: &ast::Query) -> Result<Vec<Expr>> {
         let (plan, fields) = self.named_subquery(query)?;
+        self.subquery_names.extend(fields.first().map(|field| (std::ptr::from_ref(query), field.name.clone())));
         // Fresh columns, which carry the outputs' names.
         let renamed: Vec<_> =
             fields.iter().map(|field| (self.columns.add(&field.name, field.column.ty), field.column.into())).collect();

@@ -34,7 +34,8 @@ pub struct Parsed(Arc<Command>);
 
 /// Splits and parses a query string. Empty statements are left out.
 ///
-/// As in PostgreSQL, only an error of grammar fails the whole string. Any other waits until its statement is bound.
+/// As in PostgreSQL, an error of grammar fails the whole string, and so does one in Greenplum's clauses. Any other
+/// waits until its statement is bound.
 pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
     let parse_all = || {
         let (sql, tokens) = grammar::scan(sql)?;

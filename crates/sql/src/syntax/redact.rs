@@ -25,13 +25,10 @@ pub(super) fn error_without_passwords(sql: &str, error: SqlError) -> SqlError {
     let Some((problem, quoted)) = error.message.split_once(" at or near ") else { return error };
     // The word PASSWORD may be what was misspelt or left out.
     let is_string = quoted.contains(['\'', '$']);
-    let names_role =
-        sql.split_whitespace().any(|word| NOUNS.iter().any(|noun| word.as_bytes().eq_ignore_ascii_case(noun)));
-    let defines = sql
-        .split_whitespace()
-        .next()
-        .is_some_and(|verb| ["create", "alter"].iter().any(|it| verb.eq_ignore_ascii_case(it)));
-    if without_passwords(sql).len() < sql.len() || is_string && names_role && defines {
+    let has_word = |words: &[&[u8]]| {
+        sql.split_whitespace().any(|word| words.iter().any(|it| word.as_bytes().eq_ignore_ascii_case(it)))
+    };
+    if without_passwords(sql).len() < sql.len() || is_string && has_word(&[b"create", b"alter"]) && has_word(&NOUNS) {
         SqlError::new(SqlState::SYNTAX_ERROR, problem)
     } else {
         error

@@ -14,6 +14,8 @@ SELECT coalesce((VALUES (1)), 2);
 SELECT 12abc;
 SELECT 1_000;
 SELECT 0x10;
+SELECT $1a;
+SELECT 1 COLLATE "C";
 SELECT E'\v', E'\\v', E'\\\v7', U&'\0041';
 SELECT system_user FROM (SELECT 1 AS system_user) u;
 SELECT 1::"integer";
@@ -26,6 +28,7 @@ SELECT s::interval(0) FROM t;
 
 -- Names and tags.
 SELECT (SELECT ARRAY[1] AS n)[(SELECT 1)];
+SELECT CASE WHEN a = 1 THEN 0 ELSE (VALUES (2)) END::float8 FROM t;
 START TRANSACTION;
 ROLLBACK;
 
@@ -60,5 +63,5 @@ INSERT INTO stored (z) VALUES (9);
 TABLE stored;
 
 -- Greenplum's words are names anywhere else.
-CREATE TABLE distributed (segment int, log int, encoding varchar(3), randomly int);
-SELECT segment reject, log errors FROM distributed randomly;
+CREATE TABLE script_syntax.distributed (segment int, log int, encoding varchar(3), randomly int);
+SELECT segment reject, log errors FROM script_syntax.distributed randomly;

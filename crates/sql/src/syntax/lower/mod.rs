@@ -28,7 +28,7 @@ use crate::binder::MAX_DEPTH;
 /// Where a statement names relations and columns, for [`super::rename`].
 #[derive(Default)]
 pub(super) struct Mentions {
-    /// With whether each has an alias.
+    /// With whether an alias could be written after each.
     pub relations: Vec<(Mention, bool)>,
     pub columns: Vec<Mention>,
     pub ctes: HashSet<String>,
@@ -63,6 +63,7 @@ impl Lowering<'_> {
             Kind::InsertStmt(insert) => self.insert(insert),
             Kind::UpdateStmt(update) => self.update(update),
             Kind::DeleteStmt(delete) => self.delete(delete),
+            Kind::MergeStmt(_) => Err(SqlError::unsupported("MERGE")),
 
             Kind::TransactionStmt(transaction) => session::transaction(transaction).map(session),
             Kind::VariableSetStmt(set) => session::set(set).map(session),

@@ -144,7 +144,9 @@ impl Lowering<'_> {
         let (source, given) = match kind(node)? {
             Kind::RangeVar(relation) => {
                 let name = relation_name(relation);
-                self.mentions.relations.push((self.mention(&name, relation.location), relation.alias.is_some()));
+                let is_after_table = self.text.has_words(self.text.position_at(relation.location) - 1, "table");
+                let takes_alias = relation.alias.is_none() && !is_after_table;
+                self.mentions.relations.push((self.mention(&name, relation.location), takes_alias));
                 (FromSource::Named(name), &relation.alias)
             }
             Kind::RangeSubselect(subquery) => {
