@@ -9,6 +9,7 @@
 //!        coordinator-0/  segment-3/
 //!        logs/segment-3.log
 //!        run/segment-3.lock
+//!        run/segment-3.error       why it last stopped, until it has been running again for a while
 //! ```
 //!
 //! Invariant: a process holds a POSIX lock on its file in `run/` for as long as it lives. The kernel names the holder,
@@ -19,6 +20,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 use std::{fmt, io};
 
 use anyhow::{Context, Result, bail};
@@ -61,6 +63,13 @@ impl fmt::Display for Process {
             Process::Segment(id) => write!(f, "segment-{id}"),
         }
     }
+}
+
+/// What a process has left on disk for `status`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Notes {
+    pub error: Option<String>,
+    pub last_scrub: Option<SystemTime>,
 }
 
 /// The folder given to `up`, which holds every host, or to `host`, which holds one.
@@ -115,10 +124,14 @@ impl HostFolder {
     pub fn check(&self, config: &ClusterConfig, host: HostId) -> Result<()> {
         let dir = self.0.display();
         if self.belongs_to(config, host) {
+            let is_absent_or_damaged =
+                |cause: &io::Error| matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData);
             return match read_config(&self.0.join(CONFIG_FILE)) {
                 Ok(earlier) if earlier.shape() != config.shape() && !self.stored_segments()?.is_empty() => {
                     bail!("{dir} was made with other hosts, coordinators or segments_per_host, and these cannot change")
                 }
+                // It is about to be replaced, and might have shown another shape.
+                Err(error) if error.downcast_ref().is_some_and(|cause| !is_absent_or_damaged(cause)) => Err(error),
                 _ => Ok(()),
             };
         }
@@ -216,6 +229,29 @@ impl HostFolder {
     /// Everything that is running, as seen from outside the host.
     pub fn running(&self) -> Vec<(Process, u32)> {
         self.pid_of(Process::Host).map(|pid| (Process::Host, pid)).into_iter().chain(self.children()).collect()
+    }
+
+    /// Leaves the reason for an exit where `status` finds it. It is in the process's log as well.
+    pub fn record_error(&self, process: Process, error: &str) {
+        let _ = fs::write(self.error_path(process), error);
+    }
+
+    pub fn clear_error(&self, process: Process) {
+        let _ = fs::remove_file(self.error_path(process));
+    }
+
+    /// What the folder says of its coordinators and copies, whether or not they are running.
+    pub fn notes(&self) -> Vec<(Process, Notes)> {
+        let notes_of = |process| Notes {
+            error: fs::read_to_string(self.error_path(process)).ok().filter(|error| !error.is_empty()),
+            last_scrub: segment::last_scrub(&self.dir_of(process)),
+        };
+        let names = names_in(&self.0).unwrap_or_default();
+        names.iter().filter_map(|name| Process::parse(name)).map(|process| (process, notes_of(process))).collect()
+    }
+
+    fn error_path(&self, process: Process) -> PathBuf {
+        self.0.join(format!("run/{process}.error"))
     }
 
     fn lock_path(&self, process: Process) -> PathBuf {

@@ -71,6 +71,8 @@ pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()
     let Err(error) =
         runtime.block_on(segment::run(segment::Settings { config, credentials, segment, host, slot, dir }));
     abandon(runtime);
+    let hint = error.hint.as_ref().map(|hint| format!(". {hint}")).unwrap_or_default();
+    folder.record_error(process, &format!("{}{hint}", error.message));
     Err(error.into())
 }
 
@@ -93,7 +95,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     let listener = visitors.block_on(listen_for_clients(&page)).with_context(|| format!("cannot listen on {page}"))?;
     visitors.spawn(console.serve(listener));
 
-    let outcome = sessions.block_on(async {
+    let outcome: Result<()> = sessions.block_on(async {
         let (sql, motions) = (config.sql_address(id), config.motion_address(id));
         let listener = listen_for_clients(&sql).await.with_context(|| format!("cannot listen on {sql}"))?;
         let network = Network::new(credentials.clone());
@@ -107,7 +109,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         bail!("the coordinator cannot go on: {}", coordinator.failure().await)
     });
     [control, sessions, visitors].into_iter().for_each(abandon);
-    outcome
+    outcome.inspect_err(|error| folder.record_error(process, &format!("{error:#}")))
 }
 
 /// With room for every client to reconnect at once after a failover.

@@ -26,6 +26,8 @@ use crate::status::{State, Status};
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// Once the cluster takes writes, how much longer to wait for the processes that it can do without.
 const STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a process that the cluster cannot do without may keep failing. A restart may cure it.
+const ERROR_PATIENCE: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// For a cluster that exists, a flag that is left out means "as before".
@@ -189,6 +191,7 @@ fn agree<T: PartialEq + std::fmt::Display>(dir: &Path, flag: &str, given: Option
 async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTreeMap<HostId, Child>) -> Result<Status> {
     let network = cluster.network()?;
     let (began, mut writable_since) = (Instant::now(), None);
+    let mut last_unblocked = began;
     loop {
         // Looked at every time round, since a host that was killed a moment ago may have still seemed alive.
         for (host, folder) in &cluster.hosts {
@@ -207,6 +210,13 @@ async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTree
             && (!has_stragglers || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_PATIENCE)
         {
             return Ok(status);
+        }
+        match status.blocking_error() {
+            Some(error) if last_unblocked.elapsed() > ERROR_PATIENCE => {
+                bail!("the cluster is running, but does not take writes: {error}")
+            }
+            Some(_) => {}
+            None => last_unblocked = Instant::now(),
         }
         if began.elapsed() > TIME_LIMIT {
             let dir = dir.display();

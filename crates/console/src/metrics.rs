@@ -31,6 +31,12 @@ const SOURCES: &[Source] = &[
             ("process_memory_cap_bytes", "memory_cap_bytes", "The most that its resident size may be."),
             ("process_spill_bytes", "spill_bytes", "What its spill files take on disk."),
             ("process_backfill_bytes", "backfill_bytes_left", "What it has yet to fetch from the other copy."),
+            ("process_damaged_files", "damaged_files", "Its files that are known to be damaged, and await repair."),
+            (
+                "process_last_scrub_timestamp_seconds",
+                "extract(epoch FROM last_scrub)",
+                "When it last finished reading back all that it stores.",
+            ),
         ],
     },
     Source {

@@ -181,6 +181,11 @@ impl Leader {
     }
 }
 
+/// Whether the coordinator in `dir` has ever been part of a running cluster.
+pub(crate) fn has_roster(dir: &Path) -> std::io::Result<bool> {
+    dir.join(ROSTER_FILE).try_exists()
+}
+
 /// Leaves `status` something to show when the whole cluster is down.
 pub async fn keep_roster_on_disk(mut log: ReplicatedLog, dir: PathBuf) {
     let mut written = Roster::read(&dir).map_or(Epoch(0), |roster| roster.epoch);

@@ -59,6 +59,9 @@ pub struct ClusterConfig {
     /// How much a copy that is catching up fetches in a second, and how much one that is verifying its files reads.
     #[serde(default = "default_backfill_rate")]
     pub backfill_rate: ByteSize,
+    /// See [`ClusterConfig::scrub_rate`].
+    #[serde(default)]
+    pub scrub_rate: Option<ByteSize>,
     /// The folder that COPY may read from, if every host sees the same files there.
     #[serde(default)]
     pub load_folder: Option<PathBuf>,
@@ -104,6 +107,7 @@ impl ClusterConfig {
             coordinator_memory: default_coordinator_memory(),
             threads_per_segment: None,
             backfill_rate: default_backfill_rate(),
+            scrub_rate: None,
             load_folder: None,
             authentication: None,
             client_tls: None,
@@ -151,6 +155,9 @@ impl ClusterConfig {
         }
         if self.threads_per_segment == Some(0) {
             return Err(invalid("threads_per_segment must be at least 1"));
+        }
+        if self.scrub_rate() == ByteSize(0) {
+            return Err(invalid("scrub_rate must be more than 0"));
         }
         if self.backfill_rate == ByteSize(0) {
             return Err(invalid("backfill_rate must be more than 0"));
@@ -337,6 +344,11 @@ impl ClusterConfig {
     pub fn worker_threads(&self, host: HostId, cores: usize) -> usize {
         let hosts_here = self.hosts.iter().filter(|other| other.address == self.host(host).address).count();
         self.threads_per_segment.unwrap_or((2 * cores / (hosts_here * usize::from(self.segments_per_host))).max(2))
+    }
+
+    /// How much each copy's scrub reads in a second. The default covers 417 GB in 22 hours.
+    pub fn scrub_rate(&self) -> ByteSize {
+        self.scrub_rate.unwrap_or(ByteSize(5 << 20))
     }
 
     /// The sum of the caps on a host: its own process, its primaries and mirrors, one tail, and any coordinator.

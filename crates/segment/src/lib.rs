@@ -13,7 +13,7 @@
 //! | `peers`, `fetch` | moves files between copies |
 //! | `probes`, `traffic` | checks that this host can reach the others, and how fast |
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
-//! | `vitals` | tells an operator of its memory and backfill |
+//! | `vitals` | tells an operator of its memory, backfill and damage |
 
 mod calls;
 mod compaction;
@@ -41,7 +41,8 @@ use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
 use protocol::{Compact, Directive, Place, Prepare};
 
 pub use calls::{Describe, Description, ListFiles, Measure, SliceSize};
-pub use vitals::{Backfill, TakeVitals, Vitals};
+pub use storage::last_scrub;
+pub use vitals::{Backfill, Integrity, TakeVitals, Vitals};
 
 use crate::mirroring::{Mirror, Offer};
 use crate::peers::{ReadFile, ReadLog};

@@ -33,6 +33,8 @@ pub struct Server {
     pub load_folder: copy::LoadFolder,
     /// Bytes a second.
     pub backfill_rate: ByteSize,
+    /// Bytes a second.
+    pub scrub_rate: ByteSize,
     /// Whether so many files have been verified, without a fault, that the rest need not be waited for.
     pub sample_is_sound: AtomicBool,
     /// Kept up to date in the background.
@@ -66,6 +68,7 @@ impl Server {
             stalls,
             load_folder,
             backfill_rate: config.backfill_rate,
+            scrub_rate: config.scrub_rate(),
             sample_is_sound,
             untidy,
         }))
@@ -102,7 +105,7 @@ impl Server {
             applied: self.store.applied(),
             durable: self.store.durable(),
             missing_files: files.missing,
-            is_suspect: awaits_scrub || files.damaged > 0,
+            is_suspect: awaits_scrub || files.damaged > 0 || self.store.has_damaged_log(),
             sweep: self.store.sweep(),
             disk_stall: self.store.disk_stall(),
             slow_streak: disk.slow_streak(),

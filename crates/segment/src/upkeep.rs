@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use model::Result;
+use model::{ByteSize, Result};
 use rand::seq::SliceRandom;
 use storage::Condition;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -17,7 +17,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::blocking;
 use crate::server::Server;
 
-const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A pass of the scrub begins this often, or as soon as the last has ended if that took longer.
+const SCRUB_EVERY: Duration = Duration::from_secs(30);
+/// The scrub sleeps once it is this far ahead of its rate.
+const SHORTEST_SLEEP: Duration = Duration::from_millis(20);
 const SAMPLE_BYTES: u64 = 1 << 30;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
@@ -30,7 +33,8 @@ pub async fn run(server: &Arc<Server>) -> Result<Infallible> {
         never = keep_manifest_current(server) => Ok(never),
         never = backfill(server) => Ok(never),
         never = repair(server) => Ok(never),
-        never = scrub(server) => Ok(never),
+        never = verify_after_start(server) => Ok(never),
+        failure = scrub(server) => failure,
         never = try_the_disk(server) => Ok(never),
         failure = tidy(server) => failure,
         error = server.store.broken() => Err(error),
@@ -107,21 +111,15 @@ async fn fetch_all(server: &Server, condition: Condition) -> bool {
     fetched == wanted.len()
 }
 
-/// Nothing reads a mirror's files until the day that they are needed, so they are verified at each start and weekly.
+/// Anything may have happened to the folder while the copy was down, so it is suspect until its files are verified.
 ///
-/// The copy is suspect until that is done. So that a large one is not suspect for an hour after every restart, a sound
-/// sample is taken to speak for the rest.
-async fn scrub(server: &Server) -> Infallible {
+/// So that a large one is not suspect for an hour after every restart, a sound sample is taken to speak for the rest,
+/// which are left to the scrub.
+async fn verify_after_start(server: &Server) -> Infallible {
     let mut changes = server.replica.subscribe();
     let (mut bytes_read, mut has_found_damage) = (0, false);
-    let mut next_round = Instant::now() + SCRUB_EVERY;
     loop {
         let _ = changes.changed().await;
-        if Instant::now() >= next_round {
-            next_round += SCRUB_EVERY;
-            server.sample_is_sound.store(true, Ordering::Relaxed);
-            server.store.files().doubt_all();
-        }
         let mut unverified = server.store.files_that_are(Condition::Unverified);
         unverified.shuffle(&mut rand::rng());
         for file in unverified {
@@ -129,9 +127,48 @@ async fn scrub(server: &Server) -> Infallible {
             has_found_damage |= !blocking(move || Ok(files.verify(&file))).await.unwrap_or(false);
             bytes_read += length;
             if bytes_read > SAMPLE_BYTES {
-                server.sample_is_sound.store(!has_found_damage, Ordering::Relaxed);
+                if !has_found_damage {
+                    server.sample_is_sound.store(true, Ordering::Relaxed);
+                    return std::future::pending().await;
+                }
                 sleep_until(began + time_for(server, length)).await;
             }
+        }
+    }
+}
+
+/// No query reads a mirror until the day that it is needed, so every copy keeps reading back all that it stores.
+///
+/// Fails if something is damaged that only a restart can rebuild.
+async fn scrub(server: &Server) -> Result<Infallible> {
+    loop {
+        let next_pass = Instant::now() + SCRUB_EVERY;
+        let store = server.store.clone();
+        let mut pace = pace_at(server.scrub_rate);
+        blocking(move || store.scrub(&mut pace)).await?;
+        let base = {
+            let replica = server.replica.borrow();
+            replica.is_member().then_some(replica.membership().base)
+        };
+        let store = server.store.clone();
+        if let Some(base) = base
+            && let Err(error) = blocking(move || store.release_quarantine(base)).await
+        {
+            tracing::warn!(%error, "could not release the files that were set aside");
+        }
+        sleep_until(next_pass).await;
+    }
+}
+
+/// Returns a function that is told of each read, and sleeps so as to keep to `rate` bytes a second.
+fn pace_at(rate: ByteSize) -> impl FnMut(u64) {
+    let mut due = Instant::now();
+    move |bytes| {
+        // Time that was lost to a slow disk is not made up in a burst.
+        let now = Instant::now();
+        due = now.max(due + Duration::from_secs_f64(bytes as f64 / rate.0 as f64));
+        if due - now >= SHORTEST_SLEEP {
+            std::thread::sleep(due - now);
         }
     }
 }
@@ -158,7 +195,7 @@ async fn try_the_disk(server: &Server) -> Infallible {
     }
 }
 
-/// Backfill and scrubbing each leave the rest of the disk and the network to queries.
+/// Backfill and the verification after a start each leave the rest of the disk and the network to queries.
 fn time_for(server: &Server, bytes: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / server.backfill_rate.0 as f64)
 }

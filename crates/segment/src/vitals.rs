@@ -1,5 +1,7 @@
 //! What a process says of itself when an operator looks. It is no part of a heartbeat, and nothing is decided by it.
 
+use std::time::SystemTime;
+
 use memory::Broker;
 use model::call::{Call, Lane};
 use serde::{Deserialize, Serialize};
@@ -24,6 +26,19 @@ pub struct Vitals {
     pub spill_bytes: u64,
     /// `None` unless it lacks files.
     pub backfill: Option<Backfill>,
+    /// `None` for a coordinator.
+    pub integrity: Option<Integrity>,
+}
+
+/// What a copy knows of damage to its folder.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Integrity {
+    /// When it last finished reading back all that it stores.
+    pub last_scrub: Option<SystemTime>,
+    /// The files that are known to be damaged and await repair. The log counts as one.
+    pub damaged_files: u64,
+    /// Whether it keeps a damaged log and its files, because it has not been found whole since.
+    pub has_quarantine: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,12 +66,18 @@ impl Vitals {
             peak_resident_bytes: kibibytes("VmHWM:").unwrap_or(0) << 10,
             spill_bytes: broker.spill_bytes(),
             backfill: None,
+            integrity: None,
         }
     }
 
     pub(crate) fn of_copy(broker: &Broker, store: &Store) -> Vitals {
         let missing_bytes = store.files_that_are(Condition::Missing).iter().map(|file| file.length).sum();
         let backfill = (missing_bytes > 0).then(|| Backfill { missing_bytes, total_bytes: store.stored_bytes() });
-        Vitals { backfill, ..Vitals::of_this_process(broker) }
+        let integrity = Integrity {
+            last_scrub: store.last_scrub(),
+            damaged_files: store.census().damaged + u64::from(store.has_damaged_log()),
+            has_quarantine: store.has_quarantine(),
+        };
+        Vitals { backfill, integrity: Some(integrity), ..Vitals::of_this_process(broker) }
     }
 }

@@ -5,8 +5,8 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{self, Write};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use columnar::FileBytes;
 use model::{Result, SqlError};
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 
 use crate::{Disk, FileId, FileRecord, disk};
@@ -22,6 +22,9 @@ use crate::{Disk, FileId, FileRecord, disk};
 const MOST_OPEN_FILES: usize = 256;
 /// A long file is flushed as it grows, so that no one flush takes long or holds up the log's.
 const FLUSH_EVERY_BYTES: u64 = 8 << 20;
+const VERIFY_CHUNK_BYTES: usize = 256 << 10;
+/// What a read that bypasses the page cache asks of its buffer.
+const DIRECT_ALIGNMENT: usize = 4096;
 
 /// Reads a range of a file from another copy of the segment, blocking.
 pub type OtherCopy = Box<dyn Fn(FileId, u64, usize) -> Result<Bytes> + Send + Sync>;
@@ -98,33 +101,37 @@ impl Files {
         matches!(self.condition(file), Condition::Missing | Condition::Damaged)
     }
 
-    /// Marks every sound file as due for [`Files::verify`] again.
-    pub fn doubt_all(&self) {
-        for (_, condition) in self.present.lock().values_mut().filter(|(_, it)| *it == Condition::Sound) {
-            *condition = Condition::Unverified;
-        }
-        self.doubts.fetch_add(1, Ordering::SeqCst);
-    }
-
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.descriptor(id)?.read_exact_at(buffer, offset)
     }
 
     /// Reads a whole file, and notes whether it matches its checksum.
     pub fn verify(&self, record: &FileRecord) -> bool {
-        let checksum = || -> io::Result<u32> {
-            let (mut file, mut hasher) = (File::open(self.path(record.id))?, crc32fast::Hasher::new());
-            let mut buffer = vec![0; 256 << 10];
-            loop {
-                match file.read(&mut buffer)? {
-                    0 => return Ok(hasher.finalize()),
-                    read => hasher.update(&buffer[..read]),
-                }
-            }
-        };
-        let is_sound = checksum().is_ok_and(|checksum| checksum == record.checksum);
+        let is_sound = File::open(self.path(record.id)).is_ok_and(|file| matches(&file, record, &mut |_| {}));
         self.note(record.id, if is_sound { Condition::Sound } else { Condition::Damaged });
         is_sound
+    }
+
+    /// Does the same slowly, and bypasses the page cache: that would hide the disk, and its room belongs to queries.
+    pub(crate) fn scrub(&self, record: &FileRecord, pace: &mut dyn FnMut(u64)) {
+        let path = self.path(record.id);
+        let direct = File::options().read(true).custom_flags(OFlag::O_DIRECT.bits()).open(&path);
+        // Some file systems have no direct reads.
+        let Ok(file) = direct.or_else(|_| File::open(&path)) else { return self.note(record.id, Condition::Damaged) };
+        let is_sound = matches(&file, record, pace);
+        let was_replaced = file.metadata().is_ok_and(|old| path.metadata().is_ok_and(|new| new.ino() != old.ino()));
+        if !was_replaced {
+            self.note(record.id, if is_sound { Condition::Sound } else { Condition::Damaged });
+        }
+    }
+
+    /// Sorted.
+    pub(crate) fn damaged(&self) -> Vec<FileId> {
+        let is_damaged =
+            |(id, (_, condition)): (&FileId, &(u64, Condition))| (*condition == Condition::Damaged).then_some(*id);
+        let mut damaged: Vec<_> = self.present.lock().iter().filter_map(is_damaged).collect();
+        damaged.sort_unstable();
+        damaged
     }
 
     pub fn draft(self: &Arc<Self>) -> io::Result<Draft> {
@@ -190,7 +197,7 @@ impl Files {
         drop(descriptor);
     }
 
-    fn note(&self, id: FileId, found: Condition) {
+    pub(crate) fn note(&self, id: FileId, found: Condition) {
         let before = self.present.lock().get_mut(&id).map(|(_, condition)| std::mem::replace(condition, found));
         if found == Condition::Damaged && before.is_some_and(|before| before != found) {
             self.doubts.fetch_add(1, Ordering::SeqCst);
@@ -201,6 +208,22 @@ impl Files {
     fn path(&self, id: FileId) -> PathBuf {
         self.dir.join(id.to_string())
     }
+}
+
+/// Whether a file can be read, and has the recorded length and checksum.
+fn matches(file: &File, record: &FileRecord, pace: &mut dyn FnMut(u64)) -> bool {
+    let mut space = vec![0; VERIFY_CHUNK_BYTES + DIRECT_ALIGNMENT];
+    let start = space.as_ptr().align_offset(DIRECT_ALIGNMENT);
+    let buffer = &mut space[start..][..VERIFY_CHUNK_BYTES];
+    let mut hasher = crc32fast::Hasher::new();
+    let mut offset = 0;
+    while offset < record.length {
+        let Ok(read @ 1..) = file.read_at(buffer, offset) else { return false };
+        hasher.update(&buffer[..read]);
+        offset += read as u64;
+        pace(read as u64);
+    }
+    offset == record.length && hasher.finalize() == record.checksum
 }
 
 /// A file being written. It is removed if it is dropped unpublished.

@@ -4,12 +4,15 @@
 //! log          a checkpoint of the manifest, then what was prepared and committed since
 //! files/       immutable column files, each complete and flushed, under the same names on every copy
 //! incoming/    files being written or fetched; emptied at each start
+//! scrub        how far the scrub has come, and when it last finished
+//! damaged/     logs that were found damaged, with the files that they may name
 //! ```
 //!
 //! A transaction's effect on a segment is a [`WriteSet`]: files added, rows deleted and files replaced. The manifest is
 //! the sum of the committed ones, and remembers when each happened, so it can list a table as of any commit since the
-//! horizon. Damage to the log or a lost file is never fatal: the folder opens as an older or less complete copy, which
-//! is a case that the protocol has to handle anyway.
+//! horizon. After damage to the log or the loss of a file, the folder opens as an older or less complete copy, which is
+//! a case that the protocol has to handle anyway. A log that cannot be read or decoded is not damaged: the folder does
+//! not open, and nothing in it changes.
 
 mod census;
 mod compaction;
@@ -19,7 +22,9 @@ mod files;
 mod log;
 mod log_writer;
 mod manifest;
+mod quarantine;
 mod recovery;
+mod scrub;
 mod settling;
 mod statement;
 mod store;
@@ -31,6 +36,7 @@ pub use disk::Disk;
 pub use files::{Condition, Draft, Files, OtherCopy};
 pub use log::Identity;
 pub use recovery::Recovered;
+pub use scrub::last_scrub;
 pub use statement::{FileBuilder, Statement};
 pub use store::Store;
 pub use write_set::{FileId, FileRecord, WriteSet};

@@ -2,22 +2,28 @@
 //!
 //! Each record is framed as its length, a hash, and its postcard encoding. The hash is seeded with the hash before it,
 //! so a record that is torn, damaged, out of place or spliced in from another log ends the log there.
+//! A record whose hash is right was written as it stands. If it cannot be decoded, the fault is this build's and not the
+//! log's, so that is an error and never the end of the log. So is a failure to read.
 //!
 //! Invariant: every prefix that includes the whole checkpoint is a state in which the copy once was.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::sync::Arc;
 
 use model::{ClusterId, CommitNumber, SegmentId, StorageId, TxnId};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use crate::WriteSet;
 use crate::manifest::Entry;
+use crate::write_set::LARGEST_WRITE_SET_BYTES;
 
 pub(crate) const FORMAT_VERSION: u32 = 3;
 const FRAME_HEADER_BYTES: u64 = 12;
+/// No record that is appended is longer. Those of a checkpoint may be.
+const LONGEST_APPENDED_BYTES: u64 = 2 * LARGEST_WRITE_SET_BYTES as u64;
+const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// Whose folder this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +58,7 @@ pub(crate) enum Record {
 }
 
 /// The end of a log: where the next frame goes, and the hash that it chains to.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct End {
     pub offset: u64,
     hash: u64,
@@ -70,6 +76,16 @@ impl End {
     }
 }
 
+/// What follows the last sound record of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Tail {
+    Clean,
+    /// The beginning of a write that a crash interrupted. It was never flushed, so nobody was told of it.
+    Torn,
+    /// Something that was once written whole, and so may have been acknowledged.
+    Damaged,
+}
+
 pub(crate) struct Reader {
     input: BufReader<File>,
     pub length: u64,
@@ -79,30 +95,101 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn new(file: File) -> io::Result<Reader> {
-        Ok(Reader { length: file.metadata()?.len(), input: BufReader::new(file), end: End::default() })
+        let length = file.metadata()?.len();
+        Ok(Reader { length, input: BufReader::with_capacity(READ_BUFFER_BYTES, file), end: End::default() })
     }
-}
 
-impl Iterator for Reader {
-    type Item = Record;
+    /// Returns `None` at the first frame that is not sound.
+    pub fn next_record(&mut self) -> io::Result<Option<Record>> {
+        let start = self.end.offset;
+        // The length is trusted with memory only after the hash has vouched for it.
+        let Some(length) = self.skip_frame(&mut |_| {})? else { return Ok(None) };
+        self.input.seek_relative(-i64::from(length))?;
+        let mut payload = vec![0; length as usize];
+        self.input.read_exact(&mut payload)?;
+        match postcard::take_from_bytes(&payload) {
+            Ok((record, [])) => Ok(Some(record)),
+            _ => Err(io::Error::other(format!("the record at byte {start} is intact, but unknown to this build"))),
+        }
+    }
 
-    /// Ends at the first frame that cannot be read or is not sound.
-    fn next(&mut self) -> Option<Record> {
-        let (mut length, mut hash) = ([0; 4], [0; 8]);
-        self.input.read_exact(&mut length).ok()?;
-        self.input.read_exact(&mut hash).ok()?;
-        let (length, hash) = (u32::from_le_bytes(length), u64::from_le_bytes(hash));
+    /// Whether the log is sound up to `end`, which its writer has flushed. `pace` is told of each read.
+    pub fn reaches(mut self, end: End, pace: &mut dyn FnMut(u64)) -> io::Result<bool> {
+        while self.end.offset < end.offset && self.skip_frame(pace)?.is_some() {}
+        Ok(self.end == end)
+    }
+
+    /// Classifies what is left after the last record. When in doubt it says damaged, which only costs keeping the log.
+    pub fn tail(&mut self) -> io::Result<Tail> {
+        let rest = self.length - self.end.offset;
+        if rest == 0 {
+            return Ok(Tail::Clean);
+        }
+        self.input.seek(SeekFrom::Start(self.end.offset))?;
+        let Some((length, hash)) = self.read_header()? else { return Ok(Tail::Torn) };
+        let present = rest - FRAME_HEADER_BYTES;
+        if u64::from(length) <= present || u64::from(length) > LONGEST_APPENDED_BYTES {
+            return Ok(Tail::Damaged);
+        }
+        // The frame runs past the end of the file. So does one whose length is damaged, but then either its hash fits
+        // the bytes that are there, or a later frame ends exactly where the file does.
+        let mut hasher = Xxh3::with_seed(self.end.hash);
+        let mut last_four = 0_u32;
+        let mut bytes_left = present;
+        let mut has_later_frame = false;
+        self.read_in_pieces(present, |piece| {
+            hasher.update(piece);
+            for byte in piece {
+                last_four = last_four >> 8 | u32::from(*byte) << 24;
+                bytes_left -= 1;
+                has_later_frame |= last_four > 0 && u64::from(last_four) + size_of::<u64>() as u64 == bytes_left;
+            }
+        })?;
+        Ok(if has_later_frame || hasher.digest() == hash { Tail::Damaged } else { Tail::Torn })
+    }
+
+    /// Moves past the next frame if it is sound, and returns the length of its payload.
+    fn skip_frame(&mut self, pace: &mut dyn FnMut(u64)) -> io::Result<Option<u32>> {
+        let Some((length, hash)) = self.read_header()? else { return Ok(None) };
         let offset = self.end.offset + FRAME_HEADER_BYTES + u64::from(length);
         if offset > self.length {
-            return None;
+            return Ok(None);
         }
-        let mut payload = vec![0; length as usize];
-        self.input.read_exact(&mut payload).ok()?;
-        if xxh3_64_with_seed(&payload, self.end.hash) != hash {
-            return None;
+        let mut hasher = Xxh3::with_seed(self.end.hash);
+        self.read_in_pieces(length.into(), |piece| {
+            hasher.update(piece);
+            pace(piece.len() as u64);
+        })?;
+        if hasher.digest() != hash {
+            return Ok(None);
         }
-        let record = postcard::from_bytes(&payload).ok()?;
         self.end = End { offset, hash };
-        Some(record)
+        Ok(Some(length))
+    }
+
+    /// The length and the hash of the next frame, or `None` if the file is too short to hold them.
+    fn read_header(&mut self) -> io::Result<Option<(u32, u64)>> {
+        if self.end.offset + FRAME_HEADER_BYTES > self.length {
+            return Ok(None);
+        }
+        let mut length = [0; 4];
+        let mut hash = [0; 8];
+        self.input.read_exact(&mut length)?;
+        self.input.read_exact(&mut hash)?;
+        Ok(Some((u32::from_le_bytes(length), u64::from_le_bytes(hash))))
+    }
+
+    fn read_in_pieces(&mut self, mut bytes: u64, mut consume: impl FnMut(&[u8])) -> io::Result<()> {
+        while bytes > 0 {
+            let buffered = self.input.fill_buf()?;
+            let taken = bytes.min(buffered.len() as u64) as usize;
+            if taken == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            consume(&buffered[..taken]);
+            self.input.consume(taken);
+            bytes -= taken as u64;
+        }
+        Ok(())
     }
 }

@@ -41,6 +41,8 @@ struct Job {
 pub(crate) struct Progress {
     pub jobs_flushed: u64,
     pub durable: CommitNumber,
+    /// The inode of the log, and how far it has been flushed.
+    pub flushed: (u64, End),
     pub busy_since: Option<Instant>,
     pub is_due_for_rewrite: bool,
     /// A full disk, until it has room again. After any other error the thread has ended.
@@ -62,14 +64,15 @@ impl LogWriter {
         files: Arc<Files>,
     ) -> Result<(LogWriter, watch::Receiver<Progress>)> {
         let mut log = match from {
-            Ok(extent) => OpenLog { path: path.to_owned(), file: OpenOptions::new().write(true).open(path)?, extent },
+            Ok(extent) => OpenLog::new(path, OpenOptions::new().write(true).open(path)?, extent)?,
             Err(checkpoint) => OpenLog::create(path, &checkpoint, &files)?,
         };
         // The last process may have written records without flushing them, and they are about to be called durable.
         log.cut_to_end()?;
         files.disk().flush(&log.file)?;
         let (queue, jobs) = mpsc::channel();
-        let (progress, watcher) = watch::channel(Progress { durable: applied, ..Progress::default() });
+        let flushed = (log.inode, log.extent.end);
+        let (progress, watcher) = watch::channel(Progress { durable: applied, flushed, ..Progress::default() });
         let thread = std::thread::Builder::new().name("log".into()).spawn(move || log.run(&jobs, &progress, &files))?;
         Ok((LogWriter { queue: Some(queue), thread: Some(thread), jobs_queued: 0 }, watcher))
     }
@@ -92,10 +95,15 @@ impl Drop for LogWriter {
 struct OpenLog {
     path: PathBuf,
     file: File,
+    inode: u64,
     extent: Extent,
 }
 
 impl OpenLog {
+    fn new(path: &Path, file: File, extent: Extent) -> io::Result<OpenLog> {
+        Ok(OpenLog { path: path.to_owned(), inode: file.metadata()?.ino(), file, extent })
+    }
+
     fn create(path: &Path, records: &[Record], files: &Files) -> io::Result<OpenLog> {
         let draft = path.with_extension("new");
         let (file, mut end) = (File::create(&draft)?, End::default());
@@ -105,7 +113,7 @@ impl OpenLog {
         fs::rename(&draft, path)?;
         // Otherwise a power cut could bring the old log back, without what is appended to the new.
         File::open(path.parent().unwrap_or(path))?.sync_all()?;
-        Ok(OpenLog { path: path.to_owned(), file, extent: Extent { checkpoint_bytes: end.offset, end } })
+        OpenLog::new(path, file, Extent { checkpoint_bytes: end.offset, end })
     }
 
     fn run(&mut self, jobs: &mpsc::Receiver<Job>, progress: &watch::Sender<Progress>, files: &Files) {
@@ -124,6 +132,7 @@ impl OpenLog {
                 *progress = Progress {
                     jobs_flushed: progress.jobs_flushed + batch.len() as u64,
                     durable: batch.last().map_or(progress.durable, |job| job.applied),
+                    flushed: (self.inode, end),
                     busy_since: None,
                     is_due_for_rewrite: end.offset - checkpoint_bytes > checkpoint_bytes.max(SHORT_TAIL_BYTES),
                     error: None,
@@ -139,6 +148,7 @@ impl OpenLog {
             match &job.work {
                 Work::Append(record) => appended.push(record),
                 Work::Rewrite(records) => {
+                    self.check_name()?;
                     *self = OpenLog::create(&self.path, records, files)?;
                     appended.clear();
                 }
@@ -150,8 +160,16 @@ impl OpenLog {
             Ok(()) => self.extent.end = end,
             Err(error) => return self.cut_to_end().and(Err(error)),
         }
-        // Writes to a removed file succeed, and would be acknowledged.
-        if self.file.metadata()?.nlink() == 0 { Err(io::Error::other("the log has been removed")) } else { Ok(()) }
+        self.check_name()
+    }
+
+    /// Writes to a file that has lost its name would be acknowledged and lost. And a log that an operator has put in
+    /// its place may hold more than this process knows, so it must be read by the next one and not replaced.
+    fn check_name(&self) -> io::Result<()> {
+        match self.path.metadata() {
+            Ok(named) if named.ino() == self.inode => Ok(()),
+            _ => Err(io::Error::other("the log has been removed or replaced")),
+        }
     }
 
     fn cut_to_end(&mut self) -> io::Result<()> {

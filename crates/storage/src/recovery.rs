@@ -1,8 +1,11 @@
 //! Turns a log into the state that it describes, and that state back into a checkpoint.
 //!
 //! A copy that has missed commits fetches another copy's log and reads it just as it would its own.
+//!
+//! Invariant: reading changes nothing, and "could not be read" is never taken for "is not there".
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -11,7 +14,7 @@ use std::sync::Arc;
 use memory::PageFile;
 use model::{CommitNumber, Result, SqlError, SqlState, TxnId};
 
-use crate::log::{End, FORMAT_VERSION, Reader, Record};
+use crate::log::{End, FORMAT_VERSION, Reader, Record, Tail};
 use crate::manifest::Manifest;
 use crate::settling::Unsettled;
 use crate::{Identity, Store, WriteSet};
@@ -32,31 +35,50 @@ pub(crate) struct Extent {
     pub end: End,
 }
 
+/// What was found where a log should be.
+pub(crate) enum Found {
+    Nothing,
+    /// A log that lacks nothing that was flushed, as far as can be told. A torn tail is beyond the extent.
+    Sound(Recovered, Extent),
+    /// A log with damage, and the state before the damage unless that is in the checkpoint.
+    Damaged {
+        prefix: Option<Recovered>,
+        sound_bytes: u64,
+    },
+}
+
 impl Recovered {
     /// Reads a log that was fetched from another copy. `None` if it has no sound checkpoint.
     pub fn from_log(path: &Path, for_store: &Store) -> Result<Option<Recovered>> {
-        Ok(Self::read(path, for_store.identity(), for_store.pages())?.map(|(recovered, _)| recovered))
+        Ok(match Self::read(path, for_store.identity(), for_store.pages())? {
+            Found::Nothing => None,
+            Found::Sound(recovered, _) => Some(recovered),
+            Found::Damaged { prefix, .. } => prefix,
+        })
     }
 
     pub fn applied(&self) -> CommitNumber {
         self.manifest.applied
     }
 
-    pub(crate) fn read(path: &Path, identity: Identity, pages: &Arc<PageFile>) -> Result<Option<(Recovered, Extent)>> {
+    /// Fails if the log cannot be read, or is intact but not what this build and this copy would have written.
+    pub(crate) fn read(path: &Path, identity: Identity, pages: &Arc<PageFile>) -> Result<Found> {
+        let failed = |error| unreadable(path, error);
         let mut reader = match File::open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            file => Reader::new(file?)?,
+            // A link to a disk that is not mounted is also "not found".
+            Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => return Ok(Found::Nothing),
+            file => file.and_then(Reader::new).map_err(failed)?,
         };
-        if let Some(Record::Header { version, identity: found }) = reader.next() {
-            check_header(path, version, found, identity)?;
-        } else {
-            return Ok(None);
+        match reader.next_record().map_err(failed)? {
+            Some(Record::Header { version, identity: found }) => check_header(path, version, found, identity)?,
+            Some(_) => return Err(unreadable(path, "it does not begin with a header")),
+            None => return Ok(Found::Damaged { prefix: None, sound_bytes: 0 }),
         }
         let mut recovered = Recovered::default();
         let (mut checkpoint_bytes, mut last_horizon, mut settled_at) = (None, CommitNumber(0), 0);
-        while let Some(record) = reader.next() {
+        while let Some(record) = reader.next_record().map_err(failed)? {
             match record {
-                Record::Header { .. } => return Err(SqlError::corrupted("the log has two headers")),
+                Record::Header { .. } => return Err(unreadable(path, "it has two headers")),
                 Record::Entry(storage, entry) => recovered.manifest.restore(storage, entry),
                 Record::CheckpointEnd { applied, horizon } => {
                     (recovered.manifest.applied, recovered.manifest.horizon) = (applied, horizon);
@@ -65,8 +87,11 @@ impl Recovered {
                 Record::Prepared(writes) => drop(recovered.prepared.insert(writes.txn, writes)),
                 Record::Committed { commit, txn, horizon } => {
                     last_horizon = horizon;
-                    if !recovered.commit(commit, txn) {
-                        return Err(SqlError::corrupted(format!("the log commits {txn}, which it never prepared")));
+                    if commit <= recovered.applied() || !recovered.commit(commit, txn) {
+                        return Err(unreadable(
+                            path,
+                            format!("it commits {txn} out of order, or without preparing it"),
+                        ));
                     }
                 }
                 Record::Dropped { horizon, storages } => recovered.manifest.reclaim(horizon, &storages),
@@ -77,10 +102,15 @@ impl Recovered {
             }
         }
         recovered.settle(last_horizon, pages)?;
-        if reader.end.offset < reader.length {
-            tracing::warn!(log = %path.display(), "only {} of {} bytes are sound", reader.end.offset, reader.length);
+        let sound_bytes = reader.end.offset;
+        // A checkpoint is flushed before it gets its name, so no crash can tear one.
+        let Some(checkpoint_bytes) = checkpoint_bytes else { return Ok(Found::Damaged { prefix: None, sound_bytes }) };
+        match reader.tail().map_err(failed)? {
+            Tail::Clean => {}
+            Tail::Torn => tracing::info!(log = %path.display(), "ignoring an unfinished write at byte {sound_bytes}"),
+            Tail::Damaged => return Ok(Found::Damaged { prefix: Some(recovered), sound_bytes }),
         }
-        Ok(checkpoint_bytes.map(|checkpoint_bytes| (recovered, Extent { checkpoint_bytes, end: reader.end })))
+        Ok(Found::Sound(recovered, Extent { checkpoint_bytes, end: reader.end }))
     }
 
     fn settle(&mut self, horizon: CommitNumber, pages: &Arc<PageFile>) -> Result<()> {
@@ -105,6 +135,13 @@ impl Recovered {
     }
 }
 
+fn unreadable(path: &Path, reason: impl Display) -> SqlError {
+    let problem = format!("cannot read the log \"{}\": {reason}", path.display());
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem).hint(
+        "Nothing was changed. Make the file readable or run the build that wrote it, and this copy will start again.",
+    )
+}
+
 fn check_header(path: &Path, version: u32, found: Identity, expected: Identity) -> Result<()> {
     let folder = path.parent().unwrap_or(path).display();
     let problem = if found.cluster != expected.cluster {
@@ -112,7 +149,7 @@ fn check_header(path: &Path, version: u32, found: Identity, expected: Identity) 
     } else if found.segment != expected.segment {
         format!("folder \"{folder}\" holds segment {}, not segment {}", found.segment, expected.segment)
     } else if version != FORMAT_VERSION {
-        format!("folder \"{folder}\" has format {version}, and this build reads format {FORMAT_VERSION}")
+        return Err(unreadable(path, format!("it has format {version}, and this build reads format {FORMAT_VERSION}")));
     } else {
         return Ok(());
     };

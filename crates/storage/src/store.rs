@@ -9,14 +9,16 @@
 use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use memory::PageFile;
 use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId};
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 use protocol::{Ledger, LiveStorages, OpenTransactions};
 use roaring::RoaringBitmap;
@@ -24,13 +26,14 @@ use tokio::sync::watch;
 
 use crate::census::{Census, LastCensus};
 use crate::compaction::{self, Weight};
-use crate::conflicts;
-use crate::log::Record;
+use crate::log::{Reader, Record};
 use crate::log_writer::{LogWriter, Progress, Work};
-use crate::manifest::{Listing, Manifest};
+use crate::manifest::{Entry, Listing, Manifest};
+use crate::recovery::Found;
+use crate::scrub::ScrubState;
 use crate::settling::{self, Unsettled};
 use crate::transaction::{Transaction, work_lost};
-use crate::{Condition, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet};
+use crate::{Condition, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, WriteSet, conflicts, quarantine};
 
 /// Inline files take this much memory at most. Past it, even the smallest file goes to the disk.
 const INLINE_BUDGET_BYTES: usize = 8 << 20;
@@ -38,10 +41,16 @@ const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Store {
     identity: Identity,
+    folder: PathBuf,
     log_path: PathBuf,
     files: Arc<Files>,
     pages: Arc<PageFile>,
     file_numbers: AtomicU32,
+    scrub: Mutex<ScrubState>,
+    /// The scrub's state as it is on the disk.
+    saved_scrub: Mutex<ScrubState>,
+    /// Whether a damaged log has been set aside, and not yet released.
+    has_quarantine: AtomicBool,
     /// Dropped before `state`, which tells a log thread that is waiting for space to give up.
     progress: watch::Receiver<Progress>,
     state: Mutex<State>,
@@ -51,6 +60,8 @@ struct State {
     logged: Recovered,
     log: LogWriter,
     last_rewrite_job: u64,
+    /// The log on the disk is known to be damaged until this job has been flushed.
+    log_repair_job: u64,
     refreshed_at: Option<Instant>,
     tenure: Option<Epoch>,
     work: BTreeMap<TxnId, Transaction>,
@@ -63,15 +74,29 @@ struct State {
 
 /// Opening, and what the copy knows of itself.
 impl Store {
-    /// Refuses a folder of another cluster or segment, before changing anything in it.
+    /// Refuses a folder of another cluster or segment, or whose log it cannot read, before changing anything in it.
     pub fn open(folder: &Path, identity: Identity, other_copy: OtherCopy) -> Result<Arc<Store>> {
         let log_path = folder.join("log");
         let pages = PageFile::new(folder.to_owned(), settling::BUDGET_BYTES);
-        let (logged, from) = match Recovered::read(&log_path, identity, &pages)? {
-            Some((logged, extent)) => (logged, Ok(extent)),
-            None => (Recovered::default(), Err(Recovered::default().checkpoint(identity))),
-        };
+        let found = Recovered::read(&log_path, identity, &pages)?;
         let files = Files::open(folder, other_copy)?;
+        let (logged, extent) = match found {
+            Found::Sound(logged, extent) => (logged, Some(extent)),
+            Found::Nothing if files.present().is_empty() => (Recovered::default(), None),
+            Found::Nothing => {
+                let kept = quarantine::set_aside(folder)?;
+                tracing::error!("the log is missing; the data files are kept in {}", kept.display());
+                (Recovered::default(), None)
+            }
+            Found::Damaged { prefix, sound_bytes } => {
+                let kept = quarantine::set_aside(folder)?;
+                tracing::error!("the log is damaged at byte {sound_bytes}; it is kept in {}", kept.display());
+                (prefix.unwrap_or_default(), None)
+            }
+        };
+        let from = extent.ok_or_else(|| logged.checkpoint(identity));
+        let scrub = ScrubState::read(folder).unwrap_or_default();
+        scrub.damaged.iter().for_each(|file| files.note(*file, Condition::Damaged));
         let (log, progress) = LogWriter::start(&log_path, from, logged.applied(), files.clone())?;
         let open = OpenTransactions::default();
         let state = State {
@@ -84,10 +109,22 @@ impl Store {
             inline_bytes: 0,
             last_census: None,
             last_rewrite_job: 0,
+            log_repair_job: 0,
             refreshed_at: None,
         };
-        let (state, file_numbers) = (Mutex::new(state), AtomicU32::new(0));
-        Ok(Arc::new(Store { identity, log_path, files, pages, file_numbers, progress, state }))
+        Ok(Arc::new(Store {
+            identity,
+            folder: folder.to_owned(),
+            log_path,
+            files,
+            pages,
+            file_numbers: AtomicU32::new(0),
+            saved_scrub: Mutex::new(scrub.clone()),
+            scrub: Mutex::new(scrub),
+            has_quarantine: AtomicBool::new(quarantine::is_in_use(folder)?),
+            progress,
+            state: Mutex::new(state),
+        }))
     }
 
     pub fn identity(&self) -> Identity {
@@ -308,6 +345,7 @@ impl Store {
         self.pages.check()?;
         self.files.disk().examine(&self.log_path);
         self.remove_garbage();
+        self.save_scrub_state();
         let unsettled = Unsettled::of(&self.state.lock().logged.manifest);
         unsettled
             .settle(&self.pages, |storage, file, rows| self.state.lock().logged.manifest.settle(storage, file, rows))?;
@@ -338,6 +376,83 @@ impl Store {
             compaction::choose(&live.map(Weight::from).collect::<Vec<_>>(), false).is_some()
         };
         manifest.storages().filter(is_untidy).collect()
+    }
+}
+
+/// Finding damage, and letting go of what was kept because of it.
+impl Store {
+    /// Whether the scrub has found the log damaged, and a new one is not yet on the disk.
+    pub fn has_damaged_log(&self) -> bool {
+        let repair = self.state.lock().log_repair_job;
+        self.progress.borrow().jobs_flushed < repair
+    }
+
+    /// Whether a damaged log has been set aside with its files, and the copy has not been found whole since.
+    pub fn has_quarantine(&self) -> bool {
+        self.has_quarantine.load(Ordering::Relaxed)
+    }
+
+    /// Releases what was set aside, if the copy is sound and has flushed the chain up to `base`.
+    ///
+    /// The caller is a member of an epoch with that base, and so has every later commit too.
+    pub fn release_quarantine(&self, base: CommitNumber) -> Result<()> {
+        let is_whole = || self.durable() >= base && self.census() == Census::default() && !self.has_damaged_log();
+        if self.has_quarantine() && is_whole() {
+            quarantine::release(&self.folder)?;
+            self.has_quarantine.store(false, Ordering::Relaxed);
+            tracing::info!("released the files that were set aside, since this copy is whole again");
+        }
+        Ok(())
+    }
+
+    /// Checks the log as far as it has been flushed. If it is damaged, memory still has all that it held.
+    pub(crate) fn scrub_log(&self, pace: &mut dyn FnMut(u64)) -> Result<()> {
+        let log = File::open(&self.log_path)?;
+        let (inode, end) = self.progress.borrow().flushed;
+        if log.metadata()?.ino() != inode || self.has_damaged_log() {
+            // It is being written afresh at this moment.
+            return Ok(());
+        }
+        // Otherwise this would check the page cache, and not the disk.
+        let _ = posix_fadvise(&log, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+        if Reader::new(log)?.reaches(end, pace).unwrap_or(false) {
+            return Ok(());
+        }
+        match quarantine::set_aside(&self.folder) {
+            Ok(kept) => {
+                self.has_quarantine.store(true, Ordering::Relaxed);
+                tracing::error!("the log is damaged, and will be written again; it is kept in {}", kept.display());
+            }
+            Err(error) => tracing::error!(%error, "the log is damaged, and will be written again; it cannot be kept"),
+        }
+        let mut state = self.state.lock();
+        state.rewrite_log(self.identity);
+        state.log_repair_job = state.last_rewrite_job;
+        Ok(())
+    }
+
+    pub(crate) fn scrub_state(&self) -> &Mutex<ScrubState> {
+        &self.scrub
+    }
+
+    pub(crate) fn file_ids(&self) -> Vec<(FileId, StorageId)> {
+        let manifest = &self.state.lock().logged.manifest;
+        let of_table = |storage| manifest.entries_of(storage).iter().map(move |entry| (entry.file.id, storage));
+        manifest.storages().flat_map(of_table).collect()
+    }
+
+    pub(crate) fn entry(&self, storage: StorageId, file: FileId) -> Option<Entry> {
+        self.state.lock().logged.manifest.entry(storage, file).cloned()
+    }
+
+    /// If the disk will not take it, the next call tries again.
+    fn save_scrub_state(&self) {
+        let damaged = self.files.damaged();
+        let current = ScrubState { damaged, ..self.scrub.lock().clone() };
+        let mut saved = self.saved_scrub.lock();
+        if *saved != current && current.write(&self.folder).is_ok() {
+            *saved = current;
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::conflicts::Move;
 
-const LARGEST_WRITE_SET_BYTES: usize = 32 << 20;
+pub(crate) const LARGEST_WRITE_SET_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId {

@@ -17,6 +17,8 @@ use crate::folder::{HostFolder, Process};
 /// The wait before a restart doubles from the first to the longest, while the child keeps dying young.
 const FIRST_DELAY: Duration = Duration::from_millis(100);
 const LONGEST_DELAY: Duration = Duration::from_secs(3);
+/// A child that gives up with an error sooner than this has died young. Reading a long log to its end takes a while.
+const LONGEST_START: Duration = Duration::from_secs(60);
 
 pub struct Child {
     stop: CancellationToken,
@@ -41,20 +43,23 @@ async fn supervise(folder: HostFolder, process: Process, arguments: Vec<String>,
     let mut delay = FIRST_DELAY;
     while !stop.is_cancelled() {
         let began = Instant::now();
-        if let Err(error) = run_once(&folder, process, &arguments, &stop).await {
+        let has_given_up = run_once(&folder, process, &arguments, &stop).await.unwrap_or_else(|error| {
             tracing::error!("cannot run {process}: {error}");
-        }
-        delay = if began.elapsed() > LONGEST_DELAY { FIRST_DELAY } else { LONGEST_DELAY.min(2 * delay) };
+            false
+        });
+        let died_young = began.elapsed() <= if has_given_up { LONGEST_START } else { LONGEST_DELAY };
+        delay = if died_young { LONGEST_DELAY.min(2 * delay) } else { FIRST_DELAY };
         stop.run_until_cancelled(tokio::time::sleep(delay)).await;
     }
 }
 
+/// Returns whether the child gave up with an error, as opposed to being killed.
 async fn run_once(
     folder: &HostFolder,
     process: Process,
     arguments: &[String],
     stop: &CancellationToken,
-) -> io::Result<()> {
+) -> io::Result<bool> {
     let log = folder.open_log(process)?;
     // This very program, even if an upgrade or a rebuild has since replaced its file.
     let mut command = Command::new("/proc/self/exe");
@@ -62,12 +67,18 @@ async fn run_once(
     command.arg("--parent").arg(std::process::id().to_string());
     let mut child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true).spawn()?;
     tracing::info!(pid = child.id(), "started {process}");
-    match stop.run_until_cancelled(child.wait()).await {
-        Some(status) => tracing::warn!("{process} ended ({}); see {}", status?, folder.log_path(process).display()),
-        None => {
-            child.kill().await?;
-            tracing::info!("stopped {process}");
+    let ended = async {
+        if let Ok(status) = tokio::time::timeout(LONGEST_DELAY, child.wait()).await {
+            return status;
         }
-    }
-    Ok(())
+        folder.clear_error(process);
+        child.wait().await
+    };
+    let Some(status) = stop.run_until_cancelled(ended).await.transpose()? else {
+        child.kill().await?;
+        tracing::info!("stopped {process}");
+        return Ok(false);
+    };
+    tracing::warn!("{process} ended ({status}); see {}", folder.log_path(process).display());
+    Ok(status.code().is_some())
 }

@@ -4,18 +4,20 @@
 //! has. While there is no leader, it keeps running what it was last told to.
 //!
 //! Invariant: a segment's folder is deleted only when a leader, asked after everything else that this host has acted
-//! on, leaves it out. The log drops a copy only while the segment has two other whole ones.
+//! on, leaves it out, and then also finds two whole copies of the segment elsewhere. The first alone would not do, since
+//! coordinators that were restored from a backup have never heard of a copy that was made later.
 
 mod child;
 pub mod machine;
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::AwaitAssignment;
+use coordinator::{AwaitAssignment, TakeSurvey};
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
@@ -26,11 +28,12 @@ use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::child::Child;
-use crate::folder::{HostFolder, Process, read_config, secrets_in, write_config};
+use crate::folder::{HostFolder, Notes, Process, read_config, secrets_in, write_config};
 use crate::{leader, secrets, server};
 
 /// A question to the leader is put afresh this often, in case its connection has silently died.
 const ASSIGNMENT_PATIENCE: Duration = Duration::from_secs(5);
+const RETRY_DELETION_AFTER: Duration = Duration::from_secs(2);
 const LOOK_AT_LOGS_EVERY: Duration = Duration::from_secs(2);
 
 /// Lets `status` on one machine show the processes of another.
@@ -38,7 +41,7 @@ const LOOK_AT_LOGS_EVERY: Duration = Duration::from_secs(2);
 pub struct ListProcesses;
 
 impl Call for ListProcesses {
-    type Reply = (HostFolder, Vec<(Process, u32)>);
+    type Reply = (HostFolder, Vec<(Process, u32)>, Vec<(Process, Notes)>);
     const NAME: &'static str = "list_processes";
     const LANE: Lane = Lane::Control;
 }
@@ -92,7 +95,7 @@ pub async fn run(options: Options) -> Result<()> {
     let listed = folder.clone();
     network.handle(move |ListProcesses| {
         let processes = [(Process::Host, std::process::id())].into_iter().chain(listed.children()).collect();
-        std::future::ready(Ok((listed.clone(), processes)))
+        std::future::ready(Ok((listed.clone(), processes, listed.notes())))
     });
     let address = config.host_process_address(host);
     network.listen(&address).await.with_context(|| format!("host {name} cannot listen on {address}"))?;
@@ -141,7 +144,11 @@ impl Copies {
     async fn follow_the_leader(&mut self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) -> Result<()> {
         let mut question = AwaitAssignment { host, shape: config.shape(), known: None };
         loop {
-            if let Some(answer) = leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await {
+            let answer = tokio::select! {
+                answer = leader::ask(network, config, &question, ASSIGNMENT_PATIENCE) => answer,
+                never = self.delete_unassigned(network, config, host), if question.known.is_some() => match never {},
+            };
+            if let Some(answer) = answer {
                 let assigned =
                     answer.context("the cluster has other hosts, coordinators or segments_per_host than this file")?;
                 self.conform_to(&assigned).await;
@@ -158,14 +165,34 @@ impl Copies {
             let start = || Child::start(&self.folder, Process::Segment(segment), arguments);
             self.running.entry((segment, slot)).or_insert_with(start);
         }
-        for segment in self.folder.stored_segments().unwrap_or_default() {
-            if assigned.iter().all(|(kept, _)| *kept != segment) {
-                tracing::info!("deleting segment {segment}, which has two whole copies elsewhere");
-                if let Err(error) = self.folder.discard(Process::Segment(segment)) {
-                    tracing::error!("cannot delete segment {segment}: {error}");
+        self.empty_trash();
+    }
+
+    /// Deletes the folders of segments that are not assigned here, each once it has two whole copies elsewhere.
+    async fn delete_unassigned(&self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) -> Infallible {
+        loop {
+            let mut unassigned = self.folder.stored_segments().unwrap_or_default();
+            unassigned.retain(|segment| self.running.keys().all(|(kept, _)| kept != segment));
+            if unassigned.is_empty() {
+                return std::future::pending().await;
+            }
+            let survey = leader::ask(network, config, &TakeSurvey, ASSIGNMENT_PATIENCE).await;
+            let copies = survey.map(|survey| survey.roster.copies).unwrap_or_default();
+            for segment in unassigned {
+                let elsewhere = copies.iter().filter(|copy| copy.segment == segment && copy.place.host != host);
+                if elsewhere.filter(|copy| copy.is_up && copy.is_in_sync).count() == 2 {
+                    tracing::info!("deleting segment {segment}, which has two whole copies elsewhere");
+                    if let Err(error) = self.folder.discard(Process::Segment(segment)) {
+                        tracing::error!("cannot delete segment {segment}: {error}");
+                    }
+                    self.empty_trash();
                 }
             }
+            tokio::time::sleep(RETRY_DELETION_AFTER).await;
         }
+    }
+
+    fn empty_trash(&self) {
         let folder = self.folder.clone();
         tokio::task::spawn_blocking(move || folder.empty_trash());
     }

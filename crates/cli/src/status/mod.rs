@@ -7,7 +7,7 @@ mod table;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use coordinator::{CopyStatus, Roster, Survey, TakeSurvey};
@@ -16,10 +16,10 @@ use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{CoordinatorId, HostId, SegmentId};
 use segment::{Backfill, Vitals};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use session::{Glance, Post, TakeGlance};
 
-use crate::folder::{ClusterFolder, HostFolder, Process};
+use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
 use crate::host::ListProcesses;
 use crate::leader;
 
@@ -31,7 +31,8 @@ pub struct Status {
     pub dsn: String,
     /// The leader's, or else that of any coordinator that is running.
     pub console: String,
-    /// Every process is up, and every segment has two whole copies and no third that is still standing in.
+    /// Every process is up, and every segment has two whole copies without known damage, and no third that is
+    /// still standing in.
     pub healthy: bool,
     pub takes_writes: bool,
     /// Rises with each election. `None` if there is no leader.
@@ -53,12 +54,26 @@ pub struct ProcessStatus {
     pub dir: Option<PathBuf>,
     pub memory_cap_bytes: u64,
     pub state: State,
+    /// Why a process that is not working last stopped.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    /// When a copy last finished reading back all that it stores.
+    #[serde(serialize_with = "as_rfc_3339")]
+    last_scrub: Option<SystemTime>,
+    /// How many of a copy's files await repair, if any do.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    damaged_files: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     backfill: Option<Backfill>,
     #[serde(skip)]
     vitals: Option<Vitals>,
     #[serde(skip)]
     process: Process,
+}
+
+fn as_rfc_3339<S: Serializer>(time: &Option<SystemTime>, serializer: S) -> Result<S::Ok, S::Error> {
+    let time = time.and_then(|time| jiff::Timestamp::try_from(time).ok());
+    time.map(|time| format!("{time:.3}")).serialize(serializer)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -76,17 +91,18 @@ pub enum State {
 struct Census {
     folder: Option<HostFolder>,
     running: Vec<(Process, u32)>,
+    notes: Vec<(Process, Notes)>,
 }
 
 impl Census {
     async fn take(cluster: &ClusterFolder, network: &Arc<Network>, host: HostId) -> Census {
         if let Some(folder) = cluster.host(host) {
-            return Census { folder: Some(folder.clone()), running: folder.running() };
+            return Census { folder: Some(folder.clone()), running: folder.running(), notes: folder.notes() };
         }
         let address = cluster.config.host_process_address(host);
         match tokio::time::timeout(HOST_PATIENCE, network.call(&address, &ListProcesses)).await {
-            Ok(Ok((folder, running))) => Census { folder: Some(folder), running },
-            _ => Census { folder: None, running: Vec::new() },
+            Ok(Ok((folder, running, notes))) => Census { folder: Some(folder), running, notes },
+            _ => Census { folder: None, running: Vec::new(), notes: Vec::new() },
         }
     }
 }
@@ -122,6 +138,15 @@ impl Status {
         }
     }
 
+    /// The error of a process without which the cluster cannot start: a coordinator, or every copy of some segment.
+    pub fn blocking_error(&self) -> Option<&str> {
+        let has_no_substitute = |failed: &&ProcessStatus| match failed.segment {
+            None => self.leader.is_none(),
+            segment => self.processes.iter().all(|copy| copy.segment != segment || copy.error.is_some()),
+        };
+        self.processes.iter().filter(|process| process.error.is_some()).find(has_no_substitute)?.error.as_deref()
+    }
+
     fn add_vitals(&mut self, config: &ClusterConfig, glance: &Glance) {
         for seen in &glance.processes {
             let process = match &seen.post {
@@ -132,6 +157,8 @@ impl Status {
                 |status: &&mut ProcessStatus| status.process == process && status.host == config.host(seen.host).name;
             if let Some(status) = self.processes.iter_mut().find(is_it) {
                 (status.vitals, status.backfill) = (seen.vitals, seen.vitals.and_then(|vitals| vitals.backfill));
+                let damaged_files = seen.vitals.and_then(|vitals| Some(vitals.integrity?.damaged_files));
+                status.damaged_files = damaged_files.filter(|count| *count > 0);
             }
         }
     }
@@ -153,6 +180,9 @@ fn processes_of(
     let describe = |process: Process, role: &'static str, state_if_running: State| {
         let pid = census.running.iter().find(|(running, _)| *running == process).map(|(_, pid)| *pid);
         let cap = if let Process::Coordinator(_) = process { config.coordinator_memory } else { config.segment_memory };
+        let state = pid.map_or(State::Down, |_| state_if_running);
+        let notes = census.notes.iter().find(|(noted, _)| *noted == process).map(|(_, notes)| notes.clone());
+        let Notes { error, last_scrub } = notes.unwrap_or_default();
         ProcessStatus {
             role,
             host: config.host(host).name.clone(),
@@ -160,7 +190,10 @@ fn processes_of(
             pid,
             dir: census.folder.as_ref().map(|folder| folder.dir_of(process)),
             memory_cap_bytes: cap.0,
-            state: pid.map_or(State::Down, |_| state_if_running),
+            state,
+            error: error.filter(|_| matches!(state, State::Silent | State::Down)),
+            last_scrub,
+            damaged_files: None,
             backfill: None,
             vitals: None,
             process,
@@ -189,7 +222,7 @@ pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
     let cluster = ClusterFolder::open(dir)?;
     let (config, network) = (&cluster.config, cluster.network()?);
     let mut status = Status::of(&cluster, &network).await;
-    // Programs poll the JSON, so for them the segments are asked only if there may be a backfill to tell of.
+    // Programs poll the JSON, so for them the segments are asked only if there may be a backfill or damage to tell of.
     let is_wanted = !as_json || status.processes.iter().any(|process| process.state == State::Syncing);
     let glance = match status.leader.filter(|_| is_wanted) {
         Some(leader) => {

@@ -1,13 +1,13 @@
 //! The status as a person reads it: a line for each host, then whatever is amiss, and last the verdict.
 
-use indicatif::HumanBytes;
+use indicatif::{HumanBytes, HumanDuration};
 use itertools::Itertools;
 use model::config::ClusterConfig;
 use session::Glance;
 
 use super::{ProcessStatus, State, Status};
 
-const HEADINGS: [&str; 6] = ["HOST", "STATE", "COORDINATOR", "PRIMARIES", "MIRRORS", "FULLEST SEGMENT"];
+const HEADINGS: [&str; 7] = ["HOST", "STATE", "COORDINATOR", "PRIMARIES", "MIRRORS", "FULLEST SEGMENT", "LAST SCRUB"];
 /// The table marks every one of them.
 const MOST_TROUBLES: usize = 12;
 
@@ -16,12 +16,14 @@ pub(super) fn describe(config: &ClusterConfig, status: &Status, glance: Option<&
     let mut rows = vec![HEADINGS.map(str::to_owned)];
     rows.extend(hosts.iter().map(|processes| host_row(processes)));
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let line = |row: &[String; 6]| row.iter().enumerate().map(|(i, cell)| format!("{cell:0$}", width(i))).join("  ");
+    let line = |row: &[String; 7]| row.iter().enumerate().map(|(i, cell)| format!("{cell:0$}", width(i))).join("  ");
     let mut paragraphs = vec![rows.iter().map(|row| line(row).trim_end().to_owned()).join("\n")];
 
     let live_hosts = hosts.iter().filter(|processes| processes[0].state == State::Up);
-    let troubles: Vec<_> = live_hosts.copied().flatten().filter_map(trouble).collect();
-    if glance.is_some() && !troubles.is_empty() {
+    // Without a leader every process is silent, and only those that gave a reason are worth a line.
+    let is_notable = |process: &&ProcessStatus| glance.is_some() || process.error.is_some();
+    let troubles: Vec<_> = live_hosts.copied().flatten().filter(is_notable).filter_map(trouble).collect();
+    if !troubles.is_empty() {
         let more = (troubles.len() > MOST_TROUBLES).then(|| format!("and {} more", troubles.len() - MOST_TROUBLES));
         paragraphs.push(list("Not yet in order:", troubles.into_iter().take(MOST_TROUBLES).chain(more)));
     }
@@ -51,7 +53,7 @@ fn verdict(status: &Status) -> &'static str {
 }
 
 /// The host's own process comes first.
-fn host_row(processes: &[ProcessStatus]) -> [String; 6] {
+fn host_row(processes: &[ProcessStatus]) -> [String; 7] {
     let host = &processes[0];
     // On a host that is down, that goes without saying.
     let mark = |process: &ProcessStatus| match process.backfill {
@@ -79,12 +81,24 @@ fn host_row(processes: &[ProcessStatus]) -> [String; 6] {
         copies("primary"),
         copies("mirror"),
         memory.unwrap_or_default(),
+        processes.iter().filter_map(last_scrub).join(" "),
     ]
 }
 
+/// A copy's segment, and how long ago it finished a scrub.
+fn last_scrub(copy: &ProcessStatus) -> Option<String> {
+    let age = copy.last_scrub.map(|at| at.elapsed().unwrap_or_default());
+    let age = age.map_or("never".to_owned(), |age| format!("{:#}", HumanDuration(age)));
+    Some(format!("{}:{age}", copy.segment?))
+}
+
 fn trouble(process: &ProcessStatus) -> Option<String> {
+    let has_quarantine = process.vitals.and_then(|vitals| vitals.integrity).is_some_and(|it| it.has_quarantine);
     let what = match (process.backfill, process.state) {
         (_, State::Up) => return None,
+        _ if let Some(error) = &process.error => format!("stopped: {error}"),
+        (None, _) if let Some(count) = process.damaged_files => format!("damaged: {count} of its files await repair"),
+        (None, _) if has_quarantine => "recovering from damage to its log, which it keeps in `damaged/`".to_owned(),
         (Some(it), _) => format!("{} backfilled, with {} to go", percent(it.done()), HumanBytes(it.missing_bytes)),
         (None, State::Syncing) if process.role == "primary" => "without a whole mirror".to_owned(),
         (None, State::Syncing) => "catching up, or being checked".to_owned(),

@@ -10,13 +10,13 @@ use crate::restart::assert_mirrors_equal_primaries;
 
 /// Enough for files on every segment.
 const LOAD: &str = "INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, 100000) n";
-const CHECK: &str = "SELECT count(*), sum(n) FROM t WHERE hash = md5(n::text)";
+pub const CHECK: &str = "SELECT count(*), sum(n) FROM t WHERE hash = md5(n::text)";
 
-fn after_loads(loads: u64) -> String {
+pub fn after_loads(loads: u64) -> String {
     format!("{}|{}", loads * 100_000, loads * 5_000_050_000)
 }
 
-async fn loaded_cluster(hosts: u16) -> (Cluster, Session) {
+pub async fn loaded_cluster(hosts: u16) -> (Cluster, Session) {
     let cluster = Cluster::start(LEDGERLINE, hosts, 1).await;
     let session = cluster.connect().await;
     session.run("CREATE TABLE t (n bigint, hash text) DISTRIBUTED BY (n)").await;

@@ -4,6 +4,7 @@ mod backfill;
 mod commands;
 mod coordinators;
 mod copies;
+mod damage;
 mod failover;
 mod loading;
 mod logins;

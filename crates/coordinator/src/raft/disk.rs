@@ -4,9 +4,12 @@
 //! holds up acknowledgements, but never the threads that answer heartbeats.
 //!
 //! Invariant: after a crash the file holds a prefix of the [`Change`]s, which includes all reported as flushed.
+//!
+//! A file that fails redb's checksums is damaged, and is set aside. One that cannot be read, or that passes them and
+//! cannot be decoded, stays where it is and stops the coordinator.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use model::ClusterId;
@@ -17,7 +20,10 @@ use serde::de::DeserializeOwned;
 use super::store::{Change, Image};
 
 const FILE: &str = "raft.redb";
-const DAMAGED_FILE: &str = "raft.redb.damaged";
+/// Damaged files get this name and a rising number.
+const DAMAGED_FILE: &str = "raft.redb.damaged-";
+/// So many are kept for diagnosis once the coordinator has a log again.
+const DAMAGED_FILES_KEPT: usize = 3;
 const FORMAT_VERSION: u32 = 4;
 /// Reads are served from the [`Image`], so the cache has only to hold the pages being written.
 const CACHE_BYTES: usize = 4 << 20;
@@ -41,11 +47,18 @@ impl Disk {
         let (database, image) = match attempt.unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into()))) {
             Ok(loaded) => loaded,
             Err(error) if is_damage(&error) => {
-                tracing::error!("setting {} aside: {error}", path.display());
-                std::fs::rename(&path, dir.join(DAMAGED_FILE))?;
+                let kept = damaged_path(dir, damaged_numbers(dir)?.last().map_or(1, |last| last + 1));
+                tracing::error!("the log is damaged ({error}); it is kept as {}", kept.display());
+                std::fs::rename(&path, kept)?;
                 load(&path, cluster).map_err(io::Error::other)?
             }
-            Err(error) => return Err(io::Error::other(error)),
+            Err(error) => {
+                return Err(io::Error::other(format!(
+                    "cannot read the log \"{}\": {error}. It was left in place. \
+                     Make it readable or run the build that wrote it, and this coordinator will start again.",
+                    path.display()
+                )));
+            }
         };
         // Without this, a power cut could take the file's name, and every flushed entry with it.
         std::fs::File::open(dir)?.sync_all()?;
@@ -54,8 +67,15 @@ impl Disk {
         Ok((Disk { queue }, image))
     }
 
-    pub fn was_damaged(dir: &Path) -> bool {
-        dir.join(DAMAGED_FILE).exists()
+    pub fn was_damaged(dir: &Path) -> io::Result<bool> {
+        Ok(!damaged_numbers(dir)?.is_empty())
+    }
+
+    /// Only for a coordinator that has rejoined, and so holds all that those files did.
+    pub fn remove_old_damaged_files(dir: &Path) -> io::Result<()> {
+        let numbers = damaged_numbers(dir)?;
+        let mut old = numbers.iter().rev().skip(DAMAGED_FILES_KEPT);
+        old.try_for_each(|number| std::fs::remove_file(damaged_path(dir, *number)))
     }
 
     pub fn write(&self, change: Change, on_flush: OnFlush) {
@@ -65,11 +85,27 @@ impl Disk {
     }
 }
 
+fn damaged_path(dir: &Path, number: u64) -> PathBuf {
+    dir.join(format!("{DAMAGED_FILE}{number}"))
+}
+
+/// Oldest first.
+fn damaged_numbers(dir: &Path) -> io::Result<Vec<u64>> {
+    let mut numbers = Vec::new();
+    for entry in std::fs::read_dir(dir)? {
+        let name = entry?.file_name();
+        numbers.extend(name.to_str().and_then(|name| name.strip_prefix(DAMAGED_FILE)?.parse::<u64>().ok()));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+/// Whether redb found bytes that it cannot have written. No other failure says anything about the file.
 fn is_damage(error: &redb::Error) -> bool {
     match error {
         redb::Error::Io(error) => matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof),
-        redb::Error::DatabaseAlreadyOpen => false,
-        _ => true,
+        redb::Error::Corrupted(_) => true,
+        _ => false,
     }
 }
 
@@ -178,6 +214,10 @@ pub fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
     postcard::to_stdvec(value).map_err(io::Error::other)
 }
 
+/// Its input has passed a checksum, so a failure means another build and not damage.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(io::Error::other("a record is intact, but unknown to this build")),
+    }
 }

@@ -14,7 +14,7 @@ mod store;
 mod transport;
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use std::{fmt, io};
@@ -100,27 +100,27 @@ pub struct Joining {
     peers: Arc<Peers>,
     store: Store,
     raft: Arc<SetOnce<Raft>>,
-    may_found_cluster: bool,
+    dir: PathBuf,
+    had_a_log: bool,
 }
 
 impl Joining {
     pub fn open(peers: Arc<Peers>, dir: &Path) -> io::Result<Joining> {
         let store = Store::open(dir, peers.config.cluster_id)?;
         let raft = Arc::new(SetOnce::new());
-        rejoin::serve(&peers, &store);
+        let had_a_log = Disk::was_damaged(dir)? || crate::survey::has_roster(dir)?;
+        rejoin::serve(&peers, &store, had_a_log);
         transport::serve(&peers, &raft);
         confirm::serve(&peers, &raft, &store);
-        Ok(Joining { peers, store, raft, may_found_cluster: !Disk::was_damaged(dir) })
+        Ok(Joining { peers, store, raft, dir: dir.to_owned(), had_a_log })
     }
 
     /// Waits to hear from both peers.
     pub async fn join(self) -> io::Result<ReplicatedLog> {
-        let Joining { peers, store, raft: running, may_found_cluster } = self;
-        rejoin::recover_memory(&peers, &store).await?;
+        let Joining { peers, store, raft: running, dir, had_a_log } = self;
+        rejoin::recover_memory(&peers, &store, had_a_log).await?;
+        Disk::remove_old_damaged_files(&dir)?;
         let is_new_cluster = store.image().last_log_id().is_none();
-        if is_new_cluster && !may_found_cluster {
-            return Err(io::Error::other("no coordinator has an undamaged log; restore one from a backup"));
-        }
         let (machine, applied) = Machine::new(peers.config.as_ref().into(), store.clone())?;
         let connector = transport::Connector(peers.clone());
         let raft = Raft::new(peers.me, Arc::new(settings()), connector, store.clone(), machine).await;

@@ -12,6 +12,9 @@
 //! answers from its disk, which is how a wholly stopped cluster starts. The price is that a restart waits while a peer
 //! is dead, until an operator declares that peer lost. The declaration lapses when the peer is next heard from.
 //!
+//! A coordinator whose log was damaged or removed knows that it has forgotten, and says so. Two that have forgotten do
+//! not rejoin, since the third may lack a commit. Nor is a new cluster founded while any of them remembers an old one.
+//!
 //! Invariant: if at most one disk has gone back in time, no committed entry is lost and no term has two leaders.
 
 use std::io;
@@ -43,13 +46,26 @@ struct Inspect {
 struct Memory {
     vote: Option<Vote>,
     last: Option<LogId>,
+    /// Whether it has no log, though its folder shows that it once had one.
+    has_lost_log: bool,
 }
 
 impl Memory {
-    fn of(image: &Image) -> Memory {
-        // A crash in the middle of installing a snapshot leaves it ahead of the log.
-        Memory { vote: image.vote, last: image.last_log_id().max(image.snapshot_log_id()) }
+    fn of(image: &Image, had_a_log: bool) -> Memory {
+        let last = last_of(image);
+        Memory { vote: image.vote, last, has_lost_log: had_a_log && last.is_none() }
     }
+}
+
+fn last_of(image: &Image) -> Option<LogId> {
+    // A crash in the middle of installing a snapshot leaves it ahead of the log.
+    image.last_log_id().max(image.snapshot_log_id())
+}
+
+/// Why a coordinator cannot rejoin yet.
+enum Obstacle {
+    Silent(CoordinatorId),
+    LostLogs,
 }
 
 impl Call for Inspect {
@@ -78,7 +94,7 @@ impl Call for DeclareLost {
 }
 
 /// Answers other coordinators' questions, from now on.
-pub fn serve(peers: &Arc<Peers>, store: &Store) {
+pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool) {
     let (inspected, my_shape) = (store.clone(), peers.config.shape());
     peers.network.handle(move |Inspect { from, shape }| {
         let store = inspected.clone();
@@ -88,7 +104,7 @@ pub fn serve(peers: &Arc<Peers>, store: &Store) {
                 return Err(SqlError::new(SqlState::CONFIG_FILE_ERROR, "the configuration files differ"));
             }
             store.save_if(|image| image.lost == Some(from), Change::Lost(None)).await?;
-            Ok(Memory::of(&store.image()))
+            Ok(Memory::of(&store.image(), had_a_log))
         }
     });
     let copied = store.clone();
@@ -107,11 +123,17 @@ pub fn serve(peers: &Arc<Peers>, store: &Store) {
 }
 
 /// Returns once the store holds all that this coordinator may ever have promised.
-pub async fn recover_memory(peers: &Peers, store: &Store) -> io::Result<()> {
+pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool) -> io::Result<()> {
     for attempt in 1u32.. {
-        match try_to_recover(peers, store).await {
+        match try_to_recover(peers, store, had_a_log).await {
             Ok(change) => return store.save(change).await,
-            Err(silent) if attempt % COMPLAINT_INTERVAL == 0 => tracing::warn!(
+            Err(Obstacle::LostLogs) => {
+                return Err(io::Error::other(
+                    "too many coordinators have lost their logs to be sure of every commit; \
+                     see \"Damage\" in docs/operating.md",
+                ));
+            }
+            Err(Obstacle::Silent(silent)) if attempt % COMPLAINT_INTERVAL == 0 => tracing::warn!(
                 "waiting for the coordinator on {}, which is down or has a different configuration; \
                  if it is gone for good, run `ledgerline declare-lost`",
                 peers.config.host(peers.config.coordinator_host(silent)).name
@@ -123,8 +145,8 @@ pub async fn recover_memory(peers: &Peers, store: &Store) -> io::Result<()> {
     Err(io::Error::other("gave up waiting for the other coordinators"))
 }
 
-/// What to remember, or the peer that did not answer.
-async fn try_to_recover(peers: &Peers, store: &Store) -> Result<Change, CoordinatorId> {
+/// Returns what to remember.
+async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result<Change, Obstacle> {
     let inspect = Inspect { from: peers.me, shape: peers.config.shape() };
     let inspect = &inspect;
     let answers = join_all(peers.others().map(async |peer| (peer, peers.call(peer, inspect, INSPECT_TIMEOUT).await)));
@@ -133,17 +155,20 @@ async fn try_to_recover(peers: &Peers, store: &Store) -> Result<Change, Coordina
         match answer {
             Ok(memory) => heard.push((peer, memory)),
             Err(_) if store.image().lost == Some(peer) => {}
-            Err(_) => return Err(peer),
+            Err(_) => return Err(Obstacle::Silent(peer)),
         }
     }
-    let mine = Memory::of(&store.image());
+    let mine = Memory::of(&store.image(), had_a_log);
+    if would_lose_commits(mine, &heard) {
+        return Err(Obstacle::LostLogs);
+    }
     let mut votes: Vec<_> = heard.iter().filter_map(|(_, memory)| memory.vote).collect();
     match heard.iter().max_by_key(|(_, memory)| memory.last).filter(|(_, memory)| memory.last > mine.last) {
         Some((peer, _)) => {
-            let mut image = peers.call(*peer, &CopyImage, COPY_TIMEOUT).await.map_err(|_| *peer)?;
-            if Memory::of(&image).last < mine.last {
+            let mut image = peers.call(*peer, &CopyImage, COPY_TIMEOUT).await.map_err(|_| Obstacle::Silent(*peer))?;
+            if last_of(&image) < mine.last {
                 // A new leader has just cut the peer's log short.
-                return Err(*peer);
+                return Err(Obstacle::Silent(*peer));
             }
             tracing::info!("copying the log of coordinator {peer}, which is more recent than the one on this disk");
             votes.extend(image.vote);
@@ -152,6 +177,14 @@ async fn try_to_recover(peers: &Peers, store: &Store) -> Result<Change, Coordina
         }
         None => Ok(Change::Vote(safe_vote(peers.me, mine.vote, &votes))),
     }
+}
+
+/// Whether rejoining could put an empty or an incomplete log in the place of those that are known to be lost.
+fn would_lose_commits(mine: Memory, heard: &[(CoordinatorId, Memory)]) -> bool {
+    let others = || heard.iter().map(|(_, memory)| memory);
+    let another_has_lost_log = others().any(|memory| memory.has_lost_log);
+    let nobody_has_log = mine.last.is_none() && others().all(|memory| memory.last.is_none());
+    if nobody_has_log { mine.has_lost_log || another_has_lost_log } else { mine.has_lost_log && another_has_lost_log }
 }
 
 /// A vote in the highest term known, which cannot contradict one that this coordinator has forgotten.

@@ -43,6 +43,8 @@ pub(crate) const CLUSTER: Module<Live> = Module {
                 spill_bytes: Int8 = process.vitals.map(|vitals| vitals.spill_bytes),
                 backfill_progress: Float8 = process.vitals.and_then(|vitals| Some(two_places(vitals.backfill?.done()))),
                 backfill_bytes_left: Int8 = process.vitals.map(|vitals| vitals.backfill.map_or(0, |it| it.missing_bytes)),
+                last_scrub: TimestampTz = process.vitals.and_then(|vitals| vitals.integrity?.last_scrub).map(timestamp),
+                damaged_files: Int8 = process.vitals.and_then(|vitals| Some(vitals.integrity?.damaged_files)),
             }
         ),
         relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event) in live.watcher.events() => {

@@ -1,5 +1,6 @@
 //! A store, driven through its public interface, on a real disk.
 
+mod damage;
 mod folder;
 mod measurements;
 mod recovery;

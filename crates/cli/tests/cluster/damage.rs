@@ -1,0 +1,216 @@
+//! What cannot be read is never taken for absent, what is damaged is kept, and damage is found before it matters.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use redb::{Database, TableDefinition};
+use serde_json::Value;
+use testbed::{Cluster, Process, Role, eventually};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::copies::{CHECK, after_loads, copy, data_files, loaded_cluster, scribble_on};
+
+/// Adds a record that is rightly hashed but has an unknown tag, as another build might write.
+fn with_unknown_record(mut log: &[u8]) -> Vec<u8> {
+    let mut records = Vec::new();
+    while let Some((length, rest)) = log.split_first_chunk() {
+        let (record, later) = rest[8..].split_at(u32::from_le_bytes(*length) as usize);
+        records.push(record);
+        log = later;
+    }
+    records.insert(1, &[99]);
+    let mut forged = Vec::new();
+    let mut hash = 0;
+    for record in records {
+        hash = xxh3_64_with_seed(record, hash);
+        forged.extend((record.len() as u32).to_le_bytes().iter().chain(&hash.to_le_bytes()).chain(record));
+    }
+    forged
+}
+
+fn contents(paths: impl IntoIterator<Item = PathBuf>) -> BTreeMap<PathBuf, Vec<u8>> {
+    paths.into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+fn put_back(files: &BTreeMap<PathBuf, Vec<u8>>) {
+    files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+}
+
+fn raft_file(cluster: &Cluster, id: usize) -> PathBuf {
+    cluster.dir().join(format!("h{id}/coordinator-{id}/raft.redb"))
+}
+
+/// Starts the hosts of a cluster that will not come to take writes.
+async fn start_hosts(cluster: &Cluster) {
+    let _up = cluster.command(&cluster.dir(), &["up", "--detach"]).spawn().unwrap();
+    cluster.await_status("there is a leader", |status| status.term.is_some()).await;
+}
+
+async fn await_report(cluster: &Cluster, text: &str) {
+    let says_it = async || cluster.ledgerline(&["status"]).await.unwrap().contains(text).then_some(());
+    eventually(&format!("status says {text:?}"), says_it).await;
+}
+
+async fn reported(cluster: &Cluster, process: &Process, field: &str) -> Value {
+    let status: Value = serde_json::from_str(&cluster.ledgerline(&["status", "--json"]).await.unwrap()).unwrap();
+    let is_it = |entry: &&Value| entry["dir"].as_str().map(Path::new) == Some(&process.dir);
+    status["processes"].as_array().unwrap().iter().find(is_it).unwrap()[field].clone()
+}
+
+async fn assert_all_rows_return(cluster: &Cluster) {
+    cluster.await_health().await;
+    assert_eq!(cluster.connect().await.value(CHECK).await, after_loads(1));
+}
+
+#[tokio::test]
+async fn logs_that_cannot_be_decoded_stop_both_copies_and_are_left_alone() {
+    let (cluster, _) = loaded_cluster(3).await;
+    let copies = cluster.status().await.copies_of(0).0;
+    cluster.down().await;
+    let sound = contents(copies.iter().map(|copy| copy.dir.join("log")));
+    sound.iter().for_each(|(path, log)| fs::write(path, with_unknown_record(log)).unwrap());
+    let everything = || contents(sound.keys().cloned().chain(copies.iter().flat_map(data_files)));
+    let forged = everything();
+
+    let complaint = cluster.try_up(&[]).await.unwrap_err();
+    assert!(everything() == forged, "a folder was changed");
+    assert!(complaint.contains("unknown to this build"), "{complaint}");
+    await_report(&cluster, "of segment 0 is stopped: cannot read the log").await;
+    for copy in &copies {
+        assert!(reported(&cluster, copy, "error").await.as_str().unwrap().contains("unknown to this build"));
+    }
+    assert_eq!(cluster.connect().await.error(CHECK).await, "57P03: segment 0 is unavailable");
+    assert!(cluster.logs().iter().any(|(_, text)| text.contains("unknown to this build")));
+
+    put_back(&sound);
+    assert_all_rows_return(&cluster).await;
+}
+
+#[tokio::test]
+async fn logs_that_are_damaged_on_both_copies_are_kept_with_their_files_and_neither_copy_serves() {
+    let (cluster, _) = loaded_cluster(3).await;
+    let copies = cluster.status().await.copies_of(0).0;
+    cluster.down().await;
+    let sound = contents(copies.iter().map(|copy| copy.dir.join("log")));
+    sound.keys().for_each(|log| scribble_on(log));
+    let damaged = contents(sound.keys().cloned().chain(copies.iter().flat_map(data_files)));
+
+    start_hosts(&cluster).await;
+    assert_eq!(cluster.connect().await.error(CHECK).await, "57P03: segment 0 is unavailable");
+    for copy in &copies {
+        for (path, bytes) in damaged.iter().filter(|(path, _)| path.starts_with(&copy.dir)) {
+            let kept = copy.dir.join("damaged/1").join(path.strip_prefix(&copy.dir).unwrap());
+            assert!(fs::read(&kept).is_ok_and(|kept| kept == *bytes), "{} was not kept", kept.display());
+        }
+    }
+    await_report(&cluster, "recovering from damage to its log").await;
+
+    // One sound log is enough for both.
+    cluster.down().await;
+    put_back(&sound.into_iter().take(1).collect());
+    cluster.up().await;
+    assert_all_rows_return(&cluster).await;
+}
+
+#[tokio::test]
+async fn damage_that_no_query_reads_is_found_and_repaired_or_else_reported() {
+    let (cluster, session) = loaded_cluster(3).await;
+    session.run("CREATE TABLE lost AS SELECT * FROM t DISTRIBUTED BY (n)").await;
+    let status = cluster.status().await;
+    let mirror = copy(&status, 0, Role::Mirror);
+    let sound = contents(data_files(&mirror));
+    sound.keys().for_each(|file| scribble_on(file));
+    scribble_on(&mirror.dir.join("log"));
+    // The newest file of another segment is beyond repair.
+    for copy in status.copies_of(1).0 {
+        let sequence = |file: &PathBuf| file.to_str().unwrap().rsplit('-').next().unwrap().parse::<u64>().unwrap();
+        scribble_on(&data_files(&copy).into_iter().max_by_key(sequence).unwrap());
+    }
+    let damaged_at = session.value("SELECT now()").await;
+
+    let scrubbed = format!(
+        "SELECT content, sum(damaged_files) FROM gp_segment_configuration
+         WHERE last_scrub > '{damaged_at}' GROUP BY 1 HAVING count(*) = 2 ORDER BY 1"
+    );
+    let is_repaired = async || (contents(data_files(&mirror)) == sound).then_some(());
+    eventually("the mirror is repaired", is_repaired).await;
+    let has_ended = async || (session.rows(&scrubbed).await == ["0|0", "1|2", "2|0"]).then_some(());
+    eventually("every copy has been scrubbed", has_ended).await;
+    assert!(mirror.dir.join("damaged/1/log").exists());
+    assert!(!cluster.status().await.healthy);
+    await_report(&cluster, "of segment 1 is damaged: 1 of its files await repair").await;
+    assert!(reported(&cluster, &mirror, "last_scrub").await.is_string());
+
+    session.run("DROP TABLE lost").await;
+    cluster.await_health().await;
+    // The mirror's folder is now enough.
+    cluster.down().await;
+    fs::remove_dir_all(copy(&status, 0, Role::Primary).dir).unwrap();
+    cluster.up().await;
+    assert_all_rows_return(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_coordinators_log_that_cannot_be_decoded_stays_where_it_is() {
+    let (cluster, _) = loaded_cluster(3).await;
+    cluster.down().await;
+    let sound = contents([raft_file(&cluster, 1)]);
+    let database = Database::open(raft_file(&cluster, 1)).unwrap();
+    let transaction = database.begin_write().unwrap();
+    transaction.open_table(TableDefinition::<u64, &[u8]>::new("entries")).unwrap().insert(1, &[0xff][..]).unwrap();
+    transaction.commit().unwrap();
+    drop(database);
+
+    let complaint = cluster.try_up(&[]).await.unwrap_err();
+    assert!(complaint.contains("raft.redb") && complaint.contains("unknown to this build"), "{complaint}");
+    await_report(&cluster, "h1: the standby is stopped: cannot read the log").await;
+
+    cluster.down().await;
+    put_back(&sound);
+    cluster.up().await;
+    assert_all_rows_return(&cluster).await;
+}
+
+#[tokio::test]
+async fn coordinators_that_lost_their_logs_neither_found_a_new_cluster_nor_trust_the_one_that_is_left() {
+    let (cluster, _) = loaded_cluster(3).await;
+    cluster.down().await;
+    let sound = [0, 1].map(|id| contents([raft_file(&cluster, id)]));
+    // The coordinator that founds new clusters has an empty disk, and so no reason of its own to hesitate.
+    fs::remove_dir_all(raft_file(&cluster, 0).parent().unwrap()).unwrap();
+    fs::write(raft_file(&cluster, 1), "damaged").unwrap();
+    fs::remove_file(raft_file(&cluster, 2)).unwrap();
+    // At first no log is left, and then one.
+    for log in &sound {
+        let complaint = cluster.try_up(&[]).await.unwrap_err();
+        assert!(complaint.contains("too many coordinators have lost their logs"), "{complaint}");
+        assert_eq!(cluster.status().await.term, None);
+        cluster.down().await;
+        put_back(log);
+    }
+    cluster.up().await;
+    assert_all_rows_return(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_host_does_not_delete_the_last_copy_of_a_segment_that_it_was_not_assigned() {
+    let (cluster, _) = loaded_cluster(3).await;
+    let [one, other] = cluster.status().await.copies_of(0).0.try_into().unwrap();
+    let third = ["h0", "h1", "h2"].into_iter().find(|host| ![&*one.host, &*other.host].contains(host)).unwrap();
+    cluster.down().await;
+    let stray = cluster.dir().join(third).join("segment-0");
+    fs::rename(&one.dir, &stray).unwrap();
+    fs::remove_dir_all(&other.dir).unwrap();
+
+    start_hosts(&cluster).await;
+    assert_eq!(cluster.connect().await.error(CHECK).await, "57P03: segment 0 is unavailable");
+    cluster.down().await;
+    assert!(stray.exists());
+
+    cluster.back_up(&stray, "last");
+    cluster.restore(&one.dir, "last");
+    cluster.up().await;
+    assert_all_rows_return(&cluster).await;
+    eventually("the stray folder is deleted", async || (!stray.exists()).then_some(())).await;
+}

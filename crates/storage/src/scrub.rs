@@ -1,0 +1,85 @@
+//! Reads back everything that a copy stores, so that damage is found while the other copy can still repair it.
+//!
+//! A pass checks the log, which holds the small files and all delete bitmaps. It then takes the data files in the order
+//! of their names, each with whatever of its zones and deletes has been paged out. The file `scrub` records how far the
+//! pass has come, so a copy that restarts more often than a pass takes still reaches its last file.
+//!
+//! | Damage in | Is repaired by |
+//! |---|---|
+//! | a data file | fetching it from another copy |
+//! | the log | writing a new one from memory |
+//! | a paged value | restarting, which rebuilds it from the log (see [`Store::tidy`]) |
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::SystemTime;
+
+use model::Result;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{FileId, Store};
+
+const FILE: &str = "scrub";
+
+/// What the scrub remembers across a restart. It is not flushed, since losing it only makes a pass begin again.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ScrubState {
+    pub last_complete: Option<SystemTime>,
+    /// The last file that the pass under way has checked.
+    pub cursor: Option<FileId>,
+    /// The files that await repair, so that a restart does not make the copy look sound. Sorted.
+    pub damaged: Vec<FileId>,
+}
+
+impl ScrubState {
+    pub fn read(folder: &Path) -> Option<ScrubState> {
+        let bytes = fs::read(folder.join(FILE)).ok()?;
+        let (hash, payload) = bytes.split_first_chunk()?;
+        let (state, rest) = postcard::take_from_bytes(payload).ok()?;
+        (u64::from_le_bytes(*hash) == xxh3_64(&payload[..payload.len() - rest.len()])).then_some(state)
+    }
+
+    /// Overwrites it in place, which works on a full disk too. What is left of a longer state is ignored.
+    pub fn write(&self, folder: &Path) -> io::Result<()> {
+        let payload = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        let file = File::options().write(true).create(true).truncate(false).open(folder.join(FILE))?;
+        file.write_all_at(&[&xxh3_64(&payload).to_le_bytes()[..], &payload].concat(), 0)
+    }
+}
+
+/// When the copy in `folder` last finished a pass, whether or not it is running.
+pub fn last_scrub(folder: &Path) -> Option<SystemTime> {
+    ScrubState::read(folder)?.last_complete
+}
+
+impl Store {
+    /// Runs a pass to its end, from wherever the last one was interrupted. `pace` is told of each read, and may sleep.
+    pub fn scrub(&self, pace: &mut dyn FnMut(u64)) -> Result<()> {
+        self.scrub_log(pace)?;
+        let cursor = self.scrub_state().lock().cursor;
+        let mut files = self.file_ids();
+        files.retain(|(id, _)| Some(*id) > cursor);
+        files.sort_unstable();
+        for (id, storage) in files {
+            // A pass can take a day, and must not keep alive what is reclaimed meanwhile.
+            let Some(entry) = self.entry(storage, id) else { continue };
+            entry.file.summary.columns()?;
+            entry.deleted_at(entry.added).load()?;
+            if entry.file.inline.is_none() && self.files().has(&entry.file) {
+                self.files().scrub(&entry.file, pace);
+            }
+            self.scrub_state().lock().cursor = Some(id);
+        }
+        let mut state = self.scrub_state().lock();
+        state.cursor = None;
+        state.last_complete = Some(SystemTime::now());
+        Ok(())
+    }
+
+    pub fn last_scrub(&self) -> Option<SystemTime> {
+        self.scrub_state().lock().last_complete
+    }
+}

@@ -1,0 +1,152 @@
+//! What becomes of a log that is torn, damaged or unreadable, and what the scrub finds.
+
+use std::fs;
+use std::os::unix::fs::{FileExt, symlink};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::path::Path;
+
+use ledgerline_storage::{Census, Store, last_scrub};
+use model::CommitNumber;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::folder::{Folder, IDENTITY, delete, insert, many_rows};
+
+fn with_files(count: i64) -> (Folder, Vec<u8>) {
+    let folder = Folder::new();
+    for seed in 0..count {
+        folder.autocommit(|it| insert(it, &many_rows(seed)));
+    }
+    let mut log = Vec::new();
+    let folder = folder.restart_after(|dir| log = fs::read(dir.join("log")).unwrap());
+    (folder, log)
+}
+
+fn flip_a_bit(path: &Path, offset: u64) {
+    let flipped = fs::read(path).unwrap()[offset as usize] ^ 1;
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[flipped], offset).unwrap();
+}
+
+fn refusal(dir: &Path) -> String {
+    Store::open(dir, IDENTITY, Box::new(|_, _, _| unreachable!())).err().unwrap().message.clone()
+}
+
+#[test]
+fn a_flipped_bit_anywhere_is_damage_and_a_cut_after_the_checkpoint_is_a_torn_tail() {
+    let (_, checkpoint) = with_files(0);
+    let (mut folder, log) = with_files(2);
+    let mut kept_after_opening = |bytes: &[u8]| {
+        folder = std::mem::replace(&mut folder, Folder::new()).restart_after(|dir| {
+            let _ = fs::remove_dir_all(dir.join("damaged"));
+            fs::write(dir.join("log"), bytes).unwrap();
+        });
+        fs::read(folder.dir.path().join("damaged/1/log")).ok()
+    };
+    for position in 0..log.len() {
+        let mut flipped = log.clone();
+        flipped[position] ^= 1;
+        assert_eq!(kept_after_opening(&flipped).as_ref(), Some(&flipped), "flipped at {position}");
+    }
+    assert!(kept_after_opening(&log[..checkpoint.len() - 1]).is_some());
+    // The rest of a torn record may by chance look like a later one, and the log is then kept for nothing.
+    let cuts = (checkpoint.len()..log.len()).step_by(3);
+    let mistaken = cuts.clone().filter(|cut| kept_after_opening(&log[..*cut]).is_some()).count();
+    assert!(mistaken * 5 < cuts.count(), "{mistaken} cuts were taken for damage");
+}
+
+#[test]
+fn a_log_that_cannot_be_read_or_is_of_another_build_is_refused_untouched() {
+    let (folder, log) = with_files(1);
+    let folder = folder.restart_after(|dir| {
+        let path = dir.join("log");
+        let (length, header) = (log[0] as usize, &log[12..]);
+        let other_version = [&[0, 99], &header[2..length]].concat();
+        let one_more_field = [&header[..length], &[0]].concat();
+        for (record, reason) in [(other_version, "format 99"), (one_more_field, "unknown to this build")] {
+            let hash = xxh3_64_with_seed(&record, 0);
+            let forged = [&(record.len() as u32).to_le_bytes()[..], &hash.to_le_bytes(), &record].concat();
+            fs::write(&path, &forged).unwrap();
+            assert!(refusal(dir).contains(reason), "{}", refusal(dir));
+            assert_eq!(fs::read(&path).unwrap(), forged);
+        }
+        // The first cannot be opened, and the second opens but cannot be read.
+        for target in ["unmounted", "files"] {
+            fs::remove_file(&path).unwrap();
+            symlink(target, &path).unwrap();
+            assert!(refusal(dir).starts_with("cannot read the log"));
+            assert!(path.is_symlink());
+        }
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, &log).unwrap();
+    });
+    assert_eq!(folder.rows(), many_rows(0));
+}
+
+#[test]
+fn the_files_of_a_lost_log_outlive_any_sweep_until_the_copy_is_whole() {
+    let (folder, _) = with_files(2);
+    let folder = folder.restart_after(|dir| fs::remove_file(dir.join("log")).unwrap());
+    folder.reclaim(CommitNumber(0));
+    folder.store.release_quarantine(CommitNumber(2)).unwrap();
+    let folder = folder.restart_after(|_| {});
+    assert!(folder.data_files().is_empty() && folder.store.has_quarantine());
+    assert_eq!(fs::read_dir(folder.dir.path().join("damaged/1/files")).unwrap().count(), 2);
+}
+
+#[tokio::test]
+async fn a_log_damaged_under_a_running_copy_is_written_again_and_only_the_latest_are_kept() {
+    let (folder, _) = with_files(1);
+    folder.autocommit(|it| delete(it, |row| row % 2 == 0));
+    let rows = folder.rows();
+    let log = folder.dir.path().join("log");
+    for _ in 0..5 {
+        folder.store.flushed().await.unwrap();
+        flip_a_bit(&log, fs::metadata(&log).unwrap().len() / 2);
+        folder.store.scrub(&mut |_| {}).unwrap();
+    }
+    folder.store.flushed().await.unwrap();
+    folder.store.scrub(&mut |_| {}).unwrap();
+    folder.store.release_quarantine(folder.store.applied()).unwrap();
+    let kept = ["2/log", "3/log", "5/log", "5/files", "6"].map(|it| log.with_file_name("damaged").join(it).exists());
+    assert_eq!(kept, [false, true, true, false, false]);
+    let folder = folder.restart_after(|_| {});
+    assert!(!folder.store.has_quarantine());
+    assert_eq!(folder.rows(), rows);
+}
+
+#[test]
+fn a_scrub_resumes_after_a_restart_and_what_it_found_is_not_forgotten() {
+    let (folder, log) = with_files(4);
+    let files = folder.data_files();
+    files.iter().for_each(|file| flip_a_bit(file, 100));
+    let file_bytes = fs::metadata(&files[0]).unwrap().len();
+
+    let mut read = 0;
+    let mut stop_in_the_third_file = |bytes| {
+        read += bytes;
+        if read > log.len() as u64 + file_bytes * 5 / 2 {
+            resume_unwind(Box::new(()));
+        }
+    };
+    assert!(catch_unwind(AssertUnwindSafe(|| folder.store.scrub(&mut stop_in_the_third_file))).is_err());
+    folder.store.tidy().unwrap();
+    let folder = folder.restart_after(|dir| assert_eq!(last_scrub(dir), None));
+    assert_eq!(folder.store.census(), Census { missing: 0, unverified: 2, damaged: 2 });
+
+    let mut read = 0;
+    folder.store.scrub(&mut |bytes| read += bytes).unwrap();
+    folder.store.tidy().unwrap();
+    assert!(read < 3 * file_bytes, "it began again");
+    assert_eq!(folder.store.census().damaged, 4);
+    assert!(last_scrub(folder.dir.path()).is_some());
+}
+
+#[tokio::test]
+async fn a_log_that_is_moved_into_place_under_a_running_copy_is_not_replaced() {
+    let (_, log) = with_files(1);
+    let folder = Folder::new();
+    fs::write(folder.dir.path().join("restored"), log).unwrap();
+    fs::rename(folder.dir.path().join("restored"), folder.dir.path().join("log")).unwrap();
+    folder.store.refresh_log();
+    assert!(folder.store.flushed().await.is_err());
+    assert_eq!(folder.restart_after(|_| {}).store.applied(), CommitNumber(1));
+}
