@@ -56,7 +56,7 @@ The log is one file: a checkpoint, then records, each hashed with the hash befor
 outgrows both the checkpoint and 4 MiB. We considered telling a torn tail from damage in the middle, as most logs do, and
 refusing to start on the second. But the protocol must cope with a disk that went back in time anyway, so recovery keeps
 the sound prefix in both cases and lets the leader notice. That left no repair code for the log at all. A test flips or
-cuts the log at every 13th byte.
+cuts the log at every 13th byte. **This was wrong** when both copies are hit at once, and [has been replaced](unreadable-is-not-absent.md).
 
 A data file gets its name only when it is complete and flushed, so being there at the right length is enough to start on.
 Blocks are checked as they are read, and a scrub checks whole files in the background.

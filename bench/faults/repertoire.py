@@ -244,7 +244,7 @@ class Fault:
             self.endure()
 
     def damage_files(self, role):
-        """While it runs, and in files that are being read. Nothing rereads a mirror's files until it starts again."""
+        """While it runs, and in files that are being read. The restart finds what the scrub has yet to."""
         copy = self.hit(self.having(role))
         for path in Path(copy["dir"]).glob("files/*"):
             scribble_on(path, self.random)
