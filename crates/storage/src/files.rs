@@ -107,7 +107,8 @@ impl Files {
 
     /// Reads a whole file, and notes whether it matches its checksum.
     pub fn verify(&self, record: &FileRecord) -> bool {
-        let is_sound = File::open(self.path(record.id)).is_ok_and(|file| matches(&file, record, &mut |_| {}));
+        let file = File::open(self.path(record.id));
+        let is_sound = file.and_then(|file| matches(&file, record, &mut |_| {})).unwrap_or(false);
         self.note(record.id, if is_sound { Condition::Sound } else { Condition::Damaged });
         is_sound
     }
@@ -115,11 +116,16 @@ impl Files {
     /// Does the same slowly, and bypasses the page cache: that would hide the disk, and its room belongs to queries.
     pub(crate) fn scrub(&self, record: &FileRecord, pace: &mut dyn FnMut(u64)) {
         let path = self.path(record.id);
-        let direct = File::options().read(true).custom_flags(OFlag::O_DIRECT.bits()).open(&path);
-        // Some file systems have no direct reads.
-        let Ok(file) = direct.or_else(|_| File::open(&path)) else { return self.note(record.id, Condition::Damaged) };
-        let is_sound = matches(&file, record, pace);
-        let was_replaced = file.metadata().is_ok_and(|old| path.metadata().is_ok_and(|new| new.ino() != old.ino()));
+        let inode = || path.metadata().ok().map(|metadata| metadata.ino());
+        let inode_before = inode();
+        let mut check =
+            |flags: OFlag| matches(&File::options().read(true).custom_flags(flags.bits()).open(&path)?, record, pace);
+        let is_sound = match check(OFlag::O_DIRECT) {
+            // Some file systems have no direct reads.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => check(OFlag::empty()).unwrap_or(false),
+            outcome => outcome.unwrap_or(false),
+        };
+        let was_replaced = inode() != inode_before;
         if !was_replaced {
             self.note(record.id, if is_sound { Condition::Sound } else { Condition::Damaged });
         }
@@ -210,20 +216,20 @@ impl Files {
     }
 }
 
-/// Whether a file can be read, and has the recorded length and checksum.
-fn matches(file: &File, record: &FileRecord, pace: &mut dyn FnMut(u64)) -> bool {
+/// Whether a file has the recorded length and checksum.
+fn matches(file: &File, record: &FileRecord, pace: &mut dyn FnMut(u64)) -> io::Result<bool> {
     let mut space = vec![0; VERIFY_CHUNK_BYTES + DIRECT_ALIGNMENT];
     let start = space.as_ptr().align_offset(DIRECT_ALIGNMENT);
     let buffer = &mut space[start..][..VERIFY_CHUNK_BYTES];
     let mut hasher = crc32fast::Hasher::new();
     let mut offset = 0;
     while offset < record.length {
-        let Ok(read @ 1..) = file.read_at(buffer, offset) else { return false };
+        let read @ 1.. = file.read_at(buffer, offset)? else { return Ok(false) };
         hasher.update(&buffer[..read]);
         offset += read as u64;
         pace(read as u64);
     }
-    offset == record.length && hasher.finalize() == record.checksum
+    Ok(offset == record.length && hasher.finalize() == record.checksum)
 }
 
 /// A file being written. It is removed if it is dropped unpublished.
