@@ -104,7 +104,8 @@ fn damaged_numbers(dir: &Path) -> io::Result<Vec<u64>> {
 fn is_damage(error: &redb::Error) -> bool {
     match error {
         redb::Error::Io(error) => matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof),
-        redb::Error::Corrupted(_) => true,
+        // No build has written an earlier format of redb, so that is a damaged version byte.
+        redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
         _ => false,
     }
 }
@@ -219,5 +220,34 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     match postcard::take_from_bytes(bytes) {
         Ok((value, [])) => Ok(value),
         _ => Err(io::Error::other("a record is intact, but unknown to this build")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Stray bytes on one disk must never be taken for a log that needs an operator.
+    #[test]
+    fn a_coordinator_starts_wherever_its_file_is_overwritten() {
+        let cluster = ClusterId(1);
+        let original = tempfile::tempdir().unwrap();
+        let (database, _) = load(&original.path().join(FILE), cluster).unwrap();
+        flush(&database, &[Change::Lost(Some(model::CoordinatorId(1)))]).unwrap();
+        // It is read while it is open, as a crash would leave it.
+        let sound = std::fs::read(original.path().join(FILE)).unwrap();
+        let is_in_use = |position: &usize| sound[*position..][..8] != [0; 8];
+        let in_pages = (4096..sound.len() - 16).step_by(8).filter(is_in_use).take(20);
+        let mut refused = Vec::new();
+        for position in (0..320).step_by(8).chain(in_pages) {
+            for byte in [1, 0x9d] {
+                let dir = tempfile::tempdir().unwrap();
+                let mut damaged = sound.clone();
+                damaged[position..][..8].fill(byte);
+                std::fs::write(dir.path().join(FILE), damaged).unwrap();
+                refused.extend(Disk::open(dir.path(), cluster).err().map(|error| format!("{position}: {error}")));
+            }
+        }
+        assert!(refused.is_empty(), "{refused:#?}");
     }
 }
