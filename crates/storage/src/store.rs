@@ -408,8 +408,10 @@ impl Store {
     /// Checks the log as far as it has been flushed. If it is damaged, memory still has all that it held.
     pub(crate) fn scrub_log(&self, pace: &mut dyn FnMut(u64)) -> Result<()> {
         let log = File::open(&self.log_path)?;
+        // The inode alone would not do: of two rewrites in one batch, the second may reuse the old log's number.
+        let is_rewriting = self.is_rewriting(&self.state.lock());
         let (inode, end) = self.progress.borrow().flushed;
-        if log.metadata()?.ino() != inode || self.has_damaged_log() {
+        if is_rewriting || log.metadata()?.ino() != inode {
             // It is being written afresh at this moment.
             return Ok(());
         }

@@ -9,7 +9,7 @@ use ledgerline_storage::{Census, Store, last_scrub};
 use model::CommitNumber;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::folder::{Folder, IDENTITY, delete, insert, many_rows};
+use crate::folder::{Folder, IDENTITY, compact, delete, insert, many_rows};
 
 fn with_files(count: i64) -> (Folder, Vec<u8>) {
     let folder = Folder::new();
@@ -138,6 +138,29 @@ fn a_scrub_resumes_after_a_restart_and_what_it_found_is_not_forgotten() {
     assert!(read < 3 * file_bytes, "it began again");
     assert_eq!(folder.store.census().damaged, 4);
     assert!(last_scrub(folder.dir.path()).is_some());
+}
+
+#[test]
+fn a_scrub_finds_no_damage_in_files_and_logs_that_are_replaced_while_it_reads_them() {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    for interrupted_read in 0.. {
+        let (folder, _) = with_files(3);
+        let mut reads = 0;
+        let mut replace_everything = |_| {
+            if reads == interrupted_read {
+                folder.reclaim(folder.autocommit(|it| compact(it, 1_000_000)));
+                folder.store.refresh_log();
+                runtime.block_on(folder.store.flushed()).unwrap();
+            }
+            reads += 1;
+        };
+        folder.store.scrub(&mut replace_everything).unwrap();
+        if reads <= interrupted_read {
+            return assert!(reads > 3, "the scrub read too little");
+        }
+        assert_eq!((folder.store.census(), folder.data_files().len()), (Census::default(), 1));
+        assert!(!folder.store.has_quarantine());
+    }
 }
 
 #[tokio::test]
