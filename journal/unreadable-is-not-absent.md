@@ -53,7 +53,7 @@ whole chain. So two emptied copies give `57P03`, and one sound log brings both b
 | `Store::adopt` | Sound. It only goes forward. |
 | `Files::open`: emptying `incoming/`; dropping a `Draft` | Sound. Nothing there was acknowledged, and an error in listing `files/` stops the copy. |
 | `Files::verify`, `Draft::publish` | Sound. An unreadable file counts as damaged, but is replaced only by one with the right checksum. |
-| `raft/disk.rs`: what counts as damage | **Fixed.** An entry that did not decode, and every unforeseen error of redb, did. Now only redb's own finding of corruption does. A file of a *later* redb format is reported as that, so it is set aside, and kept. |
+| `raft/disk.rs`: what counts as damage | **Fixed.** An entry that did not decode, and every unforeseen error of redb, did. Now only redb's own finding of corruption does, or a version byte that no build has written. A file of a *later* redb format is reported as that, so it is set aside, and kept. |
 | `raft/disk.rs`: setting aside | **Fixed.** A second damaged file was renamed over the first. They are numbered, and three are kept after a rejoin. |
 | `raft/mod.rs`: founding a cluster | **Fixed.** Each coordinator looked only at itself, so an empty coordinator 0 founded a new cluster over two that had lost their logs. A removed or empty file also passed for a first start. |
 | `raft/rejoin.rs`: taking a peer's log | **Fixed.** Two that had lost their logs took the third's, which may lack a commit. They now stop. |
@@ -69,6 +69,17 @@ whole chain. So two emptied copies give `57P03`, and one sound log brings both b
 
 Stopping when two coordinators have lost their logs costs availability in cases where the third did have everything. We chose it
 because the other choice silently drops a commit. [The operator can overrule it](../docs/operating.md#damage).
+
+## When all three coordinators vanish
+
+A coordinator whose whole folder is gone cannot know it, so three such found a new cluster. We first believed that its leader would refuse
+the segments that have data. A second review showed that this holds only while both copies have data. With one copy empty as well, as after
+replacing the coordinators' machines, the empty one became the primary and the full one its mirror, under `healthy: true`. The new cluster gave out the old
+commit numbers and storage ids again, and dropping a new table dropped the old one from the last copy's manifest.
+
+Each host now notes the time of the log's first event, and refuses a log with another. Asking the hosts before founding would miss one that is down.
+A random id in the log would be simpler to explain, but would change the format of its snapshots. The history keeps 2,000 events, so a host
+that first returns after a new log has had that many is not protected.
 
 ## The scrub
 
@@ -90,6 +101,6 @@ The position, and the list of files that await repair, are written to a small fi
 ## What is left
 
 - The coordinators' files are checked only at a start. Each running coordinator has the whole log in memory, and there are three.
-- A coordinator whose whole folder is gone cannot know it. If all three are, a new cluster is founded, whose leader refuses to use the segments that have data.
+- A host is not protected from coordinators that were *all* restored from an old backup, since theirs is the same log.
 - A file that is damaged on both copies, in different blocks, is still not repaired.
 - The cost of the scrub to queries on a disk that is already saturated was not measured.

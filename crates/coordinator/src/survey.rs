@@ -18,23 +18,30 @@ use protocol::{ClusterState, Member, Place};
 use serde::{Deserialize, Serialize};
 
 use crate::raft::ReplicatedLog;
-use crate::{Coordinator, Leader};
+use crate::{Coordinator, Founding, Leader};
 
 const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
 const ROSTER_FILE: &str = "roster";
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Waits until the copies that a host should run are other than `known`.
+/// The copies that a host should run, and which log says so.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub founding: Founding,
+    pub copies: Vec<(SegmentId, Slot)>,
+}
+
+/// Waits until a host's assignment is other than `known`.
 #[derive(Serialize, Deserialize)]
 pub struct AwaitAssignment {
     pub host: HostId,
     pub shape: Shape,
-    pub known: Option<Vec<(SegmentId, Slot)>>,
+    pub known: Option<Assignment>,
 }
 
 impl Call for AwaitAssignment {
     /// `None` if the host's configuration is of another shape than the cluster's.
-    type Reply = Option<Vec<(SegmentId, Slot)>>;
+    type Reply = Option<Assignment>;
     const NAME: &'static str = "await_assignment";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
@@ -141,9 +148,9 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
             if shape != coordinator.config().shape() {
                 return Ok(None);
             }
-            leader.while_in_office(leader.membership_where(|state| Some(state.copies_on(host)) != known)).await?;
+            leader.while_in_office(leader.membership_where(|_| Some(leader.assignment_of(host)) != known)).await?;
             leader.confirm().await?;
-            Ok(Some(leader.applied().state.copies_on(host)))
+            Ok(Some(leader.assignment_of(host)))
         }
     });
     let asked = coordinator.clone();
@@ -154,6 +161,11 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
 }
 
 impl Leader {
+    fn assignment_of(&self, host: HostId) -> Assignment {
+        let applied = self.applied();
+        Assignment { founding: applied.history.founding(), copies: applied.state.copies_on(host) }
+    }
+
     /// The copies as the latest heartbeats found them.
     pub fn roster(&self) -> Roster {
         let (applied, heartbeats) = (self.applied(), &self.heartbeats);

@@ -151,7 +151,10 @@ impl Copies {
             if let Some(answer) = answer {
                 let assigned =
                     answer.context("the cluster has other hosts, coordinators or segments_per_host than this file")?;
-                self.conform_to(&assigned).await;
+                if question.known.as_ref().is_none_or(|known| known.founding != assigned.founding) {
+                    self.folder.bind_to(assigned.founding)?;
+                }
+                self.conform_to(&assigned.copies).await;
                 question.known = Some(assigned);
             }
         }

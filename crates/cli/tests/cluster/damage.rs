@@ -214,3 +214,25 @@ async fn a_host_does_not_delete_the_last_copy_of_a_segment_that_it_was_not_assig
     assert_all_rows_return(&cluster).await;
     eventually("the stray folder is deleted", async || (!stray.exists()).then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_host_with_data_does_not_follow_a_cluster_that_was_founded_anew() {
+    let (cluster, _) = loaded_cluster(3).await;
+    let copies = cluster.status().await.copies_of(0).0;
+    cluster.down().await;
+    let logs = contents((0..3).map(|id| raft_file(&cluster, id)));
+    logs.keys().for_each(|log| fs::remove_dir_all(log.parent().unwrap()).unwrap());
+    // An empty copy would be whole in the new cluster, and the full one would become its mirror.
+    fs::remove_dir_all(&copies[0].dir).unwrap();
+    let stored = || contents(data_files(&copies[1]).into_iter().chain([copies[1].dir.join("log")]));
+    let before = stored();
+
+    let complaint = cluster.try_up(&[]).await.unwrap_err();
+    assert!(complaint.contains("the coordinators have begun a new log"), "{complaint}");
+    cluster.down().await;
+    assert!(stored() == before, "the last copy was changed");
+
+    put_back(&logs);
+    cluster.up().await;
+    assert_all_rows_return(&cluster).await;
+}
