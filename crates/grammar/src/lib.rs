@@ -15,6 +15,7 @@ pub use pg_query::protobuf as raw;
 use prost::Message;
 use prost::bytes::Buf;
 pub use raw::Token as TokenKind;
+pub use size::MAX_NESTING;
 use size::Size;
 pub use tokens::{Token, scan};
 

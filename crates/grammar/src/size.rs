@@ -5,7 +5,8 @@ use model::Result;
 use crate::{Token, TokenKind, too_complex};
 
 const MAX_DEPTH: usize = 200_000;
-const MAX_NESTING: usize = 400;
+/// How many brackets may be open at once.
+pub const MAX_NESTING: usize = 400;
 const COPIES_OF_TEXT: usize = 8;
 
 pub(crate) struct Size {

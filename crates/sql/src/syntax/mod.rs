@@ -9,6 +9,7 @@
 pub(crate) mod ast;
 mod command;
 mod extensions;
+mod long_lists;
 mod lower;
 mod redact;
 mod rename;
@@ -51,7 +52,9 @@ pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
 
 fn parse_statement(mut text: Text) -> Result<(Command, Mentions)> {
     let extensions = extensions::take_from(&mut text)?;
-    grammar::parse(&text.sql, &text.tokens, |tree| lower::statement(tree, &text, extensions))
+    let lists = long_lists::find(&text.tokens);
+    let short = long_lists::shortened(&text, &lists);
+    grammar::parse(&short.sql, &short.tokens, |tree| lower::statement(tree, &text, extensions, &lists))?
 }
 
 /// Parses a stored view.

@@ -21,6 +21,7 @@ use grammar::raw::{self, Node};
 use model::{Result, SqlError};
 
 use super::extensions::Extensions;
+use super::long_lists::LongList;
 use super::{Command, Name, Text, too_complex};
 use crate::Statement;
 use crate::binder::MAX_DEPTH;
@@ -43,16 +44,36 @@ pub(super) struct Mention {
 struct Lowering<'a> {
     text: &'a Text<'a>,
     extensions: Extensions,
+    long_lists: &'a [LongList],
+    /// While a piece of a long list is lowered, what to add to its locations to get those in the statement.
+    piece_offset: Option<i32>,
+    /// An error of grammar in such a piece.
+    piece_error: Option<SqlError>,
     mentions: Mentions,
     depth: usize,
     /// The location of the table that `SELECT ... INTO` makes. No other INTO is allowed.
     into_location: Option<i32>,
 }
 
-pub(super) fn statement(tree: &Node, text: &Text, extensions: Extensions) -> (Command, Mentions) {
-    let mut lowering = Lowering { text, extensions, mentions: Mentions::default(), depth: 0, into_location: None };
+/// Fails only for an error of grammar. Any other error becomes [`Command::Refused`].
+pub(super) fn statement(
+    tree: &Node,
+    text: &Text,
+    extensions: Extensions,
+    long_lists: &[LongList],
+) -> Result<(Command, Mentions)> {
+    let mut lowering = Lowering {
+        text,
+        extensions,
+        long_lists,
+        piece_offset: None,
+        piece_error: None,
+        mentions: Mentions::default(),
+        depth: 0,
+        into_location: None,
+    };
     let command = lowering.command(tree).unwrap_or_else(Command::Refused);
-    (command, lowering.mentions)
+    lowering.piece_error.map_or(Ok((command, lowering.mentions)), Err)
 }
 
 impl Lowering<'_> {
@@ -144,9 +165,14 @@ impl Lowering<'_> {
         Ok(lowered)
     }
 
+    /// The token at a location in the tree that is being lowered.
+    fn position_at(&self, location: i32) -> usize {
+        self.text.position_at(location + self.piece_offset.unwrap_or(0))
+    }
+
     /// A dotted name that is written at a location.
     fn mention(&self, name: &Name, location: i32) -> Mention {
-        let first = self.text.position_at(location);
+        let first = self.position_at(location);
         let end = (first + 2 * name.len() - 1).min(self.text.tokens.len());
         Mention { name: name.clone(), bytes: self.text.bytes(first..end), last_part: self.text.bytes(end - 1..end) }
     }

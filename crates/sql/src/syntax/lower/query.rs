@@ -39,7 +39,7 @@ impl Lowering<'_> {
             } else if select.values_lists.is_empty() {
                 Body::Select(lowering.select(select)?)
             } else {
-                Body::Values(lowering.each(&select.values_lists, |lowering, row| lowering.exprs(items(row)))?)
+                Body::Values(lowering.rows(&select.values_lists)?)
             };
             let ordering = Ordering {
                 order_by: lowering.order_keys(&select.sort_clause)?,
@@ -49,6 +49,46 @@ impl Lowering<'_> {
             };
             Ok(Query { with, body, ordering })
         })
+    }
+
+    fn rows(&mut self, nodes: &[Node]) -> Result<Vec<Vec<Expr>>> {
+        let mut rows = Vec::with_capacity(nodes.len());
+        for row in nodes {
+            match self.pieces_in_place_of(row)? {
+                None => rows.push(self.exprs(items(row))?),
+                Some(pieces) => {
+                    for piece in pieces {
+                        let Body::Values(more) = piece else { return Err(malformed()) };
+                        rows.extend(more);
+                    }
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    /// If a row of VALUES is the placeholder of a [long list](crate::syntax::long_lists), parses the list's pieces.
+    fn pieces_in_place_of(&mut self, row: &Node) -> Result<Option<Vec<Body>>> {
+        let [Node { node: Some(Kind::ParamRef(raw::ParamRef { number: 0, location })) }] = items(row) else {
+            return Ok(None);
+        };
+        let list = self.long_lists.iter().find(|list| list.is_at(self.text, *location as usize));
+        let Some(list) = list.filter(|_| self.piece_offset.is_none()) else { return Ok(None) };
+        let text = self.text;
+        let (prefix, pieces) = list.pieces();
+        let mut bodies = Vec::new();
+        for positions in pieces {
+            let sql = format!("{prefix}{}", text.between(positions.clone()));
+            self.piece_offset = Some(text.bytes(positions.clone()).start as i32 - prefix.len() as i32);
+            let parsed = grammar::parse(&sql, &text.tokens[positions], |tree| self.query(tree));
+            self.piece_offset = None;
+            let query = parsed.inspect_err(|error| self.piece_error = Some(error.clone()))??;
+            if !query.ordering.is_empty() {
+                return Err(syntax_error("syntax error at or near \"UNION\""));
+            }
+            bodies.push(query.body);
+        }
+        Ok(Some(bodies))
     }
 
     /// Walks down the left side without recursion, so that a chain may be long.
@@ -61,11 +101,17 @@ impl Lowering<'_> {
                 raw::SetOperation::SetopExcept => SetOperator::Except,
                 _ => return Err(malformed()),
             };
-            operations.push(SetOperation {
-                operator,
-                all: select.all,
-                right: self.select_query(required(&select.rarg)?)?,
-            });
+            let right = required(&select.rarg)?;
+            let pieces = if let [row] = right.values_lists.as_slice() { self.pieces_in_place_of(row)? } else { None };
+            match pieces {
+                None => operations.push(SetOperation { operator, all: select.all, right: self.select_query(right)? }),
+                Some(pieces) => {
+                    for piece in pieces.into_iter().rev() {
+                        let Body::SetOperations(_, more) = piece else { return Err(malformed()) };
+                        operations.extend(more.into_iter().rev());
+                    }
+                }
+            }
             select = required(&select.larg)?;
             let has_own_clauses = select.with_clause.is_some()
                 || !select.sort_clause.is_empty()
@@ -96,7 +142,7 @@ impl Lowering<'_> {
 
     fn select(&mut self, select: &SelectStmt) -> Result<Box<Select>> {
         if let Some(into) = &select.into_clause
-            && Some(required(&into.rel)?.location) != self.into_location
+            && (Some(required(&into.rel)?.location) != self.into_location || self.piece_offset.is_some())
         {
             return Err(syntax_error("SELECT ... INTO is not allowed here"));
         }
@@ -144,7 +190,7 @@ impl Lowering<'_> {
         let (source, given) = match kind(node)? {
             Kind::RangeVar(relation) => {
                 let name = relation_name(relation);
-                let is_after_table = self.text.has_words(self.text.position_at(relation.location) - 1, "table");
+                let is_after_table = self.text.has_words(self.position_at(relation.location) - 1, "table");
                 let takes_alias = relation.alias.is_none() && !is_after_table;
                 self.mentions.relations.push((self.mention(&name, relation.location), takes_alias));
                 (FromSource::Named(name), &relation.alias)
