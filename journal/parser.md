@@ -63,9 +63,9 @@ A view or default that an earlier version stored, in syntax that only sqlparser 
 
 `crates/cli/tests/fuzz/syntax.rs` builds well-typed expressions and writes them without parentheses, with random gaps and comments, odd
 numbers and strings, and every keyword in ten places where a name may stand. Its first runs found that `$0a` was accepted, that COLLATE was
-accepted on a number, one wrong SQLSTATE, and a wrong column name for a subquery under CASE and a cast.
+accepted on a number, three wrong SQLSTATEs, and a wrong column name for a subquery under CASE and a cast.
 
-It tolerates three things that are not syntax. Of two mistakes in one statement, either may be reported. An operand that would divide by zero
-is not computed once the other is NULL. And `||/` is left out, because our cube root of 6 differs from PostgreSQL's in the last digit.
+It tolerates four things that are not syntax. Of two mistakes in one statement, either may be reported. An operand that would divide by zero
+is not computed once the other is NULL. A LIKE pattern that ends in its escape always fails. And `||/` is left out, because our cube root of 6 differs from PostgreSQL's in the last digit.
 
 RESULTS

@@ -31,7 +31,10 @@ pub(crate) fn resolve(written: &ast::TypeName) -> Result<NamedType> {
     let ast::TypeName { name, modifiers, is_array } = written;
     refuse(name == "interval" && !modifiers.is_empty(), "an interval type with fields or a precision")?;
     let unsigned = |modifier: &i32| {
-        u64::try_from(*modifier).map_err(|_| SqlError::unsupported(format!("type {name} with a negative modifier")))
+        // A type that takes no modifier at all says so first.
+        let negative =
+            |_| by_name(name, &[1]).and(Err(SqlError::unsupported(format!("type {name} with a negative modifier"))));
+        u64::try_from(*modifier).or_else(negative)
     };
     let named = by_name(name, &modifiers.iter().map(unsigned).collect::<Result<Vec<_>>>()?)?;
     if *is_array { named.into_array() } else { Ok(named) }

@@ -126,6 +126,8 @@ async fn random_text_is_read_as_postgresql_reads_it() {
             (Some(theirs), Some(ours), _) if ![theirs, ours].contains(&SYNTAX_ERROR) => "other errors",
             // Ledgerline scans the whole text before it parses any.
             (Some(SYNTAX_ERROR), Some(ours), _) if ESCAPE_ERRORS.contains(&ours) => "other errors",
+            // PostgreSQL refuses a LIKE pattern that ends in its escape only if matching gets that far.
+            (None, Some(_), Some(difference)) if difference.contains("must not end with escape") => "refused",
             (None, Some(NOT_SUPPORTED | OUT_OF_RANGE), _) => "refused",
             // Ledgerline does not compute an operand once the other is known to be NULL.
             (Some(theirs), None, _) if ARITHMETIC_ERRORS.contains(&theirs) => "operand skipped",

@@ -19,6 +19,8 @@ SELECT 1 COLLATE "C";
 SELECT E'\v', E'\\v', E'\\\v7', U&'\0041';
 SELECT system_user FROM (SELECT 1 AS system_user) u;
 SELECT 1::"integer";
+SELECT 1::missing(1 + 1);
+SELECT 1::text(-2);
 
 -- Intervals.
 SELECT interval(0) '1.6 seconds', interval(1) '-1.25 seconds', interval '1.678' second(2), interval '1:02.55' minute to second(1);

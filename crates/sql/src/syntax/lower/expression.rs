@@ -11,7 +11,7 @@ use super::{Kind, Lowering, builtin_name, contents, items, kind, malformed, non_
 use crate::scope::refuse;
 use crate::syntax::ast::{Access, Call, Expr, Frame, FrameBound, Literal, OrderKey, QuantifiedSet, TypeName, Window};
 use crate::syntax::syntax_error;
-use crate::type_name::check_collation;
+use crate::type_name::{by_name, check_collation};
 
 /// The bits of a window's `frame_options`. Each bit about the start of a frame is followed by its like for the end.
 mod frame_option {
@@ -303,13 +303,14 @@ fn value_function(function: &raw::SqlValueFunction) -> Result<Expr> {
 /// As in PostgreSQL, an array's declared size or number of dimensions means nothing.
 pub(super) fn type_name(name: &raw::TypeName) -> Result<TypeName> {
     refuse(name.setof, "SETOF")?;
-    let modifier = |node| {
-        let number = super::value_text(node).ok().and_then(|text| text.parse().ok());
-        number.ok_or_else(|| syntax_error("type modifiers must be simple constants or identifiers"))
+    let spelling = builtin_name(&name.names)?;
+    let modifier = |node| match super::value_text(node).ok().and_then(|text| text.parse().ok()) {
+        Some(number) => Ok(number),
+        // As in PostgreSQL, a type that does not exist is reported first.
+        None => {
+            by_name(&spelling, &[]).and(Err(syntax_error("type modifiers must be simple constants or identifiers")))
+        }
     };
-    Ok(TypeName {
-        name: builtin_name(&name.names)?,
-        modifiers: name.typmods.iter().map(modifier).collect::<Result<_>>()?,
-        is_array: !name.array_bounds.is_empty(),
-    })
+    let modifiers = name.typmods.iter().map(modifier).collect::<Result<_>>()?;
+    Ok(TypeName { name: spelling, modifiers, is_array: !name.array_bounds.is_empty() })
 }
