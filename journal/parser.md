@@ -68,4 +68,13 @@ accepted on a number, three wrong SQLSTATEs, and a wrong column name for a subqu
 It tolerates four things that are not syntax. Of two mistakes in one statement, either may be reported. An operand that would divide by zero
 is not computed once the other is NULL. A LIKE pattern that ends in its escape always fails. And `||/` is left out, because our cube root of 6 differs from PostgreSQL's in the last digit.
 
-RESULTS
+| Run | Same answer | Same syntax error | Another error on both | Tolerated | Different |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| The old parser, the 3,000 statements that CI runs | 1,977 | 242 | 222 | 1 | 558 |
+| This one, 200,000 from seed 1,000,000 | 153,569 | 26,096 | 20,322 | 13 | 0 |
+
+The long run first showed 11 differences. Seven were SQLSTATEs for a type's modifiers, which we mended, and four were the LIKE pattern.
+
+```
+FUZZ_SEED=1000000 FUZZ_SYNTAX_STATEMENTS=200000 scripts/test --test fuzz syntax -- --nocapture
+```
