@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use columnar::KeyRanges;
 use futures::TryStreamExt;
-use model::Result;
+use model::{Result, Rule};
 use plan::physical::{Node, Operator};
 
 use crate::operator::InParts;
@@ -36,6 +36,7 @@ impl Run {
         };
         let sites = f64::from(self.grid.size(phase.gang));
         if keys.is_empty()
+            || !self.context.rules.is_enabled(Rule::ClusteredGrouping)
             || !self.grid.contains(phase.gang, self.here)
             || phase.input.estimated_rows / sites < LEAST_ROWS
         {
@@ -48,6 +49,7 @@ impl Run {
     }
 
     pub fn open_by_ranges(&self, node: &Node, ranges: &Arc<KeyRanges>, width: usize) -> Result<Vec<Rows>> {
+        self.context.rules.record(Rule::ClusteredGrouping);
         let mut trial = self.meter(node).memory.metered().reservation();
         let most = width.min(ranges.ranges_left());
         let workers = (2..=most).rev().find(|workers| trial.try_resize(2 * workers * WORKER_BYTES)).unwrap_or(1);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use model::call::Address;
-use model::{Batch, QueryId, Result, Site};
+use model::{Batch, QueryId, Result, RuleSet, Site};
 use plan::physical::{NodeMetrics, Plan};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -43,6 +43,8 @@ pub struct JobReport {
     /// Whether the statement added or deleted any row on this segment.
     pub wrote: bool,
     pub load: LoadTally,
+    /// The rules that fired while this site ran its share.
+    pub fired: RuleSet,
 }
 
 /// What differs between the sites of a query.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use columnar::ScanRequest;
 use expr::system::{Allowed, Request};
 use futures::StreamExt;
-use model::{Result, Site, SqlError};
+use model::{Result, Rule, Site, SqlError};
 use plan::logical::SystemScan;
 use plan::physical::{Gang, Node, Operator, Scan};
 
@@ -69,7 +69,10 @@ impl Run {
             Operator::Join(_) => {
                 let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };
                 let probe = input(0)?;
-                if built.outputs_nothing() && !phases::writes(node) {
+                if built.outputs_nothing()
+                    && !phases::writes(node)
+                    && self.context.rules.try_fire(Rule::EmptyBuildShortCircuit)
+                {
                     return Ok(vec![stream::nothing()]);
                 }
                 Ok(join::probe(built, probe.into_iter().map(coalesce).collect()))

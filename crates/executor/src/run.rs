@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use interconnect::{Network, Streams};
 use memory::{Account, Broker};
-use model::{Batch, Result, SegmentId, Site, SqlError, SqlState};
+use model::{Batch, Result, Rules, SegmentId, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::Grid;
 use plan::logical::CteId;
@@ -60,10 +60,11 @@ impl Executor {
         let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
         let (sleep, interest) = (Arc::new(Sleep::default()), Interest::default());
         let (budget, most_senders) = (tuning.motion_buffer_bytes, plan.grid.most_senders());
+        let rules = Rules::without(context.rules.disabled());
         let run = Arc::new(Run {
             here,
             grid: plan.grid,
-            context: Arc::new(Context { sleep: Some(sleep.clone()), wanted: interest.wanted(), ..context }),
+            context: Arc::new(Context { sleep: Some(sleep.clone()), wanted: interest.wanted(), rules, ..context }),
             sleep,
             tuning,
             loading: phases::loading(&plan.root),
@@ -99,7 +100,8 @@ impl Executor {
         listed.outcome = Some(outcome.clone());
         outcome?;
         let metrics = run.metrics();
-        Ok(JobReport { load: run.load_tally(&plan, &metrics), metrics, wrote: run.wrote.load(Relaxed) })
+        let fired = run.context.rules.fired();
+        Ok(JobReport { load: run.load_tally(&plan, &metrics), metrics, wrote: run.wrote.load(Relaxed), fired })
     }
 }
 

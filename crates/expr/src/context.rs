@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use model::Result;
+use model::{Result, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::system::System;
@@ -17,6 +17,7 @@ pub struct Context {
     /// Microseconds since 1970 UTC.
     pub transaction_start: i64,
     pub statement_start: i64,
+    pub rules: Rules,
     /// Except for this, which only the coordinator has.
     #[serde(skip)]
     pub system: Option<Arc<dyn System>>,
@@ -31,6 +32,7 @@ pub struct Context {
 #[derive(Clone, Default)]
 pub(crate) struct Clock {
     pub zone: Zone,
+    pub rules: Rules,
     pub sleep: Option<Arc<Sleep>>,
     pub wanted: Wanted,
     pub transaction_start: i64,
@@ -43,7 +45,7 @@ impl Clock {
         let zone = if context.time_zone.is_empty() { Zone::default() } else { Zone::named(&context.time_zone)? };
         let &Context { transaction_start, statement_start, .. } = context;
         let (system, sleep, wanted) = (context.system.clone(), context.sleep.clone(), context.wanted.clone());
-        Ok(Self { zone, transaction_start, statement_start, system, sleep, wanted })
+        Ok(Self { zone, rules: context.rules.clone(), transaction_start, statement_start, system, sleep, wanted })
     }
 
     /// What a clock on the session's wall showed when the transaction began.

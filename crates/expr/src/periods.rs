@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use model::{Type, Value};
 
-use crate::functions::start_of;
+use crate::functions::{Meaning, start_of};
 use crate::time::DAY;
 use crate::time::calendar::days_from_civil;
 use crate::time::unit::Unit;
@@ -40,7 +40,9 @@ fn is_plain(moment: &Expr) -> bool {
         _ => expr.as_column().is_some(),
     };
     match moment {
-        Expr::Call { name, args, .. } => name == "date_trunc" && is_column(&args[1]) && !moment.is_volatile(),
+        Expr::Call { args, .. } => {
+            moment.meaning() == Some(Meaning::PeriodStart) && is_column(&args[1]) && !moment.is_volatile()
+        }
         _ => is_column(moment),
     }
 }
@@ -54,17 +56,17 @@ fn moments_in<'a>(period: &'a Expr, constant: &Expr, is_utc: bool) -> Option<(&'
         Expr::Literal(Value::Float(number), _) if number.fract() == 0.0 => *number as i64,
         _ => return None,
     };
-    let (name, unit, moment) = match period {
+    let (meaning, unit, moment) = match period {
         Expr::Cast { input, to: Type::Date, .. } if is_wall_clock(input) && DAYS.contains(&constant) => {
             return Some((input, constant * DAY..(constant + 1) * DAY));
         }
-        Expr::Call { name, args, .. } if let [Expr::Literal(Value::Text(unit), _), moment] = &args[..] => {
-            (name.as_str(), Unit::named(unit)?, moment)
+        Expr::Call { args, .. } if let [Expr::Literal(Value::Text(unit), _), moment] = &args[..] => {
+            (period.meaning()?, Unit::named(unit)?, moment)
         }
         _ => return None,
     };
-    match name {
-        "date_trunc" if is_wall_clock(moment) && DAYS.contains(&constant.div_euclid(DAY)) => {
+    match meaning {
+        Meaning::PeriodStart if is_wall_clock(moment) && DAYS.contains(&constant.div_euclid(DAY)) => {
             let longest = match unit {
                 Unit::Day => DAY,
                 Unit::Week => 7 * DAY,
@@ -74,7 +76,7 @@ fn moments_in<'a>(period: &'a Expr, constant: &Expr, is_utc: bool) -> Option<(&'
             let next = start_of(unit, start + longest)?;
             Some((moment, if start == constant { start..next } else { next..next }))
         }
-        "extract" | "date_part" if unit == Unit::Year && YEARS.contains(&constant) => {
+        Meaning::CalendarField if unit == Unit::Year && YEARS.contains(&constant) => {
             let day = if moment.ty() == Type::Date { 1 } else { is_wall_clock(moment).then_some(DAY)? };
             Some((moment, days_from_civil(constant, 1, 1) * day..days_from_civil(constant + 1, 1, 1) * day))
         }

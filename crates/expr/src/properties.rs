@@ -1,8 +1,8 @@
 //! What a planner must know about an expression before it moves it. Each answer errs on the safe side.
 
-use model::{Type, Value};
+use model::Type;
 
-use crate::functions::{overloads, resolved};
+use crate::functions::{Meaning, overloads, resolved};
 use crate::{ColumnId, CompareOp, Expr, is_lossless_cast};
 
 impl CompareOp {
@@ -38,6 +38,12 @@ impl Expr {
         found
     }
 
+    /// What its function is declared to mean, if it is a call.
+    pub fn meaning(&self) -> Option<Meaning> {
+        let Expr::Call { name, args, .. } = self else { return None };
+        resolved(name, args)?.meaning
+    }
+
     /// Whether two evaluations on one row may differ, as `random()` does.
     pub fn is_volatile(&self) -> bool {
         self.any_node(|node| match node {
@@ -65,23 +71,9 @@ impl Expr {
                     || (input.ty(), *to) == (Type::Timestamp, Type::Date);
                 !is_total && !is_lossless_cast(input.ty(), *to)
             }
-            Expr::Call { name, args, ty } => match (name.as_str(), ty, &args[..]) {
-                // A precision below the cap was derived to hold any result.
-                ("+" | "-" | "*" | "round", Type::Decimal { precision, .. }, _) => *precision == Type::MAX_PRECISION,
-                ("/" | "%", Type::Int2 | Type::Int4 | Type::Int8, [_, Expr::Literal(Value::Int(1..), _)]) => false,
-                // The quotient is no larger than the dividend, and digits that do not fit are rounded away.
-                ("/", Type::Numeric, [_, Expr::Literal(divisor, ty)]) => match (divisor, ty) {
-                    (Value::Numeric(divisor), _) => divisor.mantissa < 10i128.pow(divisor.scale.into()),
-                    (Value::Int(units), Type::Decimal { scale, .. }) => *units < 10i128.pow((*scale).into()),
-                    _ => true,
-                },
-                (
-                    "substring" | "substr",
-                    _,
-                    [_, Expr::Literal(Value::Int(_), _), Expr::Literal(Value::Int(0..), _)],
-                ) => false,
-                _ => resolved(name, args).is_none_or(|overload| overload.can_fail),
-            },
+            Expr::Call { name, args, ty } => {
+                resolved(name, args).is_none_or(|overload| !(overload.is_infallible)(args, *ty))
+            }
             Expr::Inquiry { .. } => true,
             _ => false,
         })
@@ -99,7 +91,7 @@ impl Expr {
             | Expr::Compare(CompareOp::NotDistinct, ..) => false,
             Expr::Cast { input, .. } | Expr::Not(input) => null(input),
             Expr::InList(sought, items) => !items.is_empty() && null(sought),
-            Expr::Call { name, args, .. } if name == "nullif" => null(&args[0]),
+            Expr::Call { args, .. } if self.meaning() == Some(Meaning::FirstOrNull) => null(&args[0]),
             Expr::Call { name, args, .. } => resolved(name, args).is_some_and(|f| f.is_strict) && args.iter().any(null),
             Expr::Compare(_, left, right) => null(left) || null(right),
             Expr::And(parts) | Expr::Or(parts) | Expr::Coalesce(parts) => !parts.is_empty() && parts.iter().all(null),

@@ -3,7 +3,7 @@
 //!
 //! Invariant: the result has the same type as the original, and the same value for every row that had one.
 
-use model::{Type, Value};
+use model::{Rule, Rules, Type, Value};
 
 use crate::context::Clock;
 use crate::eval::constant_value;
@@ -40,45 +40,66 @@ fn folded(expr: &Expr, clock: &Clock) -> Option<Expr> {
     if is_leaf || !expr.children().into_iter().all(is_literal) || expr.is_volatile() {
         return None;
     }
+    if !clock.rules.is_enabled(Rule::ConstantFolding) {
+        return None;
+    }
     match constant_value(expr, clock).ok()? {
         Value::Text(text) if text.len() > MAX_FOLDED_BYTES => None,
         Value::Bytes(bytes) if bytes.len() > MAX_FOLDED_BYTES => None,
-        value => Some(Expr::Literal(value, expr.ty())),
+        value => {
+            clock.rules.record(Rule::ConstantFolding);
+            Some(Expr::Literal(value, expr.ty()))
+        }
     }
 }
 
 /// Simplifies one node, whose children are simple already.
 fn rewrite(expr: Expr, clock: &Clock) -> Expr {
     let ty = expr.ty();
+    let rules = &clock.rules;
     match expr {
-        Expr::Not(operand) => negate(*operand),
-        Expr::And(parts) => connect(parts, false),
-        Expr::Or(parts) => factor(connect(parts, true)),
-        Expr::Cast { input, to, .. } if input.ty() == to => *input,
+        Expr::Not(operand) if has_negation(&operand) && rules.try_fire(Rule::NegationPushdown) => negate(*operand),
+        Expr::And(parts) => simplify_connective(parts, false, rules),
+        Expr::Or(parts) => factor(simplify_connective(parts, true, rules), rules),
+        Expr::Cast { input, to, .. } if input.ty() == to && rules.try_fire(Rule::CastUnwrapping) => *input,
         Expr::IsNull(operand) => match *operand {
-            Expr::Cast { input, to, .. } if is_lossless_cast(input.ty(), to) => Expr::IsNull(input),
+            Expr::Cast { input, to, .. }
+                if is_lossless_cast(input.ty(), to) && rules.try_fire(Rule::CastUnwrapping) =>
+            {
+                Expr::IsNull(input)
+            }
             operand => Expr::IsNull(Box::new(operand)),
         },
         Expr::Call { name, args, .. }
-            if args.iter().any(is_null) && resolved(&name, &args).is_some_and(|f| f.is_strict) =>
+            if args.iter().any(is_null)
+                && resolved(&name, &args).is_some_and(|f| f.is_strict)
+                && rules.try_fire(Rule::NullPropagation) =>
         {
             Expr::null(ty)
         }
-        Expr::Compare(op, left, right) if is_null(&left) || is_null(&right) => match op {
-            CompareOp::NotDistinct => Expr::IsNull(if is_null(&left) { right } else { left }),
-            _ => Expr::null(Type::Bool),
-        },
-        Expr::InList(sought, mut items) if items.len() == 1 => {
+        Expr::Compare(op, left, right)
+            if (is_null(&left) || is_null(&right)) && rules.try_fire(Rule::NullPropagation) =>
+        {
+            match op {
+                CompareOp::NotDistinct => Expr::IsNull(if is_null(&left) { right } else { left }),
+                _ => Expr::null(Type::Bool),
+            }
+        }
+        Expr::InList(sought, mut items) if items.len() == 1 && rules.try_fire(Rule::InListToEquality) => {
             rewrite(Expr::Compare(CompareOp::Eq, sought, Box::new(items.remove(0))), clock)
         }
         Expr::Compare(..) | Expr::InList(..) => {
-            let bare = bare_operand(expr, clock.zone.fixed_offset());
+            let bare = bare_operand(expr, clock.zone.fixed_offset(), rules);
             match periods::as_range(&bare, clock.zone.fixed_offset() == Some(0)) {
-                Some(bounds) => connect(bounds.into_iter().map(|bound| rewrite(bound, clock)).collect(), false),
-                None => bare,
+                Some(bounds) if rules.try_fire(Rule::PeriodToRange) => {
+                    connect(bounds.into_iter().map(|bound| rewrite(bound, clock)).collect(), false)
+                }
+                _ => bare,
             }
         }
-        Expr::Case { mut branches, mut otherwise } => {
+        Expr::Case { mut branches, mut otherwise }
+            if branches.iter().any(|(when, _)| is_literal(when)) && rules.try_fire(Rule::DeadBranchElimination) =>
+        {
             branches.retain(|(when, _)| !is_literal(when) || *when == Expr::TRUE);
             if let Some(certain) = branches.iter().position(|(when, then)| *when == Expr::TRUE && then.ty() == ty) {
                 *otherwise = branches.swap_remove(certain).1;
@@ -86,12 +107,30 @@ fn rewrite(expr: Expr, clock: &Clock) -> Expr {
             }
             if branches.is_empty() { *otherwise } else { Expr::Case { branches, otherwise } }
         }
-        Expr::Coalesce(mut args) if args.iter().all(|arg| arg.ty() == ty) => {
+        Expr::Coalesce(mut args)
+            if args.iter().all(|arg| arg.ty() == ty)
+                && has_dead_argument(&args)
+                && rules.try_fire(Rule::DeadBranchElimination) =>
+        {
             args.retain(|arg| !is_null(arg));
             args.truncate(args.iter().position(is_literal).map_or(args.len(), |last| last + 1));
             if args.len() > 1 { Expr::Coalesce(args) } else { args.pop().unwrap_or(Expr::null(ty)) }
         }
         other => other,
+    }
+}
+
+/// Whether COALESCE has an argument that is never its result, or has no choice to make.
+fn has_dead_argument(args: &[Expr]) -> bool {
+    args.split_last()
+        .is_none_or(|(last, earlier)| earlier.is_empty() || is_null(last) || earlier.iter().any(is_literal))
+}
+
+/// Whether [`negate`] can do better than to put NOT in front.
+fn has_negation(expr: &Expr) -> bool {
+    match expr {
+        Expr::Compare(op, ..) => op.negated().is_some(),
+        _ => matches!(expr, Expr::Literal(..) | Expr::Not(_) | Expr::And(_) | Expr::Or(_)),
     }
 }
 
@@ -108,6 +147,18 @@ fn negate(expr: Expr) -> Expr {
         },
         other => Expr::Not(Box::new(other)),
     }
+}
+
+fn simplify_connective(parts: Vec<Expr>, decisive: bool, rules: &Rules) -> Expr {
+    if !rules.is_enabled(Rule::BooleanSimplification) {
+        return if decisive { Expr::Or(parts) } else { Expr::And(parts) };
+    }
+    let count = parts.len();
+    let connected = connect(parts, decisive);
+    if !matches!((&connected, decisive), (Expr::And(kept), false) | (Expr::Or(kept), true) if kept.len() == count) {
+        rules.record(Rule::BooleanSimplification);
+    }
+    connected
 }
 
 /// OR if true is the value that decides, AND if false is.
@@ -135,7 +186,7 @@ fn connect(parts: Vec<Expr>, decisive: bool) -> Expr {
 }
 
 /// `(a AND b) OR (a AND c)` becomes `a AND (b OR c)`, which may bring a join's key to light.
-fn factor(expr: Expr) -> Expr {
+fn factor(expr: Expr, rules: &Rules) -> Expr {
     fn conjuncts(arm: &Expr) -> &[Expr] {
         if let Expr::And(parts) = arm { parts } else { std::slice::from_ref(arm) }
     }
@@ -145,8 +196,8 @@ fn factor(expr: Expr) -> Expr {
         let is_unguarded = || !part.can_fail() || arms.iter().all(|arm| conjuncts(arm).first() == Some(part));
         arms.iter().all(|arm| conjuncts(arm).contains(part)) && !part.is_volatile() && is_unguarded()
     };
-    let mut shared: Vec<Expr> = conjuncts(&arms[0]).iter().filter(is_shared).cloned().collect();
-    if shared.is_empty() {
+    let mut shared: Vec<Expr> = arms.first().into_iter().flat_map(conjuncts).filter(is_shared).cloned().collect();
+    if shared.is_empty() || !rules.try_fire(Rule::CommonConjunctFactoring) {
         return Expr::Or(arms);
     }
     let rest = |arm: Expr| Expr::all(arm.into_conjuncts().into_iter().filter(|part| !shared.contains(part)).collect());

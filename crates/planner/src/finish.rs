@@ -3,7 +3,7 @@
 
 use expr::Column;
 use itertools::Itertools;
-use model::{MotionId, Result, SqlError, SqlState};
+use model::{MotionId, Result, RuleSet, SqlError, SqlState};
 use plan::Grid;
 use plan::physical::{Gang, Node, NodeId, Operator, Plan, Routing};
 
@@ -12,9 +12,16 @@ use crate::scalar::{columns_of, ids};
 use crate::{Environment, dataflow, runtime_filter};
 
 pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<Plan> {
-    let mut finisher = Finisher { grid: environment.grid(), nodes: 0, motions: MotionIds::default(), cost: 0.0 };
+    let mut finisher = Finisher {
+        grid: environment.grid(),
+        nodes: 0,
+        motions: MotionIds::default(),
+        cost: 0.0,
+        fired: RuleSet::default(),
+    };
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
-    runtime_filter::connect(&mut root, &mut finisher.motions)?;
+    runtime_filter::connect(&mut root, &mut finisher.motions, environment.rules())?;
+    finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
     Ok(Plan { root, grid: finisher.grid, cost: finisher.cost })
 }
 
@@ -34,12 +41,14 @@ struct Finisher {
     nodes: u32,
     motions: MotionIds,
     cost: f64,
+    fired: RuleSet,
 }
 
 impl Finisher {
     fn node(&mut self, path: &Path, columns: Vec<Column>, gang: Gang) -> Result<Node> {
         let sites = |gang: Gang| f64::from(self.grid.size(gang));
         let estimated_rows = if path.locus.sites.has_copies() { path.rows * sites(gang) } else { path.rows };
+        self.fired = self.fired.union(path.rules);
         let mut wanted = ids(&columns);
         let computed: Option<Vec<_>> = match &path.operator {
             // What has an effect is computed even if nobody wants its value.

@@ -8,6 +8,9 @@
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
 //!    Both go by [`estimate`] and [`cost`].
 //! 4. [`finish`] turns the best path into a physical plan, and [`runtime_filter`] wires joins to scans.
+//! 5. [`validate`] checks the result.
+//!
+//! Whatever is optional in steps 2 to 4 is a [`model::Rule`].
 
 mod cost;
 mod dataflow;
@@ -29,7 +32,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::statistics::TableStatistics;
-use model::{Result, SegmentId, StorageId};
+use model::{Result, RuleSet, Rules, SegmentId, StorageId};
 use plan::logical::Query;
 use plan::physical::Plan;
 use plan::{Columns, Grid};
@@ -48,20 +51,18 @@ pub struct Environment<'a> {
 }
 
 impl Environment<'_> {
+    fn rules(&self) -> &Rules {
+        &self.context.rules
+    }
+
     fn grid(&self) -> Grid {
         Grid::new(self.segments, self.options.grid_width, self.any_segment)
     }
 }
 
-/// Switches for tests and experiments. None may change an answer.
-#[derive(Clone, Copy, Debug)]
+/// Ways for tests to get the plans of large tables and clusters from small ones. None may change an answer.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
-    /// Whether a whole input may be broadcast to save moving the other.
-    pub broadcast: bool,
-    /// Whether rows may be aggregated below a join.
-    pub early_aggregation: bool,
-    pub runtime_filters: bool,
-    pub hot_keys: bool,
     /// Moves rows even where they already lie as they should.
     pub force_motions: bool,
     /// Unless zero, seeds an exaggeration of each table's size, so that small tables get the plans of large ones.
@@ -71,23 +72,11 @@ pub struct Options {
     pub grid_width: Option<u16>,
 }
 
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            broadcast: true,
-            early_aggregation: true,
-            runtime_filters: true,
-            hot_keys: true,
-            force_motions: false,
-            exaggeration: 0,
-            grid_width: None,
-        }
-    }
-}
-
 pub struct Planned {
     pub plan: Plan,
     pub columns: Columns,
+    /// The rules that made this plan what it is.
+    pub fired: RuleSet,
 }
 
 pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
@@ -97,8 +86,6 @@ pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
     let root = rewrite::rewrite(root, &scalar::ids(&outputs), &mut columns, environment.context);
     let path = place::place(root, &outputs, &mut columns, environment)?;
     let plan = finish::finish(&path, outputs, environment)?;
-    if cfg!(debug_assertions) {
-        validate::validate(&plan)?;
-    }
-    Ok(Planned { plan, columns })
+    validate::validate(&plan)?;
+    Ok(Planned { plan, columns, fired: environment.rules().fired() })
 }

@@ -6,6 +6,7 @@
 use std::rc::Rc;
 
 use expr::{Column, ColumnId, SortKey};
+use model::{Rule, RuleSet};
 use plan::physical::Operator;
 
 use crate::dataflow;
@@ -28,6 +29,8 @@ pub struct Path {
     pub rows: f64,
     /// Its inputs' included. See [`crate::cost`].
     pub cost: f64,
+    /// The rules that put this operator here. They count as fired only if the path wins.
+    pub rules: RuleSet,
 }
 
 impl Path {
@@ -55,6 +58,7 @@ impl Path {
             resident_row_ids,
             rows: rows.max(1.0),
             cost,
+            rules: RuleSet::default(),
         }
     }
 
@@ -63,6 +67,12 @@ impl Path {
     pub fn then(self, operator: Operator, rows: f64, own_cost: f64) -> Self {
         let locus = self.locus;
         Self::new(operator, vec![Rc::new(self)], locus, rows, own_cost)
+    }
+
+    #[must_use]
+    pub fn made_by(mut self, rule: Rule) -> Self {
+        self.rules.insert(rule);
+        self
     }
 
     #[must_use]

@@ -8,18 +8,19 @@
 //! and each site has only a share of the build side, the sites therefore exchange their filters.
 
 use expr::{Column, ColumnId, Expr};
-use model::Result;
-use plan::physical::{Gang, JoinKind, Node, Operator, RuntimeFilterId};
+use model::{Result, Rule, Rules};
+use plan::physical::{FilterBasis, Gang, JoinKind, Node, Operator, RuntimeFilterId};
 
 use crate::finish::MotionIds;
 use crate::scalar::{filtered_column, widened_column};
 
-pub fn connect(root: &mut Node, motions: &mut MotionIds) -> Result<()> {
-    Connector { motions, filters: 0 }.connect(root, Gang::Coordinator)
+pub fn connect(root: &mut Node, motions: &mut MotionIds, rules: &Rules) -> Result<()> {
+    Connector { motions, rules, filters: 0 }.connect(root, Gang::Coordinator)
 }
 
 struct Connector<'a> {
     motions: &'a mut MotionIds,
+    rules: &'a Rules,
     filters: u16,
 }
 
@@ -42,6 +43,10 @@ impl Connector<'_> {
             if descent.has_landed {
                 let needs_exchange = filter.exchange.is_some() && descent.has_crossed;
                 filter.exchange = needs_exchange.then(|| self.motions.take()).transpose()?;
+                self.rules.record(match filter.basis {
+                    FilterBasis::Keys(_) => Rule::RuntimeKeyFilter,
+                    FilterBasis::Bound { .. } => Rule::RuntimeRangeFilter,
+                });
                 join.runtime_filters.push(filter);
                 self.filters += 1;
             }

@@ -1,4 +1,5 @@
-//! Checks a finished plan against what the executor takes for granted. Debug builds check every plan.
+//! Checks a finished plan against what the executor takes for granted. Every plan is checked, in
+//! release builds too, so that a mistake of the planner is an error and not a wrong answer.
 
 use std::collections::{BTreeSet, HashMap};
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use model::catalog::Role;
-use model::{Result, SqlError, SqlState};
+use model::{Result, Rule, RuleSet, SqlError, SqlState};
 
 use crate::identity::Identity;
 
@@ -25,6 +25,8 @@ pub(crate) enum Kind {
     /// Any of these spellings, whatever their case and punctuation, means the default. Nothing else is supported.
     Only(&'static [&'static str]),
     Isolation,
+    /// A list of the names of rules.
+    Rules,
 }
 
 impl Kind {
@@ -102,6 +104,7 @@ const DEFINITIONS: &[Definition] = &[
     reported("TimeZone", "UTC", Kind::TimeZone),
     // Switches for tests and experiments. None changes an answer.
     setting("ledgerline.broadcast", "on", Kind::Bool),
+    setting("ledgerline.disabled_rules", "", Kind::Rules),
     setting("ledgerline.early_aggregation", "on", Kind::Bool),
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
@@ -111,6 +114,14 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.hot_keys", "on", Kind::Bool),
     setting("ledgerline.motion_buffer_bytes", "1048576", Kind::Integer(1, 4 << 20)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
+];
+
+/// Turning one of these settings off is short for adding its rules to `ledgerline.disabled_rules`.
+const RULE_SHORTHANDS: [(&str, &[Rule]); 4] = [
+    ("ledgerline.broadcast", &[Rule::BroadcastJoin]),
+    ("ledgerline.early_aggregation", &[Rule::EagerAggregation, Rule::SemiJoinDeduplication]),
+    ("ledgerline.hot_keys", &[Rule::SkewJoin, Rule::ParallelPrefixSum]),
+    ("ledgerline.runtime_filters", &[Rule::RuntimeKeyFilter, Rule::RuntimeRangeFilter]),
 ];
 
 fn is_ignored_hint(name: &str) -> bool {
@@ -258,12 +269,14 @@ impl Settings {
         schemas.map(|schema| if schema == "$user" { user.to_owned() } else { schema }).collect()
     }
 
+    pub(crate) fn disabled_rules(&self) -> RuleSet {
+        let listed: RuleSet = self.text("ledgerline.disabled_rules").parse().expect("it was checked when set");
+        let turned_off = RULE_SHORTHANDS.iter().filter(|(name, _)| !self.is_on(name));
+        listed.union(turned_off.flat_map(|(_, rules)| rules.iter().copied()).collect())
+    }
+
     pub(crate) fn planner_options(&self) -> planner::Options {
         planner::Options {
-            broadcast: self.is_on("ledgerline.broadcast"),
-            early_aggregation: self.is_on("ledgerline.early_aggregation"),
-            runtime_filters: self.is_on("ledgerline.runtime_filters"),
-            hot_keys: self.is_on("ledgerline.hot_keys"),
             force_motions: self.is_on("ledgerline.force_motions"),
             exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),
@@ -316,6 +329,7 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
             _ => Err(unsupported().hint(format!("Use a value from {least} to {most}."))),
         },
         Kind::Milliseconds => milliseconds(value).map(spell_milliseconds).ok_or_else(invalid),
+        Kind::Rules => Ok(value.parse::<RuleSet>()?.to_string()),
         Kind::TimeZone => expr::check_time_zone(value),
         Kind::Only(spellings) => {
             spellings.contains(&letters.as_str()).then(|| definition.default.to_owned()).ok_or_else(unsupported)

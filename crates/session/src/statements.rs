@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use model::catalog::CatalogChange;
-use model::{Result, SegmentId, Site, SqlError, SqlState, Type};
+use model::{Result, RuleSet, Rules, SegmentId, Site, SqlError, SqlState, Type};
 use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
 use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
@@ -77,7 +77,8 @@ impl Session {
 
     fn dispatch(&mut self, query: Query, view: View) -> Dispatch {
         let (options, tuning) = (self.settings.planner_options(), self.settings.tuning());
-        let (warehouse, context, memory) = (self.warehouse.clone(), self.context_at(&view), self.memory.clone());
+        let (warehouse, memory) = (self.warehouse.clone(), self.memory.clone());
+        let context = expr::Context { rules: Rules::without(self.settings.disabled_rules()), ..self.context_at(&view) };
         let record = QueryRecord::new(
             warehouse.next_query(view.leader.term()),
             self.handle(),
@@ -113,8 +114,8 @@ impl Session {
                 self.change_catalog(&view, changes)?;
                 done(tag)
             }
-            Statement::Explain { statement, analyze, costs } => {
-                self.explain(*statement, analyze, costs, view, client).await
+            Statement::Explain { statement, analyze, costs, rules } => {
+                self.explain(*statement, analyze, costs, rules, view, client).await
             }
             Statement::Analyze(tables) => {
                 for table in tables {
@@ -205,21 +206,27 @@ impl Session {
         statement: Statement,
         analyze: bool,
         costs: bool,
+        rules: bool,
         view: View,
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         let started = Instant::now();
+        let list = |fired: RuleSet| Vec::from_iter(rules.then(|| format!("Rules: {fired}")));
         let finished = match statement {
             Statement::Query(query) | Statement::Write(Write { query, .. }) if !analyze => {
-                return Ok(explanation(planner::explain(&self.dispatch(query, view).plan().await?.0, costs, None)));
+                let (planned, _memory) = self.dispatch(query, view).plan().await?;
+                return Ok(explanation([planner::explain(&planned, costs, None), list(planned.fired)].concat()));
             }
             Statement::Query(query) => self.dispatch(query, view).run(&Delivery::Discard, None).await?,
             Statement::Write(write) => self.write(write, view, client).await?.1,
             _ => return Err(SqlError::unsupported("EXPLAIN of this kind of statement")),
         };
         let elapsed = format!("Execution Time: {:.3} ms", started.elapsed().as_secs_f64() * 1e3);
+        let fired = finished.reports.iter().fold(finished.planned.fired, |all, (_, report)| all.union(report.fired));
         let actuals: Vec<_> = finished.reports.into_iter().map(|(site, report)| (site, report.metrics)).collect();
-        Ok(explanation([planner::explain(&finished.planned, costs, Some(&actuals)), vec![elapsed]].concat()))
+        Ok(explanation(
+            [planner::explain(&finished.planned, costs, Some(&actuals)), list(fired), vec![elapsed]].concat(),
+        ))
     }
 
     async fn declare(&mut self, name: String, query: Query, hold: bool, view: View) -> Result<Outcome> {

@@ -149,13 +149,13 @@ impl<'a> Binder<'a> {
         Ok(match command {
             Command::Query(query) => self.query_or_write(query)?,
             Command::Session(statement) => Statement::clone(statement),
-            Command::Explain { command, analyze, costs } => {
+            Command::Explain { command, analyze, costs, rules } => {
                 let statement = Box::new(self.command(command)?);
                 statement.query().ok_or_else(|| SqlError::unsupported("EXPLAIN of a statement without a plan"))?;
                 if !analyze {
                     self.locks.clear();
                 }
-                Statement::Explain { statement, analyze: *analyze, costs: *costs }
+                Statement::Explain { statement, analyze: *analyze, costs: *costs, rules: *rules }
             }
             Command::Declare { cursor, query, hold } => {
                 let rows = self.query(query)?;

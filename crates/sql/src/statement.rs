@@ -26,6 +26,7 @@ pub enum Statement {
         statement: Box<Statement>,
         analyze: bool,
         costs: bool,
+        rules: bool,
     },
     Analyze(Vec<Arc<Table>>),
     Vacuum(Vec<Arc<Table>>),

@@ -1,6 +1,7 @@
 //! A client that hides nothing: it sends the messages that it is given, and returns all that comes back.
 
 use bytes::{Buf, BufMut};
+use model::RuleSet;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
@@ -46,6 +47,16 @@ impl Wire {
     pub async fn query(&mut self, sql: &str) -> Vec<Reply> {
         self.send('Q', format!("{sql}\0").as_bytes()).await;
         self.until_ready().await
+    }
+
+    /// Runs a statement on Ledgerline, and returns the rules that it used. `None` if it failed.
+    pub async fn rules_fired_by(&mut self, sql: &str) -> Option<RuleSet> {
+        let plan = self.query(&format!("EXPLAIN (ANALYZE, RULES) {sql}")).await;
+        plan.iter().find_map(|reply| {
+            let Reply::Row(values) = reply else { return None };
+            let names = str::from_utf8(values[0].as_ref()?).ok()?.strip_prefix("Rules: ")?;
+            Some(names.parse().expect("the names of rules"))
+        })
     }
 
     /// Everything up to and including the next ReadyForQuery, or a request for COPY data.

@@ -9,6 +9,7 @@ mod memory;
 mod outside;
 mod protocol;
 mod reclamation;
+mod rules;
 mod scripts;
 mod sqllogictest;
 mod tls;

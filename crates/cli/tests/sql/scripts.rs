@@ -31,6 +31,11 @@ async fn so_it_does_with_every_motion_relayed_through_a_ragged_grid() {
     run_scripts(4, 2, "-c ledgerline.grid_width=3 -c ledgerline.motion_buffer_bytes=16384").await;
 }
 
+#[tokio::test]
+async fn so_it_does_with_every_rule_disabled() {
+    run_scripts(3, 1, "-c ledgerline.disabled_rules=all").await;
+}
+
 async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) {
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, hosts, segments_per_host), Postgres::start());
     let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql/scripts")).unwrap();
@@ -81,7 +86,7 @@ async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wir
     failures
 }
 
-fn without_distribution(sql: &str) -> String {
+pub fn without_distribution(sql: &str) -> String {
     let upper = sql.to_ascii_uppercase();
     let Some(start) = upper.find(" DISTRIBUTED ").or(upper.find("\nDISTRIBUTED ")) else { return sql.to_owned() };
     let ends = ["REPLICATED", "RANDOMLY", ")"].iter().filter_map(|end| Some(upper[start..].find(end)? + end.len()));

@@ -10,7 +10,7 @@ use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
 use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary};
 use model::copying::take;
-use model::{Batch, Layout, Result, Value};
+use model::{Batch, Layout, Result, Rule, Value};
 
 use super::filter::FilterState;
 use super::output::Output;
@@ -110,7 +110,10 @@ impl ScanCursor {
         };
         self.columns.iter_mut().for_each(|column| column.reader.forget());
         let movable = self.scan.filters.iter().take_while(|filter| filter.movable).count();
-        self.filters[..movable].sort_by(|a, b| a.rank().total_cmp(&b.rank()));
+        let movable = &mut self.filters[..movable];
+        if !movable.is_sorted_by_key(FilterState::rank) && self.scan.rules.try_fire(Rule::AdaptiveFilterOrder) {
+            movable.sort_by(|a, b| a.rank().total_cmp(&b.rank()));
+        }
         let needed = self.bytes_needed(morsel);
         if needed > self.reservation.size() {
             self.reservation.require(needed)?;
@@ -159,7 +162,8 @@ impl ScanCursor {
             if selection.count() == 0 {
                 break;
             }
-            if state.rests() || filter.zone_test.judge(&|column| place.zone(column)) == Verdict::EveryRow {
+            let passes_all = || filter.zone_test.judge(&|column| place.zone(column)) == Verdict::EveryRow;
+            if state.rests() || passes_all() && scan.rules.try_fire(Rule::ZoneMapPruning) {
                 continue;
             }
             if !filter.prefers_whole_block(selection.share()) {
@@ -167,7 +171,7 @@ impl ScanCursor {
             }
             let before = selection.count();
             let input = place.decode(&mut self.columns, &filter.columns, &selection)?;
-            selection.keep(state.select(filter, &input)?);
+            selection.keep(state.select(filter, &input, &scan.rules)?);
             state.record(filter, before, selection.count());
         }
         selection.narrow();

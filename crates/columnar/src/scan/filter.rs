@@ -10,7 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Int16Type, Int32Type, Int64Type, UInt32Type};
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
 use model::batch::TextDictionary;
-use model::{Batch, Layout, Result, SqlError, Type};
+use model::{Batch, Layout, Result, Rule, Rules, SqlError, Type};
 
 use super::prune::{KeyRanges, ZoneTest};
 use crate::mask::{and_not_null, mask_of};
@@ -50,7 +50,9 @@ impl Filter {
         let mut filters: Vec<Filter> = Vec::new();
         for condition in conditions.iter().cloned().flat_map(Expr::into_conjuncts) {
             match ZoneTest::of(&condition, &ids) {
-                ZoneTest::Within(mut ranges) if is_native(&ranges, columns) => {
+                ZoneTest::Within(mut ranges)
+                    if is_native(&ranges, columns) && context.rules.try_fire(Rule::RangeFilterFusion) =>
+                {
                     // The two ends of a BETWEEN are one test.
                     let same_column = |filter: &mut Filter| {
                         filter
@@ -191,11 +193,11 @@ impl FilterState {
         rests
     }
 
-    pub fn select(&mut self, filter: &Filter, input: &Batch) -> Result<BooleanBuffer> {
+    pub fn select(&mut self, filter: &Filter, input: &Batch, rules: &Rules) -> Result<BooleanBuffer> {
         match input.columns() {
             [column] if filter.movable => match column.as_dictionary_opt::<UInt32Type>() {
-                Some(dictionary) => self.select_by_code(filter, dictionary),
-                None => filter.select(input),
+                Some(dictionary) if rules.try_fire(Rule::DictionaryFilter) => self.select_by_code(filter, dictionary),
+                _ => filter.select(input),
             },
             _ => filter.select(input),
         }

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use expr::{Column, ColumnId, Context};
 use memory::{Account, Reservation};
 use model::catalog::TableColumn;
-use model::{ColumnNumber, Result, SegmentId, SqlError, Type, Value};
+use model::{ColumnNumber, Result, Rule, Rules, SegmentId, SqlError, Type, Value};
 use parking_lot::Mutex;
 use plan::logical::ScanColumn;
 use roaring::RoaringBitmap;
@@ -57,6 +57,7 @@ pub struct Scan {
     /// Positions in `columns`.
     output: Vec<usize>,
     filters: Vec<Filter>,
+    rules: Rules,
     memory: Account,
     queue: Mutex<Queue>,
     /// Not under the queue's lock, which may be held while a disk is read.
@@ -124,6 +125,7 @@ impl Scan {
             columns: request.plan.columns.iter().map(source).collect(),
             output: request.output.iter().map(|id| filter::position(&columns, *id)).collect::<Result<_>>()?,
             filters: Filter::compile(&request.plan.filters, request.key_filters, &columns, request.context)?,
+            rules: request.context.rules.clone(),
             memory: request.memory.clone(),
             queue: Mutex::default(),
             rows_unread: AtomicU64::new(0),
@@ -134,8 +136,9 @@ impl Scan {
 
     fn unfiltered(files: Arc<[VisibleFile]>, columns: Vec<(Type, Source)>, memory: &Account) -> Result<Arc<Scan>> {
         let output = (0..columns.len()).collect();
-        let (filters, queue, rows_unread, last_deletes) = Default::default();
-        Scan { files, columns, output, filters, memory: memory.clone(), queue, rows_unread, last_deletes }.start()
+        let (filters, rules, queue, rows_unread, last_deletes) = Default::default();
+        Scan { files, columns, output, filters, rules, memory: memory.clone(), queue, rows_unread, last_deletes }
+            .start()
     }
 
     fn start(mut self) -> Result<Arc<Scan>> {
@@ -271,11 +274,15 @@ impl Scan {
 
     /// Judges all the filters on some rows of a file, given the zone of each of the file's columns over those rows.
     fn judge(&self, stored: &[Option<usize>], rows: u32, file_zone: impl Fn(usize) -> Zone) -> Verdict {
+        if !self.rules.is_enabled(Rule::ZoneMapPruning) {
+            return Verdict::Unknown;
+        }
         let zone = |column| self.zone(stored, column, rows, &file_zone);
         let mut verdict = Verdict::EveryRow;
         for filter in &self.filters {
             verdict = verdict.min(filter.zone_test.judge(&zone));
             if verdict == Verdict::NoRow {
+                self.rules.record(Rule::ZoneMapPruning);
                 break;
             }
         }

@@ -29,7 +29,7 @@ mod tests;
 use std::sync::Arc;
 
 use expr::{Aggregate, Column, Expr};
-use model::{Batch, Result, SqlError};
+use model::{Batch, Result, Rule, SqlError};
 use plan::physical::{Node, Operator};
 
 pub(crate) use self::accumulator::counted_rows;
@@ -55,11 +55,17 @@ pub fn partial(node: &Node, setup: &Setup) -> Result<Box<dyn Transform>> {
 
 pub fn complete(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
     let (keys, aggregates) = parts(node)?;
+    let rules = &setup.context.rules;
     if are_folds(aggregates) {
         Ok(Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?))
-    } else if let Some(percentiles) = Percentiles::new(node, setup)? {
+    } else if let Some(percentiles) = Percentiles::new(node, setup)?
+        && rules.try_fire(Rule::PercentileSelection)
+    {
         Ok(Arc::new(percentiles))
-    } else if !keys.is_empty() && node.estimated_rows >= by_buckets::LEAST_GROUPS * setup.sites as f64 {
+    } else if !keys.is_empty()
+        && node.estimated_rows >= by_buckets::LEAST_GROUPS * setup.sites as f64
+        && rules.try_fire(Rule::PartitionedSortAggregation)
+    {
         Ok(Arc::new(ByBuckets::new(node, setup)?))
     } else {
         Ok(Arc::new(SortedAggregation::new(node, setup)?))

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use columnar::KeyFilterBuilder;
 use memory::{Account, Reservation};
-use model::{Batch, Result};
+use model::{Batch, Result, Rule};
 use parking_lot::Mutex;
 use plan::physical::{Node, Operator, RuntimeFilter};
 
@@ -53,8 +53,10 @@ impl Builder {
     pub fn new(node: &Node, setup: &Setup, sites: usize) -> Result<Self> {
         let Operator::Join(join) = &node.operator else { unreachable!("only a join has a build side") };
         let shape = Shape::new(node, join, &setup.context)?;
-        let is_key_set =
-            shape.needs_only_keys() && shape.nulls_equal == [false] && shape.build.key_layouts().all(keys::is_integer);
+        let is_key_set = shape.needs_only_keys()
+            && shape.nulls_equal == [false]
+            && shape.build.key_layouts().all(keys::is_integer)
+            && shape.rules.try_fire(Rule::BitmapSemiJoin);
         let collected = Collected {
             key_set: is_key_set.then(|| KeySet::new(node.inputs[1].estimated_rows as usize / sites)),
             rows: BuildRows::new(&shape),

@@ -14,7 +14,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use memory::Account;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::copying::take;
-use model::{Batch, Result, SqlError, SqlState};
+use model::{Batch, Result, Rule, SqlError, SqlState};
 use plan::physical::JoinKind;
 
 use super::columns::widest_value;
@@ -125,6 +125,7 @@ impl<'a> Prober<'a> {
             return Ok(());
         }
         if let (Some(band), Some(bounds)) = (&self.shape.band, &self.table.bounds) {
+            self.shape.rules.record(Rule::BandJoin);
             band.narrow(&Batch::new(self.payload(batch).to_vec(), batch.rows()), bounds, &mut spans);
         }
         let widest_probe_row = self.payload(batch).iter().map(|column| widest_value(column)).sum();

@@ -3,7 +3,7 @@
 use arrow::array::ArrayRef;
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
 use model::batch::comparable;
-use model::{Batch, Layout, Result};
+use model::{Batch, Layout, Result, Rule, Rules};
 use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;
@@ -25,6 +25,7 @@ pub struct Shape {
     pub build_payload: Vec<ColumnId>,
     /// How many rows are expected to probe for each one that is built.
     pub probes_per_row: f64,
+    pub rules: Rules,
 }
 
 #[derive(Clone, Copy)]
@@ -64,7 +65,9 @@ impl Shape {
         };
         // These two keep track of whole groups instead.
         let banded = join.residual.as_ref().filter(|_| !matches!(join.kind, JoinKind::RightSemi | JoinKind::RightAnti));
+        let banded = banded.filter(|_| context.rules.is_enabled(Rule::BandJoin));
         Ok(Self {
+            rules: context.rules.clone(),
             band: banded.map_or(Ok(None), |residual| Band::of(residual, &ids(&probe), &ids(&build), context))?,
             kind: join.kind.clone(),
             build_payload: ids(&build),

@@ -10,7 +10,7 @@ use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, new_empty_array};
 use arrow::datatypes::UInt32Type;
 use memory::Reservation;
 use model::copying::look_up;
-use model::{Batch, Result};
+use model::{Batch, Result, Rule};
 
 use super::band::Bounds;
 use super::columns::{BuildColumn, Collecting};
@@ -70,6 +70,11 @@ pub enum Members {
     Many { starts: Vec<u32>, rows: Vec<u32> },
 }
 
+/// The range of codes that the index must allow for. Only a hash table can hold the widest.
+fn indexed_span(coding: &Coding, shape: &Shape) -> u64 {
+    if shape.rules.is_enabled(Rule::PerfectHashJoin) { coding.span() } else { u64::MAX }
+}
+
 impl BuildRows {
     /// Row numbers and text offsets are 32 bits wide, so more than this is spilled however much memory there is.
     const MOST_BYTES: usize = 1 << 30;
@@ -104,7 +109,7 @@ impl BuildRows {
 
     /// What it will take to make a table of these rows.
     pub fn table_bytes(&self, shape: &Shape) -> usize {
-        let span = Coding::choose(&self.extents, &shape.nulls_equal).span();
+        let span = indexed_span(&Coding::choose(&self.extents, &shape.nulls_equal), shape);
         // Each row's group while the table is built, and its place among the members.
         let index = Index::bytes_for(span, self.rows) + self.rows * 2 * size_of::<u32>();
         // Before there is an index, each column in turn is held twice while its pieces are joined.
@@ -133,10 +138,11 @@ impl BuildRows {
         let whole = Batch::new(concatenate(self.batches, self.columns, shape)?, self.rows);
         let keys = shape.build.keys_of(&whole);
         loop {
-            let (index, group_of, groups) = Index::build(coding.span(), self.rows, |first, count, codes| {
-                let keys: Vec<_> = keys.iter().map(|key| key.slice(first, count)).collect();
-                coding.encode(&keys, &shape.nulls_equal, count, codes);
-            });
+            let (index, group_of, groups) =
+                Index::build(indexed_span(&coding, shape), self.rows, |first, count, codes| {
+                    let keys: Vec<_> = keys.iter().map(|key| key.slice(first, count)).collect();
+                    coding.encode(&keys, &shape.nulls_equal, count, codes);
+                });
             let members = Members::new(&group_of, groups, shape.needs_only_keys());
             match &mut coding {
                 Coding::Hashed { seed } if members.mixes_keys(group_of, &keys) => *seed += 1,
@@ -148,6 +154,9 @@ impl BuildRows {
     pub fn into_table(self, shape: &Shape, mut held: Reservation) -> Result<Table> {
         let rows = self.rows;
         let Grouped { whole, keys, coding, mut index, mut members } = self.group(shape)?;
+        if rows > 0 && !shape.nulls_equal.is_empty() && !matches!(index, Index::Hashed(_)) {
+            shape.rules.record(Rule::PerfectHashJoin);
+        }
         let keys = if matches!(coding, Coding::Hashed { .. }) { keys } else { Vec::new() };
         let mut payload = whole.into_columns();
         payload.truncate(shape.build.payload_columns());
@@ -163,12 +172,14 @@ impl BuildRows {
         let mut columns: Vec<_> = payload.into_iter().map(|column| BuildColumn::new(column, is_read_often)).collect();
         // Gaps repeat a row, which must not be a long one. Each column is held twice while it is put in order.
         if is_read_often
+            && shape.rules.is_enabled(Rule::BuildSideReordering)
             && keys.is_empty()
             && !shape.tracks_build_rows()
             && columns.iter().filter_map(BuildColumn::plain).all(|column| offsets(column).is_none())
             && held.try_resize(held.size() + 2 * columns.iter().map(BuildColumn::held_bytes).sum::<usize>())
             && let Some(order) = members.order_for_reading(&mut index, rows)
         {
+            shape.rules.record(Rule::BuildSideReordering);
             columns = columns.into_iter().map(|column| column.reordered(&order)).collect::<Result<_>>()?;
         }
         let matched: Vec<_> = (0..if shape.tracks_build_rows() { rows } else { 0 }).map(|_| false.into()).collect();

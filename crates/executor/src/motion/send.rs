@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use interconnect::{Leg, MotionSender};
 use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::{Batch, Result, Site};
+use model::{Batch, Result, Rule, Site};
 use plan::Course;
 use plan::physical::{Gang, Motion, Node, Routing};
 use tokio::time::{Instant, sleep_until};
@@ -121,7 +121,9 @@ async fn send_leg(
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
         most_under_way: if matches!(motion.routing, Routing::Deal) { DEALT_AT_ONCE.min(stops.len()) } else { 1 },
         buffer_bytes: run.tuning.motion_buffer_bytes / parts,
-        is_thrifty: run.grid.segments() > FEW_SEGMENTS && !is_loading,
+        is_thrifty: (run.grid.segments() > FEW_SEGMENTS || run.grid.has_relays())
+            && !is_loading
+            && run.context.rules.try_fire(Rule::ElasticMotionBuffers),
         may_stop: !phases::writes(node),
         at_work: AtomicUsize::new(workers.len()),
         meter: run.meter(node),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{BooleanArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::{FilterBuilder, take};
-use model::Result;
+use model::{Result, Rule};
 
 use super::merge::merge;
 use super::{Datum, Input, Kind, Node};
@@ -28,7 +28,7 @@ fn run_on(node: &Node, run: Run, wanted: &BooleanBuffer, input: &Input) -> Resul
     }
     let is_tabulated = matches!(&node.kind, Kind::PerValue(per_value) if per_value.dictionary(input).is_some());
     let worth_from = if node.is_cheap || is_tabulated { input.rows / 64 } else { input.rows / 4 * 3 };
-    let speculates = input.may_speculate && count >= worth_from;
+    let speculates = input.may_speculate && count >= worth_from && input.rules.try_fire(Rule::SpeculativeEvaluation);
     if speculates && let Ok(datum) = run(node, input) {
         return Ok(datum);
     }

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::AsArray;
-use model::{Interval, Layout, Numeric, Result, Type};
+use model::{Interval, Layout, Numeric, Result, Rule, Type};
 
 use super::Datum;
 use crate::Expr;
@@ -57,7 +57,11 @@ impl Call {
             return Ok(Datum::null(self.ty));
         }
         let scalar = !overload.is_volatile && args.iter().all(|arg| arg.scalar);
-        if !scalar && let Some(array) = overload.kernel.and_then(|kernel| kernel(self, args)) {
+        if !scalar
+            && self.clock.rules.is_enabled(Rule::VectorizedKernels)
+            && let Some(array) = overload.kernel.and_then(|kernel| kernel(self, args))
+        {
+            self.clock.rules.record(Rule::VectorizedKernels);
             return Ok(Datum::rows(array));
         }
 

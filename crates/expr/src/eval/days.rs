@@ -10,12 +10,13 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Int32Array, UInt32Array};
 use arrow::datatypes::{Int32Type, Int64Type};
 use model::batch::{flat_bytes, flatten};
-use model::{Result, Type, Value};
+use model::{Result, Rule, Type, Value};
 use parking_lot::Mutex;
 
 use super::dictionary::{MAX_TABLE_BYTES, Table};
 use super::vector::array_of;
 use super::{Datum, Input, Node};
+use crate::functions::{Meaning, Overload, resolved};
 use crate::time::DATES;
 use crate::time::unit::Unit;
 use crate::{Column, ColumnId, Expr};
@@ -35,7 +36,10 @@ pub(super) fn split(expr: &Expr) -> Option<(Expr, Expr)> {
     let mut is_costly = false;
     function.visit(&mut |node| {
         is_costly |= match node {
-            Expr::Call { name, ty, .. } => *ty != Type::Date && !ty.is_exact_number() || name.len() > 1,
+            Expr::Call { name, args, ty } => {
+                let is_wide = *ty != Type::Date && !ty.is_exact_number();
+                is_wide || resolved(name, args).is_some_and(Overload::is_costly)
+            }
             Expr::Cast { to, .. } => to.is_string(),
             _ => false,
         }
@@ -57,7 +61,7 @@ fn of_day(expr: &Expr, source: &mut Option<Column>, nodes_left: &mut usize) -> O
         Expr::Column(column) => day(*column).filter(|_| column.ty == Type::Date),
         Expr::Cast { input, to: Type::Date, .. } if let Some(column) = timestamp(input) => day(column),
         Expr::Call { name, args, ty }
-            if let ("extract" | "date_part" | "date_trunc", [unit, at]) = (name.as_str(), &args[..])
+            if let (Some(Meaning::CalendarField | Meaning::PeriodStart), [unit, at]) = (expr.meaning(), &args[..])
                 && let Some(column) = timestamp(at).filter(|_| ignores_the_time(unit)) =>
         {
             let args = vec![unit.clone(), cast(day(column)?, Type::Timestamp)];
@@ -112,7 +116,10 @@ impl PerDay {
         let dates = self.date.evaluate(input)?.into_array(input.rows)?;
         let days = dates.as_primitive::<Int32Type>();
         match span(days).and_then(|span| Some((self.calendar(&span, input)?, span))) {
-            Some((calendar, span)) => calendar.look_up(days, span).map(Datum::rows),
+            Some((calendar, span)) => {
+                input.rules.record(Rule::DateLookupTable);
+                calendar.look_up(days, span).map(Datum::rows)
+            }
             None => self.apply(dates, input),
         }
     }

@@ -11,7 +11,7 @@ use arrow::buffer::NullBuffer;
 use arrow::compute::take;
 use arrow::datatypes::UInt32Type;
 use model::batch::{TextDictionary, flat_bytes, flatten};
-use model::{Layout, Result, Type, Value};
+use model::{Layout, Result, Rule, Type, Value};
 use parking_lot::Mutex;
 
 use super::merge::merge;
@@ -79,6 +79,7 @@ impl PerValue {
     pub fn evaluate(&self, input: &Input) -> Result<Datum> {
         let Some(text) = self.dictionary(input) else { return self.function.evaluate(input) };
         let Some(table) = self.table(text.values(), input) else { return self.function.evaluate(input) };
+        input.rules.record(Rule::DictionaryEvaluation);
         let found = Datum::rows(table.look_up(text.keys())?);
         let Some(nulls) = text.nulls().filter(|nulls| nulls.null_count() > 0) else { return Ok(found) };
         match self.of_null.get_or_init(|| self.apply(&Datum::null(Type::Text).array, input).ok()) {

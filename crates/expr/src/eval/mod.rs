@@ -23,7 +23,7 @@ use arrow::array::*;
 use arrow::buffer::BooleanBuffer;
 use arrow::compute;
 use model::batch::TextDictionary;
-use model::{Batch, Layout, Result, SqlError, Type, Value};
+use model::{Batch, Layout, Result, Rule, Rules, SqlError, Type, Value};
 
 use self::call::Call;
 use self::days::PerDay;
@@ -38,12 +38,14 @@ use crate::{Coercion, ColumnId, CompareOp, Context, Expr, coerce, inquire};
 /// An expression made ready for batches. It is `Send + Sync`, so workers share one.
 pub struct Evaluator {
     root: Node,
+    rules: Rules,
 }
 
 impl Evaluator {
     /// `input` names the columns of the batches to come.
     pub fn new(expr: &Expr, input: &[ColumnId], context: &Context) -> Result<Self> {
-        Ok(Self { root: Compiler { input, clock: &Clock::new(context)?, per_value: true }.compile(expr)? })
+        let root = Compiler { input, clock: &Clock::new(context)?, per_value: true }.compile(expr)?;
+        Ok(Self { root, rules: context.rules.clone() })
     }
 
     /// Fails with 53200 if the text that it makes is too much for one batch; fewer rows may then succeed.
@@ -51,7 +53,7 @@ impl Evaluator {
         if batch.rows() == 0 {
             return Ok(new_empty_array(&self.root.ty.layout().data_type()));
         }
-        self.root.evaluate(&Input::new(batch.columns(), batch.rows()))?.into_array(batch.rows())
+        self.root.evaluate(&Input::new(batch.columns(), batch.rows(), &self.rules))?.into_array(batch.rows())
     }
 
     /// The rows for which a boolean expression is true.
@@ -59,7 +61,7 @@ impl Evaluator {
         if batch.rows() == 0 {
             return Ok(BooleanBuffer::new_unset(0));
         }
-        Ok(self.root.test(&Input::new(batch.columns(), batch.rows()))?.rows_that_are(true, batch.rows()))
+        Ok(self.root.test(&Input::new(batch.columns(), batch.rows(), &self.rules))?.rows_that_are(true, batch.rows()))
     }
 }
 
@@ -74,7 +76,7 @@ pub(crate) fn constant_value(expr: &Expr, clock: &Clock) -> Result<Value> {
     }
     memory::checkpoint();
     let node = Compiler { input: &[], clock, per_value: false }.compile(expr)?;
-    Ok(Value::from_array(&node.evaluate(&Input::new(&[], 1))?.array, 0))
+    Ok(Value::from_array(&node.evaluate(&Input::new(&[], 1, &clock.rules))?.array, 0))
 }
 
 /// A value for each row of a batch.
@@ -144,11 +146,12 @@ struct Input<'a> {
     may_speculate: bool,
     /// The bytes of operands that the nodes above have computed and still hold.
     held: usize,
+    rules: &'a Rules,
 }
 
 impl<'a> Input<'a> {
-    fn new(columns: &'a [ArrayRef], rows: usize) -> Self {
-        Self { columns, rows, may_speculate: true, held: 0 }
+    fn new(columns: &'a [ArrayRef], rows: usize, rules: &'a Rules) -> Self {
+        Self { columns, rows, may_speculate: true, held: 0, rules }
     }
 
     /// Counts what a node gave, which is being kept while its siblings are evaluated.
@@ -288,11 +291,13 @@ struct Compiler<'a> {
 
 impl Compiler<'_> {
     fn compile(&self, expr: &Expr) -> Result<Node> {
-        if self.per_value && dictionary::suits(expr) {
+        let rules = &self.clock.rules;
+        if self.per_value && rules.is_enabled(Rule::DictionaryEvaluation) && dictionary::suits(expr) {
             let function = Compiler { per_value: false, ..*self }.compile(expr)?;
             return Ok(Kind::PerValue(Box::new(PerValue::new(function))).into_node(expr.ty()));
         }
         if self.per_value
+            && rules.is_enabled(Rule::DateLookupTable)
             && let Some((date, function)) = days::split(expr)
         {
             let function = Compiler { input: &[days::DAY.id], per_value: false, ..*self }.compile(&function)?;
@@ -337,12 +342,18 @@ impl Compiler<'_> {
             Expr::IsNull(operand) => Kind::IsNull(boxed(operand)?),
             Expr::InList(sought, items) => {
                 check_alike(items.iter().chain([&**sought]))?;
-                let (set, rest) = Set::gather(items, sought.ty());
-                Kind::InList(boxed(sought)?, set, self.compile_all(rest)?)
+                match Set::gather(items, sought.ty()) {
+                    (Some(set), rest) if rules.try_fire(Rule::HashedInList) => {
+                        Kind::InList(boxed(sought)?, Some(set), self.compile_all(rest)?)
+                    }
+                    _ => Kind::InList(boxed(sought)?, None, self.compile_all(items)?),
+                }
             }
             Expr::Case { branches, otherwise } => match dictionary::as_choice(branches, otherwise) {
-                Some((position, texts)) => Kind::Choice(Box::new(self.compile(&position)?), texts),
-                None => {
+                Some((position, texts)) if rules.try_fire(Rule::CaseToDictionary) => {
+                    Kind::Choice(Box::new(self.compile(&position)?), texts)
+                }
+                _ => {
                     check_alike(branches.iter().map(|(_, then)| then).chain([&**otherwise]))?;
                     let branches = branches.iter().map(|(when, then)| Ok((self.compile(when)?, self.compile(then)?)));
                     Kind::Case(branches.collect::<Result<_>>()?, boxed(otherwise)?)

@@ -2,9 +2,10 @@
 
 use arrow::array::ArrayRef;
 use model::Type::{Float4, Float8, Int2, Int4, Int8};
-use model::{Layout, Result};
+use model::{Layout, Result, Type, Value};
 
 use super::{Overload, function, ok};
+use crate::Expr;
 use crate::cell::{Cell, out_of_range};
 use crate::eval::Datum;
 use crate::eval::call::{Call, Row};
@@ -18,8 +19,8 @@ macro_rules! with_integer_operators {
             function("+", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_add(r.int(1)))).kernel(add),
             function("-", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_sub(r.int(1)))).kernel(subtract),
             function("*", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_mul(r.int(1)))).kernel(multiply),
-            function("/", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_div(divisor(r)?))).kernel(divide),
-            function("% mod", &[$ty, $ty], $ty, |r| ok(r.int(0).wrapping_rem(divisor(r)?))).kernel(remainder),
+            function("/", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_div(divisor(r)?))).kernel(divide).infallible_if(has_positive_divisor),
+            function("% mod", &[$ty, $ty], $ty, |r| ok(r.int(0).wrapping_rem(divisor(r)?))).kernel(remainder).infallible_if(has_positive_divisor),
             function("+", &[$ty], $ty, |r| ok(r.int(0))).infallible(),
             function("-", &[$ty], $ty, |r| checked(r.int(0).checked_neg())).kernel(|_, args| signed(args, false)),
             function("@ abs", &[$ty], $ty, |r| checked(r.int(0).checked_abs())).kernel(|_, args| signed(args, true)),
@@ -67,6 +68,10 @@ pub const FUNCTIONS: &[Overload] = with_integer_operators![
     function("@ abs", &[Float4], Float4, |r| ok(r.float(0).abs())).infallible(),
     function("@ abs", &[Float8], Float8, |r| ok(r.float(0).abs())).kernel(|_, args| map(&args[0], |x: f64| (x.abs(), false))).infallible(),
 ];
+
+fn has_positive_divisor(args: &[Expr], _: Type) -> bool {
+    matches!(args, [_, Expr::Literal(Value::Int(1..), _)])
+}
 
 /// Negates all the integers, or only those that are negative.
 fn signed(args: &[Datum], only_negative: bool) -> Option<ArrayRef> {

@@ -26,6 +26,7 @@ pub const FUNCTIONS: &[Overload] = &[
         let rest = r.bytes(0).get(skip..).unwrap_or_default();
         ok(&rest[..take.min(rest.len())])
     })
+    .infallible_if(super::has_valid_span)
     .optional(1),
     function("position", &[Bytea, Bytea], Int4, |r| {
         ok(memchr::memmem::find(r.bytes(0), r.bytes(1)).map_or(0, |at| at + 1))

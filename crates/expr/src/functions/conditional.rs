@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use arrow::array::{ArrayRef, BooleanArray};
 use model::{Result, Type, Value};
 
-use super::{ANY, Overload, function, ok};
+use super::{ANY, Meaning, Overload, function, ok};
 use crate::array::{self, Elements};
 use crate::cell::Cell;
 use crate::eval::Datum;
@@ -19,7 +19,8 @@ pub const FUNCTIONS: &[Overload] = &[
     choosing(function("nullif", &[ANY, ANY], ANY, |r| {
         ok((order(r, 0, 1)? != Some(Ordering::Equal)).then(|| r.cell(0)))
     }))
-    .kernel(null_if),
+    .kernel(null_if)
+    .means(Meaning::FirstOrNull),
     choosing(function("greatest", &[ANY], ANY, |r| extreme(r, Ordering::Greater)))
         .variadic()
         .kernel(|call, args| extremes(call, args, CompareOp::Gt)),

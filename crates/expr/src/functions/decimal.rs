@@ -10,7 +10,7 @@ use model::Type::{Decimal, Int4, Numeric};
 use model::{Layout, Result, Type, Value};
 
 use super::cast::{self, fixed_scale_of};
-use super::{MEAN, Overload, function, ok};
+use super::{MEAN, Meaning, Overload, function, ok};
 use crate::Expr;
 use crate::cell::{Cell, View};
 use crate::eval::Datum;
@@ -21,17 +21,22 @@ use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round};
 pub const FUNCTIONS: &[Overload] = &[
     function("+", &[Numeric, Numeric], Numeric, |r| ok(numeric::add(r.numeric(0), r.numeric(1))?))
         .refined(sum_type)
-        .kernel(|call, args| add(call, args, 1)),
+        .kernel(|call, args| add(call, args, 1))
+        .infallible_if(has_room),
     function("-", &[Numeric, Numeric], Numeric, |r| ok(numeric::subtract(r.numeric(0), r.numeric(1))?))
         .refined(sum_type)
-        .kernel(|call, args| add(call, args, -1)),
+        .kernel(|call, args| add(call, args, -1))
+        .infallible_if(has_room),
     function("*", &[Numeric, Numeric], Numeric, |r| ok(numeric::multiply(r.numeric(0), r.numeric(1))?))
         .refined(product_type)
-        .kernel(multiply),
+        .kernel(multiply)
+        .infallible_if(has_room),
     function("/", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(r.numeric(0), r.numeric(1))?))
-        .kernel(|call, args| by_pairs(call, args, numeric::divide)),
+        .kernel(|call, args| by_pairs(call, args, numeric::divide))
+        .infallible_if(divides_by_one_or_more),
     function(MEAN, &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(r.numeric(0), r.numeric(1))?))
         .kernel(means)
+        .means(Meaning::Average)
         .infallible(),
     function("% mod", &[Numeric, Numeric], Numeric, |r| ok(numeric::remainder(r.numeric(0), r.numeric(1))?))
         .refined(|args| digits(&args[0]).zip(digits(&args[1])).and_then(|(a, b)| decimal(a.0.min(b.0), a.1.max(b.1))))
@@ -55,7 +60,8 @@ pub const FUNCTIONS: &[Overload] = &[
     function("round", &[Numeric, Int4], Numeric, |r| rounded(r, Rounding::Nearest))
         .optional(1)
         .refined(rounded_type)
-        .kernel(round_all),
+        .kernel(round_all)
+        .infallible_if(has_room),
     function("trunc", &[Numeric, Int4], Numeric, |r| rounded(r, Rounding::TowardsZero))
         .optional(1)
         .refined(rounded_type)
@@ -72,6 +78,20 @@ pub const FUNCTIONS: &[Overload] = &[
     function("(approximate)", &[Numeric], Numeric, |r| ok(r.numeric(0).approximate())).infallible(),
     function("trim_scale", &[Numeric], Numeric, |r| ok(r.numeric(0).trimmed())),
 ];
+
+/// A precision below the cap was derived to hold any result.
+fn has_room(_: &[Expr], result: Type) -> bool {
+    matches!(result, Decimal { precision, .. } if precision < Type::MAX_PRECISION)
+}
+
+/// The quotient is then no larger than the dividend, and digits that do not fit are rounded away.
+fn divides_by_one_or_more(args: &[Expr], _: Type) -> bool {
+    match &args[1] {
+        Expr::Literal(Value::Numeric(divisor), _) => divisor.mantissa >= 10i128.pow(divisor.scale.into()),
+        Expr::Literal(Value::Int(units), Decimal { scale, .. }) => *units >= 10i128.pow((*scale).into()),
+        _ => false,
+    }
+}
 
 /// The digits before and after the point.
 fn digits(expr: &Expr) -> Option<(u32, u32)> {

@@ -25,7 +25,7 @@ use std::sync::LazyLock;
 
 use arrow::array::ArrayRef;
 use hashbrown::HashMap;
-use model::{Element, Result, Type};
+use model::{Element, Result, Type, Value};
 
 pub(crate) use self::fields::start_of;
 pub use self::formatting::quote_identifier;
@@ -68,6 +68,22 @@ type Kernel = fn(&Call, &[Datum]) -> Option<ArrayRef>;
 /// Finds a more exact type for the result, such as a `Decimal` for a `Numeric`, if these arguments give one.
 type Refine = fn(&[Expr]) -> Option<Type>;
 
+/// Whether a call with these arguments and this type of result is sure not to fail.
+type Proof = fn(&[Expr], Type) -> bool;
+
+/// What rules and estimates may assume of a function, beyond its signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Meaning {
+    /// Takes a unit and a moment, and gives the start of the moment's period of that unit.
+    PeriodStart,
+    /// Takes a unit and a moment, and gives that field of the moment.
+    CalendarField,
+    /// Divides a sum by the number of its terms.
+    Average,
+    /// Gives its first argument, or NULL.
+    FirstOrNull,
+}
+
 pub(crate) struct Overload {
     /// Synonyms, separated by spaces.
     names: &'static str,
@@ -84,7 +100,8 @@ pub(crate) struct Overload {
     /// Whether a NULL argument makes the result NULL.
     pub is_strict: bool,
     pub is_volatile: bool,
-    pub can_fail: bool,
+    pub is_infallible: Proof,
+    pub meaning: Option<Meaning>,
 }
 
 const fn function(names: &'static str, parameters: &'static [Type], returns: Type, definition: Definition) -> Overload {
@@ -99,12 +116,18 @@ const fn function(names: &'static str, parameters: &'static [Type], returns: Typ
         kernel: None,
         is_strict: true,
         is_volatile: false,
-        can_fail: true,
+        is_infallible: |_, _| false,
+        meaning: None,
     }
 }
 
 fn ok<'a>(result: impl Into<Cell<'a>>) -> Result<Cell<'a>> {
     Ok(result.into())
+}
+
+/// Whether a substring's bounds are constants, and its length is not negative.
+fn has_valid_span(args: &[Expr], _: Type) -> bool {
+    matches!(args, [_, Expr::Literal(Value::Int(_), _), Expr::Literal(Value::Int(0..), _)])
 }
 
 impl Overload {
@@ -133,7 +156,20 @@ impl Overload {
     }
 
     const fn infallible(self) -> Self {
-        Self { can_fail: false, ..self }
+        self.infallible_if(|_, _| true)
+    }
+
+    const fn infallible_if(self, is_infallible: Proof) -> Self {
+        Self { is_infallible, ..self }
+    }
+
+    const fn means(self, meaning: Meaning) -> Self {
+        Self { meaning: Some(meaning), ..self }
+    }
+
+    /// Whether a row takes much longer than looking its result up would.
+    pub fn is_costly(&self) -> bool {
+        self.kernel.is_none() || matches!(self.meaning, Some(Meaning::PeriodStart | Meaning::CalendarField))
     }
 
     pub fn takes(&self, count: usize) -> bool {

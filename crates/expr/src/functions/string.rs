@@ -45,7 +45,8 @@ pub const FUNCTIONS: &[Overload] = &[
         ok(split(split(r.text(0), skip).1, take).0)
     })
     .optional(1)
-    .kernel(substring_all),
+    .kernel(substring_all)
+    .infallible_if(super::has_valid_span),
     function("overlay", &[Text, Text, Int4, Int4], Text, overlay).optional(1),
     function("left", &[Text, Int4], Text, |r| match r.int(1) {
         count @ 0.. => ok(split(r.text(0), count as usize).0),

@@ -1,9 +1,9 @@
 //! Gives the sides of a comparison one type.
 //!
 //! Scans skip data by conditions of the form `column op literal`. So where the common type would put a cast on the
-//! column, the literal is restated in the column's own type instead, whenever that selects exactly the same rows.
+//! column, [`crate::simplify`] restates the literal in the column's own type, whenever that selects the same rows.
 
-use model::{Result, Type, Value};
+use model::{Result, Rule, Rules, Type, Value};
 
 use super::coercion::{Category, classify, key_of, meet};
 use super::overload::no_such_operator;
@@ -18,14 +18,14 @@ use crate::{CompareOp, Expr};
 /// Coerces both sides to one type, in which they compare exactly as PostgreSQL's operator would.
 pub fn compare(op: CompareOp, left: Expr, right: Expr) -> Result<Expr> {
     let [left, right] = alike(op, vec![left, right])?.try_into().expect("two went in");
-    Ok(bare_operand(Expr::Compare(op, Box::new(left), Box::new(right)), None))
+    Ok(Expr::Compare(op, Box::new(left), Box::new(right)))
 }
 
 /// `sought IN (items)`.
 pub fn in_list(sought: Expr, mut items: Vec<Expr>) -> Result<Expr> {
     items.insert(0, sought);
     let mut items = alike(CompareOp::Eq, items)?;
-    Ok(bare_operand(Expr::InList(Box::new(items.remove(0)), items), None))
+    Ok(Expr::InList(Box::new(items.remove(0)), items))
 }
 
 pub(super) fn comparison_type(a: Type, b: Type) -> Option<Type> {
@@ -77,12 +77,12 @@ pub(super) fn alike(op: CompareOp, operands: Vec<Expr>) -> Result<Vec<Expr>> {
 /// Puts a comparison's literal on the right, and takes the casts off its left where it can.
 ///
 /// `zone_offset` is that of the session, if it is known and never changes.
-pub(crate) fn bare_operand(expr: Expr, zone_offset: Option<i64>) -> Expr {
+pub(crate) fn bare_operand(expr: Expr, zone_offset: Option<i64>, rules: &Rules) -> Expr {
     match expr {
         Expr::Compare(op, left, right)
             if matches!(*left, Expr::Literal(..)) && !matches!(*right, Expr::Literal(..)) =>
         {
-            bare_operand(Expr::Compare(op.mirrored(), right, left), zone_offset)
+            bare_operand(Expr::Compare(op.mirrored(), right, left), zone_offset, rules)
         }
         Expr::Compare(op, ref left, ref right) => {
             let Expr::Cast { input, .. } = &**left else { return expr };
@@ -93,15 +93,20 @@ pub(crate) fn bare_operand(expr: Expr, zone_offset: Option<i64>) -> Expr {
                 CompareOp::Gt | CompareOp::GtEq => CompareOp::Gt,
                 _ => return expr,
             };
-            bare_operand(Expr::Compare(op, input.clone(), Box::new(floor)), zone_offset)
+            if !rules.try_fire(Rule::CastUnwrapping) {
+                return expr;
+            }
+            bare_operand(Expr::Compare(op, input.clone(), Box::new(floor)), zone_offset, rules)
         }
         Expr::InList(ref sought, ref items) => {
             let Expr::Cast { input, .. } = &**sought else { return expr };
             let exactly =
                 |item| floor_in(input.ty(), item, zone_offset).and_then(|(floor, is_exact)| is_exact.then_some(floor));
             match items.iter().map(exactly).collect() {
-                Some(items) => bare_operand(Expr::InList(input.clone(), items), zone_offset),
-                None => expr,
+                Some(items) if rules.try_fire(Rule::CastUnwrapping) => {
+                    bare_operand(Expr::InList(input.clone(), items), zone_offset, rules)
+                }
+                _ => expr,
             }
         }
         _ => expr,

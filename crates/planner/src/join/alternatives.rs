@@ -7,6 +7,7 @@
 
 use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
+use model::{Rule, Rules};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
@@ -23,7 +24,7 @@ struct Alternatives {
     offered: Vec<Vec<Expr>>,
 }
 
-pub fn give_keys(flat: &mut Flat, columns: &mut Columns) {
+pub fn give_keys(flat: &mut Flat, columns: &mut Columns, rules: &Rules) {
     for position in 0..flat.conditions.len() {
         let (condition, owner) = &flat.conditions[position];
         if !matches!(condition, Expr::Or(_) | Expr::InList(..)) || condition.is_volatile() || condition.can_fail() {
@@ -39,6 +40,7 @@ pub fn give_keys(flat: &mut Flat, columns: &mut Columns) {
             let alternatives = Alternatives::of(condition, &ids(&leaf.node.outputs())).filter(|_| may_repeat)?;
             (joined_by_keys(flat, 1 << offering) & relations == 1 << offering).then_some((offering, alternatives))
         });
+        let found = found.filter(|_| rules.try_fire(Rule::OrExpansion));
         let Some((offering, Alternatives { sought, offered })) = found else { continue };
         let node = &mut flat.leaves[offering].node;
         let keys = offered[0].iter().map(|value| columns.add("alternative", value.ty())).collect_vec();

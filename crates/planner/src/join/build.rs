@@ -5,7 +5,7 @@ use std::rc::Rc;
 use expr::Expr;
 use itertools::Itertools;
 use model::distribution::hash_values;
-use model::{MotionId, Result};
+use model::{MotionId, Result, Rule};
 use plan::logical::JoinKind;
 use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter, RuntimeFilterId};
 
@@ -57,7 +57,7 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
             let input = path(planner, search, search.way(input))?;
             let input = planner.extend(input, &computed);
             let (aggregates, width) = (summary.aggregates.clone(), search.entry(way.set).width);
-            match completed_by {
+            let grouped = match completed_by {
                 None => planner.partial_groups(
                     input,
                     keys,
@@ -69,7 +69,8 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
                     cost: way.cost,
                     ..planner.completed_groups(input, keys, &aggregates, key, groups).at(way.locus)
                 },
-            }
+            };
+            grouped.made_by(Rule::EagerAggregation)
         }
         Step::Join { inputs, placement, build } => {
             let split = split_of(search, inputs);
@@ -89,14 +90,15 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
             sides.reverse();
 
             let input_rows = split.sets.map(|set| search.entry(set).rows);
-            let keys = search.rules.runtime_filters(&split, build, input_rows[build]);
-            let bounds = search.rules.bounds(search.graph, &split, build, input_rows[build]);
+            let keys = search.placer.runtime_filters(&split, build, input_rows[build]);
+            let bounds = search.placer.bounds(search.graph, &split, build, input_rows[build]);
             let filters = keys.into_iter().map(|(keys, _)| FilterBasis::Keys(keys)).chain(bounds).map(|basis| {
                 RuntimeFilter { id: RuntimeFilterId(0), basis, exchange: is_shared_out.then(MotionId::default) }
             });
             let operator = Operator::Join(join(&split, build, filters.collect()));
             let size = split.size(input_rows);
             let joined = Path::new(operator, sides, way.locus, way.rows * size.joined / size.rows, 0.0);
+            let joined = search.placer.rule_of(&split, &placement).into_iter().fold(joined, Path::made_by);
             let path = match conjunction(&split.filters) {
                 Some(predicate) => planner.filter(joined, &predicate, size.rows / size.joined),
                 None => joined,
@@ -145,12 +147,12 @@ fn moved(
         JoinKind::Full => false,
         _ => side == RIGHT,
     };
-    if needs_a_match && placement.moves[side] != Move::Stay {
+    if needs_a_match && placement.moves[side] != Move::Stay && planner.rules().is_enabled(Rule::NullKeyFilter) {
         for key in split.keys().iter().filter(|key| !key.nulls_equal) {
             let Operand { expr, profile, .. } = key.operands[side];
             if profile.null_fraction >= DROPPED_NULLS {
                 let is_not_null = Expr::Not(Box::new(Expr::IsNull(Box::new(expr.clone()))));
-                path = planner.filter(path, &is_not_null, 1.0 - profile.null_fraction);
+                path = planner.filter(path, &is_not_null, 1.0 - profile.null_fraction).made_by(Rule::NullKeyFilter);
             }
         }
     }

@@ -7,6 +7,7 @@
 use std::ops::ControlFlow;
 
 use itertools::Itertools;
+use model::{Rule, Rules};
 
 use super::graph::Graph;
 use super::search::Search;
@@ -19,13 +20,19 @@ const ROWS_PER_PAIR: f64 = 10_000.0;
 const FEWEST_PAIRS: f64 = 1200.0;
 const MOST_PAIRS: f64 = 25_000.0;
 
-pub fn explore(graph: &Graph, search: &mut Search) {
+pub fn explore(graph: &Graph, search: &mut Search, rules: &Rules) {
     let mut parts = (0..graph.relations.len()).map(|index| 1 << index).collect_vec();
     let rows: f64 = graph.relations.iter().map(|relation| relation.rows).sum();
     let budget = (rows / ROWS_PER_PAIR).clamp(FEWEST_PAIRS, MOST_PAIRS) as usize;
     let mut has_searched = false;
     while !search.is_planned(graph.all()) {
-        if !has_searched && let Some(pairs) = connected_pairs(graph, &parts, budget) {
+        // Two parts can be joined in only one order.
+        if !has_searched
+            && parts.len() > 2
+            && rules.is_enabled(Rule::ExhaustiveJoinSearch)
+            && let Some(pairs) = connected_pairs(graph, &parts, budget)
+        {
+            rules.record(Rule::ExhaustiveJoinSearch);
             pairs.into_iter().for_each(|(a, b)| search.join(a, b));
             has_searched = true;
         } else {

@@ -4,7 +4,8 @@
 //! it stays one relation, and joins, as that kind, any set that holds the relations which its condition names. Such
 //! joins commute with each other and with inner joins on their left. Projections in between are put off to the end.
 
-use expr::{Column, Expr};
+use expr::{Column, Expr, Meaning};
+use model::{Rule, Rules};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
@@ -67,22 +68,22 @@ pub fn flatten(tree: Logical) -> Flat {
 
 impl Flat {
     /// Has each average divided out once in the relation that it comes from, and not for every row that it is joined to.
-    pub fn take_means_early(&mut self, columns: &mut Columns) {
+    pub fn take_means_early(&mut self, columns: &mut Columns, rules: &Rules) {
         // A lone leaf would get back the projections that were just taken off it, and be planned again for ever.
-        if self.leaves.len() == 1 {
+        if self.leaves.len() == 1 || !rules.is_enabled(Rule::AveragePushdown) {
             return;
         }
         let conditions = self.conditions.iter_mut().map(|(condition, _)| condition);
         for expr in conditions.chain(self.projections.0.iter_mut().flatten().map(|(_, expr)| expr)) {
             expr.replace(&mut |part| {
-                let Expr::Call { name, ty, .. } = part else { return None };
                 // An outer join gives NULL for it where it finds no match.
-                if name != expr::MEAN || part.can_fail() || !part.is_null_when(&|_| true) {
+                if part.meaning() != Some(Meaning::Average) || part.can_fail() || !part.is_null_when(&|_| true) {
                     return None;
                 }
                 let used = part.columns();
                 let leaf = self.leaves.iter_mut().find(|leaf| used.is_subset(&ids(&leaf.node.outputs())))?;
-                let mean = columns.add("mean", *ty);
+                rules.record(Rule::AveragePushdown);
+                let mean = columns.add("mean", part.ty());
                 leaf.node = leaf.node.take().extend(vec![(mean, part.clone())]);
                 Some(mean.into())
             });

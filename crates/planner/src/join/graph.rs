@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use expr::{Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
-use model::Result;
+use model::{Result, Rule, Rules};
 use plan::logical::JoinKind;
 
 use super::flatten::{Flat, Leaf, Projections};
@@ -170,7 +170,8 @@ impl Graph {
         if let Some(Attachment { kind: JoinKind::Semi | JoinKind::Anti | JoinKind::Mark { .. }, .. }) = attachment {
             let used = columns_of(own);
             let keys = outputs.into_iter().filter(|column| used.contains(&column.id)).collect();
-            paths.extend(without_most_duplicates(planner, &paths[0], &profile, keys));
+            let deduplicated = without_most_duplicates(planner, &paths[0], &profile, keys);
+            paths.extend(deduplicated.map(|path| path.made_by(Rule::SemiJoinDeduplication)));
         }
         if let Some(Attachment { kind: JoinKind::Mark { mark, .. }, .. }) = attachment {
             profile.add_unknown([mark]);
@@ -204,7 +205,7 @@ impl Graph {
     fn add_conditions(&mut self, planner: &mut Planner, conditions: Vec<(Expr, Option<usize>)>) {
         let mut classes: Vec<Vec<(Expr, Set)>> = Vec::new();
         for (condition, owner) in conditions {
-            if owner.is_some() || !self.add_to_class(&mut classes, &condition) {
+            if owner.is_some() || !self.add_to_class(&mut classes, &condition, planner.rules()) {
                 self.add_condition(planner, condition, owner, None);
             }
         }
@@ -226,7 +227,7 @@ impl Graph {
     }
 
     /// Returns whether the condition is an equality that the classes now imply.
-    fn add_to_class(&self, classes: &mut Vec<Vec<(Expr, Set)>>, condition: &Expr) -> bool {
+    fn add_to_class(&self, classes: &mut Vec<Vec<(Expr, Set)>>, condition: &Expr, rules: &Rules) -> bool {
         let Expr::Compare(CompareOp::Eq, a, b) = condition else { return false };
         let operands = [a, b].map(|operand| ((**operand).clone(), self.relations_of(operand)));
         if operands.iter().any(|(_, set)| !set.is_power_of_two() || self.attachment(*set).is_some()) {
@@ -236,6 +237,9 @@ impl Graph {
         let merged = classes.iter().filter(|class| is_touched(class)).flatten().chain(&operands).unique().cloned();
         let merged = merged.collect_vec();
         if merged.len() > MAX_CLASS || !merged.iter().map(|(_, set)| set).all_unique() {
+            return false;
+        }
+        if merged.len() > 2 && !rules.try_fire(Rule::EquivalenceClasses) {
             return false;
         }
         classes.retain(|class| !is_touched(class));
@@ -321,7 +325,7 @@ fn leaf_outputs(leaf: &Leaf) -> Vec<Column> {
 
 /// A relation that is only searched for a match needs each key once, which may be far less to move and to hold.
 fn without_most_duplicates(planner: &Planner, path: &Path, profile: &Profile, keys: Vec<Column>) -> Option<Path> {
-    let is_allowed = planner.environment.options.early_aggregation
+    let is_allowed = planner.rules().is_enabled(Rule::SemiJoinDeduplication)
         && path.locus.sites == Sites::Spread
         && !keys.is_empty()
         && keys.iter().all(|key| equal_means_same(key.ty));

@@ -49,14 +49,15 @@ pub struct Joined {
 /// `summary` is the grouping that will be applied to the result, if part of it may be done early.
 /// A tree without any join is a graph of one relation, for which only that choice is left.
 pub fn plan(planner: &mut Planner, tree: Logical, wanted: &ColumnSet, summary: Option<Summary>) -> Result<Joined> {
+    let rules = planner.rules();
     let mut flat = flatten::flatten(tree);
-    flat.take_means_early(planner.columns);
-    alternatives::give_keys(&mut flat, planner.columns);
+    flat.take_means_early(planner.columns, rules);
+    alternatives::give_keys(&mut flat, planner.columns, rules);
     let graph = graph::Graph::new(planner, flat, wanted)?;
     let summary = summary.map(|summary| summary::EarlyAggregation::new(&graph, summary));
-    let rules = placement::Rules::new(planner, &graph);
-    let mut search = search::Search::new(&graph, rules, summary.as_ref());
-    enumerate::explore(&graph, &mut search);
+    let placer = placement::Placer::new(planner, &graph);
+    let mut search = search::Search::new(&graph, placer, summary.as_ref());
+    enumerate::explore(&graph, &mut search, rules);
     search.seal(graph.all());
     build::winners(planner, &search, wanted)
 }

@@ -5,6 +5,7 @@
 //! replicated, broadcast, or broadcast for its hot keys.
 
 use expr::{CompareOp, Expr};
+use model::{Rule, RuleSet};
 use plan::logical::JoinKind;
 use plan::physical::FilterBasis;
 use tinyvec::ArrayVec;
@@ -90,10 +91,12 @@ pub struct Filtering {
     saved: f64,
 }
 
+/// Lists and costs the placements of one graph's joins.
 #[derive(Clone, Copy)]
-pub struct Rules {
+pub struct Placer {
     pub cluster: Cluster,
     pub options: Options,
+    disabled: RuleSet,
     /// The rows to delete from a replicated table are being found, which each segment must do by itself.
     stays_replicated: bool,
     /// A condition calls a function that only the coordinator has.
@@ -102,7 +105,7 @@ pub struct Rules {
     may_move: bool,
 }
 
-impl Rules {
+impl Placer {
     pub fn new(planner: &Planner, graph: &Graph) -> Self {
         let may_move = planner.cluster.worker != Sites::Coordinator && !planner.is_in_recursion();
         let mut paths = graph.relations.iter().flat_map(|relation| &relation.paths);
@@ -110,7 +113,23 @@ impl Rules {
             paths.any(|path| path.locus.sites == Sites::Replicated && !path.resident_row_ids.is_empty());
         let needs_coordinator = graph.conditions.iter().any(|condition| condition.expr.needs_coordinator());
         let (cluster, options) = (planner.cluster, planner.environment.options);
-        Self { cluster, options, stays_replicated, needs_coordinator, may_move }
+        Self { cluster, options, disabled: planner.rules().disabled(), stays_replicated, needs_coordinator, may_move }
+    }
+
+    fn is_enabled(&self, rule: Rule) -> bool {
+        !self.disabled.contains(rule)
+    }
+
+    /// The rule that offered a placement, if the join could have done without it.
+    pub fn rule_of(&self, split: &Split, placement: &Placement) -> Option<Rule> {
+        match placement.moves {
+            _ if placement.hot.is_some() => Some(Rule::SkewJoin),
+            [Move::Deal, _] => Some(Rule::RoundRobinJoin),
+            [Move::Broadcast, _] | [_, Move::Broadcast] if !self.stays_replicated && !split.keys().is_empty() => {
+                Some(Rule::BroadcastJoin)
+            }
+            _ => None,
+        }
     }
 
     /// Replaces the contents of `found`, and always finds at least one.
@@ -128,7 +147,11 @@ impl Rules {
         if !is_forced && let Some(sites) = in_place(split, inputs) {
             found.push(Placement::new([Move::Stay; 2], sites));
             // Small inputs can have a large result, which one site should not have to make alone.
-            if self.may_move && sites.has_copies() && may_be_copied(split.kind, RIGHT) {
+            if self.may_move
+                && sites.has_copies()
+                && may_be_copied(split.kind, RIGHT)
+                && self.is_enabled(Rule::RoundRobinJoin)
+            {
                 found.push(Placement::new([Move::Deal, Move::Stay], Sites::Spread));
             }
             return;
@@ -141,7 +164,8 @@ impl Rules {
             if sites[other].is_single() && !is_forced {
                 found.push(Placement::new(moving(Move::Gather), sites[other]));
             }
-            let may_broadcast = may_be_copied(split.kind, side) && (self.options.broadcast || split.keys().is_empty());
+            let may_broadcast =
+                may_be_copied(split.kind, side) && (self.is_enabled(Rule::BroadcastJoin) || split.keys().is_empty());
             if may_broadcast && !sites[other].is_single() {
                 let sites = if sites[other] == Sites::Spread { Sites::Spread } else { Sites::Replicated };
                 found.push(Placement::new(moving(Move::Broadcast), sites));
@@ -161,7 +185,7 @@ impl Rules {
                 let is_hot =
                     placement.moves[side] == Move::Redistribute && split.keys()[key].operands[side].hot.0 > 0.0;
                 if is_hot
-                    && self.options.hot_keys
+                    && self.is_enabled(Rule::SkewJoin)
                     && inputs[side].sites == Sites::Spread
                     && may_be_copied(split.kind, 1 - side)
                 {
@@ -184,19 +208,21 @@ impl Rules {
     }
 
     /// Whether the probe rows that match nothing may be dropped early.
-    fn may_filter(&self, split: &Split, build: usize) -> bool {
+    fn may_filter(&self, split: &Split, build: usize, rule: Rule) -> bool {
         let drops_unmatched_probes = match split.kind {
             JoinKind::Inner | JoinKind::Semi => true,
             JoinKind::Full => false,
             _ => build == LEFT,
         };
-        drops_unmatched_probes && self.options.runtime_filters
+        drops_unmatched_probes && self.is_enabled(rule)
     }
 
     /// The run-time filters that come of comparing with a few build rows, as in `at > (SELECT max(at) - 7 ...)`.
     /// Nothing tells beforehand how much they will keep, but they cost next to nothing.
     pub fn bounds(&self, graph: &Graph, split: &Split, build: usize, rows: f64) -> Vec<FilterBasis> {
-        if !self.may_filter(split, build) || rows > MOST_BOUNDS && self.options.exaggeration.is_multiple_of(2) {
+        if !self.may_filter(split, build, Rule::RuntimeRangeFilter)
+            || rows > MOST_BOUNDS && self.options.exaggeration.is_multiple_of(2)
+        {
             return Vec::new();
         }
         let is_over = |expr: &Expr, side: usize| is_within(graph.relations_of(expr), split.sets[side]);
@@ -219,7 +245,7 @@ impl Rules {
 
     /// The keys that `build` could make run-time filters of, with their positions.
     fn filtering_keys<'a>(&self, split: &'a Split, build: usize) -> impl Iterator<Item = (usize, &'a Key<'a>)> + Clone {
-        let keys = if self.may_filter(split, build) { split.keys() } else { &[] };
+        let keys = if self.may_filter(split, build, Rule::RuntimeKeyFilter) { split.keys() } else { &[] };
         keys.iter()
             .enumerate()
             .filter(move |(_, key)| !key.nulls_equal && filtered_column(&key.operands[1 - build].expr).is_some())

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use plan::logical::JoinKind;
 
 use super::graph::Graph;
-use super::placement::{Input, Placement, Rules, Work, build_sides};
+use super::placement::{Input, Placement, Placer, Work, build_sides};
 use super::split::{LEFT, RIGHT, Split};
 use super::summary::{EarlyAggregation, Point, local_reduction};
 use super::{Set, is_within};
@@ -79,7 +79,7 @@ impl Entry {
 
 pub struct Search<'a> {
     pub graph: &'a Graph,
-    pub rules: Rules,
+    pub placer: Placer,
     pub summary: Option<&'a EarlyAggregation>,
     entries: HashMap<Set, Entry>,
     ways: Vec<Way>,
@@ -87,9 +87,9 @@ pub struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    pub fn new(graph: &'a Graph, rules: Rules, summary: Option<&'a EarlyAggregation>) -> Self {
+    pub fn new(graph: &'a Graph, placer: Placer, summary: Option<&'a EarlyAggregation>) -> Self {
         let mut search =
-            Self { graph, rules, summary, entries: HashMap::default(), ways: Vec::new(), placements: Vec::new() };
+            Self { graph, placer, summary, entries: HashMap::default(), ways: Vec::new(), placements: Vec::new() };
         for (index, relation) in graph.relations.iter().enumerate() {
             let set = 1 << index;
             let mut entry = Entry::new(graph, set, relation.rows);
@@ -139,13 +139,13 @@ impl<'a> Search<'a> {
             JoinKind::Inner => rows / split.residual_selectivity().max(1e-9),
             _ => split.size(input_rows).pairs,
         };
-        let filtering = [LEFT, RIGHT].map(|build| self.rules.filtering(&split, build, input_rows[build]));
+        let filtering = [LEFT, RIGHT].map(|build| self.placer.filtering(&split, build, input_rows[build]));
         let work = Work { pairs, rows, filtering };
 
         let Some(mut entry) = self.entries.remove(&(a | b)) else { return };
         let mut placements = std::mem::take(&mut self.placements);
         let inputs = split.sets.map(|set| &self.entries[&set]);
-        let mut memo = Memo { rules: &self.rules, ways: &mut self.ways, entry: &mut entry };
+        let mut memo = Memo { placer: &self.placer, ways: &mut self.ways, entry: &mut entry };
         for left in &inputs[LEFT].ways {
             for right in &inputs[RIGHT].ways {
                 memo.join(self.graph, &split, inputs, [*left, *right], work, &mut placements);
@@ -161,9 +161,9 @@ impl<'a> Search<'a> {
         if std::mem::replace(&mut entry.is_sealed, true) {
             return;
         }
-        let (share, rows, width) = (self.rules.cluster.share(Sites::Spread), entry.rows, entry.width);
+        let (share, rows, width) = (self.placer.cluster.share(Sites::Spread), entry.rows, entry.width);
         let mut inputs = entry.ways.clone();
-        let mut memo = Memo { rules: &self.rules, ways: &mut self.ways, entry };
+        let mut memo = Memo { placer: &self.placer, ways: &mut self.ways, entry };
         inputs.retain(|id| memo.way(*id).locus.sites == Sites::Spread && !memo.way(*id).is_summarised);
         for point in summary.points(self.graph, set) {
             let Some(all_groups) = summary.groups(self.graph, point, rows) else { continue };
@@ -184,7 +184,7 @@ impl<'a> Search<'a> {
                     memo.offer(Way { step, rows: groups.rows / share, cost: before + cost, ..way });
                 } else if let Some(key) = key {
                     let (groups, moved) = (all_groups.times(share), Flow { rows: way.rows, ..all_groups });
-                    let cost = self.rules.cluster.motion_cost(Sites::Spread, Move::Redistribute, moved, share, 0.0)
+                    let cost = self.placer.cluster.motion_cost(Sites::Spread, Move::Redistribute, moved, share, 0.0)
                         + cost::aggregate(flow, groups);
                     let locus =
                         with_equalities(Locus::hashed(Sites::Spread, [key.id.into()].into_iter()), self.graph, set);
@@ -198,7 +198,7 @@ impl<'a> Search<'a> {
 
 /// One entry, while ways are being added to it.
 struct Memo<'a> {
-    rules: &'a Rules,
+    placer: &'a Placer,
     ways: &'a mut Vec<Way>,
     entry: &'a mut Entry,
 }
@@ -231,11 +231,11 @@ impl Memo<'_> {
             cautious_rows: entries[side].cautious_rows * thinned[side],
             cost: ways[side].cost,
         });
-        self.rules.placements(split, loci, placements);
+        self.placer.placements(split, loci, placements);
         for placement in placements.iter() {
             let costs = build_sides(split)
                 .iter()
-                .map(|build| (*build, self.rules.cost(split, placement, inputs, *build, &work)));
+                .map(|build| (*build, self.placer.cost(split, placement, inputs, *build, &work)));
             let Some((build, cost)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) else { continue };
             let step = Step::Join { inputs: ids, placement: *placement, build };
             let locus = placement.sites.into();
@@ -248,7 +248,7 @@ impl Memo<'_> {
     }
 
     fn score(&self, way: &Way) -> f64 {
-        way.cost + cost::ROW_AHEAD * way.rows * self.rules.cluster.share(Sites::Spread)
+        way.cost + cost::ROW_AHEAD * way.rows * self.placer.cluster.share(Sites::Spread)
     }
 
     fn rivals(&self, way: &Way) -> impl Iterator<Item = &Way> {
@@ -259,7 +259,7 @@ impl Memo<'_> {
     /// Whether no locus could make up for what the way costs.
     fn is_hopeless(&self, way: &Way) -> bool {
         let Some(best) = self.rivals(way).next().map(|best| self.score(best)) else { return false };
-        let cluster = self.rules.cluster;
+        let cluster = self.placer.cluster;
         let how = if way.locus.sites.has_copies() { Move::Broadcast } else { Move::Redistribute };
         let flow = Flow { rows: way.rows, width: self.entry.width };
         best + cluster.motion_cost(Sites::Spread, how, flow, cluster.share(Sites::Spread), 0.0) < self.score(way)

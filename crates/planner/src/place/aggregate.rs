@@ -6,7 +6,7 @@
 
 use expr::{Aggregate, AggregateFunction, Column, Expr};
 use itertools::Itertools;
-use model::Result;
+use model::{Result, Rule};
 use plan::logical::Logical;
 use plan::physical::{Gang, HotKeys, Operator};
 
@@ -49,7 +49,7 @@ impl Planner<'_> {
     ) -> Result<Choices> {
         let mut wanted = columns_of(aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()));
         wanted.extend(ids(&keys));
-        let may_be_early = self.environment.options.early_aggregation
+        let may_be_early = self.rules().is_enabled(Rule::EagerAggregation)
             && aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable() && !needs_coordinator(aggregate));
         let early = may_be_early.then(|| combine(&aggregates, keys.is_empty(), self.columns));
         let summary = early.as_ref().map(|early| Summary { keys: &keys, aggregates: &early.partial });
@@ -96,21 +96,26 @@ impl Planner<'_> {
         };
         let reduces = !keys.iter().any(is_nearly_unique);
         let is_decomposable = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
-        if !is_decomposable || !reduces && local_rows > ALWAYS_PARTIAL_ROWS {
+        let is_worth_it = reduces || local_rows <= ALWAYS_PARTIAL_ROWS;
+        if !is_decomposable || !is_worth_it || !self.rules().is_enabled(Rule::PartialAggregation) {
             let moved = self.bring_together(input, grouping, grouping.input, self.cluster.worker, input_width);
             return moved.into_iter().map(|path| self.whole_groups(path, grouping, aggregates, input_width)).collect();
         }
         // Each site gives a row even for no input, so a count is never combined from nothing.
         let Combination { partial, combining, .. } = combine(aggregates, false, self.columns);
-        let partial = self.partial_groups(input, keys.to_vec(), partial, input_width, local_groups);
+        let partial = self
+            .partial_groups(input, keys.to_vec(), partial, input_width, local_groups)
+            .made_by(Rule::PartialAggregation);
         let mut ways = Vec::new();
         for moved in self.bring_together(partial.clone(), grouping, output, grouping.home, output.width()) {
             let is_relayed = self.cluster.grid.has_relays() && partial.locus.sites == Sites::Spread;
-            ways.push(if is_relayed && moved.locus.sites.is_single() {
-                self.combine_at_hubs(partial.clone(), grouping, &combining)
-            } else {
-                self.whole_groups(moved, grouping, &combining, output.width())
-            });
+            ways.push(
+                if is_relayed && moved.locus.sites.is_single() && self.rules().is_enabled(Rule::RelayAggregation) {
+                    self.combine_at_hubs(partial.clone(), grouping, &combining).made_by(Rule::RelayAggregation)
+                } else {
+                    self.whole_groups(moved, grouping, &combining, output.width())
+                },
+            );
         }
         ways
     }

@@ -8,7 +8,7 @@ use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
 use model::catalog::{Distribution, Table};
 use model::distribution::{hash_values, segment_of};
-use model::{ColumnNumber, Result, SegmentId, Type, Value};
+use model::{ColumnNumber, Result, Rule, SegmentId, Type, Value};
 use plan::CopyOrigin;
 use plan::logical::{CopyIn, Logical, Scan, ScanColumn, Series, SystemScan};
 use plan::physical::{self, Operator, TableRef};
@@ -43,10 +43,13 @@ impl Planner<'_> {
         let locus = self.stored_locus(&scan, &filters)?;
 
         // Those that can fail go last and in the query's order, as an earlier one may be their guard.
-        filters.sort_by_cached_key(|filter| {
+        let rank = |filter: &Expr| {
             let work = size(filter) as f64 + profile.width_of(filter.columns());
             if filter.can_fail() { u64::MAX } else { (work / (1.001 - profile.selectivity(filter))) as u64 }
-        });
+        };
+        if filters.len() > 1 && !filters.is_sorted_by_key(rank) && self.rules().try_fire(Rule::FilterReordering) {
+            filters.sort_by_cached_key(rank);
+        }
         let stored_share = if locus.sites == Sites::Replicated { 1.0 } else { self.cluster.share(Sites::Spread) };
         let mut read = Flow { rows: profile.rows * stored_share, width: profile.width() };
         for filter in &filters {
@@ -123,8 +126,10 @@ impl Planner<'_> {
                     return Ok(holders.into());
                 };
                 let sites = match keys.iter().map(|key| fixed_value(*key, filters)).collect::<Option<Vec<_>>>() {
-                    Some(values) => Sites::One(self.segment_of(&values)?),
-                    None => holders,
+                    Some(values) if self.rules().try_fire(Rule::DirectDispatch) => {
+                        Sites::One(self.segment_of(&values)?)
+                    }
+                    _ => holders,
                 };
                 Locus::hashed(sites, keys.iter().map(|key| key.id.into()))
             }
@@ -141,7 +146,8 @@ impl Planner<'_> {
         let allowed = |&(column, position): &(Column, usize)| {
             Some((position, filters.iter().find_map(|filter| allowed_values(column, filter))?))
         };
-        let allowed = scan.columns.iter().filter_map(allowed).collect();
+        let allowed =
+            scan.columns.iter().filter_map(allowed).filter(|_| self.rules().try_fire(Rule::CatalogLookup)).collect();
         let system = self.environment.context.system.as_ref();
         let rows = system.map_or(UNKNOWN_TABLE_ROWS, |system| system.expected_rows(scan.relation));
         let profile = Profile::unknown(&scan.columns.iter().map(|(column, _)| *column).collect_vec(), rows);
@@ -215,7 +221,10 @@ impl Planner<'_> {
 
         let input = self.fit_to_evaluate(input, series.exprs());
         let has_segments = self.cluster.worker != Sites::Coordinator;
-        let split = has_segments && input.locus.sites.has_copies() && length >= SPLIT_SERIES_ROWS;
+        let split = has_segments
+            && input.locus.sites.has_copies()
+            && length >= SPLIT_SERIES_ROWS
+            && self.rules().try_fire(Rule::ParallelSeries);
         let locus = if split { Sites::Spread.into() } else { input.locus };
         let cost = cost::evaluate(profile.rows * self.cluster.share(locus.sites), 2);
         let path = Path::new(Operator::Series { series, split }, vec![Rc::new(input)], locus, profile.rows, cost);

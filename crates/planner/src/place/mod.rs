@@ -21,7 +21,7 @@ mod write;
 use std::collections::HashMap;
 
 use expr::{Column, Expr};
-use model::Result;
+use model::{Result, Rules};
 use plan::Columns;
 use plan::logical::{CteId, Logical};
 use plan::physical::Operator;
@@ -73,7 +73,11 @@ pub fn place(root: Logical, outputs: &[Column], columns: &mut Columns, environme
     Ok(planner.after_definitions(body))
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
+    pub fn rules(&self) -> &'a Rules {
+        self.environment.rules()
+    }
+
     pub fn plan(&mut self, node: Logical) -> Result<Choices> {
         self.plan_towards(node, self.cluster.worker)
     }

@@ -4,7 +4,7 @@
 //! more rows than could be wanted.
 
 use expr::{Expr, SortKey};
-use model::{Result, SqlError};
+use model::{Result, Rule, SqlError};
 use plan::logical::Logical;
 use plan::physical::Operator;
 
@@ -46,7 +46,10 @@ impl Planner<'_> {
         }
         let wanted = limit.map(|limit| limit.saturating_add(offset));
         let Choices { mut profile, paths } = match input {
-            Logical::Sort { input, keys } => self.sort(*input, keys, wanted, home)?,
+            Logical::Sort { input, keys } => {
+                let kept = wanted.filter(|_| self.rules().try_fire(Rule::TopNSort));
+                self.sort(*input, keys, kept, home)?
+            }
             other => self.plan_towards(other, home)?,
         };
         if writes(&paths[0]) {
@@ -58,9 +61,11 @@ impl Planner<'_> {
         let limited = paths.into_iter().map(|path| {
             let mut path = self.pin(path);
             if path.locus.sites == Sites::Spread {
-                if wanted.is_some() && !matches!(path.operator, Operator::Sort { .. }) {
+                let is_limited = matches!(path.operator, Operator::Sort { limit: Some(_), .. });
+                if wanted.is_some() && !is_limited && self.rules().is_enabled(Rule::PartialLimit) {
                     let rows = at_most(self.rows_per_site(&path), wanted) * self.cluster.segments;
-                    path = path.then(Operator::Limit { offset: 0, limit: wanted }, rows, 0.0);
+                    path =
+                        path.then(Operator::Limit { offset: 0, limit: wanted }, rows, 0.0).made_by(Rule::PartialLimit);
                 }
                 path = self.gather(path, home, profile.width());
             }

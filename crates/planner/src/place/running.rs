@@ -9,7 +9,7 @@
 
 use expr::{Aggregate, AggregateFunction, Coercion, Column, CompareOp, Expr, SortKey};
 use itertools::Itertools;
-use model::{Result, Type, Value};
+use model::{Result, Rule, Type, Value};
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};
 
@@ -36,7 +36,7 @@ impl Planner<'_> {
     /// Plans the window in pieces, if it can be and has a huge partition.
     pub(super) fn window_in_pieces(&mut self, input: &Logical, window: &Window) -> Result<Option<Choices>> {
         // The input is read more than once, so it must be cheap, and give the same rows each time.
-        if !self.environment.options.hot_keys
+        if !self.rules().is_enabled(Rule::ParallelPrefixSum)
             || self.is_in_pieces
             || self.is_in_recursion()
             || !is_cheap_to_repeat(input)
@@ -47,6 +47,7 @@ impl Planner<'_> {
         }
         let profile = self.plan(input.clone())?.profile;
         let Some(division) = self.divide(window, &profile) else { return Ok(None) };
+        self.rules().record(Rule::ParallelPrefixSum);
         let whole = Logical::Window { input: Box::new(input.clone()), window: window.clone() };
         let columns = whole.outputs();
         let mut inputs = vec![in_pieces(&whole, &division, self.columns)?];

@@ -7,7 +7,7 @@
 
 use expr::{CompareOp, Expr};
 use itertools::Itertools;
-use model::{Result, Value};
+use model::{Result, Rule, Value};
 use plan::logical::Logical;
 use plan::physical::{HotKeys, Operator, Shortlist};
 use plan::{Window, WindowFunction};
@@ -33,7 +33,7 @@ impl Planner<'_> {
         }
         let (outputs, repeatable) = (input.outputs(), is_cheap_to_repeat(&input).then(|| input.clone()));
         let choices = self.plan(input)?;
-        if self.suits_totals(&window, &choices.profile) {
+        if self.suits_totals(&window, &choices.profile) && self.rules().try_fire(Rule::WindowToAggregate) {
             let input = repeatable.unwrap_or_else(|| self.spooled(choices, outputs));
             return self.window_by_totals(input, window);
         }
@@ -62,7 +62,9 @@ impl Planner<'_> {
             }
             _ => path,
         };
-        if let (Some(last_rank), Some(cheapest)) = (last_rank, apart.first()) {
+        if let (Some(last_rank), Some(cheapest)) = (last_rank, apart.first())
+            && self.rules().is_enabled(Rule::PartialRanking)
+        {
             let rows = (wanted * self.cluster.segments).min(cheapest.rows);
             apart.push(self.first_ranks(shortlist(self, cheapest.clone(), rows), &window, last_rank, rows, width));
         }
@@ -94,11 +96,15 @@ impl Planner<'_> {
     /// Puts a shortlist on top, if there are enough rows to be worth it and more than the `wanted` that it will leave.
     fn shortlist(&self, input: Path, list: Shortlist, wanted: f64, width: f64) -> Path {
         let (flow, kept) = (self.flow(&input, width), wanted / input.rows);
-        if (flow.rows < LEAST_SHORTLISTED_ROWS || kept > 0.75) && self.environment.options.exaggeration == 0 {
+        let is_worth_it =
+            flow.rows >= LEAST_SHORTLISTED_ROWS && kept <= 0.75 || self.environment.options.exaggeration != 0;
+        if !is_worth_it || !self.rules().is_enabled(Rule::PartitionTopN) {
             return input;
         }
         let (rows, standings) = (wanted.min(input.rows), Flow { rows: flow.rows * kept.min(1.0), width: 16.0 });
-        input.then(Operator::Shortlist(list), rows, cost::aggregate(flow, standings) + cost::copy(flow))
+        input
+            .then(Operator::Shortlist(list), rows, cost::aggregate(flow, standings) + cost::copy(flow))
+            .made_by(Rule::PartitionTopN)
     }
 
     /// Keeps the rows that are ranked no lower than `last_rank` among those of their own site.
@@ -110,6 +116,7 @@ impl Planner<'_> {
         let last_rank = Expr::Literal(Value::Int(last_rank.into()), rank.ty);
         let is_wanted = Expr::Compare(CompareOp::LtEq, Box::new(rank.into()), Box::new(last_rank));
         self.filter(input.then(Operator::Window(local), input_rows, cost), &is_wanted, rows / input_rows)
+            .made_by(Rule::PartialRanking)
     }
 }
 

@@ -7,7 +7,7 @@
 use expr::{Column, Expr};
 use itertools::Itertools;
 use model::catalog::{Distribution, Table};
-use model::{Result, SqlError, Type, Value};
+use model::{Result, Rule, SqlError, Type, Value};
 use plan::logical::{Check, Logical};
 use plan::physical::{HotKeys, Operator};
 
@@ -56,7 +56,9 @@ impl Planner<'_> {
             if path.locus.is_hashed_on(terms.clone()) {
                 return Ok(path);
             }
-            if let Some(key) = constant_key(&path.operator, keys) {
+            if let Some(key) = constant_key(&path.operator, keys)
+                && self.rules().try_fire(Rule::DirectDispatch)
+            {
                 let segment = self.segment_of(&key)?;
                 return Ok(path.at(Locus::hashed(Sites::One(segment), terms)));
             }

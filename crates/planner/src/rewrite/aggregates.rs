@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr};
 use itertools::Itertools;
-use model::{Type, Value};
+use model::{Rule, Rules, Type, Value};
 use plan::Columns;
 use plan::logical::{CteId, Logical};
 
@@ -16,11 +16,11 @@ use crate::scalar::rename;
 
 type Aggregates = Vec<(Column, Aggregate)>;
 
-pub fn lower(node: Logical, columns: &mut Columns) -> Logical {
-    match map_inputs(node, |input| lower(input, columns)) {
-        Logical::Aggregate { input, keys, aggregates } => group(*input, keys, aggregates, columns),
+pub fn lower(node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
+    match map_inputs(node, |input| lower(input, columns, rules)) {
+        Logical::Aggregate { input, keys, aggregates } => group(*input, keys, aggregates, columns, rules),
         Logical::GroupingSets { input, keys, sets, set_number, aggregates } => {
-            grouping_sets(*input, &keys, &sets, set_number, aggregates, columns)
+            grouping_sets(*input, &keys, &sets, set_number, aggregates, columns, rules)
         }
         other => other,
     }
@@ -64,12 +64,20 @@ fn distinct_argument(aggregate: &Aggregate) -> Option<Expr> {
     })
 }
 
-fn group(input: Logical, keys: Vec<Column>, mut aggregates: Aggregates, columns: &mut Columns) -> Logical {
+fn group(
+    input: Logical,
+    keys: Vec<Column>,
+    mut aggregates: Aggregates,
+    columns: &mut Columns,
+    rules: &Rules,
+) -> Logical {
     for (_, aggregate) in aggregates.iter_mut().filter(|(_, aggregate)| aggregate.is_decomposable()) {
         aggregate.distinct = false;
         aggregate.order_by.clear();
     }
-    if aggregates.iter().all(|(_, aggregate)| distinct_argument(aggregate).is_none()) {
+    if aggregates.iter().all(|(_, aggregate)| distinct_argument(aggregate).is_none())
+        || !rules.try_fire(Rule::DistinctAggregateExpansion)
+    {
         return input.aggregate(keys, aggregates);
     }
     // One branch for each DISTINCT argument, and one for the aggregates that need their groups whole.
@@ -144,13 +152,15 @@ fn grouping_sets(
     set_number: Column,
     mut aggregates: Aggregates,
     columns: &mut Columns,
+    rules: &Rules,
 ) -> Logical {
     let mut repairs = Vec::new();
-    let is_combined = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
+    let is_combined =
+        aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable()) && rules.try_fire(Rule::GroupingSetReuse);
     if is_combined {
         // Every set can be had from the finest, so the input is read only once.
         let combination = combine(&aggregates, true, columns);
-        input = group(input, keys.iter().map(|(_, key)| *key).unique().collect(), combination.partial, columns);
+        input = group(input, keys.iter().map(|(_, key)| *key).unique().collect(), combination.partial, columns, rules);
         (aggregates, repairs) = (combination.combining, combination.repairs);
     }
     let united = keys.iter().map(|(column, _)| *column).chain([set_number]);
@@ -166,7 +176,7 @@ fn grouping_sets(
             // The finest set has been made already.
             scan.extend(own.into_iter().map(|(result, mut combining)| (result, combining.args.remove(0))).collect())
         } else {
-            group(scan, set.iter().map(|position| key(*position)).unique().collect(), own, columns)
+            group(scan, set.iter().map(|position| key(*position)).unique().collect(), own, columns, rules)
         };
         let values = (0..keys.len())
             .map(|position| if set.contains(&position) { key(position).into() } else { Expr::null(key(position).ty) })

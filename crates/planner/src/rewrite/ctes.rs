@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use expr::{Column, ColumnId};
+use model::{Rule, Rules};
 use plan::Columns;
 use plan::logical::{CteId, Logical};
 
@@ -15,19 +16,22 @@ use crate::scalar::size;
 /// The most expression nodes that a definition may have and still be copied.
 const COPIED_SIZE: usize = 200;
 
-pub fn inline(node: Logical, columns: &mut Columns) -> Logical {
-    match map_inputs(node, |input| inline(input, columns)) {
+pub fn inline(node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
+    match map_inputs(node, |input| inline(input, columns, rules)) {
         Logical::With { cte, mut definition, mut body } if !writes(&definition) => {
             let mut scans = 0;
             body.visit(&mut |node| {
                 scans += usize::from(matches!(node, Logical::CteScan { cte: id, .. } if *id == cte))
             });
-            if scans <= 1 {
+            if scans <= 1 && rules.try_fire(Rule::CteInlining) {
                 replace_scans(&mut body, cte, &mut || {
                     let names = definition.outputs().into_iter().map(|column| (column.id, column)).collect();
                     (definition.take(), names)
                 });
-            } else if reading_size(&definition).is_some_and(|size| size <= COPIED_SIZE) {
+            } else if scans > 1
+                && reading_size(&definition).is_some_and(|size| size <= COPIED_SIZE)
+                && rules.try_fire(Rule::CteDuplication)
+            {
                 replace_scans(&mut body, cte, &mut || definition.duplicate(columns));
             } else {
                 return Logical::With { cte, definition, body };

@@ -9,6 +9,7 @@ mod implied;
 mod outer_joins;
 mod prune;
 mod pushdown;
+mod sums;
 
 use expr::{Context, Expr};
 use plan::Columns;
@@ -18,13 +19,15 @@ pub use aggregates::{Combination, combine};
 
 use crate::scalar::ColumnSet;
 
-pub fn rewrite(mut root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Logical {
+pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Logical {
+    let rules = &context.rules;
+    let mut root = sums::without_zeros(root, columns, rules);
     simplify(&mut root, context);
-    let root = aggregates::lower(root, columns);
-    let mut root = ctes::inline(root, columns);
-    outer_joins::strengthen(&mut root, Vec::new());
+    let root = aggregates::lower(root, columns, rules);
+    let mut root = ctes::inline(root, columns, rules);
+    outer_joins::strengthen(&mut root, Vec::new(), rules);
     let mut root = pushdown::Pushdown { context }.normalise(root);
-    prune::prune(&mut root, outputs.clone());
+    prune::prune(&mut root, outputs.clone(), rules);
     root
 }
 

@@ -1,6 +1,7 @@
 //! Turns outer joins into inner ones, which can be reordered, when no NULL-extended row could reach the result.
 
 use expr::{CompareOp, Expr};
+use model::{Rule, Rules};
 use plan::logical::{JoinKind, Logical};
 
 use crate::scalar::{ColumnSet, ids, rejects_nulls, size, substitute};
@@ -9,37 +10,44 @@ use crate::scalar::{ColumnSet, ids, rejects_nulls, size, substitute};
 const CARRIED_SIZE: usize = 200;
 
 /// `above` are predicates that each of the node's rows must pass, further up, to have any effect.
-pub fn strengthen(node: &mut Logical, mut above: Vec<Expr>) {
+pub fn strengthen(node: &mut Logical, mut above: Vec<Expr>, rules: &Rules) {
     match node {
         Logical::Filter { input, predicate } => {
             above.push(predicate.clone());
-            strengthen(input, above);
+            strengthen(input, above, rules);
         }
         Logical::Project { input, exprs } => {
             let below = above.into_iter().flat_map(Expr::into_conjuncts).map(|part| substitute(part, exprs));
-            strengthen(input, below.filter(|part| size(part) <= CARRIED_SIZE).collect());
+            strengthen(input, below.filter(|part| size(part) <= CARRIED_SIZE).collect(), rules);
         }
         Logical::Aggregate { input, keys, .. } if !keys.is_empty() => {
             let keys = ids(keys);
             let below = above.into_iter().flat_map(Expr::into_conjuncts);
-            strengthen(input, below.filter(|part| part.columns().is_subset(&keys)).collect());
+            strengthen(input, below.filter(|part| part.columns().is_subset(&keys)).collect(), rules);
         }
-        Logical::Sort { input, .. } | Logical::Series { input, .. } => strengthen(input, above),
+        Logical::Sort { input, .. } | Logical::Series { input, .. } => strengthen(input, above, rules),
         Logical::Join { kind, left, right, condition } => {
             let rejects = |side: &Logical| {
                 let columns = ids(&side.outputs());
                 above.iter().any(|predicate| rejects_nulls(predicate, &columns))
             };
-            if *kind == JoinKind::Single && is_unique(right, &equated_columns(condition, &ids(&right.outputs()))) {
+            if *kind == JoinKind::Single
+                && is_unique(right, &equated_columns(condition, &ids(&right.outputs())))
+                && rules.try_fire(Rule::SingleRowCheckElimination)
+            {
                 *kind = JoinKind::Left;
             }
-            if *kind == JoinKind::Full && rejects(right) {
+            let simplifies = || rules.try_fire(Rule::OuterJoinSimplification);
+            if *kind == JoinKind::Full && rejects(right) && simplifies() {
                 std::mem::swap(left, right);
             }
-            if *kind == JoinKind::Full && rejects(left) {
+            if *kind == JoinKind::Full && rejects(left) && simplifies() {
                 *kind = JoinKind::Left;
             }
-            if *kind == JoinKind::Left && (rejects(right) || *condition == Expr::TRUE && has_one_row(right)) {
+            if *kind == JoinKind::Left
+                && (rejects(right) || *condition == Expr::TRUE && has_one_row(right))
+                && simplifies()
+            {
                 *kind = JoinKind::Inner;
             }
             let own = || vec![condition.clone()];
@@ -49,10 +57,10 @@ pub fn strengthen(node: &mut Logical, mut above: Vec<Expr>) {
                 JoinKind::Full => (Vec::new(), Vec::new()),
                 _ => (above, own()),
             };
-            strengthen(left, for_left);
-            strengthen(right, for_right);
+            strengthen(left, for_left, rules);
+            strengthen(right, for_right, rules);
         }
-        _ => node.inputs_mut().into_iter().for_each(|input| strengthen(input, Vec::new())),
+        _ => node.inputs_mut().into_iter().for_each(|input| strengthen(input, Vec::new(), rules)),
     }
 }
 

@@ -1,24 +1,27 @@
 //! Drops the columns that nothing uses, and the work that only they needed.
+//!
+//! Dropping columns is not a rule that can be disabled: as in PostgreSQL, a column that nothing uses must not fail.
 
 use std::collections::HashMap;
 
+use model::{Rule, Rules};
 use plan::logical::{CteId, JoinKind, Logical};
 
 use super::outer_joins::{equated_columns, is_unique};
 use super::writes;
 use crate::scalar::{ColumnSet, columns_of, ids};
 
-pub fn prune(root: &mut Logical, wanted: ColumnSet) {
-    Pruner::default().prune(root, wanted);
+pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
+    Pruner { rules, read: HashMap::new() }.prune(root, wanted);
 }
 
-#[derive(Default)]
-struct Pruner {
+struct Pruner<'a> {
+    rules: &'a Rules,
     /// The columns of each CTE that the scans seen so far read.
     read: HashMap<CteId, ColumnSet>,
 }
 
-impl Pruner {
+impl Pruner<'_> {
     /// `wanted` may also hold columns that the node does not have.
     fn prune(&mut self, node: &mut Logical, mut wanted: ColumnSet) {
         match node {
@@ -57,7 +60,7 @@ impl Pruner {
                     }
                     _ => false,
                 };
-                if changes_nothing && !writes(right) {
+                if changes_nothing && !writes(right) && self.rules.try_fire(Rule::JoinElimination) {
                     *node = left.take();
                     return self.prune(node, wanted);
                 }

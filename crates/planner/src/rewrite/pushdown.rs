@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use expr::{Column, Context, Expr};
 use itertools::Itertools;
-use model::Value;
+use model::{Rule, Rules, Value};
 use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
@@ -22,16 +22,24 @@ pub struct Pushdown<'a> {
 }
 
 impl Pushdown<'_> {
+    fn rules(&self) -> &Rules {
+        &self.context.rules
+    }
+
     pub fn normalise(&self, node: Logical) -> Logical {
         match map_inputs(node, |input| self.normalise(input)) {
             Logical::Filter { input, predicate } => self.sink(*input, predicate.into_conjuncts()),
-            Logical::Join { kind, left, right, condition } => {
-                self.join(kind, [unsorted(*left), unsorted(*right)], condition, false, Vec::new())
-            }
+            Logical::Join { kind, left, right, condition } => self.join(
+                kind,
+                [unsorted(*left, self.rules()), unsorted(*right, self.rules())],
+                condition,
+                false,
+                Vec::new(),
+            ),
             Logical::Project { input, exprs } => self.project(*input, exprs),
-            Logical::Limit { input, offset, limit } => limited(*input, offset, limit),
+            Logical::Limit { input, offset, limit } => limited(*input, offset, limit, self.rules()),
             Logical::With { cte, definition, body } => self.with(cte, *definition, *body),
-            other => without_empty_inputs(other),
+            other => without_empty_inputs(other, self.rules()),
         }
     }
 
@@ -41,7 +49,7 @@ impl Pushdown<'_> {
             return node;
         }
         let never = |predicate: &Expr| matches!(predicate, Expr::Literal(Value::Bool(false) | Value::Null, _));
-        if predicates.iter().any(never) && !writes(&node) {
+        if predicates.iter().any(never) && !writes(&node) && self.rules().try_fire(Rule::EmptyPropagation) {
             return empty(node.outputs());
         }
         let (volatile, predicates): (Vec<_>, Vec<_>) = predicates.into_iter().partition(Expr::is_volatile);
@@ -61,24 +69,26 @@ impl Pushdown<'_> {
                 for predicate in predicates {
                     let substituted = substitute(predicate.clone(), &exprs);
                     let grows = size(&substituted) > size(&predicate) + GROWTH;
-                    if grows || substituted.is_volatile() || would_only_compute_twice(&predicate, &exprs, &input) {
+                    let stays =
+                        grows || substituted.is_volatile() || would_only_compute_twice(&predicate, &exprs, &input);
+                    if stays || !self.rules().try_fire(Rule::PredicatePushdown) {
                         above.push(predicate);
                     } else {
                         below.extend(self.simplified(substituted));
                     }
                 }
-                return filtered(without_empty_inputs(self.sink(*input, below).project(exprs)), above);
+                return filtered(without_empty_inputs(self.sink(*input, below).project(exprs), self.rules()), above);
             }
-            Logical::UnionAll { columns, inputs } => {
+            Logical::UnionAll { columns, inputs } if self.rules().try_fire(Rule::PredicatePushdown) => {
                 let sink = |(input, own): (Logical, Vec<Column>)| {
                     let names = columns.iter().zip(&own).map(|(united, own)| (*united, (*own).into())).collect_vec();
                     let predicates = predicates.iter().map(|predicate| substitute(predicate.clone(), &names));
                     (self.sink(input, predicates.collect()), own)
                 };
                 let inputs = inputs.into_iter().map(sink).collect();
-                return without_empty_inputs(Logical::UnionAll { columns, inputs });
+                return without_empty_inputs(Logical::UnionAll { columns, inputs }, self.rules());
             }
-            Logical::With { cte, definition, body } => {
+            Logical::With { cte, definition, body } if self.rules().try_fire(Rule::PredicatePushdown) => {
                 return self.with(cte, *definition, self.sink(*body, predicates));
             }
             Logical::Aggregate { ref keys, .. } if !keys.is_empty() => ids(keys),
@@ -89,10 +99,10 @@ impl Pushdown<'_> {
             _ => return filtered(node, predicates),
         };
         let mut below = Vec::new();
-        hand_down(&mut predicates, &passable, &mut below);
+        hand_down(&mut predicates, &passable, &mut below, self.rules());
         let input = node.inputs_mut().remove(0);
         *input = self.sink(input.take(), below);
-        filtered(without_empty_inputs(node), predicates)
+        filtered(without_empty_inputs(node, self.rules()), predicates)
     }
 
     /// Builds a join, and applies `predicates` to its result. A `settled` condition has given all that it implies.
@@ -106,10 +116,12 @@ impl Pushdown<'_> {
     ) -> Logical {
         let mut condition = condition.into_conjuncts();
         let (lefts, rights) = (ids(&left.outputs()), ids(&right.outputs()));
-        if let Some((position, kind, constants)) = as_existence_test(&kind, &right, &condition, &predicates) {
+        if let Some((position, kind, constants)) =
+            as_existence_test(&kind, &right, &condition, &predicates, self.rules())
+        {
             predicates.remove(position);
             let join = self.join(kind, [left, right], Expr::all(condition), false, Vec::new());
-            return self.sink(without_empty_inputs(join.extend(constants)), predicates);
+            return self.sink(without_empty_inputs(join.extend(constants), self.rules()), predicates);
         }
         let mut fresh = if settled { Vec::new() } else { std::mem::take(&mut condition) };
         if kind == JoinKind::Inner {
@@ -121,11 +133,11 @@ impl Pushdown<'_> {
 
         let (mut for_left, mut for_right) = (Vec::new(), Vec::new());
         if drops_left {
-            hand_down(&mut fresh, &lefts, &mut for_left);
+            hand_down(&mut fresh, &lefts, &mut for_left, self.rules());
         }
         if drops_right {
-            hand_down(&mut fresh, &rights, &mut for_right);
-            hand_down(&mut predicates, &lefts, &mut for_left);
+            hand_down(&mut fresh, &rights, &mut for_right, self.rules());
+            hand_down(&mut predicates, &lefts, &mut for_left, self.rules());
         }
         // Facts cross only when something has changed. Otherwise each join would repeat the work of all below it.
         let (left_changed, mut right_changed) =
@@ -133,15 +145,20 @@ impl Pushdown<'_> {
         let condition = merged(condition, fresh);
         let (mut left, mut right) = (self.sink(left, for_left), self.sink(right, for_right));
         if drops_right && left_changed {
-            let derived = carried_across(&condition, &left, &right, &rights);
+            let derived = self.carried_across(&condition, &left, &right, &rights);
             right_changed |= !derived.is_empty();
             right = self.sink(right, derived);
         }
         if drops_left && right_changed {
-            let derived = carried_across(&condition, &right, &left, &lefts);
+            let derived = self.carried_across(&condition, &right, &left, &lefts);
             left = self.sink(left, derived);
         }
-        filtered(without_empty_inputs(left.join(kind, right, Expr::all(condition))), predicates)
+        filtered(without_empty_inputs(left.join(kind, right, Expr::all(condition)), self.rules()), predicates)
+    }
+
+    fn carried_across(&self, condition: &[Expr], source: &Logical, target: &Logical, targets: &ColumnSet) -> Vec<Expr> {
+        let derived = carried_across(condition, source, target, targets);
+        if !derived.is_empty() && self.rules().try_fire(Rule::TransitivePredicates) { derived } else { Vec::new() }
     }
 
     fn simplified(&self, predicate: Expr) -> Vec<Expr> {
@@ -152,14 +169,16 @@ impl Pushdown<'_> {
     fn project(&self, input: Logical, exprs: Vec<(Column, Expr)>) -> Logical {
         match &input {
             Logical::Values { columns, rows }
-                if rows.len() == 1 && rows[0].iter().all(|value| matches!(value, Expr::Literal(..))) =>
+                if rows.len() == 1
+                    && rows[0].iter().all(|value| matches!(value, Expr::Literal(..)))
+                    && self.rules().try_fire(Rule::ValuesFolding) =>
             {
                 let values = columns.iter().copied().zip(rows[0].iter().cloned()).collect_vec();
                 let fold = |(column, expr)| (column, expr::simplify(substitute(expr, &values), self.context));
                 let (columns, row) = exprs.into_iter().map(fold).unzip();
                 Logical::Values { columns, rows: vec![row] }
             }
-            _ => without_empty_inputs(input.project(exprs)),
+            _ => without_empty_inputs(input.project(exprs), self.rules()),
         }
     }
 
@@ -170,10 +189,12 @@ impl Pushdown<'_> {
         if demands.is_empty() && !writes(&definition) {
             return body;
         }
-        if let Some(demands) = demands.into_iter().collect::<Option<Vec<Expr>>>().filter(|all| !all.is_empty()) {
+        if let Some(demands) = demands.into_iter().collect::<Option<Vec<Expr>>>().filter(|all| !all.is_empty())
+            && self.rules().try_fire(Rule::CtePredicatePushdown)
+        {
             definition = self.sink(definition, self.simplified(any(demands.into_iter().unique().collect())));
         }
-        if is_empty(&definition) {
+        if is_empty(&definition) && self.rules().try_fire(Rule::EmptyPropagation) {
             body.visit_mut(&mut |node| {
                 if matches!(node, Logical::CteScan { cte: scanned, .. } if *scanned == cte) {
                     *node = empty(node.outputs());
@@ -186,11 +207,12 @@ impl Pushdown<'_> {
 }
 
 /// Moves the predicates that use only `side`'s columns to `handed`, and adds what the others imply for that side.
-fn hand_down(predicates: &mut Vec<Expr>, side: &ColumnSet, handed: &mut Vec<Expr>) {
-    handed
-        .extend(predicates.extract_if(.., |predicate| predicate.columns().is_subset(side) && !predicate.is_volatile()));
-    let disjunctions = predicates.iter().filter(|predicate| matches!(predicate, Expr::Or(_)));
-    handed.extend(disjunctions.filter_map(|predicate| restricted_to(predicate, side)).flat_map(Expr::into_conjuncts));
+fn hand_down(predicates: &mut Vec<Expr>, side: &ColumnSet, handed: &mut Vec<Expr>, rules: &Rules) {
+    let is_own = |predicate: &Expr| predicate.columns().is_subset(side) && !predicate.is_volatile();
+    handed.extend(predicates.extract_if(.., |predicate| is_own(predicate) && rules.try_fire(Rule::PredicatePushdown)));
+    let disjunctions = predicates.iter().filter(|predicate| matches!(predicate, Expr::Or(_)) && !is_own(predicate));
+    let implied = disjunctions.filter_map(|predicate| restricted_to(predicate, side));
+    handed.extend(implied.filter(|_| rules.try_fire(Rule::DisjunctionPushdown)).flat_map(Expr::into_conjuncts));
 }
 
 /// Whether a predicate uses all that a projection computes, and could not sink any further than just below it.
@@ -213,19 +235,26 @@ fn as_existence_test(
     right: &Logical,
     condition: &[Expr],
     predicates: &[Expr],
+    rules: &Rules,
 ) -> Option<(usize, JoinKind, Constants)> {
     predicates.iter().enumerate().find_map(|(position, predicate)| match (kind, predicate) {
-        (JoinKind::Mark { mark, .. }, Expr::Column(tested)) if tested == mark => {
+        (JoinKind::Mark { mark, .. }, Expr::Column(tested))
+            if tested == mark && rules.try_fire(Rule::SemiJoinConversion) =>
+        {
             Some((position, JoinKind::Semi, vec![(*mark, Expr::TRUE)]))
         }
-        (JoinKind::Mark { mark, .. }, Expr::Not(tested)) if tested.as_column() == Some(*mark) => {
+        (JoinKind::Mark { mark, .. }, Expr::Not(tested))
+            if tested.as_column() == Some(*mark) && rules.try_fire(Rule::SemiJoinConversion) =>
+        {
             Some((position, JoinKind::Anti, vec![(*mark, Expr::FALSE)]))
         }
         (JoinKind::Left, Expr::IsNull(tested)) => {
             let (tested, outputs) = (tested.as_column()?, right.outputs());
             let never_null_in_a_match = condition.iter().any(|part| rejects_nulls(part, &ids(&[tested])));
             let nulls = outputs.iter().map(|column| (*column, Expr::null(column.ty)));
-            (outputs.contains(&tested) && never_null_in_a_match).then(|| (position, JoinKind::Anti, nulls.collect()))
+            let is_anti_join = outputs.contains(&tested) && never_null_in_a_match;
+            (is_anti_join && rules.try_fire(Rule::LeftJoinToAntiJoin))
+                .then(|| (position, JoinKind::Anti, nulls.collect()))
         }
         _ => None,
     })
@@ -267,19 +296,23 @@ fn filtered(node: Logical, predicates: Vec<Expr>) -> Logical {
 }
 
 /// Puts a limit below projections, where it meets the sort that it bounds.
-fn limited(input: Logical, offset: u64, limit: Option<u64>) -> Logical {
+fn limited(input: Logical, offset: u64, limit: Option<u64>, rules: &Rules) -> Logical {
     match input {
-        _ if (limit == Some(0) || is_empty(&input)) && !writes(&input) => empty(input.outputs()),
-        Logical::Project { input, exprs } => limited(*input, offset, limit).project(exprs),
+        _ if (limit == Some(0) || is_empty(&input)) && !writes(&input) && rules.try_fire(Rule::EmptyPropagation) => {
+            empty(input.outputs())
+        }
+        Logical::Project { input, exprs } if rules.try_fire(Rule::LimitPushdown) => {
+            limited(*input, offset, limit, rules).project(exprs)
+        }
         _ => Logical::Limit { input: Box::new(input), offset, limit },
     }
 }
 
 /// Drops a sort whose order nobody will see.
-fn unsorted(node: Logical) -> Logical {
+fn unsorted(node: Logical, rules: &Rules) -> Logical {
     match node {
-        Logical::Sort { input, .. } => *input,
-        Logical::Project { input, exprs } => unsorted(*input).project(exprs),
+        Logical::Sort { input, .. } if rules.try_fire(Rule::SortElimination) => *input,
+        Logical::Project { input, exprs } => unsorted(*input, rules).project(exprs),
         other => other,
     }
 }
@@ -292,7 +325,7 @@ fn is_empty(node: &Logical) -> bool {
     matches!(node, Logical::Values { rows, .. } if rows.is_empty())
 }
 
-fn without_empty_inputs(mut node: Logical) -> Logical {
+fn without_empty_inputs(mut node: Logical, rules: &Rules) -> Logical {
     let yields_nothing = match &mut node {
         Logical::Join { kind: JoinKind::Inner | JoinKind::Semi, left, right, .. } => is_empty(left) || is_empty(right),
         Logical::Join { kind: JoinKind::Full, left, right, .. } => is_empty(left) && is_empty(right),
@@ -303,10 +336,14 @@ fn without_empty_inputs(mut node: Logical) -> Logical {
         | Logical::Window { input, .. }
         | Logical::Sort { input, .. } => is_empty(input),
         Logical::UnionAll { inputs, .. } => {
-            inputs.retain(|(input, _)| !is_empty(input));
+            inputs.retain(|(input, _)| !(is_empty(input) && rules.try_fire(Rule::EmptyPropagation)));
             inputs.is_empty()
         }
         _ => false,
     };
-    if yields_nothing && !writes(&node) { empty(node.outputs()) } else { node }
+    if yields_nothing && !writes(&node) && rules.try_fire(Rule::EmptyPropagation) {
+        empty(node.outputs())
+    } else {
+        node
+    }
 }

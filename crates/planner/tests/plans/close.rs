@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use ledgerline_planner::Options;
+use model::Rule;
 
 use crate::freight::freight;
 
@@ -51,14 +52,18 @@ fn loading_and_correcting_have_these_plans() {
     insta::assert_snapshot!(plans);
 }
 
-/// Debug builds validate each plan.
+/// The planner validates each plan.
 #[test]
 fn every_statement_has_a_valid_plan_at_any_size_and_with_any_switches() {
     let statements = queries().into_iter().map(|(_, sql)| sql).chain(writes()).collect_vec();
     for (segments, switches) in [3, 192, 4000].into_iter().cartesian_product(0..8) {
         let [broadcast, early_aggregation, force_motions] = [1, 2, 4].map(|bit| switches & bit != 0);
-        let options = Options { broadcast, early_aggregation, force_motions, ..Options::default() };
-        let freight = freight().with(|it| (it.segments, it.options) = (segments, options));
+        let options = Options { force_motions, ..Options::default() };
+        let disabled =
+            [(!broadcast).then_some(Rule::BroadcastJoin), (!early_aggregation).then_some(Rule::EagerAggregation)];
+        let freight = freight()
+            .with(|it| (it.segments, it.options) = (segments, options))
+            .without(disabled.into_iter().flatten());
         statements.iter().for_each(|sql| drop(freight.explain(sql)));
     }
 }

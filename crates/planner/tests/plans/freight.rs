@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_planner::{Environment, Options, Planned, explain, plan};
 use model::statistics::{ColumnStatistics, TableStatistics};
-use model::{Result, SegmentId, StorageId, Type, Value};
+use model::{Result, Rule, Rules, SegmentId, StorageId, Type, Value};
 use sql::InMemory;
 
 /// 2025-01-01, in days.
@@ -33,6 +33,11 @@ pub fn freight() -> Freight {
 impl Freight {
     pub fn with(mut self, change: impl FnOnce(&mut Self)) -> Self {
         change(&mut self);
+        self
+    }
+
+    pub fn without(mut self, rules: impl IntoIterator<Item = Rule>) -> Self {
+        self.catalog.context.rules = Rules::without(rules.into_iter().collect());
         self
     }
 

@@ -1,5 +1,7 @@
 //! Rows move only where they do not already lie as they should.
 
+use model::Rule;
+
 use crate::freight::freight;
 
 #[test]
@@ -99,7 +101,7 @@ fn keys_of_different_integer_types_are_still_colocated() {
 #[test]
 fn rows_with_a_hot_key_stay_and_their_matches_are_broadcast() {
     let sql = "SELECT e.event_id, p.name FROM shipment_event e JOIN shipper p USING (shipper_id)";
-    insta::assert_snapshot!(freight().with(|it| (it.segments, it.options.broadcast) = (32, false)).explain(sql), @"
+    insta::assert_snapshot!(freight().with(|it| it.segments = 32).without([Rule::BroadcastJoin]).explain(sql), @"
     Gather Motion 32:1  (stage 1 on all segments)
       ->  Hash Join
             Hash Cond: e.shipper_id = p.shipper_id
@@ -118,7 +120,7 @@ fn rows_with_a_hot_key_stay_and_their_matches_are_broadcast() {
 fn nulls_that_an_outer_join_made_are_a_hot_key_for_the_next_join() {
     let sql = "SELECT s.shipment_id, k.plan FROM shipment s LEFT JOIN note n ON n.shipment_id = s.shipment_id LEFT
                JOIN contract k ON k.contract_id = n.shipment_id";
-    insta::assert_snapshot!(freight().with(|it| (it.options.broadcast, it.options.early_aggregation) = (false, false)).explain(sql), @"
+    insta::assert_snapshot!(freight().without([Rule::BroadcastJoin, Rule::EagerAggregation]).explain(sql), @"
     Gather Motion 8:1  (stage 1 on all segments)
       ->  Hash Left Join
             Hash Cond: n.shipment_id = k.contract_id

@@ -1,5 +1,7 @@
 //! Plans with which other warehouses have returned wrong rows.
 
+use model::Rule;
+
 use crate::freight::freight;
 
 #[test]
@@ -63,7 +65,7 @@ fn a_volatile_function_on_a_replicated_table_runs_on_one_segment() {
 fn grouping_by_the_null_extended_key_of_an_outer_join_moves_rows() {
     let sql =
         "SELECT e.shipment_id, count(*) FROM shipment s LEFT JOIN shipment_event e USING (shipment_id) GROUP BY 1";
-    insta::assert_snapshot!(freight().with(|it| it.options.early_aggregation = false).explain(sql), @"
+    insta::assert_snapshot!(freight().without([Rule::EagerAggregation]).explain(sql), @"
     Gather Motion 8:1  (stage 1 on all segments)
       ->  Aggregate
             Group Key: e.shipment_id
@@ -101,7 +103,7 @@ fn grouping_after_a_full_join_moves_rows() {
 fn grouping_after_a_hot_key_join_moves_rows() {
     let sql = "SELECT p.shipper_id, sum(e.weight_kg * p.region_id)
                FROM shipment_event e JOIN shipper p USING (shipper_id) GROUP BY 1";
-    insta::assert_snapshot!(freight().with(|it| (it.segments, it.options.broadcast) = (32, false)).explain(sql), @"
+    insta::assert_snapshot!(freight().with(|it| it.segments = 32).without([Rule::BroadcastJoin]).explain(sql), @"
     Gather Motion 32:1  (stage 1 on all segments)
       ->  Aggregate
             Group Key: p.shipper_id
@@ -153,7 +155,7 @@ fn a_replicated_preserved_side_is_not_joined_in_place() {
 fn a_filter_that_crosses_a_motion_comes_from_all_the_builders() {
     let sql = "SELECT l.amount, s.tracking_no FROM invoice_line l JOIN shipment s USING (shipment_id) WHERE
                s.service_id = 1";
-    insta::assert_snapshot!(freight().with(|it| (it.options.broadcast, it.options.early_aggregation) = (false, false)).explain(sql), @"
+    insta::assert_snapshot!(freight().without([Rule::BroadcastJoin, Rule::EagerAggregation]).explain(sql), @"
     Gather Motion 8:1  (stage 1 on all segments)
       ->  Hash Join
             Hash Cond: l.shipment_id = s.shipment_id

@@ -1,6 +1,6 @@
 //! Rows are written on the segments that store them.
 
-use model::SqlState;
+use model::{Rule, SqlState};
 
 use crate::freight::freight;
 
@@ -96,7 +96,7 @@ fn an_update_of_the_key_moves_the_new_rows() {
 fn a_row_that_moved_for_a_join_goes_home_to_be_deleted() {
     let sql = "DELETE FROM invoice_line l USING shipment s WHERE s.shipment_id = l.shipment_id AND s.weight_kg <
                l.amount";
-    insta::assert_snapshot!(freight().with(|it| (it.options.broadcast, it.options.early_aggregation) = (false, false)).explain(sql), @"
+    insta::assert_snapshot!(freight().without([Rule::BroadcastJoin, Rule::EagerAggregation]).explain(sql), @"
     Aggregate
       ->  Gather Motion 8:1  (stage 1 on all segments)
             ->  Partial Aggregate

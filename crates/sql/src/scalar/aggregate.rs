@@ -105,10 +105,7 @@ impl Request<'_, '_> {
                     format!("function {name}(unknown) is not unique"),
                 ));
             }
-            ("sum", [arg]) if is_summable(arg.ty()) => {
-                let quicker = if matches!(self.place, Place::Group(_)) { self.sum_without_zeros(arg)? } else { None };
-                return Ok(quicker.unwrap_or_else(|| self.sum(arg.clone())));
-            }
+            ("sum", [arg]) if is_summable(arg.ty()) => return Ok(self.sum(arg.clone())),
             ("avg", [arg]) if is_summable(arg.ty()) => return self.average(arg.clone()),
             ("string_agg", [text, delimiter]) => {
                 let ty = if [text.ty(), delimiter.ty()].contains(&Type::Bytea) { Type::Bytea } else { Type::Text };

@@ -9,7 +9,6 @@ mod naming;
 mod statistics;
 mod subquery;
 mod window;
-mod zeros;
 
 pub(crate) use comparison::row_fields;
 use expr::{Coercion, CompareOp, Expr, unify};

@@ -19,6 +19,7 @@ pub(crate) enum Command {
         command: Box<Command>,
         analyze: bool,
         costs: bool,
+        rules: bool,
     },
     Declare {
         cursor: String,

@@ -89,6 +89,7 @@ impl Cursor<'_> {
 
     fn explain(&mut self) -> Result<Command> {
         let (mut analyze, mut costs) = (self.eat_any(&["analyze", "analyse"]).is_some(), true);
+        let mut rules = false;
         self.eat("verbose");
         let is_query = |token: &Token| {
             *token == Token::LParen
@@ -99,6 +100,7 @@ impl Cursor<'_> {
             match (name.as_str(), &value) {
                 ("analyze" | "analyse", _) => analyze = value.boolean(&name)?,
                 ("costs", _) => costs = value.boolean(&name)?,
+                ("rules", _) => rules = value.boolean(&name)?,
                 ("verbose" | "buffers" | "timing" | "summary" | "settings" | "wal", _) => drop(value.boolean(&name)?),
                 ("format", OptionValue::One(format)) if format == "text" => {}
                 ("format", _) => return Err(SqlError::unsupported("EXPLAIN in any format but text")),
@@ -109,7 +111,7 @@ impl Cursor<'_> {
         if !self.at_query() && !self.at("create") {
             return Err(self.unexpected());
         }
-        Ok(Command::Explain { command: Box::new(self.command()?), analyze, costs })
+        Ok(Command::Explain { command: Box::new(self.command()?), analyze, costs, rules })
     }
 
     fn declare(&mut self) -> Result<Command> {

@@ -1,0 +1,328 @@
+-- When each rule must and must not fire. A case that must not is a near miss, where the rule would be wrong or useless.
+
+CREATE TABLE fact (id int, k int, d int, hot int, sparse int, v bigint, amount numeric(12,2), tag text, day date, at timestamp)
+    DISTRIBUTED BY (id);
+INSERT INTO fact SELECT n, n * 7919 % 30011, n * 31 % 100, CASE WHEN n % 10 < 7 THEN 1 ELSE n END, CASE WHEN n % 2 = 0 THEN n END,
+    n * 1000000007::bigint, CASE WHEN n % 7 > 0 THEN n % 1000 * 0.25 END, 'tag ' || n % 10, date '2024-01-01' + n % 500,
+    timestamp '2024-01-01' + n * interval '10 minutes'
+FROM generate_series(1, 60000) n;
+CREATE TABLE dim (id int, grp int, low int, high int, name text) DISTRIBUTED BY (id);
+INSERT INTO dim SELECT n, n % 5, 10 * n, 10 * n + 9, 'name ' || n FROM generate_series(0, 99) n;
+CREATE TABLE tiny (a int, b int) DISTRIBUTED BY (a);
+INSERT INTO tiny VALUES (1, 1), (2, 0), (3, NULL), (4, 2), (NULL, 7), (200, 2);
+CREATE TABLE everywhere (a int) DISTRIBUTED REPLICATED;
+INSERT INTO everywhere SELECT generate_series(1, 1000);
+CREATE TABLE long (id int, g int) DISTRIBUTED BY (id);
+INSERT INTO long SELECT n, n % 3 FROM generate_series(1, 300000) n;
+ANALYZE;
+
+-- Simplification of expressions.
+
+-- fires: constant_folding
+SELECT a + (1 + 2) FROM tiny;
+-- does not fire: constant_folding
+SELECT random() IS NULL, CASE WHEN a < 0 THEN length(a::text) END FROM tiny;
+-- fires: null_propagation
+SELECT a + NULL::int, a = NULL::int FROM tiny;
+-- does not fire: null_propagation
+SELECT greatest(a, NULL::int) FROM tiny;
+-- fires: dead_branch_elimination
+SELECT CASE WHEN false THEN a ELSE b END, coalesce(a, 1, b) FROM tiny;
+-- does not fire: dead_branch_elimination
+SELECT CASE WHEN a > 1 THEN a ELSE b END, coalesce(a, b, 1) FROM tiny;
+-- fires: negation_pushdown
+SELECT NOT (a > 1 AND b < 2) FROM tiny;
+-- does not fire: negation_pushdown
+SELECT a IS DISTINCT FROM b FROM tiny;
+-- fires: boolean_simplification
+SELECT a > 1 AND true AND a > 1 FROM tiny;
+-- does not fire: boolean_simplification
+SELECT a > 1 AND NULL::boolean, random() < a::float8 - 1000 OR random() < a::float8 - 1000 FROM tiny;
+-- fires: common_conjunct_factoring
+SELECT * FROM tiny WHERE b > 0 AND a = 1 OR b > 0 AND a = 4;
+-- The division is guarded in each arm.
+-- does not fire: common_conjunct_factoring
+SELECT * FROM tiny WHERE b = 1 AND a / b > 0 OR b = 2 AND a / b > 0;
+-- fires: cast_unwrapping
+SELECT * FROM tiny WHERE a < 2.5;
+-- does not fire: cast_unwrapping
+SELECT count(*) FROM fact WHERE amount::int = 3;
+-- fires: period_to_range
+SELECT count(*) FROM fact WHERE date_trunc('month', at) = '2024-03-01';
+-- does not fire: period_to_range
+SELECT count(*) FROM fact WHERE extract(month FROM at) = 3;
+-- fires: in_list_to_equality
+SELECT * FROM tiny WHERE b = ANY (ARRAY[2]);
+-- does not fire: in_list_to_equality
+SELECT * FROM tiny WHERE b IN (1, 2);
+
+-- Rewrites of the logical plan.
+
+-- fires: sum_without_zeros
+SELECT id % 7, sum(coalesce(amount, 0)), sum(CASE WHEN d < 5 THEN amount ELSE 0 END), sum(CASE WHEN d < 0 THEN amount ELSE 0 END),
+    sum(CASE WHEN d >= 0 THEN amount ELSE 0 END) FILTER (WHERE k > 9), avg(coalesce(amount, 0))::numeric(9,4)
+FROM fact GROUP BY ROLLUP (1);
+-- does not fire: sum_without_zeros
+SELECT sum(coalesce(amount, 1)), sum(DISTINCT coalesce(amount, 0)) FROM fact;
+-- fires: distinct_aggregate_expansion
+SELECT grp, count(DISTINCT low), sum(DISTINCT id % 3), count(*) FROM dim GROUP BY grp;
+-- does not fire: distinct_aggregate_expansion
+SELECT string_agg(DISTINCT name, ',' ORDER BY name), min(DISTINCT id) FROM dim;
+-- fires: grouping_set_reuse
+SELECT a, b, count(*) FROM tiny GROUP BY CUBE (a, b);
+-- does not fire: grouping_set_reuse
+SELECT a, count(DISTINCT b) FROM tiny GROUP BY ROLLUP (a);
+-- fires: cte_inlining
+WITH w AS (SELECT b, count(*) FROM tiny GROUP BY b) SELECT * FROM w;
+-- does not fire: cte_inlining
+WITH w AS (SELECT b, count(*) FROM tiny GROUP BY b) SELECT * FROM w x, w y;
+-- fires: cte_duplication
+WITH w AS (SELECT a FROM tiny WHERE b > 0) SELECT * FROM w x, w y;
+-- does not fire: cte_duplication
+WITH w AS (SELECT random() AS r FROM tiny) SELECT count(*) FROM w x JOIN w y USING (r);
+-- fires: outer_join_simplification
+SELECT a, name FROM tiny FULL JOIN dim ON a = id WHERE grp > 1;
+-- does not fire: outer_join_simplification
+SELECT a, name FROM tiny LEFT JOIN dim ON a = id WHERE coalesce(grp, 2) > 1;
+-- fires: single_row_check_elimination
+SELECT a, (SELECT n FROM (SELECT grp, count(*) AS n FROM dim GROUP BY grp) g WHERE grp = a) FROM tiny;
+-- does not fire: single_row_check_elimination
+SELECT a, (SELECT name FROM dim WHERE id = a) FROM tiny;
+-- fires: predicate_pushdown
+SELECT * FROM (SELECT grp, count(*) FROM dim GROUP BY grp) g WHERE grp > 2;
+-- does not fire: predicate_pushdown
+SELECT grp FROM dim GROUP BY grp HAVING count(*) > 2;
+-- fires: disjunction_pushdown
+SELECT a, id FROM tiny JOIN dim ON a = id WHERE b = 1 AND grp = 1 OR b = 2 AND grp = 4;
+-- does not fire: disjunction_pushdown
+SELECT a, id FROM tiny JOIN dim ON a = id WHERE b = 1 OR grp = 4;
+-- fires: transitive_predicates
+SELECT a, name FROM tiny JOIN dim ON a = id WHERE a < 3;
+-- does not fire: transitive_predicates
+SELECT a, name FROM tiny LEFT JOIN (SELECT * FROM dim WHERE id < 3) d ON a = id;
+-- fires: cte_predicate_pushdown
+WITH w AS (SELECT grp, count(*) FROM dim GROUP BY grp) SELECT * FROM w x, w y WHERE x.grp = 1 AND y.grp = 2;
+-- does not fire: cte_predicate_pushdown
+WITH w AS (SELECT grp, count(*) FROM dim GROUP BY grp) SELECT * FROM w x, w y WHERE x.grp = 1;
+-- fires: semi_join_conversion
+SELECT * FROM tiny WHERE NOT EXISTS (SELECT 1 FROM dim WHERE id = a);
+-- does not fire: semi_join_conversion
+SELECT * FROM tiny WHERE b = 7 OR EXISTS (SELECT 1 FROM dim WHERE id = a);
+-- fires: left_join_to_anti_join
+SELECT * FROM tiny LEFT JOIN dim ON a = id WHERE id IS NULL;
+-- does not fire: left_join_to_anti_join
+SELECT * FROM dim LEFT JOIN tiny ON a = id WHERE b IS NULL;
+-- fires: empty_propagation
+SELECT a FROM tiny JOIN (SELECT * FROM dim WHERE false) d ON a = id;
+-- does not fire: empty_propagation
+SELECT a FROM tiny WHERE b > 100;
+-- fires: limit_pushdown
+SELECT name || '!' FROM (SELECT * FROM dim ORDER BY id) d LIMIT 3;
+-- does not fire: limit_pushdown
+SELECT name || '!' FROM dim;
+-- fires: sort_elimination
+SELECT a, name FROM tiny JOIN (SELECT * FROM dim ORDER BY name) d ON a = id;
+-- does not fire: sort_elimination
+SELECT a, name FROM tiny JOIN (SELECT * FROM dim ORDER BY name LIMIT 20) d ON a = id;
+-- fires: values_folding
+SELECT x + 1 FROM (VALUES (1)) v (x);
+-- does not fire: values_folding
+SELECT x + 1 FROM (VALUES (1), (2)) v (x);
+-- fires: join_elimination
+SELECT a FROM tiny LEFT JOIN (SELECT DISTINCT grp FROM dim) d ON a = grp;
+-- does not fire: join_elimination
+SELECT a FROM tiny LEFT JOIN dim ON a = grp;
+
+-- Planning of joins.
+
+-- fires: exhaustive_join_search
+SELECT count(*) FROM fact JOIN dim ON d = dim.id JOIN tiny ON grp = a;
+-- does not fire: exhaustive_join_search
+SELECT count(*) FROM fact JOIN dim ON d = dim.id;
+-- fires: equivalence_classes
+SELECT count(*) FROM dim JOIN fact ON d = dim.id JOIN tiny ON d = a;
+-- does not fire: equivalence_classes
+SELECT count(*) FROM dim JOIN fact ON d = dim.id LEFT JOIN tiny ON d = a;
+-- fires: or_expansion
+SELECT id, a FROM dim JOIN tiny ON id = a OR id = b;
+-- does not fire: or_expansion
+SELECT id, a FROM dim JOIN tiny ON id = a OR grp = b;
+-- fires: average_pushdown
+SELECT id FROM dim JOIN (SELECT grp, avg(low) AS mean FROM dim GROUP BY grp) g USING (grp) WHERE low > mean;
+-- does not fire: average_pushdown
+SELECT grp, avg(low)::int FROM dim JOIN tiny ON a = id GROUP BY grp;
+-- fires: eager_aggregation
+SELECT name, sum(amount) FROM fact JOIN dim ON d = dim.id GROUP BY name;
+-- The argument could fail for a row that the join removes.
+-- does not fire: eager_aggregation
+SELECT name, sum(1000 / d) FROM fact JOIN dim ON d = dim.id + 1 GROUP BY name;
+-- fires: semi_join_deduplication
+SELECT count(*) FROM long WHERE id % 1000 IN (SELECT d FROM fact);
+-- does not fire: semi_join_deduplication
+SELECT count(*) FROM long WHERE id IN (SELECT id FROM fact);
+-- fires: broadcast_join
+SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
+-- does not fire: broadcast_join
+SELECT max(k + low) FROM fact FULL JOIN dim ON d = dim.id;
+-- fires: round_robin_join
+SELECT max(x.a * y.a) FROM everywhere x, everywhere y;
+-- does not fire: round_robin_join
+SELECT count(*) FROM everywhere x FULL JOIN everywhere y USING (a);
+SET LOCAL ledgerline.broadcast = off;
+-- fires: skew_join
+SELECT max(x.id + y.id) FROM fact x LEFT JOIN fact y ON x.hot = y.k;
+SET LOCAL ledgerline.broadcast = off;
+-- does not fire: skew_join
+SELECT max(x.id + y.id) FROM fact x FULL JOIN fact y ON x.hot = y.k;
+-- fires: null_key_filter
+SELECT max(x.id + y.k) FROM fact x JOIN fact y ON x.sparse = y.id;
+-- does not fire: null_key_filter
+SELECT max(x.id + y.k), count(*) FROM fact x LEFT JOIN fact y ON x.sparse = y.id;
+-- fires: runtime_key_filter
+SELECT fact.id FROM fact JOIN tiny ON k = a;
+-- does not fire: runtime_key_filter
+SELECT max(fact.id + coalesce(b, 0)) FROM fact LEFT JOIN tiny ON k = a;
+-- fires: runtime_range_filter
+SELECT id FROM fact WHERE k < (SELECT max(b) FROM tiny);
+-- does not fire: runtime_range_filter
+SELECT count(*) FROM fact WHERE k <> (SELECT max(b) FROM tiny);
+
+-- Placement of other operators.
+
+-- fires: direct_dispatch
+SELECT * FROM dim WHERE id = 7;
+-- does not fire: direct_dispatch
+SELECT * FROM dim WHERE id = 7 OR grp = 1;
+-- fires: filter_reordering
+SELECT id FROM fact WHERE tag <> 'x' AND k = 5;
+-- does not fire: filter_reordering
+SELECT * FROM tiny WHERE b <> 0 AND a / b = 2;
+-- fires: catalog_lookup
+SELECT typname FROM pg_type WHERE oid IN (23, 25);
+-- does not fire: catalog_lookup
+SELECT typname FROM pg_type WHERE typname LIKE 'int_' AND typlen > 0;
+-- fires: parallel_series
+SELECT count(*) FROM generate_series(1, 20000) n JOIN fact ON k = n;
+-- does not fire: parallel_series
+SELECT count(*) FROM generate_series(1, 20000) n;
+-- fires: partial_aggregation
+SELECT tag, count(*) FROM fact GROUP BY tag;
+-- does not fire: partial_aggregation
+SELECT grp, string_agg(name, ',' ORDER BY name) FROM dim GROUP BY grp;
+SET LOCAL ledgerline.grid_width = 2;
+-- fires: relay_aggregation
+SELECT count(*), sum(amount) FROM fact;
+-- does not fire: relay_aggregation
+SELECT count(*), sum(amount) FROM fact;
+-- fires: top_n_sort
+SELECT id FROM fact ORDER BY k, id LIMIT 5 OFFSET 3;
+-- does not fire: top_n_sort
+SELECT id FROM dim ORDER BY name OFFSET 3;
+-- fires: partial_limit
+SELECT count(*) FROM (SELECT id FROM fact LIMIT 50 OFFSET 7) f;
+-- does not fire: partial_limit
+SELECT count(*) FROM (SELECT id FROM fact OFFSET 7) f;
+-- fires: partition_top_n
+SELECT id FROM (SELECT id, rank() OVER (PARTITION BY tag ORDER BY k) AS place FROM fact) f WHERE place <= 2;
+-- does not fire: partition_top_n
+SELECT count(*) FROM (SELECT id, rank() OVER (PARTITION BY tag ORDER BY k) AS place FROM fact) f WHERE place >= 2;
+-- fires: partial_ranking
+SELECT id FROM (SELECT id, rank() OVER (PARTITION BY tag ORDER BY k) AS place FROM fact) f WHERE place <= 2;
+-- does not fire: partial_ranking
+SELECT id, n FROM (SELECT id, rank() OVER w AS place, lead(k) OVER w AS n FROM fact WINDOW w AS (PARTITION BY tag ORDER BY k, id)) f
+WHERE place <= 2;
+-- fires: window_to_aggregate
+SELECT sum(total % id) FROM (SELECT id, sum(id) OVER (PARTITION BY g) AS total FROM long) l;
+-- does not fire: window_to_aggregate
+SELECT sum(total % id) FROM (SELECT id, max(id) OVER (PARTITION BY g ORDER BY id) AS total FROM long) l;
+-- fires: parallel_prefix_sum
+SELECT sum(total % id) FROM (SELECT id, sum(g) OVER (ORDER BY id) AS total FROM long) l;
+-- does not fire: parallel_prefix_sum
+SELECT sum(total % id) FROM (SELECT id, sum(g) OVER (ORDER BY id ROWS 3 PRECEDING) AS total FROM long) l;
+
+-- Scans.
+
+-- fires: zone_map_pruning
+SELECT count(*) FROM long WHERE id < 100;
+-- does not fire: zone_map_pruning
+SELECT count(*) FROM long WHERE g = 1;
+-- fires: range_filter_fusion
+SELECT count(*) FROM fact WHERE k BETWEEN 100 AND 200;
+-- does not fire: range_filter_fusion
+SELECT count(*) FROM fact WHERE k BETWEEN d AND id;
+-- fires: dictionary_filter
+SELECT count(*) FROM fact WHERE tag = 'tag 3';
+-- A filter that can fail must not see the entries that no remaining row has.
+-- does not fire: dictionary_filter
+SELECT count(*) FROM fact WHERE id % 10 = 3 AND 9 / right(tag, 1)::int = 3;
+-- fires: adaptive_filter_order
+SELECT max(fact.id + b) FROM fact JOIN tiny ON k = a WHERE d <> sparse;
+-- does not fire: adaptive_filter_order
+SELECT count(*) FROM fact WHERE d <> sparse AND id / (d + 1) = 3;
+
+-- Operators.
+
+-- fires: band_join
+SELECT fact.id, dim.id FROM fact JOIN dim ON k BETWEEN low AND high WHERE fact.id < 3000;
+-- does not fire: band_join
+SELECT count(*) FROM tiny JOIN dim ON a < low OR b > high;
+-- fires: bitmap_semi_join
+SELECT count(*) FROM fact WHERE k IN (SELECT low FROM dim);
+-- does not fire: bitmap_semi_join
+SELECT count(*) FROM fact WHERE EXISTS (SELECT 1 FROM dim WHERE low = k AND grp <> d);
+-- fires: perfect_hash_join
+SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
+-- does not fire: perfect_hash_join
+SELECT max(x.k + y.d) FROM fact x JOIN fact y USING (v);
+-- fires: build_side_reordering
+SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
+-- does not fire: build_side_reordering
+SELECT max(k + low) FROM fact FULL JOIN dim ON d = dim.id;
+-- fires: empty_build_short_circuit
+SELECT max(k + low) FROM fact JOIN dim ON d = dim.id AND name LIKE '%x';
+-- does not fire: empty_build_short_circuit
+SELECT max(k + coalesce(low, 0)) FROM fact LEFT JOIN dim ON d = dim.id AND name LIKE '%x';
+-- fires: clustered_grouping
+SELECT max(n + id) FROM (SELECT id, sum(g) AS n FROM long GROUP BY id) l;
+-- does not fire: clustered_grouping
+SELECT max(n + id) FROM (SELECT id, mode() WITHIN GROUP (ORDER BY d) AS n FROM fact GROUP BY id) f;
+-- fires: percentile_selection
+SELECT tag, percentile_disc(0.5) WITHIN GROUP (ORDER BY k) FROM fact GROUP BY tag;
+-- does not fire: percentile_selection
+SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY name) FROM dim;
+-- fires: partitioned_sort_aggregation
+SELECT d, mode() WITHIN GROUP (ORDER BY day) FROM fact GROUP BY d;
+-- does not fire: partitioned_sort_aggregation
+SELECT mode() WITHIN GROUP (ORDER BY day) FROM fact;
+SET LOCAL ledgerline.grid_width = 2;
+-- fires: elastic_motion_buffers
+SELECT count(DISTINCT k) FROM fact;
+-- does not fire: elastic_motion_buffers
+SELECT count(DISTINCT k) FROM fact;
+
+-- Evaluation of expressions.
+
+-- fires: vectorized_kernels
+SELECT id + low FROM dim;
+-- does not fire: vectorized_kernels
+SELECT id << grp FROM dim;
+-- fires: speculative_evaluation
+SELECT sum(CASE WHEN d <> 0 THEN k / d END) FROM fact;
+-- does not fire: speculative_evaluation
+SELECT max(CASE WHEN d = 0 THEN md5(k::text) END) FROM fact;
+-- fires: dictionary_evaluation
+SELECT max(md5(tag)) FROM fact;
+-- does not fire: dictionary_evaluation
+SELECT max(length(tag || (random() * 0)::int)) FROM fact;
+-- fires: date_lookup_table
+SELECT max(to_char(day, 'Day')), sum(extract(week FROM at)) FROM fact;
+-- does not fire: date_lookup_table
+SELECT max(day + 1), sum(extract(hour FROM at)) FROM fact;
+-- fires: case_to_dictionary
+SELECT CASE WHEN a > 2 THEN 'high' WHEN a > 0 THEN 'low' END FROM tiny;
+-- does not fire: case_to_dictionary
+SELECT CASE WHEN id > 2 THEN 'high' ELSE name END FROM dim;
+-- fires: hashed_in_list
+SELECT name IN ('name 1', 'name 2', NULL) FROM dim;
+-- does not fire: hashed_in_list
+SELECT id IN (1, 2) FROM dim;

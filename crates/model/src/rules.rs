@@ -1,0 +1,298 @@
+//! The optional rewrites and fast paths, each with a name and a switch.
+//!
+//! A *rule* is something that Ledgerline does only to be quicker. The code that applies one first checks that it is
+//! valid and worth it, and then asks [`Rules::try_fire`]. `docs/rules.md` says how to use the switches and add a rule.
+//!
+//! Invariant: a statement has the same rows whichever rules are disabled.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use serde::{Deserialize, Serialize};
+use strum::{Display, EnumMessage, EnumString, VariantArray};
+
+use crate::{SqlError, SqlState};
+
+/// A rule's name is its variant's, in snake case. Its comment is its entry in `docs/rules.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, EnumMessage, EnumString, VariantArray)]
+#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
+pub enum Rule {
+    // Simplification of expressions, in `expr::simplify`.
+    /// Computes an expression of constants once, while planning.
+    ConstantFolding,
+    /// Replaces a comparison with NULL, or a strict function of NULL, by its result.
+    NullPropagation,
+    /// Drops the branches of CASE and COALESCE that constants make unreachable.
+    DeadBranchElimination,
+    /// Moves NOT down to the comparisons beneath it, and inverts them.
+    NegationPushdown,
+    /// Flattens AND and OR, and drops their constant and repeated operands.
+    BooleanSimplification,
+    /// Turns `(a AND b) OR (a AND c)` into `a AND (b OR c)`.
+    CommonConjunctFactoring,
+    /// Tests a value in its own type instead of casting it first, when the cast loses nothing.
+    CastUnwrapping,
+    /// Turns a comparison of a timestamp's day, month or year into a range of the timestamp.
+    PeriodToRange,
+    /// Turns IN with one item into an equality.
+    InListToEquality,
+
+    // Rewrites of the logical plan, in `planner::rewrite`.
+    /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
+    SumWithoutZeros,
+    /// Computes a DISTINCT count or sum by grouping twice, instead of by sorting.
+    DistinctAggregateExpansion,
+    /// Computes all grouping sets from the finest one, instead of from the input.
+    GroupingSetReuse,
+    /// Puts a WITH query in the place of its only reference.
+    CteInlining,
+    /// Copies a WITH query that only filters and projects a table to each of its references.
+    CteDuplication,
+    /// Makes a full join a left join, or a left join an inner join, if no row that it extends with NULLs would be kept.
+    OuterJoinSimplification,
+    /// Drops the check for a scalar subquery's second row, if there cannot be one.
+    SingleRowCheckElimination,
+    /// Moves predicates down through projections, joins, groupings, windows and unions.
+    PredicatePushdown,
+    /// Pushes down what an OR of conditions on several relations implies for one of them.
+    DisjunctionPushdown,
+    /// Carries a bound on one side's join key over to the other side.
+    TransitivePredicates,
+    /// Filters a shared WITH query by what at least one of its references asks for.
+    CtePredicatePushdown,
+    /// Turns a filter on EXISTS or IN into a semi join or an anti join.
+    SemiJoinConversion,
+    /// Turns a left join that keeps only unmatched rows into an anti join.
+    LeftJoinToAntiJoin,
+    /// Replaces what can have no rows by an empty relation.
+    EmptyPropagation,
+    /// Moves a limit below projections.
+    LimitPushdown,
+    /// Drops a sort beneath a join.
+    SortElimination,
+    /// Merges a projection into the single row of constants beneath it.
+    ValuesFolding,
+    /// Drops a join that changes no rows and whose columns nothing uses.
+    JoinElimination,
+
+    // Planning of joins, in `planner::join`.
+    /// Orders three or more relations by dynamic programming, instead of greedily.
+    ExhaustiveJoinSearch,
+    /// Lets `a` join `c` directly when `a = b` and `b = c`.
+    EquivalenceClasses,
+    /// Turns a join on `a = x OR a = y` into a hash join with a union of the alternatives.
+    OrExpansion,
+    /// Divides out an average before a join repeats it.
+    AveragePushdown,
+    /// Aggregates below a join, or before the grouping keys are computed.
+    EagerAggregation,
+    /// Drops most duplicates from a subquery's rows before they move to a semi, anti or mark join.
+    SemiJoinDeduplication,
+    /// Sends all of one input of a hash join to every segment, so that the other need not move.
+    BroadcastJoin,
+    /// Deals a replicated input out to the segments, so that they share a join with a large result.
+    RoundRobinJoin,
+    /// Leaves the rows of a common key where they are, and broadcasts their matches.
+    SkewJoin,
+    /// Drops rows with a NULL join key before they move.
+    NullKeyFilter,
+    /// Filters a scan by the keys that a join's build side turns out to have.
+    RuntimeKeyFilter,
+    /// Filters a scan by the least or greatest value that a join's build side turns out to have.
+    RuntimeRangeFilter,
+
+    // Placement of other operators, in `planner::place`.
+    /// Runs a scan or an insert on one segment, when constants fix its distribution key.
+    DirectDispatch,
+    /// Puts a scan's cheapest and most selective filters first, by their estimates.
+    FilterReordering,
+    /// Makes only the rows of a system relation that have the names or oids asked for.
+    CatalogLookup,
+    /// Shares a long `generate_series` between the segments.
+    ParallelSeries,
+    /// Aggregates each segment's rows before they move.
+    PartialAggregation,
+    /// Combines partial groups again at the relays of a large cluster.
+    RelayAggregation,
+    /// Keeps only the first rows of a sort beneath a limit.
+    TopNSort,
+    /// Applies a limit on each segment before the rows are gathered.
+    PartialLimit,
+    /// Drops rows that cannot be among the first few of their window partition, before they are sorted.
+    PartitionTopN,
+    /// Ranks each segment's rows, and moves only those that could pass a filter on the rank.
+    PartialRanking,
+    /// Computes totals over whole window partitions by a grouping and a join.
+    WindowToAggregate,
+    /// Cuts a huge window partition into pieces that the segments share, for running counts and sums.
+    ParallelPrefixSum,
+
+    // Scans, in `columnar::scan`.
+    /// Skips the files, blocks and tests that the least and greatest values of a column decide.
+    ZoneMapPruning,
+    /// Tests all the bounds on an integer, date or timestamp column in one pass.
+    RangeFilterFusion,
+    /// Tests a scan's filter once for each entry of a dictionary.
+    DictionaryFilter,
+    /// Changes the order of a scan's filters by how many rows each is seen to reject.
+    AdaptiveFilterOrder,
+
+    // Operators, in `executor`.
+    /// Finds the matches of a range condition in sorted build rows, instead of trying every pair.
+    BandJoin,
+    /// Holds the build side of a semi, anti or mark join on one integer as a bitmap.
+    BitmapSemiJoin,
+    /// Finds dense integer join keys by position instead of by hash.
+    PerfectHashJoin,
+    /// Lays out a build side that is probed often in the order of its keys.
+    BuildSideReordering,
+    /// Leaves a join's probe side unread when its build side is empty.
+    EmptyBuildShortCircuit,
+    /// Groups or windows a table that is stored in the order of a key one range of that key at a time.
+    ClusteredGrouping,
+    /// Finds the percentiles of a few groups by selection instead of by sorting.
+    PercentileSelection,
+    /// Sorts many groups one hash partition at a time, for aggregates that need their values in order.
+    PartitionedSortAggregation,
+    /// Lets a motion in a large cluster borrow spare memory for larger messages.
+    ElasticMotionBuffers,
+
+    // Evaluation of expressions, in `expr::eval`.
+    /// Applies a function to a whole array at once instead of to each row.
+    VectorizedKernels,
+    /// Evaluates a branch for all rows when picking out its own would cost more.
+    SpeculativeEvaluation,
+    /// Evaluates a function of one text column once for each entry of its dictionary.
+    DictionaryEvaluation,
+    /// Evaluates a costly function of one date once for each day.
+    DateLookupTable,
+    /// Makes a dictionary of the results of a CASE that chooses among constant texts.
+    CaseToDictionary,
+    /// Looks a value up in a hash set of an IN list's constants.
+    HashedInList,
+}
+
+impl Rule {
+    pub const ALL: &[Rule] = Rule::VARIANTS;
+
+    pub fn description(self) -> &'static str {
+        self.get_documentation().expect("each rule has a comment")
+    }
+
+    /// The word of a [`RuleSet`] that holds this rule, and its bit there.
+    fn position(self) -> (usize, u64) {
+        (self as usize / 64, 1 << (self as usize % 64))
+    }
+}
+
+const WORDS: usize = Rule::ALL.len().div_ceil(64);
+
+/// As text, it is a list of names with commas between them. The name `all` stands for every rule.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleSet([u64; WORDS]);
+
+impl RuleSet {
+    pub fn contains(self, rule: Rule) -> bool {
+        let (word, bit) = rule.position();
+        self.0[word] & bit != 0
+    }
+
+    pub fn insert(&mut self, rule: Rule) {
+        let (word, bit) = rule.position();
+        self.0[word] |= bit;
+    }
+
+    #[must_use]
+    pub fn union(self, other: RuleSet) -> RuleSet {
+        RuleSet(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = Rule> {
+        Rule::ALL.iter().copied().filter(move |rule| self.contains(*rule))
+    }
+}
+
+impl FromIterator<Rule> for RuleSet {
+    fn from_iter<I: IntoIterator<Item = Rule>>(rules: I) -> Self {
+        let mut set = RuleSet::default();
+        rules.into_iter().for_each(|rule| set.insert(rule));
+        set
+    }
+}
+
+impl FromStr for RuleSet {
+    type Err = SqlError;
+
+    fn from_str(list: &str) -> Result<Self, SqlError> {
+        if list.trim().eq_ignore_ascii_case("all") {
+            return Ok(Rule::ALL.iter().copied().collect());
+        }
+        let unknown = |name: &str| {
+            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("there is no rule named \"{name}\""))
+                .hint("EXPLAIN (ANALYZE, RULES) names the rules that a statement uses.")
+        };
+        let names = list.split(',').map(str::trim).filter(|name| !name.is_empty());
+        names.map(|name| name.parse::<Rule>().map_err(|_| unknown(name))).collect()
+    }
+}
+
+impl fmt::Display for RuleSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names: Vec<_> = self.iter().map(|rule| rule.to_string()).collect();
+        f.write_str(&names.join(", "))
+    }
+}
+
+impl fmt::Debug for RuleSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.iter()).finish()
+    }
+}
+
+/// Which rules one statement may use, and which have fired in this process. Clones share what has fired.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Rules {
+    disabled: RuleSet,
+    #[serde(skip)]
+    fired: Arc<[AtomicU64; WORDS]>,
+}
+
+impl Rules {
+    pub fn without(disabled: RuleSet) -> Self {
+        Self { disabled, fired: Arc::default() }
+    }
+
+    pub fn disabled(&self) -> RuleSet {
+        self.disabled
+    }
+
+    pub fn is_enabled(&self, rule: Rule) -> bool {
+        !self.disabled.contains(rule)
+    }
+
+    /// Returns whether the rule is enabled, and if so notes that it fired. It must be the last of a rule's conditions.
+    #[must_use]
+    pub fn try_fire(&self, rule: Rule) -> bool {
+        let is_enabled = self.is_enabled(rule);
+        if is_enabled {
+            self.record(rule);
+        }
+        is_enabled
+    }
+
+    /// Notes that a rule fired, for one that must ask [`Self::is_enabled`] before it knows whether it will.
+    pub fn record(&self, rule: Rule) {
+        assert!(self.is_enabled(rule), "{rule} fired though it is disabled");
+        let (word, bit) = rule.position();
+        // Workers record some rules for every batch. Only the first writes, so they can share the cache line.
+        if self.fired[word].load(Relaxed) & bit == 0 {
+            self.fired[word].fetch_or(bit, Relaxed);
+        }
+    }
+
+    pub fn fired(&self) -> RuleSet {
+        RuleSet(std::array::from_fn(|word| self.fired[word].load(Relaxed)))
+    }
+}
