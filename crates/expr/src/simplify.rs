@@ -85,9 +85,6 @@ fn rewrite(expr: Expr, clock: &Clock) -> Expr {
                 _ => Expr::null(Type::Bool),
             }
         }
-        Expr::InList(sought, mut items) if items.len() == 1 && rules.try_fire(Rule::InListToEquality) => {
-            rewrite(Expr::Compare(CompareOp::Eq, sought, Box::new(items.remove(0))), clock)
-        }
         Expr::Compare(..) | Expr::InList(..) => {
             let bare = bare_operand(expr, clock.zone.fixed_offset(), rules);
             match periods::as_range(&bare, clock.zone.fixed_offset() == Some(0)) {

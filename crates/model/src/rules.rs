@@ -36,8 +36,6 @@ pub enum Rule {
     CastUnwrapping,
     /// Turns a comparison of a timestamp's day, month or year into a range of the timestamp.
     PeriodToRange,
-    /// Turns IN with one item into an equality.
-    InListToEquality,
 
     // Rewrites of the logical plan, in `planner::rewrite`.
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.

@@ -85,6 +85,7 @@ impl Scope<'_> {
             (Integer, 0..2) => format!("count(*){ending}"),
             (Integer, 2..5) => call("count", self.kind()),
             (Integer, 5..8) => format!("({})::bigint", call("sum", Integer)),
+            (Numeric, 0..2) => format!("sum({distinct}{}){ending}", self.amount_or_zero()),
             (Money | Numeric | Interval, 0..5) => call("sum", kind),
             (Money | Numeric, 5..7) => format!("round({}, 2)", call("avg", Numeric)),
             (Numeric, 7) => {

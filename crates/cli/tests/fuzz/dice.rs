@@ -12,6 +12,8 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
+use crate::errors::Mistake;
+
 #[derive(Clone, Copy, PartialEq)]
 pub struct Part(u64);
 
@@ -21,12 +23,23 @@ pub struct Dice {
     is_pruned: Cell<bool>,
     parts: RefCell<Vec<Part>>,
     names: Cell<u32>,
+    /// How often an operand is offered the chance to be the statement's one mistake.
+    mistake_percent: Cell<usize>,
+    mistake: Cell<Option<Mistake>>,
 }
 
 impl Dice {
     pub fn new(seed: u64, pruned: &[Part]) -> Dice {
         let random = RefCell::new(SmallRng::seed_from_u64(seed));
-        Dice { random, pruned: pruned.to_vec(), is_pruned: false.into(), parts: RefCell::default(), names: 0.into() }
+        Dice {
+            random,
+            pruned: pruned.to_vec(),
+            is_pruned: false.into(),
+            parts: RefCell::default(),
+            names: 0.into(),
+            mistake_percent: 0.into(),
+            mistake: None.into(),
+        }
     }
 
     pub fn seed(&self) -> u64 {
@@ -54,6 +67,18 @@ impl Dice {
     /// A clause that is there this often.
     pub fn clause(&self, percent: usize, build: impl FnOnce() -> String) -> String {
         self.maybe(percent, build).map_or(String::new(), |clause| format!(" {clause}"))
+    }
+
+    /// Has one of the operands that are built from now on be a mistake, most likely.
+    pub fn allow(&self, mistake: Mistake) {
+        self.mistake.set(Some(mistake));
+        self.mistake_percent.set(self.pick(&[40, 15, 5]));
+    }
+
+    /// That mistake, if the next operand is to be it.
+    pub fn take_mistake(&self) -> Option<Mistake> {
+        let percent = self.mistake_percent.get();
+        if percent > 0 && self.part(|| self.chance(percent)) { self.mistake.take() } else { None }
     }
 
     /// One part, and up to `most` in all.

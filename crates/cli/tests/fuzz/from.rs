@@ -48,6 +48,7 @@ impl Scope<'_> {
             62..97 if self.depth > 0 => parenthesized(self.nested().query(&self.kinds())),
             54..62 => parenthesized(self.nested().without_subqueries().query(&self.kinds())),
             97.. => parenthesized(self.nested().values()),
+            52..54 if self.depth > 0 => parenthesized(self.nested().pattern()),
             _ => self.table(),
         })
     }

@@ -4,9 +4,12 @@
 
 use std::time::Duration;
 
+use model::{Rule, RuleSet};
 use testbed::{Reply, Wire, difference};
 
 use crate::dice::{Dice, Part};
+use crate::errors::Mistake;
+use crate::from::parenthesized;
 use crate::query::{FENCE, digest};
 use crate::scope::Scope;
 use crate::tables::{Table, tables};
@@ -18,7 +21,8 @@ const STATEMENTS_PER_SETTINGS: usize = 10;
 const HANG: Duration = Duration::from_secs(120);
 const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0";
 const LONGEST_STATEMENT: usize = 5000;
-const EXPLAINED_ONE_IN: u64 = 10;
+/// So many statements are run again under EXPLAIN, to count the rules that fire.
+const EXPLAINED_PERCENT: usize = 10;
 const MOST_FINDINGS: usize = 5;
 
 /// The only errors that Ledgerline may give where PostgreSQL answers. SQL leaves open for which rows an expression is
@@ -32,6 +36,7 @@ pub struct Round {
     tables: Vec<Table>,
     /// What it takes to get here again.
     history: Vec<String>,
+    disabled: RuleSet,
 }
 
 struct Statement {
@@ -39,15 +44,40 @@ struct Statement {
     /// For a write, a query that shows its effect.
     check: Option<String>,
     commits: bool,
+    purpose: Purpose,
+    is_explained: bool,
     parts: Vec<Part>,
+}
+
+/// See [`crate::errors`].
+enum Purpose {
+    Answer,
+    Mistake(Mistake),
+    /// If PostgreSQL fails on the statement but answers this query, it has met the trap, as any plan must.
+    /// A write has none, since nothing else in it can fail.
+    Trap {
+        premise: Option<String>,
+    },
 }
 
 enum Outcome {
     Agreed {
         has_rows: bool,
     },
-    /// PostgreSQL failed or took too long, so there is nothing to compare with.
+    /// Both failed, with this SQLSTATE.
+    FailedAlike(String),
+    /// PostgreSQL took too long or lacks a feature, so there is nothing to compare with.
     Unanswered(String),
+    /// PostgreSQL met a value that another order of evaluation need not meet, so Ledgerline may fail or not.
+    DependsOnOrder {
+        we_failed: bool,
+    },
+    /// Both rejected a statement that may be wrong in several places, with different SQLSTATEs of one class.
+    ReportedAnotherMistake,
+    /// A statement with a mistake also used something that Ledgerline says it does not support.
+    Refused(String),
+    /// Ledgerline alone failed, but only while some rules were disabled, so that it evaluated something for more rows.
+    NeedsRules,
     Tolerated(String),
     Differed(String),
 }
@@ -57,12 +87,14 @@ impl Round {
         let (dice, schema) = (Dice::new(seed, &[]), format!("-c search_path=round_{seed}"));
         let ours = Wire::connect(port, &format!("{schema} -c statement_timeout={}s", HANG.as_secs())).await;
         let reference = Wire::connect(reference_port, &format!("{schema} {REFERENCE_OPTIONS}")).await;
-        let mut round = Round { seed, ours, reference, tables: tables(&dice), history: Vec::new() };
+        let mut round =
+            Round { seed, ours, reference, tables: tables(&dice), history: Vec::new(), disabled: RuleSet::default() };
         round.load().await;
         let (mut tally, mut switches) = (Tally::default(), String::new());
         for number in 0..STATEMENTS {
             if number % STATEMENTS_PER_SETTINGS == 0 {
-                switches = settings(&dice);
+                round.disabled = disabled_rules(&dice);
+                switches = settings(&dice, round.disabled);
                 must(&mut round.ours, &switches).await;
                 must(&mut round.reference, &switches).await;
             }
@@ -98,14 +130,30 @@ impl Round {
         let statement = self.statement(seed, &[]);
         match self.compare(&statement, statement.commits).await {
             Outcome::Agreed { has_rows } => {
-                tally.count(if statement.check.is_some() { "agreed: writes" } else { "agreed: queries" });
+                tally.count(match (&statement.purpose, &statement.check) {
+                    (Purpose::Mistake(_), _) => "agreed: statements that were only prepared",
+                    (_, Some(_)) => "agreed: writes",
+                    (_, None) => "agreed: queries",
+                });
                 if has_rows && statement.check.is_none() {
                     tally.count("answers with at least one row");
                 }
-                if seed.is_multiple_of(EXPLAINED_ONE_IN) {
-                    tally.count_plan(&self.ours.query(&format!("EXPLAIN {}", statement.sql)).await);
+                if statement.is_explained {
+                    must(&mut self.ours, "BEGIN").await;
+                    tally.count_rules(self.ours.rules_fired_by(&statement.sql).await);
+                    must(&mut self.ours, "ROLLBACK").await;
                 }
             }
+            Outcome::FailedAlike(code) => tally.count(&format!("agreed: both failed with {code}")),
+            Outcome::DependsOnOrder { we_failed } => {
+                let who = if we_failed { "both" } else { "only PostgreSQL" };
+                tally.count(&format!("depends on the order of evaluation: {who} failed"));
+            }
+            Outcome::ReportedAnotherMistake => tally.count("depends on the order of analysis: both failed"),
+            Outcome::NeedsRules => {
+                tally.count("depends on the order of evaluation: Ledgerline failed only without some rules")
+            }
+            Outcome::Refused(message) => tally.count(&format!("refused: {message}")),
             Outcome::Unanswered(code) => tally.count(&format!("skipped, since PostgreSQL gave {code}")),
             Outcome::Tolerated(error) => {
                 println!("FUZZ_SEED={}: tolerated {error} from {}", self.seed, statement.sql);
@@ -113,7 +161,7 @@ impl Round {
             }
             Outcome::Differed(how) => {
                 let (sql, how) = self.shrink(seed, statement, how).await;
-                let script = format!("{}/fuzz-{}-{seed}.sql", env!("CARGO_TARGET_TMPDIR"), self.seed);
+                let script = format!("{}/fuzz-{}-{seed}.sql", crate::scripts_folder(), self.seed);
                 std::fs::write(&script, format!("{};\n{switches};\n{sql};\n", self.history.join(";\n"))).unwrap();
                 let finding = format!("FUZZ_SEED={}, or run {script}\n{sql}\n{how}", self.seed);
                 eprintln!("{finding}\n");
@@ -134,16 +182,53 @@ impl Round {
         };
         let scope = Scope::new(&dice, self.tables.iter().map(|table| table.relation.clone()).collect(), most_rows);
         let target = dice.try_pick(self.tables.iter().filter(|table| table.relation.rows <= most_rows));
-        let (sql, check) = match target.filter(|_| dice.chance(8)) {
-            Some(table) => (scope.write(table), Some(digest(&table.relation))),
-            None => (scope.report(), None),
+        let target = target.filter(|_| dice.chance(8));
+        let mut check = target.map(|table| digest(&table.relation));
+        let ordinary = || target.map_or_else(|| scope.report(), |table| scope.write(table));
+        let mut is_explained = dice.chance(EXPLAINED_PERCENT);
+        let (sql, purpose) = match (dice.below(100), target) {
+            (0..8, _) => {
+                let mistake = if dice.chance(25) { Mistake::WrongType } else { Mistake::Local };
+                dice.allow(mistake);
+                check = None;
+                is_explained = false;
+                (format!("PREPARE mistaken AS {}; DEALLOCATE mistaken", ordinary()), Purpose::Mistake(mistake))
+            }
+            (8..14, Some(table)) => (scope.trapped_write(table), Purpose::Trap { premise: None }),
+            (8..14, None) => {
+                let (sql, premise) = scope.trapped_query();
+                (sql, Purpose::Trap { premise: Some(premise) })
+            }
+            (14..22, None) => {
+                is_explained = true;
+                // Some rules are only for large tables.
+                let scope = Scope { most_rows: if dice.chance(25) { 200_000.0 } else { most_rows }, ..scope.clone() };
+                (digest(&parenthesized(dice.part(|| scope.pattern()))), Purpose::Answer)
+            }
+            _ => (ordinary(), Purpose::Answer),
         };
-        Statement { sql, check, commits: dice.chance(50), parts: dice.parts() }
+        let commits = dice.chance(50) && matches!(purpose, Purpose::Answer);
+        Statement { sql, check, commits, purpose, is_explained, parts: dice.parts() }
     }
 
     async fn compare(&mut self, statement: &Statement, commits: bool) -> Outcome {
-        let Some(check) = &statement.check else { return self.compare_answers(&statement.sql).await };
-        let outcome = self.compare_answers(&format!("BEGIN; {}; {check}", statement.sql)).await;
+        let mut outcome = self.compare_once(statement, commits).await;
+        if matches!(outcome, Outcome::Tolerated(_)) && self.disabled != RuleSet::default() {
+            must(&mut self.ours, "RESET ledgerline.disabled_rules").await;
+            outcome = match self.compare_once(statement, false).await {
+                Outcome::Agreed { .. } | Outcome::FailedAlike(_) => Outcome::NeedsRules,
+                other => other,
+            };
+            must(&mut self.ours, &format!("SET ledgerline.disabled_rules = '{}'", self.disabled)).await;
+        }
+        outcome
+    }
+
+    async fn compare_once(&mut self, statement: &Statement, commits: bool) -> Outcome {
+        let Some(check) = &statement.check else {
+            return self.compare_answers(&statement.sql, &statement.purpose).await;
+        };
+        let outcome = self.compare_answers(&format!("BEGIN; {}; {check}", statement.sql), &statement.purpose).await;
         let commits = commits && matches!(outcome, Outcome::Agreed { .. });
         for wire in [&mut self.ours, &mut self.reference] {
             must(wire, if commits { "COMMIT" } else { "ROLLBACK" }).await;
@@ -152,13 +237,21 @@ impl Round {
         outcome
     }
 
-    async fn compare_answers(&mut self, sql: &str) -> Outcome {
+    async fn compare_answers(&mut self, sql: &str, purpose: &Purpose) -> Outcome {
         let expected = self.reference.query(&sql.replace(FENCE, "OFFSET 0")).await;
-        if let Some((code, _)) = error(&expected) {
+        if let Some((code, message)) = error(&expected)
+            && (says_nothing_of_the_statement(code) || loses_track_of_using(message))
+        {
             return Outcome::Unanswered(code.to_owned());
         }
         let got = tokio::time::timeout(2 * HANG, self.ours.query(sql)).await;
         let got = got.unwrap_or_else(|_| panic!("FUZZ_SEED={}: not even a timeout ended {sql}", self.seed));
+        if let (Purpose::Mistake(_), Some(("0A000", message))) = (purpose, error(&got)) {
+            return Outcome::Refused(message.to_owned());
+        }
+        if let Some(expected) = error(&expected) {
+            return self.compare_errors(expected, error(&got), purpose).await;
+        }
         match error(&got) {
             Some((code, message)) if TOLERATED.contains(&code) => Outcome::Tolerated(format!("{code} {message}")),
             Some((code, message)) => Outcome::Differed(format!("Ledgerline: {code} {message}")),
@@ -166,6 +259,45 @@ impl Round {
                 let has_rows = expected.iter().any(|reply| matches!(reply, Reply::Row(_)));
                 let order_decider = if sql.starts_with("BEGIN") { "" } else { sql };
                 difference(order_decider, &expected, &got).map_or(Outcome::Agreed { has_rows }, Outcome::Differed)
+            }
+        }
+    }
+
+    /// Judges what Ledgerline did with a statement on which PostgreSQL failed.
+    async fn compare_errors(
+        &mut self,
+        expected: (&str, &str),
+        got: Option<(&str, &str)>,
+        purpose: &Purpose,
+    ) -> Outcome {
+        let (code, message) = expected;
+        let our_code = got.map(|(code, _)| code);
+        let is_certain = match purpose {
+            Purpose::Mistake(_) => true,
+            _ if !is_caused_by_data(code) => true,
+            Purpose::Answer => false,
+            Purpose::Trap { premise: None } => true,
+            Purpose::Trap { premise: Some(premise) } => {
+                error(&self.reference.query(&premise.replace(FENCE, "OFFSET 0")).await).is_none()
+            }
+        };
+        match got {
+            _ if !is_certain && our_code.is_none_or(is_caused_by_data) => {
+                Outcome::DependsOnOrder { we_failed: got.is_some() }
+            }
+            _ if our_code == Some(code) => Outcome::FailedAlike(code.to_owned()),
+            Some((ours, _)) if matches!(purpose, Purpose::Mistake(Mistake::WrongType)) && ours[..2] == code[..2] => {
+                Outcome::ReportedAnotherMistake
+            }
+            // On the way to the trap, Ledgerline may meet an error that PostgreSQL does not.
+            Some((ours, message))
+                if matches!(purpose, Purpose::Trap { premise: Some(_) }) && TOLERATED.contains(&ours) =>
+            {
+                Outcome::Tolerated(format!("{ours} {message}"))
+            }
+            _ => {
+                let ours = got.map_or("no error".to_owned(), |(code, message)| format!("{code} {message}"));
+                Outcome::Differed(format!("PostgreSQL: {code} {message}\nLedgerline: {ours}"))
             }
         }
     }
@@ -188,7 +320,7 @@ impl Round {
 }
 
 /// A time zone, and switches that must not change any answer.
-fn settings(dice: &Dice) -> String {
+fn settings(dice: &Dice, disabled: RuleSet) -> String {
     let percents_on = [
         ("force_spill", 20),
         ("force_motions", 25),
@@ -200,12 +332,35 @@ fn settings(dice: &Dice) -> String {
     let mut values =
         percents_on.map(|(name, percent)| format!("ledgerline.{name} = {}", dice.chance(percent))).to_vec();
     values.extend([
+        format!("ledgerline.disabled_rules = '{disabled}'"),
         format!("ledgerline.motion_buffer_bytes = {}", dice.pick(&[1 << 20, 1 << 20, 1 << 20, 4096, 1])),
         format!("ledgerline.grid_width = {}", dice.pick(&[0, 0, 2, 3])),
         format!("ledgerline.exaggeration = {}", if dice.chance(60) { dice.below(1000) } else { 0 }),
         format!("TimeZone = '{}'", dice.pick(&["UTC", "UTC", "America/New_York", "Asia/Kolkata"])),
     ]);
     format!("SET {}", values.join("; SET "))
+}
+
+/// Mostly none or a few, since a rule is tested only while it is enabled, and often only after others have fired.
+fn disabled_rules(dice: &Dice) -> RuleSet {
+    let percent = dice.pick(&[0, 0, 0, 3, 3, 3, 10, 10, 10, 25, 50, 100]);
+    Rule::ALL.iter().copied().filter(|_| dice.chance(percent)).collect()
+}
+
+/// Whether an error is about PostgreSQL's own limits: time, resources, missing features or a bug.
+fn says_nothing_of_the_statement(code: &str) -> bool {
+    ["0A", "53", "54", "57", "XX"].contains(&&code[..2])
+}
+
+/// PostgreSQL refuses a valid subquery that names the grouping key `k1`, if USING made that key by a cast or a COALESCE.
+/// It then complains of `r2.k1`. Only the keys of USING are named so.
+fn loses_track_of_using(message: &str) -> bool {
+    message.starts_with("subquery uses ungrouped column") && message.contains(".k")
+}
+
+/// Whether an error comes from a value or a row: a cardinality violation, a data exception or a broken constraint.
+fn is_caused_by_data(code: &str) -> bool {
+    ["21", "22", "23"].contains(&&code[..2])
 }
 
 fn error(replies: &[Reply]) -> Option<(&str, &str)> {

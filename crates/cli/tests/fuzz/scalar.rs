@@ -14,7 +14,9 @@ impl Scope<'_> {
     }
 
     pub fn operand(&self, kind: Kind) -> Column {
+        let mistake = self.dice.take_mistake();
         self.dice.part(|| match self.dice.below(100) {
+            _ if let Some(mistake) = mistake => Column::computed(self.mistake(mistake, kind), kind),
             70..75 => Column::computed(kind.literal(self.dice), kind),
             75..94 => Column::computed(self.operation(kind), kind),
             94.. if self.depth > 0 => Column::computed(self.scalar_subquery(kind), kind),
@@ -58,6 +60,9 @@ impl Scope<'_> {
             (Numeric, 8..11) => format!("round({} * 1.0 / nullif({}, 0), 4)", same(), same()),
             (Numeric, _) => format!("({} * {})", same(), self.value(Money)),
             (Float, _) => format!("abs({})", same()),
+            (Text, 12) if dice.chance(50) => {
+                format!("CASE WHEN {} THEN 'a1' WHEN {} THEN 'b' END", self.condition(), self.condition())
+            }
             (Text, 6 | 7) => format!("({} || {})", same(), same()),
             (Text, 8 | 9) => format!("{}({}, {})", dice.pick(&["left", "right"]), same(), small()),
             (Text, 10) => format!("upper({})", same()),
@@ -79,6 +84,8 @@ impl Scope<'_> {
             let (kind, not) = (self.kind(), dice.pick(&["", "NOT "]));
             let literal = || if dice.chance(20) { self.kin(kind) } else { kind }.literal(dice);
             match dice.below(if self.depth > 0 { 26 } else { 20 }) {
+                0 if dice.chance(50) => self.period_condition(),
+                1 if dice.chance(15) => self.long_list(kind),
                 0..2 => format!("{} IS NOT NULL", self.value(kind)),
                 2 => format!("{} IS NULL", self.value(kind)),
                 3..7 => format!("{} {} {}", self.value(kind), dice.pick(&COMPARISONS), literal()),

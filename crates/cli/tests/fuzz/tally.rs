@@ -3,18 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use testbed::Reply;
-
-/// Words of EXPLAIN that show which parts of the engine a sample of the statements reach.
-const PLAN_WORDS: [&str; 7] = [
-    "Redistribute Motion",
-    "Broadcast Motion",
-    "Runtime Filter",
-    "Hot Keys",
-    "Partial Aggregate",
-    "Nested Loop",
-    "CTE Scan",
-];
+use model::{Rule, RuleSet};
 
 #[derive(Default)]
 pub struct Tally {
@@ -27,16 +16,30 @@ impl Tally {
         *self.counts.entry(what.to_owned()).or_default() += 1;
     }
 
-    pub fn count_plan(&mut self, plan: &[Reply]) {
-        let line = |reply: &Reply| match reply {
-            Reply::Row(values) => values[0].clone(),
-            _ => None,
-        };
-        let plan = String::from_utf8(plan.iter().filter_map(line).flatten().collect()).unwrap();
-        self.count("sampled plans");
-        for word in PLAN_WORDS.iter().filter(|word| plan.contains(*word)) {
-            self.count(&format!("sampled plans with {word}"));
+    /// `None` if the statement failed when it was run again, which it may in another order of evaluation.
+    pub fn count_rules(&mut self, fired: Option<RuleSet>) {
+        self.count(if fired.is_some() { "sampled statements" } else { "samples that failed" });
+        for rule in fired.unwrap_or_default().iter() {
+            self.count(&fired_in_a_sample(rule));
         }
+    }
+
+    pub fn unreached_rules(&self) -> RuleSet {
+        Rule::ALL.iter().copied().filter(|rule| !self.counts.contains_key(&fired_in_a_sample(*rule))).collect()
+    }
+
+    /// One line, whose numbers can be added up over the shards of a long run.
+    pub fn summary(&self) -> String {
+        let groups = [
+            ("agreed", "agreed"),
+            ("of_which_errors", "agreed: both failed"),
+            ("order_dependent", "depends"),
+            ("tolerated", "tolerated"),
+            ("refused", "refused"),
+            ("skipped", "skipped"),
+        ];
+        let counts = groups.map(|(name, prefix)| format!("{name}={}", self.total(prefix))).join(" ");
+        format!("{counts} differed={} unreached_rules={}", self.findings.len(), self.unreached_rules().iter().count())
     }
 
     pub fn add(&mut self, other: Tally) {
@@ -50,6 +53,10 @@ impl Tally {
     pub fn total(&self, prefix: &str) -> usize {
         self.counts.iter().filter(|(what, _)| what.starts_with(prefix)).map(|(_, count)| count).sum()
     }
+}
+
+fn fired_in_a_sample(rule: Rule) -> String {
+    format!("sampled statements in which {rule} fired")
 }
 
 impl fmt::Display for Tally {

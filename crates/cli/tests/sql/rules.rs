@@ -1,7 +1,7 @@
 //! Checks when each rule must and must not fire, by the cases in `rules.sql`.
 //!
 //! A case is a query after `-- fires: NAME` or `-- does not fire: NAME`. It must give PostgreSQL's answer, both with
-//! the rule and without. Any other statement sets things up, and `SET LOCAL` does so for the next case only.
+//! the rule and without. Any other statement sets things up, and SET does so for the next case only.
 
 use model::{Rule, RuleSet};
 use testbed::{Cluster, Postgres, Reply, Wire, difference};
@@ -55,7 +55,7 @@ async fn each_rule_fires_when_it_should_and_changes_no_answer() {
     let mut settings = String::new();
     let mut failures = Vec::new();
     for Step { sql, claim } in steps() {
-        if sql.starts_with("SET LOCAL") {
+        if sql.starts_with("SET ") {
             settings += &format!("{sql};");
             continue;
         }
@@ -66,7 +66,7 @@ async fn each_rule_fires_when_it_should_and_changes_no_answer() {
             continue;
         };
         for (disabled, must_fire) in [(String::new(), fires), (rule.to_string(), false)] {
-            ours.query(&format!("BEGIN; {settings} SET LOCAL ledgerline.disabled_rules = '{disabled}'")).await;
+            ours.query(&format!("{settings} SET ledgerline.disabled_rules = '{disabled}'")).await;
             let mut problem = difference(&sql, &expected, &ours.query(&sql).await);
             if problem.is_none() {
                 let fired = ours.rules_fired_by(&sql).await.expect("the query has just run");
@@ -74,7 +74,7 @@ async fn each_rule_fires_when_it_should_and_changes_no_answer() {
             }
             let claim = format!("{rule} must{} fire, with '{disabled}' disabled", if must_fire { "" } else { " not" });
             failures.extend(problem.map(|problem| format!("{claim}: {sql}\n{problem}")));
-            ours.query("ROLLBACK").await;
+            ours.query("RESET ALL").await;
         }
         settings.clear();
     }

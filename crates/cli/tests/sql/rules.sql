@@ -2,7 +2,7 @@
 
 CREATE TABLE fact (id int, k int, d int, hot int, sparse int, v bigint, amount numeric(12,2), tag text, day date, at timestamp)
     DISTRIBUTED BY (id);
-INSERT INTO fact SELECT n, n * 7919 % 30011, n * 31 % 100, CASE WHEN n % 10 < 7 THEN 1 ELSE n END, CASE WHEN n % 2 = 0 THEN n END,
+INSERT INTO fact SELECT n, (n * 7919::bigint % 30011)::int, n * 31 % 100, CASE WHEN n % 10 < 7 THEN 1 ELSE n END, CASE WHEN n % 2 = 0 THEN n END,
     n * 1000000007::bigint, CASE WHEN n % 7 > 0 THEN n % 1000 * 0.25 END, 'tag ' || n % 10, date '2024-01-01' + n % 500,
     timestamp '2024-01-01' + n * interval '10 minutes'
 FROM generate_series(1, 60000) n;
@@ -40,9 +40,9 @@ SELECT a > 1 AND true AND a > 1 FROM tiny;
 SELECT a > 1 AND NULL::boolean, random() < a::float8 - 1000 OR random() < a::float8 - 1000 FROM tiny;
 -- fires: common_conjunct_factoring
 SELECT * FROM tiny WHERE b > 0 AND a = 1 OR b > 0 AND a = 4;
--- The division is guarded in each arm.
+-- The division can fail, so it stays behind the conjunct that may guard it.
 -- does not fire: common_conjunct_factoring
-SELECT * FROM tiny WHERE b = 1 AND a / b > 0 OR b = 2 AND a / b > 0;
+SELECT * FROM tiny WHERE b = 1 AND 9 / a > 0 OR b = 2 AND 9 / a > 0;
 -- fires: cast_unwrapping
 SELECT * FROM tiny WHERE a < 2.5;
 -- does not fire: cast_unwrapping
@@ -51,10 +51,6 @@ SELECT count(*) FROM fact WHERE amount::int = 3;
 SELECT count(*) FROM fact WHERE date_trunc('month', at) = '2024-03-01';
 -- does not fire: period_to_range
 SELECT count(*) FROM fact WHERE extract(month FROM at) = 3;
--- fires: in_list_to_equality
-SELECT * FROM tiny WHERE b = ANY (ARRAY[2]);
--- does not fire: in_list_to_equality
-SELECT * FROM tiny WHERE b IN (1, 2);
 
 -- Rewrites of the logical plan.
 
@@ -73,7 +69,7 @@ SELECT a, b, count(*) FROM tiny GROUP BY CUBE (a, b);
 -- does not fire: grouping_set_reuse
 SELECT a, count(DISTINCT b) FROM tiny GROUP BY ROLLUP (a);
 -- fires: cte_inlining
-WITH w AS (SELECT b, count(*) FROM tiny GROUP BY b) SELECT * FROM w;
+WITH w AS MATERIALIZED (SELECT b, count(*) FROM tiny GROUP BY b) SELECT * FROM w;
 -- does not fire: cte_inlining
 WITH w AS (SELECT b, count(*) FROM tiny GROUP BY b) SELECT * FROM w x, w y;
 -- fires: cte_duplication
@@ -148,7 +144,7 @@ SELECT id, a FROM dim JOIN tiny ON id = a OR id = b;
 -- does not fire: or_expansion
 SELECT id, a FROM dim JOIN tiny ON id = a OR grp = b;
 -- fires: average_pushdown
-SELECT id FROM dim JOIN (SELECT grp, avg(low) AS mean FROM dim GROUP BY grp) g USING (grp) WHERE low > mean;
+SELECT id FROM dim x WHERE low > (SELECT avg(low) FROM dim y WHERE y.grp = x.grp);
 -- does not fire: average_pushdown
 SELECT grp, avg(low)::int FROM dim JOIN tiny ON a = id GROUP BY grp;
 -- fires: eager_aggregation
@@ -168,14 +164,16 @@ SELECT max(k + low) FROM fact FULL JOIN dim ON d = dim.id;
 SELECT max(x.a * y.a) FROM everywhere x, everywhere y;
 -- does not fire: round_robin_join
 SELECT count(*) FROM everywhere x FULL JOIN everywhere y USING (a);
-SET LOCAL ledgerline.broadcast = off;
+SET ledgerline.broadcast = off;
 -- fires: skew_join
 SELECT max(x.id + y.id) FROM fact x LEFT JOIN fact y ON x.hot = y.k;
-SET LOCAL ledgerline.broadcast = off;
+SET ledgerline.broadcast = off;
 -- does not fire: skew_join
 SELECT max(x.id + y.id) FROM fact x FULL JOIN fact y ON x.hot = y.k;
+SET ledgerline.broadcast = off;
 -- fires: null_key_filter
 SELECT max(x.id + y.k) FROM fact x JOIN fact y ON x.sparse = y.id;
+SET ledgerline.broadcast = off;
 -- does not fire: null_key_filter
 SELECT max(x.id + y.k), count(*) FROM fact x LEFT JOIN fact y ON x.sparse = y.id;
 -- fires: runtime_key_filter
@@ -209,7 +207,7 @@ SELECT count(*) FROM generate_series(1, 20000) n;
 SELECT tag, count(*) FROM fact GROUP BY tag;
 -- does not fire: partial_aggregation
 SELECT grp, string_agg(name, ',' ORDER BY name) FROM dim GROUP BY grp;
-SET LOCAL ledgerline.grid_width = 2;
+SET ledgerline.grid_width = 2;
 -- fires: relay_aggregation
 SELECT count(*), sum(amount) FROM fact;
 -- does not fire: relay_aggregation
@@ -294,7 +292,7 @@ SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY name) FROM dim;
 SELECT d, mode() WITHIN GROUP (ORDER BY day) FROM fact GROUP BY d;
 -- does not fire: partitioned_sort_aggregation
 SELECT mode() WITHIN GROUP (ORDER BY day) FROM fact;
-SET LOCAL ledgerline.grid_width = 2;
+SET ledgerline.grid_width = 2;
 -- fires: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
 -- does not fire: elastic_motion_buffers

@@ -199,7 +199,7 @@ impl Binder<'_> {
             replacements.push((key.clone(), shown));
         }
         for (key, output) in keys.iter().zip(outputs) {
-            for form in other_forms(key) {
+            if let Some(form) = other_form(key) {
                 let value = expr::coerce(output.into(), form.ty(), Coercion::Explicit)?;
                 replacements.push((form, value));
             }
@@ -266,36 +266,31 @@ impl Binder<'_> {
 
     /// PostgreSQL lets a subquery use only keys that are plain columns. But the guard of a CASE brings in any.
     fn rewrite_deferred(&mut self, grouped: &Grouped, deferred: &mut Deferred) -> Result<()> {
-        if let Deferred::Subquery { plan, .. } = deferred {
+        if let Deferred::Subquery { plan, outer_columns, .. } = deferred {
+            let is_key = |column: Column| grouped.replacements.iter().any(|(key, _)| key.as_column() == Some(column));
+            if let Some(column) =
+                outer_columns.iter().find(|column| grouped.lost.contains(&column.id) && !is_key(**column))
+            {
+                let name = self.columns.name(column.id);
+                return Err(grouping_error(format!("subquery uses ungrouped column \"{name}\" from outer query")));
+            }
             let mut replacement = |part: &Expr| {
                 let found = grouped.replacements.iter().find(|(key, _)| key == part && !key.columns().is_empty());
                 found.map(|(_, new)| new.clone())
             };
             plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut replacement)));
-            if let Some(column) = plan.free_columns().into_iter().find(|column| grouped.lost.contains(&column.id)) {
-                let name = self.columns.name(column.id);
-                return Err(grouping_error(format!("subquery uses ungrouped column \"{name}\" from outer query")));
-            }
         }
         self.rewrite_over_groups(grouped, deferred.exprs_mut())
     }
 }
 
-/// What an operator may have made of a key: it drops a cast that loses nothing, and fixes a scale that cannot be seen.
-fn other_forms(key: &Expr) -> Vec<Expr> {
-    let mut forms = Vec::new();
-    if let Expr::Cast { input, to, .. } = key
-        && (expr::is_lossless_cast(input.ty(), *to) || input.ty() == Type::Date && *to == Type::Timestamp)
-    {
-        forms.push(Expr::clone(input));
+/// What an operator may have made of a key: it fixes a scale that cannot be seen.
+fn other_form(key: &Expr) -> Option<Expr> {
+    if key.ty() != Type::Numeric {
+        return None;
     }
-    if key.ty() == Type::Numeric
-        && let Ok(Expr::Compare(_, operand, _)) = expr::compare(CompareOp::Eq, key.clone(), key.clone())
-    {
-        forms.push(*operand);
-    }
-    forms.retain(|form| !form.columns().is_empty());
-    forms
+    let Ok(Expr::Compare(_, operand, _)) = expr::compare(CompareOp::Eq, key.clone(), key.clone()) else { return None };
+    (!operand.columns().is_empty()).then_some(*operand)
 }
 
 /// `GROUPING(args)`: a bit for each argument, set where the row's set leaves it out.

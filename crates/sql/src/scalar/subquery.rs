@@ -22,6 +22,8 @@ pub(crate) enum Deferred {
     Subquery {
         kind: JoinKind,
         plan: Box<Logical>,
+        /// The columns from outside that it uses as it was written, before any guard was added.
+        outer_columns: Vec<Column>,
         condition: Expr,
     },
     /// A later column of the subquery whose first column this is.
@@ -84,6 +86,7 @@ impl Binder<'_> {
         if let [first, rest @ ..] = columns.as_slice() {
             let subquery = Deferred::Subquery {
                 kind: JoinKind::Single,
+                outer_columns: plan.free_columns(),
                 plan: Box::new(plan.project(renamed)),
                 condition: Expr::TRUE,
             };
@@ -102,7 +105,12 @@ impl Binder<'_> {
         let mark = self.columns.add("subquery", Type::Bool);
         self.deferred.insert(
             mark.id,
-            Deferred::Subquery { kind: JoinKind::Mark { mark, test }, plan: Box::new(plan), condition: Expr::TRUE },
+            Deferred::Subquery {
+                kind: JoinKind::Mark { mark, test },
+                outer_columns: plan.free_columns(),
+                plan: Box::new(plan),
+                condition: Expr::TRUE,
+            },
         );
         mark.into()
     }
@@ -147,7 +155,8 @@ impl Binder<'_> {
     /// Where `guard` does not hold, the subquery joins no rows, and divides by NULL rather than by an outer value.
     fn guard(&mut self, column: Column, guard: Expr) {
         let is_ready = !self.has_deferred(&guard);
-        let Some(Deferred::Subquery { kind: JoinKind::Single, plan, condition }) = self.deferred.get_mut(&column.id)
+        let Some(Deferred::Subquery { kind: JoinKind::Single, plan, condition, .. }) =
+            self.deferred.get_mut(&column.id)
         else {
             return;
         };
@@ -207,7 +216,7 @@ impl Binder<'_> {
             let Some(deferred) = self.deferred.remove(&id) else { continue };
             plan = self.nested(|binder| binder.attach(plan, deferred.exprs()))?;
             plan = match deferred {
-                Deferred::Subquery { kind, plan: subquery, condition } => plan.join(kind, *subquery, condition),
+                Deferred::Subquery { kind, plan: subquery, condition, .. } => plan.join(kind, *subquery, condition),
                 Deferred::Alongside(_) => plan,
                 Deferred::Computed(column, expr) => plan.extend(vec![(column, expr)]),
             };

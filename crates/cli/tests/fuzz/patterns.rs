@@ -1,0 +1,161 @@
+//! Queries in the shapes that certain rules look for, which the general grammar would seldom hit upon.
+//!
+//! Their tables, columns, filters and constants are still random, so some fall just outside what a rule accepts.
+
+use std::rc::Rc;
+
+use crate::kind::Kind::{self, *};
+use crate::scope::{NESTED_LOOP_ROWS, Scope};
+use crate::tables::{Column, Relation};
+
+impl Scope<'_> {
+    /// A query of two integer columns.
+    pub fn pattern(&self) -> Relation {
+        let dice = self.dice;
+        // The first three columns of a stored table are integers, as those of a WITH query need not be.
+        let stored = self.tables.iter().filter(|table| table.columns[0].sql == "id").cloned().collect();
+        let plain = Scope { tables: Rc::new(stored), ..self.without_subqueries().without_outer() };
+        let outer = plain.stored_table();
+        let scope = plain.over(&outer);
+        let (from, id) = (&outer.sql, &outer.columns[0].sql);
+        let key = || dice.pick(&outer.columns[..3]).sql;
+        let filter = scope.filter(None);
+        let and = dice.clause(40, || format!("AND {}", scope.condition()));
+
+        let other = plain.stored_table();
+        let other_id = &other.columns[0].sql;
+        let totals = format!(
+            "(SELECT {} AS k, {} AS n FROM {}{} GROUP BY 1) totals",
+            dice.pick(&other.columns[..3]).sql,
+            dice.pick(&["count(*)".to_owned(), format!("avg({other_id})")]),
+            other.sql,
+            plain.over(&other).filter(None),
+        );
+        // PostgreSQL tries every pair of rows where there is no equality to hash.
+        let few = plain.small_table(NESTED_LOOP_ROWS * 10.0 / (outer.rows * self.repeats).max(1.0));
+        let few_id = &few.columns[0].sql;
+        let join = dice.pick(&["JOIN", "LEFT JOIN"]);
+        let number = || Integer.literal(dice);
+        let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
+
+        let body = match dice.below(20) {
+            0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
+            1 => {
+                let mean =
+                    format!("SELECT avg({other_id}) FROM {} WHERE {} = {}", other.sql, other.columns[1].sql, key());
+                format!("{id}, {} FROM {from} WHERE {} < ({mean}) AND {id} < 40 {and}", key(), key())
+            }
+            2 => {
+                let tested = dice.pick(&["k", "n"]);
+                format!("{id}, k FROM {from} LEFT JOIN {totals} ON k = {} WHERE {tested} IS NULL {and}", key())
+            }
+            3 => format!(
+                "{id}, (SELECT n::int FROM {totals} WHERE k = {few_id}) FROM {from} JOIN {} ON {few_id} = {id}",
+                few.sql
+            ),
+            4 => format!("{id}, {few_id} FROM {from} {join} {} ON {few_id} IN ({}, {}){filter}", few.sql, key(), key()),
+            5 => {
+                let band = format!("{} BETWEEN {few_id} AND {few_id} + {}", key(), dice.below(3));
+                format!("{id}, {few_id} FROM {from} {join} {} ON {band}{filter}", few.sql)
+            }
+            6 => format!(
+                "* FROM (WITH shared AS (SELECT * FROM {totals}) SELECT x.k, y.n::int FROM shared x {join} shared y \
+                 ON x.k = y.k + 1 AND y.k > {} WHERE x.k < {}) pairs",
+                number(),
+                number()
+            ),
+            7 => {
+                let sorted =
+                    format!("WITH sorted AS MATERIALIZED (SELECT * FROM {totals} ORDER BY n) SELECT * FROM sorted");
+                format!("{id}, k FROM {from} {join} ({sorted}) once ON k = {}", key())
+            }
+            8 => format!(
+                "{id}, {} FROM {from}{filter}",
+                scope.streaming_aggregate(Integer, "", &format!(" OVER ({partition})"))
+            ),
+            9 | 10 => {
+                let call = dice.pick(&["rank()".to_owned(), "count(*)".to_owned(), format!("sum({})", key())]);
+                format!(
+                    "{id}, ({call} OVER ({partition} ORDER BY {}{}))::bigint FROM {from}{filter}",
+                    key(),
+                    self.direction()
+                )
+            }
+            11 => format!(
+                "{}, {} FROM {from}{filter} GROUP BY 1",
+                dice.pick(&[id.clone(), key()]),
+                scope.aggregate(Integer)
+            ),
+            12 if self.repeats == 1.0 => {
+                let series = format!("generate_series({}, {}) s (n)", dice.below(9), 10_000 + dice.below(50));
+                format!("{id}, n FROM {from} JOIN {series} ON n = {}{filter}", key())
+            }
+            13 => {
+                let oids = dice.several(4, || dice.pick(&["16", "20", "23", "25", "1082", "0"])).join(", ");
+                format!(
+                    "{id}, typlen FROM {from} {join} pg_type ON typlen = {} AND oid IN ({oids}) WHERE {id} < 50",
+                    key()
+                )
+            }
+            14 => {
+                let source = format!("SELECT {} FROM {}", dice.pick(&other.columns[1..3]).sql, other.sql);
+                format!("{id}, {} FROM {from} WHERE {} IN ({source}) {and}", key(), key())
+            }
+            15 => format!("{id}, sum({})::bigint FROM {from} GROUP BY 1", key()),
+            16 | 17 => {
+                let moment = scope.column(|kind| matches!(kind, Date | Timestamp)).unwrap_or_else(|| scope.leaf(Date));
+                let unit = dice.pick(&["dow", "week", "month", "doy"]);
+                format!("{id}, extract({unit} FROM {})::int FROM {from}{filter}", moment.sql)
+            }
+            18 => {
+                format!("{} % 7, length(sum({})::text) FROM {from}{filter} GROUP BY 1", key(), scope.amount_or_zero())
+            }
+            _ => {
+                let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);
+                format!("{id}, {} FROM {from} {join} {} ON {lookup}{filter}", other.columns[1].sql, other.sql)
+            }
+        };
+        let columns = ["c1", "c2"].map(|name| Column::computed(name.to_owned(), Integer)).to_vec();
+        let sql = format!("SELECT * FROM (SELECT {body}) pattern (c1, c2)");
+        Relation { sql, columns, rows: (3.0 * outer.rows).max(other.rows) }
+    }
+
+    fn small_table(&self, most_rows: f64) -> Relation {
+        Scope { most_rows: most_rows.min(self.most_rows), ..self.clone() }.stored_table()
+    }
+
+    /// A comparison of the day, month or year of a date or timestamp with a constant.
+    pub fn period_condition(&self) -> String {
+        let dice = self.dice;
+        let moment = self.leaf(dice.pick(&[Timestamp, Timestamp, Date])).sql;
+        let operator = dice.pick(&["=", "<", "<=", ">", ">=", "<>"]);
+        match dice.below(3) {
+            0 => format!("{moment}::date {operator} {}", Date.literal(dice)),
+            1 => {
+                let unit = dice.pick(&["year", "year", "month"]);
+                format!("extract({unit} FROM {moment}) {operator} {}", dice.pick(&["2024", "2025", "2024.5", "3"]))
+            }
+            _ => {
+                let unit = dice.pick(&["day", "week", "month", "year", "hour"]);
+                let constant = dice.pick(&["'2024-03-01'".to_owned(), Timestamp.literal(dice)]);
+                format!("date_trunc('{unit}', {moment}) {operator} {constant}")
+            }
+        }
+    }
+
+    /// A term of a sum that is an amount in some rows and a whole number, mostly zero, in the others.
+    pub fn amount_or_zero(&self) -> String {
+        let (amount, zero) = (self.leaf(Money).sql, self.dice.pick(&[0, 0, 0, 1]));
+        let branch = || format!("WHEN {} THEN {amount}", self.condition());
+        match self.dice.chance(60) {
+            true => format!("CASE {} ELSE {zero} END", self.dice.several(2, branch).join(" ")),
+            false => format!("coalesce({amount}, {zero})"),
+        }
+    }
+
+    /// An IN list that is long enough to be hashed.
+    pub fn long_list(&self, kind: Kind) -> String {
+        let items: Vec<_> = (0..14).map(|_| kind.literal(self.dice)).collect();
+        format!("{} {}IN ({})", self.value(kind), self.dice.pick(&["", "NOT "]), items.join(", "))
+    }
+}
