@@ -14,11 +14,14 @@ use crate::tables::Table;
 
 #[derive(Clone, Copy)]
 pub enum Mistake {
-    /// The statement is wrong in one place at most.
+    /// It makes the statement wrong in one place at most.
     Local,
     /// Each use of the value may be wrong in a way of its own, and SQL does not say which to report.
     WrongType,
 }
+
+const MISTAKE_STARTS: &str = "/* mistake */";
+const MISTAKE_ENDS: &str = "/* end */";
 
 const MISTAKES: [&str; 20] = [
     "no_such_column",
@@ -43,12 +46,20 @@ const MISTAKES: [&str; 20] = [
     "(1 +)",
 ];
 
+/// The statement with NULL wherever it has its local mistake.
+pub fn without_mistake(sql: &str) -> String {
+    let after_mistake = |piece| str::rsplit(piece, MISTAKE_ENDS).next().unwrap_or(piece);
+    sql.split(MISTAKE_STARTS).map(after_mistake).collect::<Vec<_>>().join("NULL")
+}
+
 impl Scope<'_> {
     /// Stands where a value of this kind should.
     pub fn mistake(&self, mistake: Mistake, kind: Kind) -> String {
         match mistake {
             // The casts give it the expected type if it turns out to be valid, so that nothing around it is wrong.
-            Mistake::Local => format!("({})::text::{}", self.faulty_expression(), kind.types()[0]),
+            Mistake::Local => {
+                format!("({MISTAKE_STARTS} {} {MISTAKE_ENDS})::text::{}", self.faulty_expression(), kind.types()[0])
+            }
             Mistake::WrongType => self.leaf(self.dice.pick(&Kind::ALL)).sql,
         }
     }
@@ -59,7 +70,7 @@ impl Scope<'_> {
         let any = || self.leaf(dice.pick(&Kind::ALL)).sql;
         match dice.below(12) {
             0..4 => dice.pick(&MISTAKES).to_owned(),
-            4 => {
+            4 if self.depth > 0 => {
                 let function = dice.pick(&["sum", "avg", "min", "bool_or", "string_agg"]);
                 format!("(SELECT {function}({}) FROM t0)", dice.pick(&["a", "c", "d", "e"]))
             }
@@ -107,7 +118,7 @@ impl Scope<'_> {
     pub fn trapped_write(&self, table: &Table) -> String {
         let dice = self.dice;
         let assignment = match dice.below(3) {
-            0 => format!("a = {} % 30000", self.trap("b::bigint")),
+            0 => format!("a = coalesce({} % 30000, 0)", self.trap("b::bigint")),
             1 => format!("id = nullif(id, {})", dice.below(12)),
             _ => format!("c = c || repeat('x', {})", 30 + dice.below(30)),
         };

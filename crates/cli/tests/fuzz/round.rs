@@ -8,7 +8,7 @@ use model::{Rule, RuleSet};
 use testbed::{Reply, Wire, difference};
 
 use crate::dice::{Dice, Part};
-use crate::errors::Mistake;
+use crate::errors::{Mistake, without_mistake};
 use crate::from::parenthesized;
 use crate::query::{FENCE, digest};
 use crate::scope::Scope;
@@ -72,7 +72,7 @@ enum Outcome {
     DependsOnOrder {
         we_failed: bool,
     },
-    /// Both rejected a statement that may be wrong in several places, with different SQLSTATEs of one class.
+    /// Both rejected a statement that may be wrong in several places, with different SQLSTATEs.
     ReportedAnotherMistake,
     /// A statement with a mistake also used something that Ledgerline says it does not support.
     Refused(String),
@@ -250,7 +250,7 @@ impl Round {
             return Outcome::Refused(message.to_owned());
         }
         if let Some(expected) = error(&expected) {
-            return self.compare_errors(expected, error(&got), purpose).await;
+            return self.compare_errors(sql, expected, error(&got), purpose).await;
         }
         match error(&got) {
             Some((code, message)) if TOLERATED.contains(&code) => Outcome::Tolerated(format!("{code} {message}")),
@@ -266,6 +266,7 @@ impl Round {
     /// Judges what Ledgerline did with a statement on which PostgreSQL failed.
     async fn compare_errors(
         &mut self,
+        sql: &str,
         expected: (&str, &str),
         got: Option<(&str, &str)>,
         purpose: &Purpose,
@@ -289,6 +290,10 @@ impl Round {
             Some((ours, _)) if matches!(purpose, Purpose::Mistake(Mistake::WrongType)) && ours[..2] == code[..2] => {
                 Outcome::ReportedAnotherMistake
             }
+            // The grammar now and then makes a mistake of its own, such as an aggregate in a window's FILTER.
+            Some(_) if matches!(purpose, Purpose::Mistake(Mistake::Local)) && self.has_another_mistake(sql).await => {
+                Outcome::ReportedAnotherMistake
+            }
             // On the way to the trap, Ledgerline may meet an error that PostgreSQL does not.
             Some((ours, message))
                 if matches!(purpose, Purpose::Trap { premise: Some(_) }) && TOLERATED.contains(&ours) =>
@@ -300,6 +305,11 @@ impl Round {
                 Outcome::Differed(format!("PostgreSQL: {code} {message}\nLedgerline: {ours}"))
             }
         }
+    }
+
+    async fn has_another_mistake(&mut self, sql: &str) -> bool {
+        let mended = without_mistake(sql);
+        mended != sql && error(&self.reference.query(&mended).await).is_some()
     }
 
     /// Prunes each part in turn, for as long as the systems still differ.

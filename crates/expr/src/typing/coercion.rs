@@ -108,6 +108,11 @@ pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
                 Err(_) => expr,
             }
         }
+        // Which instant it names depends on the session's time zone, but whether it names one does not.
+        Expr::Literal(ref value, Type::Unknown) if to.element().unwrap_or(to) == Type::TimestampTz => {
+            cast::convert(Cell::of(value, from), from, to, explicit, &Clock::default())?;
+            expr
+        }
         // A number that was too long for a numeric: see `number_literal`.
         Expr::Cast { input, to: Type::Numeric, .. } if input.ty() == Type::Unknown && classify(to).1 >= 3 => {
             return coerce(*input, to, coercion);
