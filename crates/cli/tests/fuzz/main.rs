@@ -40,7 +40,7 @@ use tally::Tally;
 
 /// Hosts, and segments on each.
 const SHAPES: [(u16, u16); 4] = [(2, 1), (3, 1), (5, 1), (4, 2)];
-/// In so many rounds, the rarest rule is expected to fire in dozens of sampled statements.
+/// In so many rounds, the rarest rule is expected to fire in about a dozen sampled statements.
 const ROUNDS_TO_REACH_EVERY_RULE: usize = 100;
 
 #[tokio::test]

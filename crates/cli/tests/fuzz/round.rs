@@ -21,7 +21,7 @@ const STATEMENTS_PER_SETTINGS: usize = 10;
 const HANG: Duration = Duration::from_secs(120);
 const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0";
 const LONGEST_STATEMENT: usize = 5000;
-/// So many statements are run again under EXPLAIN, to count the rules that fire.
+/// This share of the statements is run again under EXPLAIN, to count the rules that fire.
 const EXPLAINED_PERCENT: usize = 10;
 const MOST_FINDINGS: usize = 5;
 
