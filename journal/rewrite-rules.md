@@ -61,6 +61,7 @@ alike; 35 depended on order. No rows differed. The 8,145 that were sampled reach
 
 - `WHERE at = 'junk'` on a `timestamptz` was accepted until a row reached it. The literal is now checked when it is bound.
 - A subquery could repeat a grouping expression, and `SELECT a ... GROUP BY a::bigint` was accepted. PostgreSQL refuses both, and now so do we.
+- NULLIF of a `numeric` and a string gave 42804 instead of 42883. A further 20,000 statements found only that.
 - The simplifier turned a one-item IN into an equality, but the binder never makes one. No test could make it fire, and it is gone.
 - Casts were unwrapped twice, once in the binder, where no switch reached. Now only the simplifier does it.
 - A subquery in a grouping key is not recognised when the select list repeats it, so a valid statement gets 42803. That is still so.
