@@ -4,11 +4,13 @@
 //! DIR/cluster.toml                 made by `up`; `ledgerline host` is given one of the folders below instead
 //! DIR/secrets/                     made by `up` too
 //! DIR/h0/host-h0-of-cluster-42     whose folder this is; the name says it all, so damaged contents cannot lie
+//!        founded-1798804800000000  which log of the coordinators its segments belong to
 //!        cluster.toml              the configuration with which the host last started
 //!        secrets/member.toml       and the secrets
 //!        coordinator-0/  segment-3/
 //!        logs/segment-3.log
 //!        run/segment-3.lock
+//!        run/segment-3.error       why it last stopped, until it has been running again for a while
 //! ```
 //!
 //! Invariant: a process holds a POSIX lock on its file in `run/` for as long as it lives. The kernel names the holder,
@@ -19,9 +21,11 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 use std::{fmt, io};
 
 use anyhow::{Context, Result, bail};
+use coordinator::Founding;
 use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{CoordinatorId, HostId, SegmentId};
@@ -31,6 +35,7 @@ use serde::{Deserialize, Serialize};
 use trust::{Secrets, SecretsFolder};
 
 pub const CONFIG_FILE: &str = "cluster.toml";
+const FOUNDING_PREFIX: &str = "founded-";
 const TRASH: &str = "trash";
 /// A log of this size is set aside, in place of the one before.
 const LOG_BYTES: u64 = 16 << 20;
@@ -61,6 +66,13 @@ impl fmt::Display for Process {
             Process::Segment(id) => write!(f, "segment-{id}"),
         }
     }
+}
+
+/// What a process has left on disk for `status`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Notes {
+    pub error: Option<String>,
+    pub last_scrub: Option<SystemTime>,
 }
 
 /// The folder given to `up`, which holds every host, or to `host`, which holds one.
@@ -115,10 +127,14 @@ impl HostFolder {
     pub fn check(&self, config: &ClusterConfig, host: HostId) -> Result<()> {
         let dir = self.0.display();
         if self.belongs_to(config, host) {
+            let is_absent_or_damaged =
+                |cause: &io::Error| matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData);
             return match read_config(&self.0.join(CONFIG_FILE)) {
                 Ok(earlier) if earlier.shape() != config.shape() && !self.stored_segments()?.is_empty() => {
                     bail!("{dir} was made with other hosts, coordinators or segments_per_host, and these cannot change")
                 }
+                // It is about to be replaced, and might have shown another shape.
+                Err(error) if error.downcast_ref().is_some_and(|cause| !is_absent_or_damaged(cause)) => Err(error),
                 _ => Ok(()),
             };
         }
@@ -139,6 +155,35 @@ impl HostFolder {
         File::create(self.0.join(marker(config, host)))?;
         ["run", "logs"].iter().try_for_each(|name| fs::create_dir_all(self.0.join(name)))?;
         Ok(File::open(&self.0)?.sync_all()?)
+    }
+
+    /// Refuses a log other than the one under which the segments here were written, and otherwise notes which it is.
+    ///
+    /// A new log gives out the old commit numbers and file names again, so its leader would overwrite those segments.
+    pub fn bind_to(&self, founding: Founding) -> Result<()> {
+        let offered = match founding {
+            Founding::Pending => None,
+            Founding::At(time) => Some(format!("{FOUNDING_PREFIX}{}", time.duration_since(UNIX_EPOCH)?.as_micros())),
+            Founding::LongAgo => Some(format!("{FOUNDING_PREFIX}long-ago")),
+        };
+        if let Some(noted) = names_in(&self.0)?.into_iter().find(|name| name.starts_with(FOUNDING_PREFIX)) {
+            if offered.as_ref() == Some(&noted) || founding == Founding::LongAgo {
+                return Ok(());
+            }
+            if !self.stored_segments()?.is_empty() {
+                bail!(
+                    "the coordinators have begun a new log, and the segments in {} belong to an earlier one; \
+                     see \"Damage\" in docs/operating.md",
+                    self.0.display()
+                );
+            }
+            fs::remove_file(self.0.join(noted))?;
+        }
+        // A full disk must not stop the host. The next start tries again.
+        if let Some(Err(error)) = offered.map(|name| File::create(self.0.join(name))) {
+            tracing::warn!("cannot note when the cluster was founded: {error}");
+        }
+        Ok(())
     }
 
     pub fn dir_of(&self, process: Process) -> PathBuf {
@@ -216,6 +261,29 @@ impl HostFolder {
     /// Everything that is running, as seen from outside the host.
     pub fn running(&self) -> Vec<(Process, u32)> {
         self.pid_of(Process::Host).map(|pid| (Process::Host, pid)).into_iter().chain(self.children()).collect()
+    }
+
+    /// Leaves the reason for an exit where `status` finds it. It is in the process's log as well.
+    pub fn record_error(&self, process: Process, error: &str) {
+        let _ = fs::write(self.error_path(process), error);
+    }
+
+    pub fn clear_error(&self, process: Process) {
+        let _ = fs::remove_file(self.error_path(process));
+    }
+
+    /// What the folder says of its coordinators and copies, whether or not they are running.
+    pub fn notes(&self) -> Vec<(Process, Notes)> {
+        let notes_of = |process| Notes {
+            error: fs::read_to_string(self.error_path(process)).ok().filter(|error| !error.is_empty()),
+            last_scrub: segment::last_scrub(&self.dir_of(process)),
+        };
+        let names = names_in(&self.0).unwrap_or_default();
+        names.iter().filter_map(|name| Process::parse(name)).map(|process| (process, notes_of(process))).collect()
+    }
+
+    fn error_path(&self, process: Process) -> PathBuf {
+        self.0.join(format!("run/{process}.error"))
     }
 
     fn lock_path(&self, process: Process) -> PathBuf {
