@@ -61,7 +61,9 @@ async fn random_statements_give_postgresqls_answers() {
     println!("FUZZ seeds {first}..{}: {}", first + rounds, tally.summary());
     assert!(tally.findings.is_empty(), "{}", tally.findings.join("\n\n"));
     let statements = rounds * round::STATEMENTS;
-    assert!(tally.total("agreed") >= statements * 8 / 10, "too few statements were compared");
+    let answers = tally.total("agreed: queries") + tally.total("agreed: writes");
+    assert!(answers >= statements * 8 / 10, "too few answers were compared");
+    // This includes the statements that failed only while some rules were disabled.
     assert!(tally.total("tolerated") <= statements / 100, "too many statements failed on Ledgerline alone");
     if rounds >= ROUNDS_TO_REACH_EVERY_RULE {
         assert_eq!(tally.unreached_rules(), model::RuleSet::default(), "these rules never fired");

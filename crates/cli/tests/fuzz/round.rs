@@ -151,7 +151,11 @@ impl Round {
             }
             Outcome::ReportedAnotherMistake => tally.count("depends on the order of analysis: both failed"),
             Outcome::NeedsRules => {
-                tally.count("depends on the order of evaluation: Ledgerline failed only without some rules")
+                println!(
+                    "FUZZ_SEED={}: tolerated a failure without {} from {}",
+                    self.seed, self.disabled, statement.sql
+                );
+                tally.count("tolerated: Ledgerline failed only without some rules");
             }
             Outcome::Refused(message) => tally.count(&format!("refused: {message}")),
             Outcome::Unanswered(code) => tally.count(&format!("skipped, since PostgreSQL gave {code}")),
@@ -217,7 +221,9 @@ impl Round {
             must(&mut self.ours, "RESET ledgerline.disabled_rules").await;
             outcome = match self.compare_once(statement, false).await {
                 Outcome::Agreed { .. } | Outcome::FailedAlike(_) => Outcome::NeedsRules,
-                other => other,
+                Outcome::Differed(how) => Outcome::Differed(format!("with ledgerline.disabled_rules reset, {how}")),
+                // A second try that proves nothing, as when PostgreSQL runs out of time, excuses nothing.
+                _ => outcome,
             };
             must(&mut self.ours, &format!("SET ledgerline.disabled_rules = '{}'", self.disabled)).await;
         }
