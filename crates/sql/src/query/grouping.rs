@@ -199,7 +199,7 @@ impl Binder<'_> {
             replacements.push((key.clone(), shown));
         }
         for (key, output) in keys.iter().zip(outputs) {
-            if let Some(form) = other_form(key) {
+            for form in other_forms(key) {
                 let value = expr::coerce(output.into(), form.ty(), Coercion::Explicit)?;
                 replacements.push((form, value));
             }
@@ -284,13 +284,23 @@ impl Binder<'_> {
     }
 }
 
-/// What an operator may have made of a key: it fixes a scale that cannot be seen.
-fn other_form(key: &Expr) -> Option<Expr> {
-    if key.ty() != Type::Numeric {
-        return None;
+/// What an operator may have made of a key. It may add by itself the cast that the key spells out, take a `varchar`
+/// as `text` without any cast, or fix a scale that cannot be seen.
+fn other_forms(key: &Expr) -> Vec<Expr> {
+    let mut forms = Vec::new();
+    if let Expr::Cast { input, to, .. } = key {
+        forms.extend(expr::coerce(Expr::clone(input), *to, Coercion::Implicit));
+        if *to == Type::Text && expr::is_lossless_cast(input.ty(), *to) {
+            forms.push(Expr::clone(input));
+        }
     }
-    let Ok(Expr::Compare(_, operand, _)) = expr::compare(CompareOp::Eq, key.clone(), key.clone()) else { return None };
-    (!operand.columns().is_empty()).then_some(*operand)
+    if key.ty() == Type::Numeric
+        && let Ok(Expr::Compare(_, operand, _)) = expr::compare(CompareOp::Eq, key.clone(), key.clone())
+    {
+        forms.push(*operand);
+    }
+    forms.retain(|form| form != key && !form.columns().is_empty());
+    forms
 }
 
 /// `GROUPING(args)`: a bit for each argument, set where the row's set leaves it out.

@@ -10,3 +10,11 @@ SELECT a::bigint = 2, a::bigint IN (1, 5), day::timestamp < '2025-01-02' FROM t 
 SELECT (SELECT count(*) FROM t u WHERE u.a = t.a) FROM t GROUP BY ROLLUP (a);
 SELECT a + b IN (SELECT a FROM t) FROM t GROUP BY a + b;
 SELECT CASE WHEN a + b > 2 THEN (SELECT max(u.a / t.b) FROM t u) END FROM t GROUP BY a + b, b;
+
+-- A cast that an operator adds by itself matches the same cast in a key.
+CREATE TABLE named (a int, name varchar(10), day date) DISTRIBUTED BY (a);
+INSERT INTO named VALUES (1, 'x', '2025-01-01'), (4, 'y', '2024-01-02'), (4, 'y', NULL);
+SELECT upper(name), name = 'x', count(*) FROM named GROUP BY ROLLUP (name::text);
+SELECT sqrt(a), count(*) FROM named GROUP BY a::float8;
+SELECT to_char(day, 'YYYY') FROM named GROUP BY day::timestamptz;
+SELECT upper(name) FROM named GROUP BY name::varchar(1);
