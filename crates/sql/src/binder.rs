@@ -156,13 +156,13 @@ impl<'a> Binder<'a> {
             Command::Write(write) => self.write(write)?,
             Command::Refused(error) => return Err(error.clone()),
             Command::Session(statement) => Statement::clone(statement),
-            Command::Explain { command, analyze, costs } => {
+            Command::Explain { command, analyze, costs, rules } => {
                 let statement = Box::new(self.command(command)?);
                 statement.query().ok_or_else(|| SqlError::unsupported("EXPLAIN of a statement without a plan"))?;
                 if !analyze {
                     self.locks.clear();
                 }
-                Statement::Explain { statement, analyze: *analyze, costs: *costs }
+                Statement::Explain { statement, analyze: *analyze, costs: *costs, rules: *rules }
             }
             Command::Declare { cursor, query, hold } => {
                 let rows = self.query(query)?;

@@ -9,7 +9,6 @@ mod naming;
 mod statistics;
 mod subquery;
 mod window;
-mod zeros;
 
 use expr::{Coercion, CompareOp, Expr, unify};
 pub(crate) use function::no_such_function;

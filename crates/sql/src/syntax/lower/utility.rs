@@ -15,10 +15,12 @@ impl Lowering<'_> {
     pub(super) fn explain(&mut self, explain: &raw::ExplainStmt) -> Result<Command> {
         let mut analyze = false;
         let mut costs = true;
+        let mut rules = false;
         for (name, value) in option_values(&explain.options)? {
             match (name.as_str(), &value) {
                 ("analyze", _) => analyze = value.boolean(&name)?,
                 ("costs", _) => costs = value.boolean(&name)?,
+                ("rules", _) => rules = value.boolean(&name)?,
                 ("verbose" | "buffers" | "timing" | "summary" | "settings" | "wal", _) => drop(value.boolean(&name)?),
                 ("format", OptionValue::One(format)) if format == "text" => {}
                 ("format", _) => return Err(SqlError::unsupported("EXPLAIN in any format but text")),
@@ -28,7 +30,7 @@ impl Lowering<'_> {
         match self.command(required(&explain.query)?)? {
             Command::Execute { .. } => Err(SqlError::unsupported("EXPLAIN EXECUTE")),
             Command::Declare { .. } => Err(SqlError::unsupported("EXPLAIN DECLARE")),
-            command => Ok(Command::Explain { command: Box::new(command), analyze, costs }),
+            command => Ok(Command::Explain { command: Box::new(command), analyze, costs, rules }),
         }
     }
 
