@@ -13,6 +13,7 @@ use crate::query::Cte;
 use crate::relation::Usage;
 use crate::scalar::Deferred;
 use crate::scope::{Clause, Level};
+use crate::stored::Recorder;
 use crate::syntax::{Command, Name, Parsed, ast, too_complex};
 use crate::{Environment, Statement};
 
@@ -70,6 +71,8 @@ pub(crate) struct Binder<'a> {
     /// The views that are being expanded, outermost first.
     pub views: Vec<Arc<View>>,
     pub usage: Usage,
+    /// Set while a view, default or check is being defined.
+    pub recorder: Option<Box<Recorder>>,
     /// The places of the expressions that are `numeric(p,s)` or `timestamp(p)` to PostgreSQL, as opposed to those that
     /// only happen to have so many. CREATE TABLE AS gives its columns the former.
     pub declared_places: HashMap<Expr, u8>,
@@ -99,6 +102,7 @@ impl<'a> Binder<'a> {
             subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),
+            recorder: None,
             declared_places: HashMap::new(),
             dropped_at_commit: None,
             denial: None,
@@ -294,7 +298,10 @@ impl<'a> Binder<'a> {
         expr.visit(&mut |part| varies |= matches!(part, Expr::Column(_) | Expr::Parameter(..)));
         match expr {
             Expr::Literal(value, _) => Ok(Some(value.clone())),
-            _ if !varies => expr::evaluate_constant(expr, self.environment.context()).map(Some),
+            _ if !varies => {
+ self.record_evaluation(expr)?;
+ expr::evaluate_constant(expr, self.environment.context()).map(Some)
+}
             _ => Ok(None),
         }
     }

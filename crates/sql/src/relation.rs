@@ -1,35 +1,23 @@
 //! Which relation a name means, and the plan that reads it.
-//!
-//! A view is kept as text and bound again at each use. So that it means what it meant when it was made, whatever
-//! has been renamed or added since, it also keeps what each of its names referred to, and the columns that each had.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
-use model::catalog::{Privileges, QualifiedName, Relation, Table, View, ViewReference};
-use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type, Value};
+use model::catalog::{Privileges, QualifiedName, Relation, Table, TableColumn, View};
+use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
 use crate::scope::{Field, Source};
-use crate::syntax::parse_query;
 
 pub(crate) const SEGMENT_ID: &str = "gp_segment_id";
 
-/// What the statement's own text names, leaving aside what the views in it name.
+/// What the statement has read so far.
 #[derive(Default)]
 pub(crate) struct Usage {
-    pub relations: Vec<ViewReference>,
     pub columns: HashSet<ColumnId>,
-    stored_as: HashMap<ColumnId, (ObjectId, ColumnNumber)>,
-}
-
-impl Usage {
-    pub fn includes(&self, table: ObjectId, column: ColumnNumber) -> bool {
-        self.columns.iter().any(|id| self.stored_as.get(id) == Some(&(table, column)))
-    }
 }
 
 pub(crate) fn no_such_relation(name: &[String]) -> SqlError {
@@ -62,7 +50,10 @@ impl Binder<'_> {
     /// What a name could mean, in the order in which to try.
     fn candidates(&self, name: &[String]) -> Result<impl Iterator<Item = QualifiedName> + use<>> {
         let (schema, name) = self.split_name(name)?;
-        schema.iter().try_for_each(|schema| self.require_on_schema(self.user(), schema, Privileges::USAGE))?;
+        // The names in a view were looked up when it was made, with the rights of whoever made it.
+        if let Some(schema) = schema.as_ref().filter(|_| self.views.is_empty()) {
+ self.require_on_schema(self.user(), schema, Privileges::USAGE)?;
+}
         let schemas = schema.map(|schema| vec![schema]).unwrap_or_else(|| {
             [vec![self.environment.temp_schema(), "pg_catalog".to_owned()], self.environment.search_path()].concat()
         });
@@ -91,19 +82,9 @@ impl Binder<'_> {
 
     /// Reads a table, view or system relation.
     pub fn read_relation(&mut self, name: &[String], alias: Option<&str>) -> Result<(Logical, Source)> {
-        let enclosing = self.views.last().cloned();
-        if let Some(reference) = enclosing.iter().flat_map(|view| &view.references).find(|r| r.spelling == name) {
-            let relation = self.catalog.get(reference.relation).cloned().ok_or_else(|| no_such_relation(name))?;
-            return self.read_as_referenced(&relation, reference, alias);
-        }
         for candidate in self.candidates(name)? {
-            if let Some(relation) = self.catalog.find(&candidate).filter(|_| enclosing.is_none()).cloned() {
-                let reference =
-                    ViewReference { spelling: name.to_vec(), relation: relation.id(), columns: columns_of(&relation) };
-                if !self.usage.relations.contains(&reference) {
-                    self.usage.relations.push(reference.clone());
-                }
-                return self.read_as_referenced(&relation, &reference, alias);
+            if let Some(relation) = self.catalog.find(&candidate).cloned() {
+                return self.read_stored(&relation, alias);
             }
             if let Some(heading) = self.system_relation(&candidate) {
                 return Ok(self.system_scan(heading, alias));
@@ -131,55 +112,34 @@ impl Binder<'_> {
         (plan, Source { name, hidden: vec![own_id], ..Source::anonymous(fields) })
     }
 
-    fn read_as_referenced(
-        &mut self,
-        relation: &Relation,
-        reference: &ViewReference,
-        alias: Option<&str>,
-    ) -> Result<(Logical, Source)> {
+    fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
         self.require_on_rows(relation.id(), Privileges::SELECT);
         let (plan, mut source) = match relation {
             Relation::Table(table) => {
-                let (scan, source) = self.scan(table, &reference.columns, alias);
+                let (scan, source) = self.scan(table, alias);
                 (Logical::Scan(scan), source)
             }
             Relation::View(view) => {
                 let (plan, fields) = self.expand_view(view)?;
-                let renamed = |(field, (_, name)): (Field, &(_, String))| Field { name: name.clone(), ..field };
-                (plan, Source::anonymous(fields.into_iter().zip(&reference.columns).map(renamed).collect()))
+                let renamed = |(field, column): (Field, &TableColumn)| Field { name: column.name.clone(), ..field };
+ (plan, Source::anonymous(fields.into_iter().zip(&view.columns).map(renamed).collect()))
             }
         };
-        let numbered = source.fields.iter().zip(&reference.columns);
-        self.columns.origins.extend(numbered.map(|(field, (number, _))| (field.column.id, (relation.id(), *number))));
-        source.name = match reference.spelling.as_slice() {
-            [name] => vec![relation.name().schema.clone(), name.clone()],
-            qualified => qualified[qualified.len() - 2..].to_vec(),
-        };
+        let numbered = source.fields.iter().zip(relation.columns());
+        self.columns.origins.extend(numbered.map(|(field, column)| (field.column.id, (relation.id(), column.number))));
+        source.name = vec![relation.name().schema.clone(), relation.name().name.clone()];
         Ok((plan, source))
     }
 
-    /// Scans a table, whose columns go by these names.
-    pub fn scan(
-        &mut self,
-        table: &Arc<Table>,
-        names: &[(ColumnNumber, String)],
-        alias: Option<&str>,
-    ) -> (Scan, Source) {
+    pub fn scan(&mut self, table: &Arc<Table>, alias: Option<&str>) -> (Scan, Source) {
         let alias = alias.unwrap_or(&table.name.name).to_owned();
         let segment_id = self.columns.add(format!("{alias}.{SEGMENT_ID}"), Type::Int4);
         let (mut columns, mut fields) = (Vec::new(), Vec::new());
-        for (number, name) in names {
-            // A view does not use a column that has been dropped, but a list of aliases still counts it.
-            let mut column = segment_id;
-            if let Some(stored) = table.columns.iter().find(|stored| stored.number == *number) {
-                column = self.columns.add(format!("{alias}.{name}"), stored.ty);
-                self.note_declared(&column.into(), stored.second_digits);
-                columns.push((column, ScanColumn::Stored(stored.clone())));
-                if self.views.len() <= 1 {
-                    self.usage.stored_as.insert(column.id, (table.id, *number));
-                }
-            }
-            fields.push(Field { name: name.clone(), column });
+        for stored in &table.columns {
+            let column = self.columns.add(format!("{alias}.{}", stored.name), stored.ty);
+            self.note_declared(&column.into(), stored.second_digits);
+            columns.push((column, ScanColumn::Stored(stored.clone())));
+            fields.push(Field { name: stored.name.clone(), column });
         }
         columns.push((segment_id, ScanColumn::SegmentId));
         let hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
@@ -192,14 +152,14 @@ impl Binder<'_> {
             let message = format!("infinite recursion detected in rules for relation \"{}\"", view.name.name);
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
-        let query = parse_query(&view.sql)?;
+        let query = self.stored_query(&view.query)?;
         let outer = (
             std::mem::take(&mut self.levels),
             std::mem::take(&mut self.ctes),
             std::mem::take(&mut self.referenced_levels),
         );
         self.views.push(view.clone());
-        let rows = self.query(&query).and_then(|rows| self.materialize(rows));
+        let rows = self.unrecorded(|binder| binder.query(&query).and_then(|rows| binder.materialize(rows)));
         self.views.pop();
         (self.levels, self.ctes, self.referenced_levels) = outer;
         rows
@@ -209,8 +169,4 @@ impl Binder<'_> {
         let column: Column = self.columns.add(name.as_str(), ty);
         Field { name, column }
     }
-}
-
-pub(crate) fn columns_of(relation: &Relation) -> Vec<(ColumnNumber, String)> {
-    relation.columns().iter().map(|column| (column.number, column.name.clone())).collect()
 }

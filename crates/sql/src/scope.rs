@@ -193,9 +193,11 @@ impl Binder<'_> {
     }
 
     /// The fields of `name.*`.
-    pub fn whole_row(&mut self, name: &[String]) -> Result<Vec<Expr>> {
+    pub fn whole_row(&mut self, star: &ast::Expr, name: &[String]) -> Result<Vec<Expr>> {
         let (depth, source) = self.source(name)?;
-        let columns: Vec<Column> = source.fields.iter().map(|field| field.column).collect();
+        let fields = source.fields.clone();
+        self.record_star(star, &fields);
+        let columns: Vec<Column> = fields.iter().map(|field| field.column).collect();
         self.referenced_levels.push(depth);
         self.usage.columns.extend(columns.iter().map(|column| column.id));
         Ok(columns.into_iter().map(Expr::Column).collect())

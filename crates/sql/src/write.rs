@@ -14,10 +14,10 @@ use plan::logical::{Check, Logical, ScanColumn};
 
 use crate::binder::Binder;
 use crate::query::Rows;
-use crate::relation::{columns_of, no_such_relation};
+use crate::relation::no_such_relation;
 use crate::scalar::{coerce_or, is_null, not, round_time};
 use crate::scope::{Clause, Field, Level, Source};
-use crate::syntax::{ast, parse_expr, syntax_error};
+use crate::syntax::{ast, syntax_error};
 use crate::{Statement, Write, WriteVerb};
 
 /// The rows that an UPDATE or DELETE has found.
@@ -68,7 +68,7 @@ pub(crate) fn column_positions(table: &Table, names: &[String]) -> Result<Vec<us
     }
 }
 
-fn assign(value: Expr, column: &TableColumn, what: &str) -> Result<Expr> {
+pub(crate) fn assign(value: Expr, column: &TableColumn, what: &str) -> Result<Expr> {
     let value = coerce_or(value, column.ty, Coercion::Assignment, |from| {
         let message = format!("column \"{}\" is of type {} but {what} is of type {from}", column.name, column.ty);
         SqlError::new(SqlState::DATATYPE_MISMATCH, message).hint("You will need to rewrite or cast the expression.")
@@ -185,14 +185,6 @@ impl Binder<'_> {
         }
     }
 
-    pub fn default_of(&mut self, column: &TableColumn) -> Result<Expr> {
-        let Some(sql) = &column.default else { return Ok(Expr::null(column.ty)) };
-        let outer = std::mem::take(&mut self.levels);
-        let value = parse_expr(sql).and_then(|default| self.standalone(Clause::Default, &default));
-        self.levels = outer;
-        assign(value?, column, "default expression")
-    }
-
     /// Stores rows that have values for the columns at some positions.
     pub fn store_with_defaults(
         &mut self,
@@ -225,22 +217,16 @@ impl Binder<'_> {
         }
         for check in table.checks.iter().sorted_by_key(|check| &check.name) {
             let message = format!("new row for relation \"{relation}\" violates check constraint \"{}\"", check.name);
-            let violated = not(self.check_condition(&check.sql, row.clone())?);
+            let violated = not(self.check_condition(table, &check.condition, row.clone())?);
             checks.push(Check { violated, error: SqlError::new(SqlState::CHECK_VIOLATION, message) });
         }
         let input = Box::new(self.attach(plan, checks.iter().map(|check| &check.violated))?);
         Ok((Logical::Insert { input, table: table.clone(), values, checks }, row))
     }
 
-    pub fn check_condition(&mut self, sql: &str, row: Source) -> Result<Expr> {
-        let level = Level { sources: vec![row], ..Level::default() };
-        self.in_level(level, |binder| binder.condition(Clause::Check, &parse_expr(sql)?))
-    }
-
     /// Leaves the table as the level's first source, and the other FROM items after it.
     fn find_rows(&mut self, table: &Arc<Table>, alias: Option<&ast::Alias>, search: &ast::Search) -> Result<Found> {
-        let names = columns_of(&Relation::Table(table.clone()));
-        let (mut scan, source) = self.scan(table, &names, alias.map(|alias| alias.name.as_str()));
+        let (mut scan, source) = self.scan(table, alias.map(|alias| alias.name.as_str()));
         let (segment_id, row_id) = (source.hidden[0].column, self.columns.add("row_id", Type::Int8));
         scan.columns.push((row_id, ScanColumn::RowId));
         self.level().sources.push(source.aliased(alias)?);

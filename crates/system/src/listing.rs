@@ -91,8 +91,7 @@ fn as_view(heading: &Heading) -> Relation {
         id: heading.id,
         name: QualifiedName { schema: heading.schema.to_owned(), name: heading.name.to_owned() },
         columns: (1..).zip(heading.columns).map(column).collect(),
-        sql: String::new(),
-        references: Vec::new(),
+        query: Default::default(),
     }))
 }
 
@@ -101,7 +100,7 @@ pub(crate) fn is_table(relation: &Relation) -> bool {
     relation.as_table().is_some() || relation.id() < FIRST_VIEW
 }
 
-/// A view, if it is a user's. The system's have no text.
+/// A view, if it is a user's. The system's have no query.
 pub(crate) fn as_users_view(relation: &Relation) -> Option<&View> {
-    if let Relation::View(view) = relation { Some(&**view).filter(|view| !view.sql.is_empty()) } else { None }
+    if let Relation::View(view) = relation { Some(&**view).filter(|view| !view.query.terms.is_empty()) } else { None }
 }

@@ -19,6 +19,7 @@ mod ports;
 mod postgres;
 mod session;
 mod status;
+mod views;
 mod wire;
 
 pub use cluster::{Cluster, eventually};
@@ -26,4 +27,5 @@ pub use comparison::difference;
 pub use postgres::Postgres;
 pub use session::{Session, sqlstate};
 pub use status::{Process, Processes, Role, Status};
+pub use views::{RoundTrip, view_round_trip};
 pub use wire::{Reply, Wire};

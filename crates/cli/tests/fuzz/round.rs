@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use model::{Rule, RuleSet};
-use testbed::{Reply, Wire, difference};
+use testbed::{Reply, RoundTrip, Wire, difference, view_round_trip};
 
 use crate::dice::{Dice, Part};
 use crate::errors::{Mistake, without_mistake};
@@ -23,6 +23,8 @@ const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers
 const LONGEST_STATEMENT: usize = 5000;
 /// This share of the statements is run again under EXPLAIN, to count the rules that fire.
 const EXPLAINED_PERCENT: usize = 10;
+/// Unless `FUZZ_VIEWS_ONE_IN` says otherwise, one in so many queries also makes the round trip as a view.
+const VIEWS_ONE_IN: usize = 25;
 const MOST_FINDINGS: usize = 5;
 
 /// The only errors that Ledgerline may give where PostgreSQL answers. SQL leaves open for which rows an expression is
@@ -101,7 +103,7 @@ impl Round {
             let mut seeds = std::iter::repeat_with(|| dice.seed());
             let seed = seeds.find(|&seed| round.statement(seed, &[]).sql.len() <= LONGEST_STATEMENT).unwrap();
             round.try_one(seed, &switches, &mut tally).await;
-            if tally.findings.len() == MOST_FINDINGS {
+            if tally.findings.len() >= MOST_FINDINGS {
                 break;
             }
         }
@@ -138,6 +140,10 @@ impl Round {
                 if has_rows && statement.check.is_none() {
                     tally.count("answers with at least one row");
                 }
+                let is_query = statement.check.is_none() && matches!(statement.purpose, Purpose::Answer);
+                if is_query && seed.is_multiple_of(crate::variable("FUZZ_VIEWS_ONE_IN", VIEWS_ONE_IN) as u64) {
+                    self.try_as_view(&statement.sql, tally).await;
+                }
                 if statement.is_explained {
                     must(&mut self.ours, "BEGIN").await;
                     tally.count_rules(self.ours.rules_fired_by(&statement.sql).await);
@@ -171,6 +177,14 @@ impl Round {
                 eprintln!("{finding}\n");
                 tally.findings.push(finding);
             }
+        }
+    }
+
+    async fn try_as_view(&mut self, sql: &str, tally: &mut Tally) {
+        match view_round_trip(&mut self.ours, &mut self.reference, sql, &sql.replace(FENCE, "OFFSET 0")).await {
+            RoundTrip::Skipped => tally.count("round trips of views that PostgreSQL could not make"),
+            RoundTrip::Agreed => tally.count("round trips of views"),
+            RoundTrip::Differed(how) => tally.findings.push(format!("FUZZ_SEED={}\n{sql}\n{how}", self.seed)),
         }
     }
 

@@ -5,7 +5,7 @@
 //! alone, and must fail with that SQLSTATE. Each script has a schema of its own. `SCRIPT=name` picks some by name.
 
 use futures::StreamExt;
-use testbed::{Cluster, Postgres, Reply, Wire, difference};
+use testbed::{Cluster, Postgres, Reply, RoundTrip, Wire, difference, view_round_trip};
 
 use crate::LEDGERLINE;
 
@@ -36,7 +36,22 @@ async fn so_it_does_with_every_rule_disabled() {
     run_scripts(3, 1, "-c ledgerline.disabled_rules=all").await;
 }
 
+#[tokio::test]
+async fn each_query_does_as_a_view_after_renames_and_when_remade_from_its_definition() {
+    run_scripts_with(2, 1, "", Queries::AlsoAsViews).await;
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Queries {
+    AsWritten,
+    AlsoAsViews,
+}
+
 async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) {
+    run_scripts_with(hosts, segments_per_host, options, Queries::AsWritten).await;
+}
+
+async fn run_scripts_with(hosts: u16, segments_per_host: u16, options: &str, queries: Queries) {
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, hosts, segments_per_host), Postgres::start());
     let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql/scripts")).unwrap();
     let wanted = std::env::var("SCRIPT").unwrap_or_default();
@@ -48,7 +63,7 @@ async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) {
         let schema = format!("-c search_path=script_{name}");
         let ours = Wire::connect(cluster.port(), &format!("{schema} -c statement_timeout=120s {options}")).await;
         let script = format!("CREATE SCHEMA script_{name};\n{}", std::fs::read_to_string(&path).unwrap());
-        run_script(&name, &script, ours, Wire::connect(postgres.port(), &schema).await).await
+        run_script(&name, &script, ours, Wire::connect(postgres.port(), &schema).await, queries).await
     };
     let failures: Vec<_> = futures::stream::iter(scripts).map(run).buffer_unordered(SCRIPTS_AT_ONCE).collect().await;
     assert!(!failures.is_empty(), "there is no such script");
@@ -58,8 +73,9 @@ async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) {
     cluster.status().await.assert_within_memory_caps();
 }
 
-async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wire) -> Vec<String> {
+async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wire, queries: Queries) -> Vec<String> {
     let (mut failures, mut sql, mut expected_code) = (Vec::new(), String::new(), None);
+    let mut round_trips = 0;
     for (number, line) in script.lines().enumerate() {
         if line.trim_start().starts_with("--") {
             expected_code = line.strip_prefix("-- expect: ").or(expected_code);
@@ -78,12 +94,36 @@ async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wir
                     |reply: &Reply| matches!(reply, Reply::Error { code, .. } if expected.starts_with(code));
                 (!got.iter().any(is_expected)).then(|| format!("expected {expected}, got {got:?}"))
             }
-            None => difference(&sql, &reference.query(&without_distribution(&sql)).await, &got),
+            None => match difference(&sql, &reference.query(&without_distribution(&sql)).await, &got) {
+                None if queries == Queries::AlsoAsViews && can_be_view(&sql, &mut reference).await => {
+                    match view_round_trip(&mut ours, &mut reference, &sql, &sql).await {
+                        RoundTrip::Skipped => None,
+                        RoundTrip::Agreed => {
+                            round_trips += 1;
+                            None
+                        }
+                        RoundTrip::Differed(how) => Some(how),
+                    }
+                }
+                problem => problem,
+            },
         };
         failures.extend(problem.map(|problem| format!("{name}.sql:{number}: {}\n{problem}", sql.trim())));
     }
     assert!(sql.trim().is_empty(), "{name}.sql ends in the middle of a statement: {sql}");
+    if queries == Queries::AlsoAsViews {
+        println!("{name}.sql: {round_trips} queries made the round trip as views");
+    }
     failures
+}
+
+/// Whether it is a single query, and the script is not in a transaction of its own.
+async fn can_be_view(sql: &str, reference: &mut Wire) -> bool {
+    let is_query = ["SELECT", "WITH", "VALUES", "TABLE", "("].iter().any(|start| sql.trim_start().starts_with(start));
+    let is_outside = Reply::Row(vec![Some(b"t".to_vec())]);
+    is_query
+        && sql.matches(';').count() == 1
+        && reference.query("SELECT now() = statement_timestamp()").await.contains(&is_outside)
 }
 
 pub fn without_distribution(sql: &str) -> String {

@@ -8,6 +8,7 @@
 
 mod access;
 mod comments;
+mod definition;
 mod numbering;
 mod roles;
 
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
+pub use definition::{Definition, RangeEntry, RangeIndex, Term};
 pub use numbering::Numbering;
 pub use roles::{BOOTSTRAP_ROLE, Membership, Role, Roles, no_such_role};
 
@@ -52,8 +54,7 @@ pub struct TableColumn {
     /// For a `time(p)` or `timestamp(p)`: the digits of a second that values are rounded to, if fewer than all six.
     pub second_digits: Option<u8>,
     pub not_null: bool,
-    /// SQL text, bound again by each INSERT.
-    pub default: Option<String>,
+    pub default: Option<Definition>,
     /// What rows written before the column was added read as.
     pub missing: Value,
 }
@@ -62,9 +63,7 @@ pub struct TableColumn {
 pub struct CheckConstraint {
     pub id: ObjectId,
     pub name: String,
-    pub sql: String,
-    /// Those that it uses.
-    pub columns: Vec<ColumnNumber>,
+    pub condition: Definition,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,18 +85,7 @@ pub struct View {
     pub name: QualifiedName,
     /// Numbered by position, since a view can only gain more at the end.
     pub columns: Vec<TableColumn>,
-    /// The query, bound again at each use.
-    pub sql: String,
-    /// The relations that the query names, as it spells them. They keep this meaning through renames.
-    pub references: Vec<ViewReference>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ViewReference {
-    pub spelling: Vec<String>,
-    pub relation: ObjectId,
-    /// A table's columns as they were, so that `*` and old names keep their meaning through ALTER TABLE.
-    pub columns: Vec<(ColumnNumber, String)>,
+    pub query: Definition,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -153,8 +141,8 @@ impl Relation {
     }
 
     fn references(&self) -> impl Iterator<Item = ObjectId> {
-        let references = if let Relation::View(view) = self { view.references.as_slice() } else { &[] };
-        references.iter().map(|reference| reference.relation)
+        let query = if let Relation::View(view) = self { Some(&view.query) } else { None };
+        query.into_iter().flat_map(Definition::relations)
     }
 }
 

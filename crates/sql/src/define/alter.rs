@@ -10,7 +10,7 @@ use crate::Statement;
 use crate::binder::Binder;
 use crate::relation::{no_such_relation, wrong_kind};
 use crate::scope::refuse;
-use crate::syntax::{Alteration, ColumnDefinition, ObjectKind, respell_columns};
+use crate::syntax::{Alteration, ColumnDefinition, ObjectKind};
 use crate::write::{column_position, no_such_column};
 
 fn column_exists(table: &Table, name: &str) -> SqlError {
@@ -102,14 +102,10 @@ impl Binder<'_> {
                 check_column_name(new)?;
                 let position = column_position(table, old)?;
                 table.columns[position].name.clone_from(new);
-                for check in &mut table.checks {
-                    check.sql = respell_columns(&check.sql, Some((old, new)))?;
-                }
             }
             Alteration::SetDefault { column, default } => {
                 let position = column_position(table, column)?;
-                table.columns[position].default.clone_from(default);
-                self.for_stored_text().default_of(&table.columns[position])?;
+                table.columns[position].default = self.define_default(&table.columns[position], default.as_ref())?;
             }
             Alteration::DropNotNull(column) => {
                 let position = column_position(table, column)?;
@@ -145,14 +141,11 @@ impl Binder<'_> {
         let number = table.columns[position].number;
         refuse(table.columns.len() == 1, "a table without columns")?;
 
-        let mut users = Vec::new();
-        for dependent in self.catalog.dependents(table.id) {
-            let (Relation::View(view), mut binder) = (dependent, self.for_stored_text()) else { continue };
-            binder.expand_view(view)?;
-            if binder.usage.includes(table.id, number) {
-                users.push(view.clone());
-            }
-        }
+        let user = |dependent: &Relation| match dependent {
+            Relation::View(view) if view.query.reads_column(table.id, number) => Some(view.clone()),
+            _ => None,
+        };
+        let users: Vec<_> = self.catalog.dependents(table.id).filter_map(user).collect();
         if let (Some(view), false) = (users.first(), cascade) {
             let column = format!("column {name} of table {}", table.name.name);
             return Err(SqlError::new(
@@ -164,7 +157,7 @@ impl Binder<'_> {
         }
         self.drop_relations(users.iter().map(|view| view.id).collect(), true)?;
 
-        table.checks.retain(|check| !check.columns.contains(&number));
+        table.checks.retain(|check| !check.condition.checks_column(number));
         // The rows stay where they are, and nothing says any longer where that is.
         if matches!(&table.distribution, Distribution::Hashed(keys) if keys.contains(&number)) {
             table.distribution = Distribution::Random;

@@ -1,8 +1,9 @@
 //! DROP. A view is always dropped before what it reads, and a schema after all that is in it.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
-use model::catalog::{CatalogChange, no_such_schema};
+use model::catalog::{CatalogChange, Definition, Relation, Table, no_such_schema};
 use model::{ObjectId, Result, SqlError, SqlState};
 
 use crate::Statement;
@@ -58,6 +59,7 @@ impl Binder<'_> {
 
     pub(super) fn drop_relations(&mut self, mut pending: Vec<ObjectId>, cascade: bool) -> Result<()> {
         let named: HashSet<_> = pending.iter().copied().collect();
+        let mut dropped = HashSet::new();
         while let Some(&id) = pending.last() {
             let dependent = self.catalog.dependents(id).find(|view| cascade || named.contains(&view.id())).cloned();
             match dependent {
@@ -80,10 +82,37 @@ impl Binder<'_> {
                 None => {
                     if self.catalog.get(id).is_some() {
                         self.change(CatalogChange::Drop(id))?;
+ dropped.insert(id);
                     }
                     pending.pop();
                 }
             }
+        }
+        self.drop_expressions_naming(&dropped, cascade)
+    }
+
+    /// A default or a check depends on a relation that it names as a `regclass`.
+    fn drop_expressions_naming(&mut self, dropped: &HashSet<ObjectId>, cascade: bool) -> Result<()> {
+        let depends = |definition: &Definition| definition.relations().any(|id| dropped.contains(&id));
+        let has_dependents = |table: &&Arc<Table>| {
+            let defaults = table.columns.iter().flat_map(|column| &column.default);
+            defaults.chain(table.checks.iter().map(|check| &check.condition)).any(depends)
+        };
+        for old in self.catalog.tables().filter(has_dependents).cloned().collect::<Vec<_>>() {
+            let dependent = format!("a default or check of table {}", old.name.name);
+            if !cascade {
+                let message = "cannot drop desired object(s) because other objects depend on them";
+                return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                    .detail(format!("{dependent} depends on them"))
+                    .hint("Use DROP ... CASCADE to drop the dependent objects too."));
+            }
+            self.notice(SqlState::SUCCESSFUL_COMPLETION, format!("drop cascades to {dependent}"));
+            let mut new = Table::clone(&old);
+            new.checks.retain(|check| !depends(&check.condition));
+            for column in &mut new.columns {
+                column.default.take_if(|default| depends(default));
+            }
+            self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }
         Ok(())
     }

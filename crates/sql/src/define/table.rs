@@ -1,8 +1,9 @@
 //! CREATE TABLE, in all its forms, and TRUNCATE.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use model::catalog::{CheckConstraint, Distribution, Privileges, QualifiedName, Relation, Table, TableColumn};
+use model::catalog::{CheckConstraint, Definition, Distribution, Privileges, QualifiedName, Relation, Table, TableColumn};
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use crate::binder::Binder;
@@ -10,10 +11,10 @@ use crate::query::Rows;
 use crate::relation::SEGMENT_ID;
 use crate::scope::Field;
 use crate::syntax::{
-    CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, respell_columns,
+    CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement,
     syntax_error,
 };
-use crate::write::{check_distinct_columns, column_position, row_of};
+use crate::write::{check_distinct_columns, column_position};
 use crate::{Statement, WriteVerb};
 
 const MAX_COLUMNS: u16 = 1600;
@@ -130,28 +131,7 @@ impl Binder<'_> {
                 }
                 TableElement::Check(check) => checks.push(check),
                 TableElement::Like { table: model, defaults, constraints } => {
-                    let model = self.table(model)?;
-                    self.require_on_rows(model.id, Privileges::SELECT);
-                    for column in &model.columns {
-                        let (not_null, default) = (column.not_null, column.default.clone().filter(|_| *defaults));
-                        self.add_column(
-                            &mut table,
-                            &ColumnDefinition {
-                                not_null,
-                                default,
-                                ..plain_column(column.name.clone(), column.ty, column.second_digits)
-                            },
-                        )?;
-                    }
-                    let copy = |check: &CheckConstraint| CheckDefinition {
-                        name: Some(check.name.clone()),
-                        sql: check.sql.clone(),
-                    };
-                    model
-                        .checks
-                        .iter()
-                        .filter(|_| *constraints)
-                        .try_for_each(|check| self.add_check(&mut table, &copy(check)))?;
+                    self.add_like(&mut table, model, *defaults, *constraints)?;
                 }
             }
         }
@@ -159,8 +139,29 @@ impl Binder<'_> {
             return Err(SqlError::unsupported("a table without columns"));
         }
         check_distinct_columns(table.columns.iter().map(|column| &column.name))?;
-        checks.into_iter().try_for_each(|check| self.add_check(&mut table, check))?;
+        for CheckDefinition { name, condition } in checks {
+            let condition = self.define_check(&table, condition)?;
+            self.add_check(&mut table, name.as_ref(), condition)?;
+        }
         Ok(table)
+    }
+
+    /// LIKE copies defaults and checks as they are stored, so they mean what they mean in the model.
+    fn add_like(&mut self, table: &mut Table, model: &[String], defaults: bool, constraints: bool) -> Result<()> {
+        let model = self.table(model)?;
+        self.require_on_rows(model.id, Privileges::SELECT);
+        let mut numbers = HashMap::new();
+        for column in &model.columns {
+            self.add_column(table, &plain_column(column.name.clone(), column.ty, column.second_digits))?;
+            let copy = table.columns.last_mut().expect("a column was added");
+            copy.not_null = column.not_null;
+            copy.default = column.default.clone().filter(|_| defaults);
+            numbers.insert(column.number, copy.number);
+        }
+        for check in model.checks.iter().filter(|_| constraints) {
+            self.add_check(table, Some(&check.name), check.condition.renumbered(|number| numbers[&number]))?;
+        }
+        Ok(())
     }
 
     pub(super) fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
@@ -175,30 +176,23 @@ impl Binder<'_> {
                 format!("tables can have at most {MAX_COLUMNS} columns"),
             ));
         }
-        let (number, name, default) = (table.next_column, name.clone(), default.clone());
-        let column = TableColumn { number, name, ty, second_digits, not_null, default, missing: Value::Null };
-        self.for_stored_text().default_of(&column)?;
+        let number = table.next_column;
+        let name = name.clone();
+        let mut column = TableColumn { number, name, ty, second_digits, not_null, default: None, missing: Value::Null };
+        column.default = self.define_default(&column, default.as_ref())?;
         table.columns.push(column);
         table.next_column = number.next();
         Ok(())
     }
 
-    /// The positions of the columns that a CHECK uses.
-    fn columns_checked(&self, table: &Table, sql: &str) -> Result<Vec<usize>> {
-        let mut binder = self.for_stored_text();
-        let values: Vec<_> = table.columns.iter().map(|column| binder.columns.add(&column.name, column.ty)).collect();
-        binder.check_condition(sql, row_of(table, &values))?;
-        Ok((0..values.len()).filter(|position| binder.usage.columns.contains(&values[*position].id)).collect())
-    }
-
-    fn add_check(&mut self, table: &mut Table, check: &CheckDefinition) -> Result<()> {
-        let positions = self.columns_checked(table, &check.sql)?;
-        let stem = match positions.as_slice() {
-            [only] => format!("{}_{}_check", table.name.name, table.columns[*only].name),
+    fn add_check(&mut self, table: &mut Table, name: Option<&String>, condition: Definition) -> Result<()> {
+        let used: Vec<_> = table.columns.iter().filter(|column| condition.checks_column(column.number)).collect();
+        let stem = match used.as_slice() {
+            [only] => format!("{}_{}_check", table.name.name, only.name),
             _ => format!("{}_check", table.name.name),
         };
         let is_taken = |name: &String| table.checks.iter().any(|check| check.name == *name);
-        let name = match &check.name {
+        let name = match name {
             Some(name) if is_taken(name) => {
                 return Err(SqlError::new(
                     SqlState::DUPLICATE_OBJECT,
@@ -211,13 +205,7 @@ impl Binder<'_> {
                 numbered.find(|name| !is_taken(name)).expect("numbers do not run out")
             }
         };
-        let columns = positions.into_iter().map(|position| table.columns[position].number).collect();
-        table.checks.push(CheckConstraint {
-            id: self.fresh_object(),
-            name,
-            columns,
-            sql: respell_columns(&check.sql, None)?,
-        });
+        table.checks.push(CheckConstraint { id: self.fresh_object(), name, condition });
         Ok(())
     }
 

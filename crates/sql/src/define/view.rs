@@ -1,4 +1,4 @@
-//! CREATE VIEW. How a view keeps its meaning is told in [`crate::relation`].
+//! CREATE VIEW. How a view keeps its meaning is told in [`crate::stored`].
 
 use std::sync::Arc;
 
@@ -9,15 +9,13 @@ use crate::Statement;
 use crate::binder::Binder;
 use crate::relation::wrong_kind;
 use crate::scope::Field;
-use crate::syntax::{CreateView, parse_query, syntax_error};
+use crate::syntax::{CreateView, syntax_error};
 use crate::write::check_distinct_columns;
 
 impl Binder<'_> {
     pub fn create_view(&mut self, create: &CreateView) -> Result<Statement> {
-        let CreateView { name, temporary, replace, column_names, sql } = create;
-        let mut binder = self.for_stored_text();
-        let rows = binder.query(&*parse_query(sql)?)?;
-        let (_, mut fields) = binder.materialize(rows)?;
+        let CreateView { name, temporary, replace, column_names, query } = create;
+        let (query, binder, mut fields) = self.define_query(query, column_names)?;
         if column_names.len() > fields.len() {
             return Err(syntax_error("CREATE VIEW specifies more column names than columns"));
         }
@@ -32,13 +30,17 @@ impl Binder<'_> {
         let columns = (1..=u16::MAX).zip(&fields).map(column).collect();
 
         // A view of a temporary relation must go when that does.
-        let (references, temp_schema) = (binder.usage.relations, self.environment.temp_schema());
-        let mut referenced = references.iter().filter_map(|reference| self.catalog.get(reference.relation));
-        let is_temporary = *temporary || referenced.any(|relation| relation.name().schema == temp_schema);
+        let temp_schema = self.environment.temp_schema();
+        let is_temporary = *temporary || query.relations().filter_map(|id| self.catalog.get(id)).any(|relation| relation.name().schema == temp_schema);
         let name = self.place(name, is_temporary)?;
-        let view = |id| Arc::new(View { id, name: name.clone(), columns, sql: sql.clone(), references });
+        let view = |id| Arc::new(View { id, name: name.clone(), columns, query });
         match self.catalog.find(&name).filter(|_| *replace).cloned() {
-            None => self.create_relation(Relation::View(view(self.fresh_object())))?,
+            None => {
+ let new = view(self.fresh_object());
+ // Written out in full, the query may pass a limit. It must fail now rather than when it is read.
+ self.for_stored_text().expand_view(&new)?;
+ self.create_relation(Relation::View(new))?;
+}
             Some(Relation::Table(_)) => return Err(wrong_kind(&name, "view")),
             Some(Relation::View(old)) => {
                 self.require_owner(old.id)?;

@@ -65,6 +65,7 @@ impl Binder<'_> {
                 (joined.plan, Source::anonymous(unqualified_fields(&joined.sources).cloned().collect()))
             }
         };
+        self.record_source(item, &source);
         Ok(FromItem { plan, sources: vec![source.aliased(alias)?] })
     }
 

@@ -125,6 +125,7 @@ impl Binder<'_> {
         let Some(output) = named.or_else(|| self.output_spelled_like(item)) else {
             return resolve_unknown(self.in_clause(Clause::GroupBy, |binder| binder.scalar(item))?);
         };
+        self.record_output(item, output);
         targets.settle_type(output)?;
         let key = targets.exprs[output].clone();
         let used = self.columns_needed_by(&key);

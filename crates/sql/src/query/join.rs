@@ -13,6 +13,8 @@ use crate::syntax::ast::{JoinConstraint, Preserved};
 /// What a USING list gives.
 struct Using {
     condition: Expr,
+    /// The columns that the condition compares.
+    equal: Vec<(Column, Column)>,
     merged: Vec<Field>,
     /// The merged columns that are not simply one side's.
     computed: Vec<(Column, Expr)>,
@@ -48,8 +50,9 @@ impl Binder<'_> {
                 .unique()
                 .collect(),
         };
-        let Using { condition, merged, computed, rest } =
+        let Using { condition, equal, merged, computed, rest } =
             self.using(&names, &left.sources, &right.sources, preserved)?;
+        self.record_using(constraint, &equal, &computed);
         if !names.is_empty() {
             sources.retain(|source| !source.name.is_empty());
             sources.iter_mut().for_each(|source| source.needs_qualifier = true);
@@ -71,9 +74,11 @@ impl Binder<'_> {
             return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
         }
         let (mut equalities, mut merged, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        let mut equal = Vec::new();
         for name in names {
             let (left, right) = (using_column(name, left, "left")?, using_column(name, right, "right")?);
             self.usage.columns.extend([left.id, right.id]);
+            equal.push((left, right));
             let ty = expr::common_type("JOIN/USING", &[left.ty, right.ty])?;
             equalities.push(expr::compare(CompareOp::Eq, left.into(), right.into())?);
             let coerced = |column: Column| expr::coerce(column.into(), ty, Coercion::Implicit);
@@ -91,7 +96,7 @@ impl Binder<'_> {
         }
         let rest =
             unqualified_fields(left).chain(unqualified_fields(right)).filter(|field| !names.contains(&field.name));
-        Ok(Using { condition: Expr::all(equalities), merged, computed, rest: rest.cloned().collect() })
+        Ok(Using { condition: Expr::all(equalities), equal, merged, computed, rest: rest.cloned().collect() })
     }
 
     fn plan_join(&mut self, left: Logical, right: Logical, preserved: Preserved, condition: Expr) -> Result<Logical> {

@@ -70,10 +70,12 @@ impl Binder<'_> {
         let mut outputs = Vec::new();
         for ast::Output { expr: item, alias } in items {
             if let ast::Expr::Star(qualifier) = item {
-                outputs.extend(self.wildcard(qualifier)?);
+                outputs.extend(self.wildcard(item, qualifier)?);
             } else {
                 let bound = self.output(item, outputs.len())?;
-                outputs.push((alias.clone().unwrap_or_else(|| self.output_name(item)), bound));
+                let name = alias.clone().unwrap_or_else(|| self.output_name(item));
+ self.record_label(item, &name);
+ outputs.push((name, bound));
             }
             if outputs.len() > MAX_OUTPUTS {
                 let message = format!("target lists can have at most {MAX_OUTPUTS} entries");
@@ -95,7 +97,7 @@ impl Binder<'_> {
         self.level().outputs_with_subqueries.iter().find(|(output, _)| output == item).map(|(_, position)| *position)
     }
 
-    fn wildcard(&mut self, qualifier: &[String]) -> Result<Vec<(String, Expr)>> {
+    fn wildcard(&mut self, star: &ast::Expr, qualifier: &[String]) -> Result<Vec<(String, Expr)>> {
         let fields: Vec<_> = match qualifier {
             [] if self.level().sources.is_empty() => {
                 return Err(syntax_error("SELECT * with no tables specified is not valid"));
@@ -103,6 +105,7 @@ impl Binder<'_> {
             [] => unqualified_fields(&self.level().sources).cloned().collect(),
             _ => self.source(qualifier)?.1.fields.clone(),
         };
+        self.record_star(star, &fields);
         self.usage.columns.extend(fields.iter().map(|field| field.column.id));
         Ok(fields.into_iter().map(|field| (field.name, field.column.into())).collect())
     }

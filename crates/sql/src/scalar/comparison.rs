@@ -81,7 +81,7 @@ impl Binder<'_> {
     /// A row IS NULL when all its fields are, and IS NOT NULL when none is.
     pub(super) fn null_test(&mut self, operand: &ast::Expr, negated: bool) -> Result<Expr> {
         let fields = match operand {
-            ast::Expr::Star(name) => self.whole_row(name)?,
+            ast::Expr::Star(name) => self.whole_row(operand, name)?,
             _ => self.scalars(row_fields(operand).unwrap_or(std::slice::from_ref(operand)))?,
         };
         let test = |field| resolve_unknown(field).map(|field| not_if(negated, is_null(field)));

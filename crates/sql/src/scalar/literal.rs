@@ -59,7 +59,7 @@ impl Binder<'_> {
 }
 
 /// The bit that stands for each field in an interval's first type modifier, finest first.
-const INTERVAL_FIELDS: [(&str, i32); 6] =
+pub(crate) const INTERVAL_FIELDS: [(&str, i32); 6] =
     [("second", 1 << 12), ("minute", 1 << 11), ("hour", 1 << 10), ("day", 1 << 3), ("month", 1 << 1), ("year", 1 << 2)];
 
 /// `INTERVAL 'text' field [TO field]`. The last field is the unit of a bare number, and all finer ones are cut.

@@ -10,9 +10,10 @@ mod statistics;
 mod subquery;
 mod window;
 
+pub(crate) use aggregate::is_aggregate;
 use expr::{Coercion, CompareOp, Expr, unify};
 pub(crate) use function::no_such_function;
-pub(crate) use literal::round_time;
+pub(crate) use literal::{INTERVAL_FIELDS, round_time};
 use model::{Result, SqlError, SqlState, Type};
 pub(crate) use subquery::Deferred;
 
@@ -76,7 +77,7 @@ pub(crate) fn unify_in_place(construct: &str, mut exprs: Vec<&mut Expr>) -> Resu
 
 impl Binder<'_> {
     pub fn scalar(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        self.nested(|binder| binder.scalar_node(expr))
+        self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))
     }
 
     pub fn scalars<'e>(&mut self, exprs: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Vec<Expr>> {

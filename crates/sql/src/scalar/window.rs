@@ -72,7 +72,7 @@ impl Binder<'_> {
             Ok(ast::Window {
                 base: None,
                 partition_by: base.partition_by,
-                order_by: [window.order_by.clone(), base.order_by].concat(),
+                order_by: if window.order_by.is_empty() { base.order_by } else { window.order_by.clone() },
                 frame: window.frame.clone(),
             })
         }
@@ -159,8 +159,9 @@ impl Binder<'_> {
             }
             _ => self.inherit(over)?,
         };
+        self.record_window(over, &window);
         self.in_clause(Clause::WindowDefinition, |binder| {
-            let partition_by = binder.scalars(&window.partition_by)?.into_iter().map(resolve_unknown);
+            let partition_by = binder.scalars(window.partition_by.iter())?.into_iter().map(resolve_unknown);
             let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;
             let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::by_key).collect();
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;

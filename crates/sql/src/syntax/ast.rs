@@ -131,13 +131,14 @@ pub(crate) struct OrderKey {
     pub nulls_first: bool,
 }
 
+/// Its copies share their expressions, which [`crate::stored`] knows by their addresses.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Window {
     /// The named window that it builds on.
     pub base: Option<String>,
-    pub partition_by: Vec<Expr>,
-    pub order_by: Vec<OrderKey>,
-    pub frame: Option<Frame>,
+    pub partition_by: Arc<[Expr]>,
+    pub order_by: Arc<[OrderKey]>,
+    pub frame: Option<Arc<Frame>>,
 }
 
 #[derive(Clone, PartialEq)]

@@ -156,13 +156,13 @@ pub(crate) struct ColumnDefinition {
     pub ty: Type,
     pub second_digits: Option<u8>,
     pub not_null: bool,
-    pub default: Option<String>,
+    pub default: Option<ast::Expr>,
     pub checks: Vec<CheckDefinition>,
 }
 
 pub(crate) struct CheckDefinition {
     pub name: Option<String>,
-    pub sql: String,
+    pub condition: ast::Expr,
 }
 
 pub(crate) enum DistributedBy {
@@ -176,7 +176,7 @@ pub(crate) struct CreateView {
     pub temporary: bool,
     pub replace: bool,
     pub column_names: Vec<String>,
-    pub sql: String,
+    pub query: Box<ast::Query>,
 }
 
 pub(crate) enum Alteration {
@@ -186,7 +186,7 @@ pub(crate) enum Alteration {
     AddColumn { column: ColumnDefinition, if_not_exists: bool },
     DropColumn { name: String, if_exists: bool, cascade: bool },
     RenameColumn { old: String, new: String },
-    SetDefault { column: String, default: Option<String> },
+    SetDefault { column: String, default: Option<ast::Expr> },
     DropNotNull(String),
     DropConstraint { name: String, if_exists: bool },
 }

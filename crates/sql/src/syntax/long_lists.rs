@@ -117,7 +117,7 @@ mod tests {
 
     use super::*;
     use crate::syntax::extensions::Extensions;
-    use crate::syntax::{Command, lower, parse_query, respell_relations};
+    use crate::syntax::{Command, lower, parse_query};
 
     fn rows(count: usize) -> String {
         format!("VALUES {}", (0..count).map(|n| format!("({n}, (SELECT 'é' FROM t))")).join(" , "))
@@ -145,12 +145,10 @@ mod tests {
             assert_eq!(find(&tokens).len(), long_lists);
             let text = Text { sql, tokens };
             let lower = |tree: &_| lower::statement(tree, &text, Extensions::default(), &[]);
-            let (Command::Query(whole), _) = grammar::parse(&text.sql, &text.tokens, lower).unwrap().unwrap() else {
+            let Command::Query(whole) = grammar::parse(&text.sql, &text.tokens, lower).unwrap().unwrap() else {
                 panic!("{} is a query", &text.sql[..40]);
             };
             assert!(whole == parse_query(&text.sql).unwrap(), "{}", &text.sql[..40]);
-            let renamed = respell_relations(&text.sql, &[(&["t".to_owned()], "u".to_owned())]);
-            assert!(renamed == text.sql.replace("FROM t", "FROM u t"), "{}", &text.sql[..40]);
         }
     }
 

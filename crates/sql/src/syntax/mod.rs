@@ -12,7 +12,6 @@ mod extensions;
 mod long_lists;
 mod lower;
 mod redact;
-mod rename;
 mod text;
 
 use std::fmt;
@@ -20,11 +19,8 @@ use std::sync::Arc;
 
 pub(crate) use command::*;
 pub(crate) use grammar::{syntax_error, too_complex};
-use lower::Mentions;
 use model::Result;
 pub use redact::without_passwords;
-pub(crate) use rename::respell_columns;
-pub use rename::respell_relations;
 use text::Text;
 
 use crate::Statement;
@@ -42,15 +38,14 @@ pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
         let (sql, tokens) = grammar::scan(sql)?;
         let mut statements = Vec::new();
         for text in text::statements(&sql, &tokens) {
-            let (command, _) = parse_statement(text)?;
-            statements.push(Parsed::new(command));
+            statements.push(Parsed::new(parse_statement(text)?));
         }
         Ok(statements)
     };
     parse_all().map_err(|error| redact::error_without_passwords(sql, error))
 }
 
-fn parse_statement(mut text: Text) -> Result<(Command, Mentions)> {
+fn parse_statement(mut text: Text) -> Result<Command> {
     let extensions = extensions::take_from(&mut text)?;
     let lists = long_lists::find(&text.tokens);
     let short = long_lists::shortened(&text, &lists);
@@ -59,31 +54,21 @@ fn parse_statement(mut text: Text) -> Result<(Command, Mentions)> {
 
 /// Parses a stored view.
 pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
-    parse_with_mentions(sql).map(|(query, _)| query)
-}
-
-fn parse_with_mentions(sql: &str) -> Result<(Box<ast::Query>, Mentions)> {
     let (sql, tokens) = grammar::scan(sql)?;
     match parse_statement(Text { sql, tokens })? {
-        (Command::Query(query), mentions) => Ok((query, mentions)),
-        (Command::Refused(error), _) => Err(error),
+        Command::Query(query) => Ok(query),
+        Command::Refused(error) => Err(error),
         _ => Err(syntax_error("a query was expected")),
     }
 }
 
 /// Parses a stored DEFAULT or CHECK expression.
 pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
-    let query = parse_query(&query_of_expr(sql))?;
+    // The grammar reads only statements.
+    let query = parse_query(&format!("SELECT ({sql}\n)"))?;
     let ast::Body::Select(mut select) = query.body else { return Err(syntax_error("an expression was expected")) };
     select.outputs.pop().map(|output| output.expr).ok_or_else(|| syntax_error("an expression was expected"))
 }
-
-/// The grammar reads only statements.
-fn query_of_expr(sql: &str) -> String {
-    format!("{EXPR_PREFIX}{sql}\n)")
-}
-
-const EXPR_PREFIX: &str = "SELECT (";
 
 /// Parses the name of a type that was given as a string.
 pub fn parse_type(text: &str) -> Result<model::Type> {

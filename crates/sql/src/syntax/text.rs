@@ -86,17 +86,6 @@ impl Text<'_> {
         self.siblings(start).find(|position| self.has_words(*position, words))
     }
 
-    /// The position after the last of the siblings from `start`.
-    pub fn end_of_list(&self, start: usize) -> usize {
-        self.siblings(start).last().map_or(start, |last| last + 1)
-    }
-
-    /// The same, but stopping at a comma.
-    pub fn end_of_item(&self, start: usize) -> usize {
-        let item = self.siblings(start).take_while(|position| !self.tokens[*position].is_comma());
-        item.last().map_or(start, |last| last + 1)
-    }
-
     /// Hides some tokens from the grammar. Spaces take their place, so that every location stays true.
     pub fn remove(&mut self, ranges: &[Range<usize>]) {
         for range in ranges {

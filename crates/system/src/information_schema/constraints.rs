@@ -16,9 +16,9 @@ struct Constraint<'a> {
     clause: String,
 }
 
-fn constraints<'a>(snapshot: &Snapshot, table: &'a Relation) -> impl Iterator<Item = Constraint<'a>> + use<'a> {
+fn constraints<'a>(snapshot: &'a Snapshot, table: &'a Relation) -> impl Iterator<Item = Constraint<'a>> + use<'a> {
     let schema = snapshot.schema_of(table).unwrap_or_default();
-    let written = table.checks().iter().map(|check| (check.name.clone(), check_clause(check, false)));
+    let written = table.checks().iter().map(move |check| (check.name.clone(), check_clause(snapshot, table, check, false).unwrap_or_default()));
     let not_null = table.columns().iter().filter(|column| column.not_null).map(move |column| {
         (format!("{schema}_{}_{}_not_null", table.id(), column.number), format!("{} IS NOT NULL", column.name))
     });
@@ -52,7 +52,7 @@ const CHECK_CONSTRAINTS: System = relation!(information_schema.check_constraints
 
 const CONSTRAINT_COLUMN_USAGE: System = relation!(information_schema.constraint_column_usage(13012), |snapshot|
     for (table, check, column) in checks(snapshot.owned_relations()).flat_map(|(table, check)| {
-        let checked = table.columns().iter().filter(|column| check.columns.contains(&column.number));
+        let checked = table.columns().iter().filter(|column| check.condition.checks_column(column.number));
         checked.map(move |column| (table, check, column))
     }) => {
         table_catalog: Name = &snapshot.asker.database,

@@ -5,7 +5,7 @@ use model::catalog::{Privileges, Relation, TableColumn, View};
 
 use super::{COLUMN_PRIVILEGES, System, yes_or_no};
 use crate::listing::{PG_CATALOG, as_users_view, is_table};
-use crate::pg_catalog::{spell_type, type_name, view_definition};
+use crate::pg_catalog::{spell_type, type_name, view_definition, expression};
 use crate::snapshot::columns;
 use crate::{Module, NULL, Snapshot, relation};
 
@@ -74,7 +74,7 @@ const VIEWS: System = relation!(information_schema.views(13005), |snapshot|
         table_schema: Name = &view.name().schema,
         table_name: Name = &view.name().name,
         view_definition: Varchar(None) =
-            view_definition(snapshot, view).filter(|_| snapshot.acts_as(snapshot.owner(view.id()))),
+            view_definition(snapshot, view, false).filter(|_| snapshot.acts_as(snapshot.owner(view.id()))),
         check_option: Varchar(None) = "NONE",
         is_updatable: Varchar(None) = "NO",
         is_insertable_into: Varchar(None) = "NO",
@@ -87,7 +87,7 @@ const VIEWS: System = relation!(information_schema.views(13005), |snapshot|
 /// Each view, with each of the asker's relations that it reads.
 fn uses(snapshot: &Snapshot) -> impl Iterator<Item = (&View, &Relation)> {
     snapshot.catalog.relations().filter_map(as_users_view).flat_map(move |view| {
-        let read: std::collections::BTreeSet<_> = view.references.iter().map(|reference| reference.relation).collect();
+        let read: std::collections::BTreeSet<_> = view.query.relations().collect();
         let owned = read.into_iter().filter(|id| snapshot.acts_as(snapshot.owner(*id)));
         owned.filter_map(move |id| Some((view, snapshot.catalog.get(id)?)))
     })
@@ -152,7 +152,7 @@ const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
         table_name: Name = &relation.name().name,
         column_name: Name = &column.name,
         ordinal_position: Int4 = column.number,
-        column_default: Varchar(None) = column.default.as_ref(),
+        column_default: Varchar(None) = column.default.as_ref().and_then(|default| expression(snapshot, relation, default, false)),
         is_nullable: Varchar(None) = yes_or_no(!column.not_null),
         data_type: Varchar(None) = column.ty.element().map_or_else(|| spell_type(column.ty, None), |_| "ARRAY".into()),
         character_maximum_length: Int4 = maximum_length(column.ty),

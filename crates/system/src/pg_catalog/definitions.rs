@@ -1,11 +1,9 @@
 //! The SQL that would make an object again.
-//!
-//! PostgreSQL rebuilds it from a tree. Ledgerline kept the text, and gives that back as it was written.
 
 use expr::quote_identifier;
 use model::Type::{Bool, Int4, Int8, Oid, Text};
-use model::catalog::{CheckConstraint, Distribution, Relation, Table};
-use model::{Result, Value};
+use model::catalog::{CheckConstraint, Definition, Distribution, Relation, Table};
+use model::{ObjectId, Registry, Result, Value};
 
 use crate::listing::as_users_view;
 use crate::{Args, IntoValue, Module, NULL, Snapshot, function};
@@ -20,8 +18,8 @@ pub const MODULE: Module<Snapshot> = Module {
         function("pg_get_viewdef", &[Text, Bool], Text, view),
         function("pg_get_constraintdef", &[Oid], Text, constraint),
         function("pg_get_constraintdef", &[Oid, Bool], Text, constraint),
-        function("pg_get_expr", &[Text, Oid], Text, |_, args| Ok(args.values[0].clone())),
-        function("pg_get_expr", &[Text, Oid, Bool], Text, |_, args| Ok(args.values[0].clone())),
+        function("pg_get_expr", &[Text, Oid], Text, respelled),
+        function("pg_get_expr", &[Text, Oid, Bool], Text, respelled),
         function("pg_get_table_distributedby", &[Oid], Text, |snapshot, args| {
             let table = snapshot.catalog.get(args.object(0)).and_then(Relation::as_table);
             Ok(table.map(|table| distributed_by(table)).into_value())
@@ -54,37 +52,54 @@ fn nothing(_: &Snapshot, _: Args) -> Result<Value> {
 
 fn view(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let relation = snapshot.relation(snapshot.relation_argument(args, 0)?);
-    Ok(relation.and_then(|relation| view_definition(snapshot, relation)).into_value())
+    Ok(relation.and_then(|relation| view_definition(snapshot, relation, args.is_true(1))).into_value())
 }
 
-/// A relation that has been renamed since, or that the search path would not find, goes by the name that finds it now.
-pub fn view_definition(snapshot: &Snapshot, relation: &Relation) -> Option<String> {
-    let view = as_users_view(relation)?;
-    let stale = view.references.iter().filter(|reference| {
-        snapshot.find_relation(&reference.spelling).ok().flatten().map(Relation::id) != Some(reference.relation)
+impl sql::Reader for Snapshot {
+    fn is_on_search_path(&self, relation: ObjectId) -> bool {
+        self.relation(relation).is_some_and(|relation| self.is_visible(relation))
+    }
+
+    fn regclass_name(&self, relation: ObjectId) -> Option<String> {
+        self.spell(Registry::Class, relation)
+    }
+}
+
+/// One of a relation's definitions as SQL. There is none if a column that it uses is gone.
+pub fn expression(snapshot: &Snapshot, of: &Relation, definition: &Definition, is_pretty: bool) -> Option<String> {
+    sql::Printer { catalog: &snapshot.catalog, reader: snapshot, is_pretty }.print(definition, of.columns()).ok()
+}
+
+pub fn view_definition(snapshot: &Snapshot, relation: &Relation, is_pretty: bool) -> Option<String> {
+    Some(format!(" {};", expression(snapshot, relation, &as_users_view(relation)?.query, is_pretty)?))
+}
+
+/// `adbin` and `conbin` are SQL already. Only the pretty form needs the definition that they were printed from.
+fn respelled(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let pretty = snapshot.catalog.get(args.object(1)).filter(|_| args.is_true(2)).and_then(|table| {
+        let defaults = table.columns().iter().flat_map(|column| &column.default);
+        let mut definitions = defaults.chain(table.checks().iter().map(|check| &check.condition));
+        let given = definitions.find(|it| expression(snapshot, table, it, false).into_value() == args.values[0])?;
+        expression(snapshot, table, given, true)
     });
-    let renames = stale.filter_map(|reference| {
-        Some((reference.spelling.as_slice(), snapshot.spell_relation(snapshot.catalog.get(reference.relation)?)))
-    });
-    Some(format!(" {};", sql::respell_relations(&view.sql, &renames.collect::<Vec<_>>())))
+    Ok(pretty.map_or_else(|| args.values[0].clone(), Value::Text))
 }
 
 fn rule(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let spell = |view: &Relation| {
-        let (name, query) = (snapshot.spell_relation(view), view_definition(snapshot, view)?);
+        let (name, query) = (snapshot.spell_relation(view), view_definition(snapshot, view, args.is_true(1))?);
         Some(format!("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {name} DO INSTEAD {query}"))
     };
     Ok(snapshot.catalog.get(args.object(0)).and_then(spell).into_value())
 }
 
 fn constraint(snapshot: &Snapshot, args: Args) -> Result<Value> {
-    let spell = |(_, check)| format!("CHECK {}", check_clause(check, args.is_true(1)));
-    Ok(snapshot.constraint(args.object(0)).map(spell).into_value())
+    let spell = |(table, check)| Some(format!("CHECK {}", check_clause(snapshot, table, check, args.is_true(1))?));
+    Ok(snapshot.constraint(args.object(0)).and_then(spell).into_value())
 }
 
-/// Unless it is to be pretty, PostgreSQL puts every expression in parentheses of its own.
-pub fn check_clause(check: &CheckConstraint, is_pretty: bool) -> String {
-    if is_pretty { format!("({})", check.sql) } else { format!("(({}))", check.sql) }
+pub fn check_clause(snapshot: &Snapshot, table: &Relation, check: &CheckConstraint, is_pretty: bool) -> Option<String> {
+    Some(format!("({})", expression(snapshot, table, &check.condition, is_pretty)?))
 }
 
 fn distributed_by(table: &Table) -> String {

@@ -13,7 +13,7 @@ mod roles;
 mod routines;
 mod types;
 
-pub(crate) use definitions::{check_clause, view_definition};
+pub(crate) use definitions::{check_clause, expression, view_definition};
 pub(crate) use types::{in_signature, spell_type, spell_type_with_oid, type_name, type_routines};
 
 use crate::{Module, Snapshot};

@@ -1,13 +1,13 @@
 //! Schemas, tables, views, and their columns and constraints.
 
-use model::catalog::{Distribution, Relation, TableColumn};
-use model::{ObjectId, Type};
+use model::catalog::{CheckConstraint, Distribution, Relation, TableColumn};
+use model::{Value, ObjectId, Type};
 
 use super::NO_OID;
 use super::database::TABLE_ACCESS_METHOD;
 use super::types::Traits;
 use crate::listing::{as_users_view, is_table};
-use crate::pg_catalog::view_definition;
+use crate::pg_catalog::{expression, view_definition};
 use crate::snapshot::{checks, columns, is_temp_schema};
 use crate::{Module, NULL, Snapshot, array, relation};
 
@@ -123,9 +123,15 @@ const PG_ATTRDEF: System = relation!(pg_catalog.pg_attrdef(2604), |snapshot|
         oid: Oid = default_id(table.id(), column),
         adrelid: Oid = table.id(),
         adnum: Int2 = column.number,
-        adbin: Text = column.default.as_ref(),
+        adbin: Text = column.default.as_ref().and_then(|default| expression(snapshot, table, default, false)),
     }
 );
+
+fn checked_columns(table: &Relation, check: &CheckConstraint) -> Option<Value> {
+    let numbers = table.columns().iter().map(|column| column.number);
+    let mut used = numbers.filter(|number| check.condition.checks_column(*number)).peekable();
+    used.peek().is_some().then(|| array(Type::INT2_ARRAY, used))
+}
 
 pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |snapshot|
     for (table, check) in checks(snapshot.catalog.relations()) => {
@@ -147,14 +153,14 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
         conislocal: Bool = true,
         coninhcount: Int4 = 0,
         connoinherit: Bool = false,
-        conkey: INT2_ARRAY = (!check.columns.is_empty()).then(|| array(Type::INT2_ARRAY, check.columns.iter().copied())),
+        conkey: INT2_ARRAY = checked_columns(table, check),
         confkey: INT2_ARRAY = NULL,
         conpfeqop: OID_ARRAY = NULL,
         conppeqop: OID_ARRAY = NULL,
         conffeqop: OID_ARRAY = NULL,
         confdelsetcols: INT2_ARRAY = NULL,
         conexclop: OID_ARRAY = NULL,
-        conbin: Text = &check.sql,
+        conbin: Text = expression(snapshot, table, &check.condition, false),
     }
 );
 
@@ -168,7 +174,7 @@ const PG_REWRITE: System = relation!(pg_catalog.pg_rewrite(2618), |snapshot|
         ev_enabled: InternalChar = 'O',
         is_instead: Bool = true,
         ev_qual: Text = "<>",
-        ev_action: Text = &view.sql,
+        ev_action: Text = snapshot.catalog.get(view.id).and_then(|view| view_definition(snapshot, view, false)),
     }
 );
 
@@ -183,7 +189,7 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
     found.extend(relation.checks().iter().map(|check| ((PG_CONSTRAINT.heading.id, Some(check.id)), own, 'a')));
     if let Some(view) = as_users_view(relation) {
         found.push((rule, own, 'i'));
-        found.extend(view.references.iter().map(|reference| (rule, class(reference.relation), 'n')));
+        found.extend(view.query.relations().collect::<std::collections::BTreeSet<_>>().into_iter().map(|id| (rule, class(id), 'n')));
     }
     found
 }
@@ -218,7 +224,7 @@ const PG_VIEWS: System = relation!(pg_catalog.pg_views(12028), |snapshot|
         schemaname: Name = &view.name().schema,
         viewname: Name = &view.name().name,
         viewowner: Name = snapshot.role_name(snapshot.owner(view.id())),
-        definition: Text = view_definition(snapshot, view),
+        definition: Text = view_definition(snapshot, view, false),
     }
 );
 

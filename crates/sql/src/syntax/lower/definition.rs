@@ -33,19 +33,18 @@ impl Lowering<'_> {
         })
     }
 
-    pub(super) fn create_view(&self, view: &raw::ViewStmt) -> Result<Command> {
+    pub(super) fn create_view(&mut self, view: &raw::ViewStmt) -> Result<Command> {
         refuse(!view.options.is_empty(), "CREATE VIEW ... WITH")?;
         refuse(view.with_check_option() != raw::ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
         let relation = required(&view.view)?;
         let name_position = self.text.position_at(relation.location);
         refuse(self.text.has_words(name_position - 2, "recursive"), "CREATE RECURSIVE VIEW")?;
-        let start = self.text.find(name_position, "as").ok_or_else(malformed)? + 1;
         Ok(Command::CreateView(CreateView {
             name: relation_name(relation),
             temporary: is_temporary(relation),
             replace: view.replace,
             column_names: strings(&view.aliases)?,
-            sql: self.text.between(start..self.text.end_of_list(start)).to_owned(),
+            query: Box::new(self.query(required(&view.query)?)?),
         }))
     }
 
@@ -101,7 +100,7 @@ impl Lowering<'_> {
         }))
     }
 
-    fn table_element(&self, element: &Node) -> Result<TableElement> {
+    fn table_element(&mut self, element: &Node) -> Result<TableElement> {
         const LIKE_CONSTRAINTS: u32 = 1 << 2;
         const LIKE_DEFAULTS: u32 = 1 << 3;
         Ok(match kind(element)? {
@@ -117,7 +116,7 @@ impl Lowering<'_> {
     }
 
     /// Refuses any other kind of constraint.
-    fn check(&self, constraint: &raw::Constraint) -> Result<CheckDefinition> {
+    fn check(&mut self, constraint: &raw::Constraint) -> Result<CheckDefinition> {
         let unenforced = |name| Err(SqlError::unsupported(name).hint("Leave the constraint out."));
         match constraint.contype() {
             // No table inherits from another, and a new table has no rows to validate.
@@ -129,17 +128,10 @@ impl Lowering<'_> {
             ConstrType::ConstrIdentity | ConstrType::ConstrGenerated => return Err(SqlError::unsupported("GENERATED")),
             _ => return Err(SqlError::unsupported("this form of constraint")),
         }
-        let start = self.after_keyword(constraint.location, "check (")? + 1;
-        let sql = self.text.between(start..self.text.end_of_list(start)).to_owned();
-        Ok(CheckDefinition { name: non_empty(&constraint.conname), sql })
+        Ok(CheckDefinition { name: non_empty(&constraint.conname), condition: self.expr(required(&constraint.raw_expr)?)? })
     }
 
-    /// The position after the first of some words, which come at a location or later.
-    fn after_keyword(&self, location: i32, words: &str) -> Result<usize> {
-        Ok(self.text.find(self.text.position_at(location), words).ok_or_else(malformed)? + 1)
-    }
-
-    fn column_definition(&self, definition: &raw::ColumnDef) -> Result<ColumnDefinition> {
+    fn column_definition(&mut self, definition: &raw::ColumnDef) -> Result<ColumnDefinition> {
         refuse(!definition.compression.is_empty(), "COMPRESSION")?;
         refuse(!definition.storage_name.is_empty(), "STORAGE")?;
         refuse(!definition.fdwoptions.is_empty(), "OPTIONS")?;
@@ -152,7 +144,7 @@ impl Lowering<'_> {
         let mut column =
             ColumnDefinition { name, ty, second_digits, not_null: false, default: None, checks: Vec::new() };
         let mut nullable = false;
-        for (number, constraint) in definition.constraints.iter().enumerate() {
+        for constraint in &definition.constraints {
             let constraint = contents!(constraint, Constraint)?;
             match constraint.contype() {
                 ConstrType::ConstrNotnull => column.not_null = true,
@@ -160,30 +152,16 @@ impl Lowering<'_> {
                 ConstrType::ConstrDefault if column.default.is_some() => {
                     return conflict("multiple default values specified");
                 }
-                ConstrType::ConstrDefault => {
-                    // The expression runs up to the next constraint or COLLATE.
-                    let start = self.after_keyword(constraint.location, "default")?;
-                    let next = definition.constraints.get(number + 1).map(|next| contents!(next, Constraint));
-                    let next = next.transpose()?.map(|next| next.location);
-                    let collate = definition.coll_clause.as_ref().map(|collate| collate.location);
-                    let later = next.into_iter().chain(collate).map(|location| self.text.position_at(location));
-                    let end = later.filter(|position| *position > start).fold(self.text.end_of_item(start), usize::min);
-                    column.default = Some(self.text.between(start..end).to_owned());
-                }
+                ConstrType::ConstrDefault => column.default = Some(self.expr(required(&constraint.raw_expr)?)?),
                 _ => column.checks.push(self.check(constraint)?),
             }
         }
         if nullable && column.not_null { conflict("conflicting NULL/NOT NULL declarations") } else { Ok(column) }
     }
 
-    pub(super) fn alter_table(&self, alter: &raw::AlterTableStmt) -> Result<Command> {
+    pub(super) fn alter_table(&mut self, alter: &raw::AlterTableStmt) -> Result<Command> {
         let kind = self.object_kind(alter.objtype())?;
-        let mut actions = Vec::new();
-        let mut start = 0;
-        for action in &alter.cmds {
-            actions.push(self.alteration(contents!(action, AlterTableCmd)?, start)?);
-            start = self.text.end_of_item(start) + 1;
-        }
+        let actions = self.each(&alter.cmds, |lowering, action| lowering.alteration(contents!(action, AlterTableCmd)?))?;
         Ok(Command::Alter {
             kind,
             name: relation_name(required(&alter.relation)?),
@@ -192,8 +170,7 @@ impl Lowering<'_> {
         })
     }
 
-    /// The action is written between the position `start` and the next comma.
-    fn alteration(&self, action: &raw::AlterTableCmd, start: usize) -> Result<Alteration> {
+    fn alteration(&mut self, action: &raw::AlterTableCmd) -> Result<Alteration> {
         let name = action.name.clone();
         Ok(match action.subtype() {
             AlterTableType::AtAddColumn => {
@@ -204,14 +181,7 @@ impl Lowering<'_> {
                 let cascade = action.behavior() == raw::DropBehavior::DropCascade;
                 Alteration::DropColumn { name, if_exists: action.missing_ok, cascade }
             }
-            AlterTableType::AtColumnDefault if action.def.is_none() => {
-                Alteration::SetDefault { column: name, default: None }
-            }
-            AlterTableType::AtColumnDefault => {
-                let start = self.text.find(start, "set default").ok_or_else(malformed)? + 2;
-                let default = self.text.between(start..self.text.end_of_item(start)).to_owned();
-                Alteration::SetDefault { column: name, default: Some(default) }
-            }
+            AlterTableType::AtColumnDefault => Alteration::SetDefault { column: name, default: self.optional_expr(&action.def)? },
             AlterTableType::AtDropNotNull => Alteration::DropNotNull(name),
             AlterTableType::AtDropConstraint => Alteration::DropConstraint { name, if_exists: action.missing_ok },
             AlterTableType::AtChangeOwner => Alteration::Owner(role_name(required(&action.newowner)?)?),

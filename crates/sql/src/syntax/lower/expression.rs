@@ -90,13 +90,11 @@ impl Lowering<'_> {
         })
     }
 
-    fn column(&mut self, column: &raw::ColumnRef) -> Result<Expr> {
+    fn column(&self, column: &raw::ColumnRef) -> Result<Expr> {
         if let [qualifier @ .., Node { node: Some(Kind::AStar(_)) }] = column.fields.as_slice() {
             return strings(qualifier).map(Expr::Star);
         }
-        let name = strings(&column.fields)?;
-        self.mentions.columns.push(self.mention(&name, column.location));
-        Ok(Expr::Column(name))
+        strings(&column.fields).map(Expr::Column)
     }
 
     fn operation(&mut self, operation: &raw::AExpr) -> Result<Expr> {
@@ -227,9 +225,9 @@ impl Lowering<'_> {
         let has_frame = window.frame_options & frame_option::GIVEN != 0;
         Ok(Window {
             base: non_empty(&window.refname),
-            partition_by: self.exprs(&window.partition_clause)?,
-            order_by: self.order_keys(&window.order_clause)?,
-            frame: has_frame.then(|| self.frame(window)).transpose()?,
+            partition_by: self.exprs(&window.partition_clause)?.into(),
+            order_by: self.order_keys(&window.order_clause)?.into(),
+            frame: has_frame.then(|| self.frame(window)).transpose()?.map(Arc::new),
         })
     }
 

@@ -13,9 +13,6 @@ mod session;
 mod utility;
 mod write;
 
-use std::collections::HashSet;
-use std::ops::Range;
-
 use grammar::raw::node::Node as Kind;
 use grammar::raw::{self, Node};
 use model::{Result, SqlError};
@@ -26,30 +23,14 @@ use super::{Command, Name, Text, too_complex};
 use crate::Statement;
 use crate::binder::MAX_DEPTH;
 
-/// Where a statement names relations and columns, for [`super::rename`].
-#[derive(Default)]
-pub(super) struct Mentions {
-    /// With whether an alias could be written after each.
-    pub relations: Vec<(Mention, bool)>,
-    pub columns: Vec<Mention>,
-    pub ctes: HashSet<String>,
-}
-
-pub(super) struct Mention {
-    pub name: Name,
-    pub bytes: Range<usize>,
-    pub last_part: Range<usize>,
-}
-
 struct Lowering<'a> {
     text: &'a Text<'a>,
     extensions: Extensions,
     long_lists: &'a [LongList],
-    /// While a piece of a long list is lowered, what to add to its locations to get those in the statement.
-    piece_offset: Option<i32>,
+    /// Whether a piece of a long list is being lowered.
+    is_in_piece: bool,
     /// An error of grammar in such a piece.
     piece_error: Option<SqlError>,
-    mentions: Mentions,
     depth: usize,
     /// The location of the table that `SELECT ... INTO` makes. No other INTO is allowed.
     into_location: Option<i32>,
@@ -61,19 +42,18 @@ pub(super) fn statement(
     text: &Text,
     extensions: Extensions,
     long_lists: &[LongList],
-) -> Result<(Command, Mentions)> {
+) -> Result<Command> {
     let mut lowering = Lowering {
         text,
         extensions,
         long_lists,
-        piece_offset: None,
+        is_in_piece: false,
         piece_error: None,
-        mentions: Mentions::default(),
         depth: 0,
         into_location: None,
     };
     let command = lowering.command(tree).unwrap_or_else(Command::Refused);
-    lowering.piece_error.map_or(Ok((command, lowering.mentions)), Err)
+    lowering.piece_error.map_or(Ok(command), Err)
 }
 
 impl Lowering<'_> {
@@ -163,18 +143,6 @@ impl Lowering<'_> {
             lowered.push(lower(self, node)?);
         }
         Ok(lowered)
-    }
-
-    /// The token at a location in the tree that is being lowered.
-    fn position_at(&self, location: i32) -> usize {
-        self.text.position_at(location + self.piece_offset.unwrap_or(0))
-    }
-
-    /// A dotted name that is written at a location.
-    fn mention(&self, name: &Name, location: i32) -> Mention {
-        let first = self.position_at(location);
-        let end = (first + 2 * name.len() - 1).min(self.text.tokens.len());
-        Mention { name: name.clone(), bytes: self.text.bytes(first..end), last_part: self.text.bytes(end - 1..end) }
     }
 }
 

@@ -73,15 +73,15 @@ impl Lowering<'_> {
             return Ok(None);
         };
         let list = self.long_lists.iter().find(|list| list.is_at(self.text, *location as usize));
-        let Some(list) = list.filter(|_| self.piece_offset.is_none()) else { return Ok(None) };
+        let Some(list) = list.filter(|_| !self.is_in_piece) else { return Ok(None) };
         let text = self.text;
         let (prefix, pieces) = list.pieces();
         let mut bodies = Vec::new();
         for positions in pieces {
             let sql = format!("{prefix}{}", text.between(positions.clone()));
-            self.piece_offset = Some(text.bytes(positions.clone()).start as i32 - prefix.len() as i32);
+            self.is_in_piece = true;
             let parsed = grammar::parse(&sql, &text.tokens[positions], |tree| self.query(tree));
-            self.piece_offset = None;
+            self.is_in_piece = false;
             let query = parsed.inspect_err(|error| self.piece_error = Some(error.clone()))??;
             if !query.ordering.is_empty() {
                 return Err(syntax_error("syntax error at or near \"UNION\""));
@@ -130,7 +130,6 @@ impl Lowering<'_> {
         let ctes = self.each(&with.ctes, |lowering, cte| {
             let cte = contents!(cte, CommonTableExpr)?;
             refuse(cte.search_clause.is_some() || cte.cycle_clause.is_some(), "SEARCH or CYCLE after a WITH query")?;
-            lowering.mentions.ctes.insert(cte.ctename.clone());
             Ok(Cte {
                 alias: Alias { name: cte.ctename.clone(), columns: strings(&cte.aliascolnames)? },
                 query: lowering.query(required(&cte.ctequery)?)?,
@@ -142,7 +141,7 @@ impl Lowering<'_> {
 
     fn select(&mut self, select: &SelectStmt) -> Result<Box<Select>> {
         if let Some(into) = &select.into_clause
-            && (Some(required(&into.rel)?.location) != self.into_location || self.piece_offset.is_some())
+            && (Some(required(&into.rel)?.location) != self.into_location || self.is_in_piece)
         {
             return Err(syntax_error("SELECT ... INTO is not allowed here"));
         }
@@ -189,11 +188,7 @@ impl Lowering<'_> {
     pub(super) fn table_reference(&mut self, node: &Node) -> Result<FromItem> {
         let (source, given) = match kind(node)? {
             Kind::RangeVar(relation) => {
-                let name = relation_name(relation);
-                let is_after_table = self.text.has_words(self.position_at(relation.location) - 1, "table");
-                let takes_alias = relation.alias.is_none() && !is_after_table;
-                self.mentions.relations.push((self.mention(&name, relation.location), takes_alias));
-                (FromSource::Named(name), &relation.alias)
+                (FromSource::Named(relation_name(relation)), &relation.alias)
             }
             Kind::RangeSubselect(subquery) => {
                 let query = Box::new(self.query(required(&subquery.subquery)?)?);

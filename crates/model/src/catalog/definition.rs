@@ -1,0 +1,90 @@
+//! The stored form of a view's query, a default or a check.
+//!
+//! It is SQL in which everything that a session or a rename could change has been resolved. It is a flat list, so
+//! decoding never recurses, and new syntax needs no new stored type. `sql::stored` makes it, prints it and binds it.
+//!
+//! Invariant: every column reference of a query is qualified, and no two of its FROM items have the same alias.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ColumnNumber, ObjectId, Type, Value};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Definition {
+    /// One entry for each FROM item that reads a table or a view, as in PostgreSQL's range table.
+    pub range_table: Arc<[RangeEntry]>,
+    pub terms: Arc<[Term]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RangeEntry {
+    pub relation: ObjectId,
+    /// Without one, the item goes by the relation's present name.
+    pub alias: Option<String>,
+}
+
+/// A position in [`Definition::range_table`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RangeIndex(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Term {
+    /// Keywords, punctuation, operators, types, and literals that mean the same in every session.
+    Sql(String),
+    /// SQL that changes no meaning, and that the pretty form leaves out, such as needless parentheses.
+    Optional(String),
+    /// A name that no ALTER can change. It is quoted when it is printed, by the keywords of that day.
+    Name(String),
+    /// The name of a WITH query, or of a FROM item that is not in the range table.
+    Alias(String),
+    /// The name of the output that precedes it.
+    Label(String),
+    /// A FROM item, with its alias.
+    Relation(RangeIndex),
+    /// The name by which that FROM item qualifies its columns.
+    Qualifier(RangeIndex),
+    /// The present name of a column of that FROM item or, in a check, of the table that is checked.
+    Column(Option<RangeIndex>, ColumnNumber),
+    /// A literal as the session that wrote it read it. The `regclass` of a system relation is its oid.
+    Constant(Value, Type),
+    /// A `regclass` literal that names a table or a view.
+    Regclass(ObjectId),
+}
+
+impl Definition {
+    /// The relations that it reads or names. One may come more than once.
+    pub fn relations(&self) -> impl Iterator<Item = ObjectId> {
+        let named = self.terms.iter().filter_map(|term| if let Term::Regclass(id) = term { Some(*id) } else { None });
+        self.range_table.iter().map(|entry| entry.relation).chain(named)
+    }
+
+    pub fn entry(&self, index: RangeIndex) -> Option<&RangeEntry> {
+        self.range_table.get(index.0 as usize)
+    }
+
+    pub fn reads_column(&self, relation: ObjectId, column: ColumnNumber) -> bool {
+        self.terms.iter().any(|term| match term {
+            Term::Column(Some(index), number) => {
+                *number == column && self.entry(*index).is_some_and(|entry| entry.relation == relation)
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether a check uses this column of its table.
+    pub fn checks_column(&self, column: ColumnNumber) -> bool {
+        self.terms.contains(&Term::Column(None, column))
+    }
+
+    /// The same check, for a table whose columns have other numbers.
+    #[must_use]
+    pub fn renumbered(&self, new_number: impl Fn(ColumnNumber) -> ColumnNumber) -> Self {
+        let renumber = |term: &Term| match term {
+            Term::Column(None, number) => Term::Column(None, new_number(*number)),
+            other => other.clone(),
+        };
+        Self { range_table: self.range_table.clone(), terms: self.terms.iter().map(renumber).collect() }
+    }
+}

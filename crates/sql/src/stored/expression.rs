@@ -1,0 +1,366 @@
+//! Writes an expression. As in PostgreSQL, each operation is in parentheses, and the pretty form keeps those it needs.
+
+use std::ptr::from_ref;
+
+use expr::{ColumnId, quote_identifier};
+use itertools::Itertools;
+use model::catalog::Term;
+use model::oids::TYPES;
+use model::{ColumnNumber, ObjectId, Registry, Result, SqlError, Type, Value};
+use plan::{FrameExclusion, FrameUnits};
+
+use super::writer::{Writer, recorded};
+use crate::scalar::INTERVAL_FIELDS;
+use crate::syntax::ast::{self, Access, Expr, FrameBound, Literal, QuantifiedSet};
+
+/// How tightly an expression holds together, loosest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Precedence {
+    Or,
+    And,
+    Not,
+    /// Comparisons, IS, IN and BETWEEN, and the operators whose order among these is not relied on.
+    Test,
+    Sum,
+    Product,
+    Atom,
+}
+
+fn precedence(expr: &Expr) -> Precedence {
+    match expr {
+        Expr::Or(_) => Precedence::Or,
+        Expr::And(_) => Precedence::And,
+        Expr::Not(_) => Precedence::Not,
+        Expr::Infix(_, operator, _) if matches!(operator.as_str(), "+" | "-") => Precedence::Sum,
+        Expr::Infix(_, operator, _) if matches!(operator.as_str(), "*" | "/" | "%") => Precedence::Product,
+        Expr::Infix(..) | Expr::Prefix(..) | Expr::Collate(_) | Expr::Quantified { .. } => Precedence::Test,
+        Expr::IsNull { .. } | Expr::IsTruth { .. } | Expr::IsDistinct { .. } => Precedence::Test,
+        Expr::Between { .. } | Expr::InList { .. } => Precedence::Test,
+        _ => Precedence::Atom,
+    }
+}
+
+pub(super) fn quote_text(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+pub(super) fn spell_type(ty: Type) -> Result<String> {
+    let element = ty.element().unwrap_or(ty);
+    let known = TYPES.iter().find(|known| known.oid == element.oid());
+    let name = known.ok_or_else(|| SqlError::internal(format!("type {ty} has no name")))?.name.to_owned();
+    let modifiers = match element {
+        Type::Decimal { precision, scale } => vec![precision.into(), scale.into()],
+        Type::Varchar(Some(length)) | Type::Char(Some(length)) => vec![length as i32],
+        _ => Vec::new(),
+    };
+    Ok(spell_type_name(&ast::TypeName { name, modifiers, is_array: element != ty }))
+}
+
+fn spell_type_name(ast::TypeName { name, modifiers, is_array }: &ast::TypeName) -> String {
+    let listed = |list: &[i32]| if list.is_empty() { String::new() } else { format!("({})", list.iter().format(",")) };
+    let limits = listed(modifiers);
+    let spelling = match (name.as_str(), modifiers.as_slice()) {
+        ("bool", _) => "boolean".to_owned(),
+        ("int2", _) => "smallint".to_owned(),
+        ("int4", _) => "integer".to_owned(),
+        ("int8", _) => "bigint".to_owned(),
+        ("float4", _) => "real".to_owned(),
+        ("float8", _) => "double precision".to_owned(),
+        ("char", _) => "\"char\"".to_owned(),
+        ("numeric", _) => format!("numeric{limits}"),
+        ("varchar", _) => format!("character varying{limits}"),
+        ("bpchar", [_]) => format!("character{limits}"),
+        ("time" | "timestamp", _) => format!("{name}{limits} without time zone"),
+        ("timestamptz", _) => format!("timestamp{limits} with time zone"),
+        ("interval", []) => "interval".to_owned(),
+        ("interval", [mask, digits @ ..]) => {
+            let fields: Vec<_> = INTERVAL_FIELDS.iter().filter(|(_, bit)| mask & bit != 0).collect();
+            match fields.as_slice() {
+                [(only, _)] => format!("interval {only}{}", listed(digits)),
+                [(finest, _), .., (coarsest, _)] if fields.len() < INTERVAL_FIELDS.len() => {
+                    format!("interval {coarsest} to {finest}{}", listed(digits))
+                }
+                _ => format!("interval{}", listed(digits)),
+            }
+        }
+        _ => format!("{}{limits}", quote_identifier(name)),
+    };
+    if *is_array { spelling + "[]" } else { spelling }
+}
+
+fn not_if(negated: bool) -> &'static str {
+    if negated { " NOT" } else { "" }
+}
+
+impl Writer {
+    /// A default that is a quoted literal shows its type, as in PostgreSQL.
+    pub fn default_value(&mut self, default: &Expr, ty: Type) -> Result<()> {
+        self.expr(default)?;
+        if matches!(default, Expr::Literal(Literal::Text(_))) && !self.is_constant(default) {
+            self.sql(&format!("::{}", spell_type(ty.unconstrained())?));
+        }
+        Ok(())
+    }
+
+    pub fn check(&mut self, condition: &Expr, columns: impl Iterator<Item = (ColumnId, ColumnNumber)>) -> Result<()> {
+        self.references.extend(columns.map(|(id, number)| (id, vec![Term::Column(None, number)])));
+        self.expr(condition)
+    }
+
+    /// Writes it in a place where it needs no parentheses.
+    pub fn expr(&mut self, expr: &Expr) -> Result<()> {
+        self.operand(expr, Precedence::Or)
+    }
+
+    pub fn exprs(&mut self, exprs: &[Expr]) -> Result<()> {
+        self.list(exprs, ", ", Self::expr)
+    }
+
+    /// Writes it in a place where anything looser than `loosest` needs parentheses.
+    fn operand(&mut self, expr: &Expr, loosest: Precedence) -> Result<()> {
+        self.nested(|w| match precedence(expr) {
+            Precedence::Atom => w.node(expr),
+            own if own < loosest => w.between("(", ")", |w| w.node(expr)),
+            _ => {
+                w.term(Term::Optional("(".to_owned()));
+                w.node(expr)?;
+                w.term(Term::Optional(")".to_owned()));
+                Ok(())
+            }
+        })
+    }
+
+    /// The operand of a test, and the words that follow it.
+    fn tested(&mut self, operand: &Expr, words: &str) -> Result<()> {
+        self.operand(operand, Precedence::Sum)?;
+        self.sql(words);
+        Ok(())
+    }
+
+    fn node(&mut self, node: &Expr) -> Result<()> {
+        match node {
+            Expr::Column(name) => return self.column(node, name),
+            Expr::Star(_) => {
+                let notes = self.recorded.clone();
+                let fields = recorded(&notes.stars, from_ref(node))?;
+                self.between("ROW(", ")", |w| w.list(fields, ", ", |w, field| w.reference(field.column.id)))?;
+            }
+            Expr::Literal(literal) => self.literal(node, literal),
+            Expr::Parameter(_) | Expr::Default => return Err(SqlError::internal("a definition has a placeholder")),
+            Expr::Cast(operand, target) => self.cast(operand, target)?,
+            Expr::Collate(operand) => {
+                self.operand(operand, Precedence::Atom)?;
+                self.sql(" COLLATE \"C\"");
+            }
+            Expr::Prefix(operator, operand) => {
+                self.sql(&format!("{operator} "));
+                self.operand(operand, Precedence::Atom)?;
+            }
+            Expr::Infix(left, operator, right) => {
+                let (for_left, for_right) = match precedence(node) {
+                    Precedence::Sum => (Precedence::Sum, Precedence::Product),
+                    Precedence::Product => (Precedence::Product, Precedence::Atom),
+                    _ if operator == "^" => (Precedence::Atom, Precedence::Atom),
+                    _ => (Precedence::Sum, Precedence::Sum),
+                };
+                self.operand(left, for_left)?;
+                self.sql(&format!(" {operator} "));
+                self.operand(right, for_right)?;
+            }
+            Expr::And(operands) => self.list(operands, " AND ", |w, operand| w.operand(operand, Precedence::Not))?,
+            Expr::Or(operands) => self.list(operands, " OR ", |w, operand| w.operand(operand, Precedence::And))?,
+            Expr::Not(operand) => {
+                self.sql("NOT ");
+                self.operand(operand, Precedence::Test)?;
+            }
+            Expr::IsNull { operand, negated } => self.tested(operand, &format!(" IS{} NULL", not_if(*negated)))?,
+            Expr::IsTruth { operand, value, negated } => {
+                let word = value.map_or("UNKNOWN", |value| if value { "TRUE" } else { "FALSE" });
+                self.tested(operand, &format!(" IS{} {word}", not_if(*negated)))?;
+            }
+            Expr::IsDistinct { left, right, negated } => {
+                self.tested(left, &format!(" IS{} DISTINCT FROM ", not_if(*negated)))?;
+                self.operand(right, Precedence::Sum)?;
+            }
+            Expr::Between { value, low, high, symmetric, negated } => {
+                self.tested(value, &format!("{} BETWEEN ", not_if(*negated)))?;
+                self.sql_if(*symmetric, "SYMMETRIC ");
+                self.tested(low, " AND ")?;
+                self.operand(high, Precedence::Sum)?;
+            }
+            Expr::InList { value, items, negated } => {
+                self.tested(value, not_if(*negated))?;
+                self.between(" IN (", ")", |w| w.exprs(items))?;
+            }
+            Expr::Quantified { value, operator, set, all } => {
+                self.operand(value, Precedence::Atom)?;
+                self.between(&format!(" {operator} {} (", if *all { "ALL" } else { "ANY" }), ")", |w| match set {
+                    QuantifiedSet::Array(array) => w.expr(array),
+                    QuantifiedSet::Query(query) => w.query(query),
+                })?;
+            }
+            Expr::Case { operand, branches, otherwise } => {
+                self.sql("CASE");
+                self.clause(" ", operand.as_deref())?;
+                for (condition, result) in branches {
+                    self.clause(" WHEN ", Some(condition))?;
+                    self.clause(" THEN ", Some(result))?;
+                }
+                self.clause(" ELSE ", otherwise.as_deref())?;
+                self.sql(" END");
+            }
+            Expr::Exists(query) => self.between("EXISTS (", ")", |w| w.query(query))?,
+            Expr::Subquery(query) => self.between("(", ")", |w| w.query(query))?,
+            Expr::ArraySubquery(query) => self.between("ARRAY(", ")", |w| w.query(query))?,
+            Expr::Array(items) => self.between("ARRAY[", "]", |w| w.exprs(items))?,
+            Expr::Row(fields) => self.between("ROW(", ")", |w| w.exprs(fields))?,
+            Expr::Access(root, path) => {
+                self.between("(", ")", |w| w.expr(root))?;
+                path.iter().try_for_each(|step| self.access(step))?;
+            }
+            Expr::Call(call) => self.call(call)?,
+            Expr::Grouping(args) => self.between("GROUPING(", ")", |w| w.exprs(args))?,
+            Expr::NamedArgument(name, value) => {
+                self.term(Term::Name(name.clone()));
+                self.clause(" => ", Some(value))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn column(&mut self, node: &Expr, name: &[String]) -> Result<()> {
+        let column = recorded(&self.recorded.columns, from_ref(node))?.id;
+        match name {
+            // The ORDER BY of a VALUES list uses columns that belong to no FROM item.
+            [name] if !self.references.contains_key(&column) => self.term(Term::Name(name.clone())),
+            _ => self.reference(column)?,
+        }
+        Ok(())
+    }
+
+    fn is_constant(&self, node: &Expr) -> bool {
+        self.recorded.constants.contains_key(&from_ref(node))
+    }
+
+    fn literal(&mut self, node: &Expr, literal: &Literal) {
+        match (self.recorded.constants.get(&from_ref(node)).cloned(), literal) {
+            (Some((Value::Bytes(value), ty @ Type::Reg(Registry::Class))), _) => {
+                let (oid, _) = expr::reg_parts(&value);
+                let is_users = self.catalog.get(ObjectId(oid)).is_some();
+                self.term(if is_users { Term::Regclass(ObjectId(oid)) } else { Term::Constant(Value::Int(oid.into()), ty) });
+            }
+            (Some((value, ty)), _) => self.term(Term::Constant(value, ty)),
+            (None, Literal::Null) => self.sql("NULL"),
+            (None, Literal::Bool(value)) => self.sql(&value.to_string()),
+            (None, Literal::Number(digits)) => self.sql(digits),
+            (None, Literal::Text(text)) => self.sql(&quote_text(text)),
+        }
+    }
+
+    fn cast(&mut self, operand: &Expr, target: &ast::TypeName) -> Result<()> {
+        match operand {
+            // The constant has this type already.
+            _ if self.is_constant(operand) && target.modifiers.is_empty() => return self.node(operand),
+            Expr::Literal(Literal::Number(digits)) if digits.starts_with('-') => self.sql(&format!("({digits})")),
+            _ => self.operand(operand, Precedence::Atom)?,
+        }
+        self.sql(&format!("::{}", spell_type_name(target)));
+        Ok(())
+    }
+
+    fn access(&mut self, step: &Access) -> Result<()> {
+        match step {
+            Access::Field(name) => {
+                self.sql(".");
+                self.term(Term::Name(name.clone()));
+                Ok(())
+            }
+            Access::Index(index) => self.between("[", "]", |w| w.expr(index)),
+            Access::Slice(lower, upper) => {
+                self.between("[", "]", |w| w.list([lower, upper], ":", |w, bound| w.clause("", bound.as_ref())))
+            }
+        }
+    }
+
+    /// A call that has nothing but arguments. SQL spells some functions as keywords.
+    pub fn function(&mut self, name: &str, args: &[Expr]) -> Result<()> {
+        match (name, args) {
+            ("current_date" | "current_timestamp" | "localtime" | "localtimestamp", [])
+            | ("current_role" | "current_user" | "user" | "session_user" | "current_catalog" | "current_schema", []) => {
+                self.sql(&name.to_uppercase());
+                return Ok(());
+            }
+            ("current_timestamp" | "localtime" | "localtimestamp", [Expr::Literal(Literal::Number(_))])
+            | ("coalesce" | "greatest" | "least", [_, ..])
+            | ("nullif", [_, _]) => self.sql(&name.to_uppercase()),
+            ("extract", [Expr::Literal(Literal::Text(field)), source]) => {
+                return self.between(&format!("EXTRACT({} FROM ", quote_text(field)), ")", |w| w.expr(source));
+            }
+            _ => self.function_name(name),
+        }
+        self.between("(", ")", |w| w.exprs(args))
+    }
+
+    fn function_name(&mut self, name: &str) {
+        for (position, part) in name.split('.').enumerate() {
+            self.sql_if(position > 0, ".");
+            self.term(Term::Name(part.to_owned()));
+        }
+    }
+
+    fn call(&mut self, call: &ast::Call) -> Result<()> {
+        let ast::Call { name, args, star, distinct, order_by, within_group, filter, over } = call;
+        if call.aggregate_syntax().is_none() && over.is_none() {
+            return self.function(name, args);
+        }
+        self.function_name(name);
+        self.between(if *distinct { "(DISTINCT " } else { "(" }, ")", |w| {
+            w.sql_if(*star, "*");
+            w.exprs(args)?;
+            w.sql_if(!order_by.is_empty(), " ORDER BY ");
+            w.order_keys(order_by)
+        })?;
+        if !within_group.is_empty() {
+            self.between(" WITHIN GROUP (ORDER BY ", ")", |w| w.order_keys(within_group))?;
+        }
+        if let Some(filter) = filter {
+            self.between(" FILTER (WHERE ", ")", |w| w.expr(filter))?;
+        }
+        let Some(over) = over else { return Ok(()) };
+        let window = recorded(&self.recorded.windows, from_ref(over))?.clone();
+        self.between(" OVER (", ")", |w| w.window(&window))
+    }
+
+    fn window(&mut self, ast::Window { base: _, partition_by, order_by, frame }: &ast::Window) -> Result<()> {
+        self.sql_if(!partition_by.is_empty(), "PARTITION BY ");
+        self.exprs(partition_by)?;
+        self.sql_if(!order_by.is_empty(), if partition_by.is_empty() { "ORDER BY " } else { " ORDER BY " });
+        self.order_keys(order_by)?;
+        let Some(ast::Frame { units, start, end, exclusion }) = frame.as_deref() else { return Ok(()) };
+        self.sql(match units {
+            FrameUnits::Rows => " ROWS BETWEEN ",
+            FrameUnits::Range => " RANGE BETWEEN ",
+            FrameUnits::Groups => " GROUPS BETWEEN ",
+        });
+        self.frame_bound(start, "UNBOUNDED PRECEDING")?;
+        self.sql(" AND ");
+        self.frame_bound(end, "UNBOUNDED FOLLOWING")?;
+        self.sql(match exclusion {
+            FrameExclusion::NoOthers => "",
+            FrameExclusion::CurrentRow => " EXCLUDE CURRENT ROW",
+            FrameExclusion::Group => " EXCLUDE GROUP",
+            FrameExclusion::Ties => " EXCLUDE TIES",
+        });
+        Ok(())
+    }
+
+    fn frame_bound(&mut self, bound: &FrameBound, unbounded: &str) -> Result<()> {
+        match bound {
+            FrameBound::Unbounded => self.sql(unbounded),
+            FrameBound::CurrentRow => self.sql("CURRENT ROW"),
+            FrameBound::Preceding(offset) => self.tested(offset, " PRECEDING")?,
+            FrameBound::Following(offset) => self.tested(offset, " FOLLOWING")?,
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,109 @@
+//! Views, defaults and checks: from what was written to a [`Definition`], and back.
+//!
+//! The statement that defines one binds it as usual, while a [`Recorder`] notes what each name and literal turned out
+//! to mean. A [`Writer`] then spells the syntax tree with those meanings in place of the names. To use a definition is
+//! to [`print`] it with the catalog's present names and bind that. So what `pg_get_viewdef` shows is what runs.
+//!
+//! Invariant: binding a printed definition looks nothing up by the search path, and reads no literal by the session's
+//! time zone or clock. Functions and casts of columns are still the reader's, as they are in PostgreSQL.
+
+mod expression;
+mod print;
+mod query;
+mod record;
+mod writer;
+
+use expr::Expr;
+use model::catalog::{Catalog, Definition, Table, TableColumn};
+use model::{ObjectId, Result};
+pub use print::{Printer, Reader};
+pub(crate) use record::Recorder;
+use writer::Writer;
+
+use crate::binder::Binder;
+use crate::scope::{Clause, Field, Level, Source};
+use crate::syntax::{ast, parse_expr, parse_query};
+use crate::write::{assign, row_of};
+
+/// The reader for whom a definition is printed in order to be bound. No search path is involved.
+struct Exact;
+
+impl Reader for Exact {
+    fn is_on_search_path(&self, _: ObjectId) -> bool {
+        false
+    }
+
+    fn regclass_name(&self, _: ObjectId) -> Option<String> {
+        None
+    }
+}
+
+fn exact_sql(catalog: &Catalog, definition: &Definition, checked: &[TableColumn]) -> Result<String> {
+    Printer { catalog, reader: &Exact, is_pretty: false }.print(definition, checked)
+}
+
+impl<'a> Binder<'a> {
+    fn recording(&self) -> Binder<'a> {
+        let mut binder = self.for_stored_text();
+        binder.recorder = Some(Box::default());
+        binder
+    }
+
+    /// Binds a view's query in a binder of its own, which is returned since the fields belong to it.
+    pub fn define_query(&self, query: &ast::Query, names: &[String]) -> Result<(Definition, Binder<'a>, Vec<Field>)> {
+        let mut binder = self.recording();
+        let rows = binder.query(query)?;
+        let (_, fields) = binder.materialize(rows)?;
+        let mut writer = Writer::new(&mut binder);
+        writer.labelled_query(query, names)?;
+        Ok((writer.finish(), binder, fields))
+    }
+
+    /// DEFAULT NULL is the same as no default.
+    pub fn define_default(&self, column: &TableColumn, default: Option<&ast::Expr>) -> Result<Option<Definition>> {
+        let Some(default) = default.filter(|default| **default != ast::Expr::Literal(ast::Literal::Null)) else {
+            return Ok(None);
+        };
+        let mut binder = self.recording();
+        binder.record_literals(|binder| binder.default_value(default, column))?;
+        let mut writer = Writer::new(&mut binder);
+        writer.default_value(default, column.ty)?;
+        Ok(Some(writer.finish()))
+    }
+
+    pub fn define_check(&self, table: &Table, condition: &ast::Expr) -> Result<Definition> {
+        let mut binder = self.recording();
+        let values: Vec<_> = table.columns.iter().map(|column| binder.columns.add(&column.name, column.ty)).collect();
+        binder.row_condition(condition, row_of(table, &values))?;
+        let mut writer = Writer::new(&mut binder);
+        writer.check(condition, values.iter().zip(&table.columns).map(|(value, column)| (value.id, column.number)))?;
+        Ok(writer.finish())
+    }
+
+    pub fn stored_query(&self, definition: &Definition) -> Result<Box<ast::Query>> {
+        parse_query(&exact_sql(&self.catalog, definition, &[])?)
+    }
+
+    pub fn default_of(&mut self, column: &TableColumn) -> Result<Expr> {
+        let Some(definition) = &column.default else { return Ok(Expr::null(column.ty)) };
+        let default = parse_expr(&exact_sql(&self.catalog, definition, &[])?)?;
+        self.default_value(&default, column)
+    }
+
+    pub fn check_condition(&mut self, table: &Table, definition: &Definition, row: Source) -> Result<Expr> {
+        let condition = parse_expr(&exact_sql(&self.catalog, definition, &table.columns)?)?;
+        self.row_condition(&condition, row)
+    }
+
+    fn default_value(&mut self, default: &ast::Expr, column: &TableColumn) -> Result<Expr> {
+        let outer = std::mem::take(&mut self.levels);
+        let value = self.standalone(Clause::Default, default);
+        self.levels = outer;
+        assign(value?, column, "default expression")
+    }
+
+    fn row_condition(&mut self, condition: &ast::Expr, row: Source) -> Result<Expr> {
+        let level = Level { sources: vec![row], ..Level::default() };
+        self.in_level(level, |binder| binder.condition(Clause::Check, condition))
+    }
+}

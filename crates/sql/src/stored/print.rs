@@ -1,0 +1,131 @@
+//! A [`Definition`] as SQL, with the names that things have now.
+
+use std::collections::{HashMap, HashSet};
+
+use expr::{Coercion, Context, Expr, quote_identifier};
+use model::catalog::{Catalog, Definition, RangeIndex, Relation, TableColumn, Term};
+use model::{ObjectId, Registry, Result, SqlError, SqlState, Type, Value};
+
+use super::expression::{quote_text, spell_type};
+
+/// What the search path of the session that will read the text finds.
+pub trait Reader {
+    /// Whether a relation's name finds it without its schema.
+    fn is_on_search_path(&self, relation: ObjectId) -> bool;
+    /// Without a name, a `regclass` is printed as its number.
+    fn regclass_name(&self, relation: ObjectId) -> Option<String>;
+}
+
+pub struct Printer<'a> {
+    pub catalog: &'a Catalog,
+    pub reader: &'a dyn Reader,
+    pub is_pretty: bool,
+}
+
+/// Hands out names that differ from each other: `t`, `t_1`, `t_2`.
+#[derive(Default)]
+pub(super) struct UniqueNames {
+    /// Each name that is taken, with the last suffix that was tried on it.
+    taken: HashMap<String, usize>,
+}
+
+impl UniqueNames {
+    pub fn reserve(&mut self, name: &str) {
+        self.taken.entry(name.to_owned()).or_default();
+    }
+
+    pub fn take(&mut self, wanted: &str) -> String {
+        /// The scanner cuts a longer name, which would lose its suffix.
+        const LONGEST: usize = 63;
+        let mut name = wanted.to_owned();
+        while self.taken.contains_key(&name) {
+            let number = self.taken.entry(wanted.to_owned()).or_default();
+            *number += 1;
+            let suffix = format!("_{number}");
+            name = format!("{}{suffix}", &wanted[..wanted.floor_char_boundary(LONGEST - suffix.len())]);
+        }
+        self.reserve(&name);
+        name
+    }
+}
+
+fn dangling() -> SqlError {
+    SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, "a stored definition uses a relation or column that was dropped")
+}
+
+impl Printer<'_> {
+    /// For a check, `checked` is the columns of its table.
+    pub fn print(&self, definition: &Definition, checked: &[TableColumn]) -> Result<String> {
+        let aliases: HashSet<&str> = (definition.terms.iter())
+            .filter_map(|term| if let Term::Alias(alias) = term { Some(alias.as_str()) } else { None })
+            .collect();
+        let items = self.name_items(definition, &aliases)?;
+        let item = |index: &RangeIndex| items.get(index.0 as usize).ok_or_else(dangling);
+        let mut sql = String::new();
+        // The name of the column that was printed last, which an output of that name need not repeat.
+        // Every operation ends with a parenthesis, if only an optional one, so such a column is the whole output.
+        let mut last_column = None;
+        for term in definition.terms.iter() {
+            let column_before = last_column.take();
+            match term {
+                Term::Optional(_) if self.is_pretty => {}
+                Term::Sql(text) | Term::Optional(text) => sql += text,
+                Term::Name(name) | Term::Alias(name) => sql += &quote_identifier(name),
+                Term::Label(label) if column_before == Some(label) => {}
+                Term::Label(label) => sql += &format!(" AS {}", quote_identifier(label)),
+                Term::Relation(index) => {
+                    let (relation, alias) = item(index)?;
+                    let name = relation.name();
+                    // A WITH query of the same name would hide it.
+                    if !self.reader.is_on_search_path(relation.id()) || aliases.contains(name.name.as_str()) {
+                        sql += &format!("{}.", quote_identifier(&name.schema));
+                    }
+                    sql += &quote_identifier(&name.name);
+                    if *alias != name.name {
+                        sql += &format!(" {}", quote_identifier(alias));
+                    }
+                }
+                Term::Qualifier(index) => sql += &format!("{}.", quote_identifier(&item(index)?.1)),
+                Term::Column(index, number) => {
+                    let columns = if let Some(index) = index { item(index)?.0.columns() } else { checked };
+                    let column = columns.iter().find(|column| column.number == *number).ok_or_else(dangling)?;
+                    sql += &quote_identifier(&column.name);
+                    last_column = Some(&column.name);
+                }
+                Term::Constant(Value::Int(oid), Type::Reg(Registry::Class)) => {
+                    sql += &self.regclass(ObjectId(*oid as u32));
+                }
+                Term::Constant(value, ty) => sql += &constant(value, *ty)?,
+                Term::Regclass(relation) => sql += &self.regclass(*relation),
+            }
+        }
+        Ok(sql)
+    }
+
+    /// The relation of each entry of the range table, and a name for it that no other FROM item has.
+    fn name_items(&self, definition: &Definition, aliases: &HashSet<&str>) -> Result<Vec<(&Relation, String)>> {
+        let mut names = UniqueNames::default();
+        aliases.iter().for_each(|alias| names.reserve(alias));
+        definition.range_table.iter().flat_map(|entry| &entry.alias).for_each(|alias| names.reserve(alias));
+        let mut items = Vec::new();
+        for entry in definition.range_table.iter() {
+            let relation = self.catalog.get(entry.relation).ok_or_else(dangling)?;
+            items.push((relation, entry.alias.clone().unwrap_or_else(|| names.take(&relation.name().name))));
+        }
+        Ok(items)
+    }
+
+    fn regclass(&self, relation: ObjectId) -> String {
+        let name = self.reader.regclass_name(relation).unwrap_or_else(|| relation.0.to_string());
+        format!("{}::regclass", quote_text(&name))
+    }
+}
+
+/// A moment is spelled in UTC and with its offset, so that every session reads it alike.
+fn constant(value: &Value, ty: Type) -> Result<String> {
+    let spelled = expr::coerce(Expr::Literal(value.clone(), ty), Type::Text, Coercion::Explicit)?;
+    match expr::evaluate_constant(&spelled, &Context::default())? {
+        Value::Text(text) => Ok(format!("{}::{}", quote_text(&text), spell_type(ty)?)),
+        _ => Err(SqlError::internal("a stored constant is NULL")),
+    }
+}

@@ -1,0 +1,265 @@
+//! Writes a query so that no rename can change what a name in it means.
+//!
+//! Every FROM item gets an alias that no other has, and every column is qualified by one. That leaves no need for the
+//! aliases of joins. `*`, USING and NATURAL are expanded, and an item of ORDER BY that means an output is its number.
+
+use std::ptr::from_ref;
+
+use model::Result;
+use model::catalog::{QualifiedName, RangeEntry, RangeIndex, Relation, Term};
+
+use super::print::UniqueNames;
+use super::writer::{Writer, recorded};
+use crate::scope::Source;
+use crate::syntax::ast::{self, Body, FromSource, GroupingItem, JoinConstraint, Preserved, SetOperator};
+
+impl Writer {
+    pub fn query(&mut self, query: &ast::Query) -> Result<()> {
+        self.labelled_query(query, &[])
+    }
+
+    /// The first outputs get these names in place of their own.
+    pub fn labelled_query(&mut self, query: &ast::Query, names: &[String]) -> Result<()> {
+        let ast::Query { with, body, ordering } = query;
+        self.nested(|w| {
+            if let Some(ast::With { recursive, ctes }) = with {
+                w.sql(if *recursive { "WITH RECURSIVE " } else { "WITH " });
+                w.list(ctes, ", ", Self::cte)?;
+                w.sql("\n ");
+            }
+            match body {
+                Body::Select(select) => w.select(select, names)?,
+                Body::Values(rows) => {
+                    w.sql("VALUES ");
+                    w.list(rows, ", ", |w, row| w.between("(", ")", |w| w.exprs(row)))?;
+                }
+                Body::SetOperations(first, operations) => w.set_operations(first, operations, names)?,
+            }
+            w.ordering(ordering)
+        })
+    }
+
+    fn cte(&mut self, ast::Cte { alias, query, materialized }: &ast::Cte) -> Result<()> {
+        self.term(Term::Alias(alias.name.clone()));
+        self.column_names(&alias.columns)?;
+        self.between(if *materialized { " AS MATERIALIZED (" } else { " AS (" }, ")", |w| w.query(query))
+    }
+
+    fn column_names(&mut self, names: &[String]) -> Result<()> {
+        if names.is_empty() {
+            return Ok(());
+        }
+        self.between("(", ")", |w| {
+            w.list(names, ", ", |w, name| {
+                w.term(Term::Name(name.clone()));
+                Ok(())
+            })
+        })
+    }
+
+    fn set_operations(&mut self, first: &ast::Query, operations: &[ast::SetOperation], names: &[String]) -> Result<()> {
+        // The list applies from left to right, and INTERSECT binds more tightly than the operators before it.
+        let is_intersect = |position: usize| operations[position].operator == SetOperator::Intersect;
+        let closes = |position: usize| position > 0 && is_intersect(position) && !is_intersect(position - 1);
+        self.sql(&"(".repeat((0..operations.len()).filter(|position| closes(*position)).count()));
+        self.arm(first, names)?;
+        for (position, ast::SetOperation { operator, all, right }) in operations.iter().enumerate() {
+            self.sql_if(closes(position), ")");
+            self.sql(match operator {
+                SetOperator::Union => "\nUNION",
+                SetOperator::Intersect => "\nINTERSECT",
+                SetOperator::Except => "\nEXCEPT",
+            });
+            self.sql(if *all { " ALL\n " } else { "\n " });
+            self.arm(right, &[])?;
+        }
+        Ok(())
+    }
+
+    fn arm(&mut self, arm: &ast::Query, names: &[String]) -> Result<()> {
+        if arm.with.is_none() && arm.ordering.is_empty() && !matches!(arm.body, Body::SetOperations(..)) {
+            return self.labelled_query(arm, names);
+        }
+        self.between("(", ")", |w| w.labelled_query(arm, names))
+    }
+
+    fn ordering(&mut self, ast::Ordering { order_by, offset, limit, with_ties }: &ast::Ordering) -> Result<()> {
+        self.sql_if(!order_by.is_empty(), "\n  ORDER BY ");
+        self.order_keys(order_by)?;
+        self.clause("\n OFFSET ", offset.as_ref())?;
+        match limit {
+            Some(limit) if *with_ties => self.between("\n FETCH FIRST (", ") ROWS WITH TIES", |w| w.expr(limit)),
+            _ => self.clause("\n LIMIT ", limit.as_ref()),
+        }
+    }
+
+    pub fn clause(&mut self, keyword: &str, expr: Option<&ast::Expr>) -> Result<()> {
+        self.sql_if(expr.is_some(), keyword);
+        expr.map_or(Ok(()), |expr| self.expr(expr))
+    }
+
+    pub fn order_keys(&mut self, keys: &[ast::OrderKey]) -> Result<()> {
+        self.list(keys, ", ", |w, ast::OrderKey { expr, descending, nulls_first }| {
+            w.key(expr)?;
+            w.sql_if(*descending, " DESC");
+            w.sql_if(nulls_first != descending, if *nulls_first { " NULLS FIRST" } else { " NULLS LAST" });
+            Ok(())
+        })
+    }
+
+    fn key(&mut self, key: &ast::Expr) -> Result<()> {
+        let Some(position) = self.recorded.outputs.get(&from_ref(key)).copied() else { return self.expr(key) };
+        self.sql(&(position + 1).to_string());
+        Ok(())
+    }
+
+    fn select(&mut self, select: &ast::Select, names: &[String]) -> Result<()> {
+        // Each OVER clause is written out whole, so the named windows are not needed.
+        let ast::Select { distinct, outputs, from, condition, group_by, distinct_sets, having, windows: _ } = select;
+        let items = self.aside(|w| w.list(from, ",\n    ", Self::table_reference))?;
+        self.sql("SELECT ");
+        match distinct {
+            None => {}
+            Some(ast::Distinct::Rows) => self.sql("DISTINCT "),
+            Some(ast::Distinct::On(keys)) => self.between("DISTINCT ON (", ") ", |w| w.list(keys, ", ", Self::key))?,
+        }
+        self.outputs(outputs, names)?;
+        self.sql_if(!from.is_empty(), "\n   FROM ");
+        self.append(items);
+        self.clause("\n  WHERE ", condition.as_ref())?;
+        self.sql_if(!group_by.is_empty(), if *distinct_sets { "\n  GROUP BY DISTINCT " } else { "\n  GROUP BY " });
+        self.list(group_by, ", ", Self::grouping_item)?;
+        self.clause("\n HAVING ", having.as_ref())
+    }
+
+    fn outputs(&mut self, outputs: &[ast::Output], names: &[String]) -> Result<()> {
+        let notes = self.recorded.clone();
+        let mut position = 0;
+        let mut output = |w: &mut Self, own_name: &String, write: &dyn Fn(&mut Self) -> Result<()>| {
+            w.sql_if(position > 0, ",\n    ");
+            write(w)?;
+            w.term(Term::Label(names.get(position).unwrap_or(own_name).clone()));
+            position += 1;
+            Ok(())
+        };
+        outputs.iter().try_for_each(|ast::Output { expr, alias: _ }| match expr {
+            ast::Expr::Star(_) => (recorded(&notes.stars, from_ref(expr))?.iter())
+                .try_for_each(|field| output(self, &field.name, &|w| w.reference(field.column.id))),
+            _ => output(self, recorded(&notes.labels, from_ref(expr))?, &|w| w.expr(expr)),
+        })
+    }
+
+    fn grouping_item(&mut self, item: &GroupingItem) -> Result<()> {
+        self.nested(|w| match item {
+            GroupingItem::Keys(keys) => w.grouping_keys(keys),
+            GroupingItem::Rollup(items) => w.between("ROLLUP(", ")", |w| w.list(items, ", ", Self::grouping_keys)),
+            GroupingItem::Cube(items) => w.between("CUBE(", ")", |w| w.list(items, ", ", Self::grouping_keys)),
+            GroupingItem::Sets(items) => {
+                w.between("GROUPING SETS (", ")", |w| w.list(items, ", ", Self::grouping_item))
+            }
+        })
+    }
+
+    fn grouping_keys(&mut self, keys: &ast::Expr) -> Result<()> {
+        let ast::Expr::Row(keys) = keys else { return self.key(keys) };
+        self.nested(|w| w.between("(", ")", |w| w.list(keys, ", ", Self::grouping_keys)))
+    }
+
+    fn table_reference(&mut self, item: &ast::FromItem) -> Result<()> {
+        let notes = self.recorded.clone();
+        let source = || recorded(&notes.sources, from_ref(item));
+        let alias = item.alias.as_ref();
+        match &item.source {
+            FromSource::Join(join) => self.nested(|w| w.join(join)),
+            FromSource::Named(_) => self.named_item(source()?, alias),
+            FromSource::Subquery { query, lateral } => {
+                self.between(if *lateral { "LATERAL (" } else { "(" }, ")", |w| w.query(query))?;
+                self.alias(source()?, alias, false)
+            }
+            FromSource::Function { name, args, with_ordinality } => {
+                self.function(name, args)?;
+                self.sql_if(*with_ordinality, " WITH ORDINALITY");
+                // A function's column may be named after its alias.
+                self.alias(source()?, alias, true)
+            }
+        }
+    }
+
+    fn named_item(&mut self, source: &Source, alias: Option<&ast::Alias>) -> Result<()> {
+        if let [schema, name] = source.name.as_slice() {
+            if let Some(relation) = self.catalog.find(&QualifiedName { schema: schema.clone(), name: name.clone() }) {
+                self.relation(&relation.clone(), source, alias);
+                return Ok(());
+            }
+            // The names of the system's relations and of their columns never change.
+            self.term(Term::Name(schema.clone()));
+            self.sql(".");
+        }
+        self.append(source.name.last().cloned().map(Term::Name).into_iter().collect());
+        self.alias(source, alias, false)
+    }
+
+    fn relation(&mut self, relation: &Relation, source: &Source, alias: Option<&ast::Alias>) {
+        let index = RangeIndex(self.range_table.len() as u32);
+        let alias = alias.map(|alias| self.aliases.take(&alias.name));
+        self.range_table.push(RangeEntry { relation: relation.id(), alias });
+        self.term(Term::Relation(index));
+        let stored = relation.columns().iter().map(|column| Term::Column(Some(index), column.number));
+        let hidden = source.hidden.iter().map(|field| (field, Term::Name(field.name.clone())));
+        for (field, name) in source.fields.iter().zip(stored).chain(hidden) {
+            self.references.insert(field.column.id, vec![Term::Qualifier(index), name]);
+        }
+    }
+
+    /// Names a FROM item that is not in the range table, and its columns if their own names will not do.
+    fn alias(&mut self, source: &Source, written: Option<&ast::Alias>, names_columns: bool) -> Result<()> {
+        let renamed = source.clone().aliased(written)?;
+        let alias = self.aliases.take(renamed.name.last().map_or("subquery", String::as_str));
+        let mut unique = UniqueNames::default();
+        renamed.hidden.iter().for_each(|field| unique.reserve(&field.name));
+        let names: Vec<_> = renamed.fields.iter().map(|field| unique.take(&field.name)).collect();
+        self.sql(" ");
+        self.term(Term::Alias(alias.clone()));
+        if names_columns || !names.iter().eq(source.fields.iter().map(|field| &field.name)) {
+            self.column_names(&names)?;
+        }
+        let hidden = source.hidden.iter().map(|field| (field, field.name.clone()));
+        for (field, name) in source.fields.iter().zip(names).chain(hidden) {
+            let reference = vec![Term::Name(alias.clone()), Term::Sql(".".to_owned()), Term::Name(name)];
+            self.references.insert(field.column.id, reference);
+        }
+        Ok(())
+    }
+
+    fn join(&mut self, ast::Join { left, right, preserved, constraint }: &ast::Join) -> Result<()> {
+        self.table_reference(left)?;
+        self.sql(match preserved {
+            _ if *constraint == JoinConstraint::Cross => "\n     CROSS JOIN ",
+            Preserved::Neither => "\n     JOIN ",
+            Preserved::Left => "\n     LEFT JOIN ",
+            Preserved::Right => "\n     RIGHT JOIN ",
+            Preserved::Both => "\n     FULL JOIN ",
+        });
+        match right.source {
+            FromSource::Join(_) => self.between("(", ")", |w| w.table_reference(right))?,
+            _ => self.table_reference(right)?,
+        }
+        match constraint {
+            JoinConstraint::Cross => Ok(()),
+            JoinConstraint::On(condition) => self.clause(" ON ", Some(condition)),
+            JoinConstraint::Using { .. } | JoinConstraint::Natural => self.using(constraint),
+        }
+    }
+
+    fn using(&mut self, constraint: &JoinConstraint) -> Result<()> {
+        let notes = self.recorded.clone();
+        let using = recorded(&notes.usings, from_ref(constraint))?;
+        self.sql(if using.equal.is_empty() { " ON true" } else { " ON " });
+        self.list(&using.equal, " AND ", |w, (left, right)| w.list([left.id, right.id], " = ", Self::reference))?;
+        for (column, value) in &using.computed {
+            let terms = self.aside(|w| w.merged(value))?;
+            self.references.insert(column.id, terms);
+        }
+        Ok(())
+    }
+}

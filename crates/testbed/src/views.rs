@@ -1,0 +1,100 @@
+//! The round trip of a view: what it answers must survive renames, other settings, and being remade from its text.
+
+use crate::{Reply, Wire, difference};
+
+pub enum RoundTrip {
+    /// PostgreSQL cannot make or read such a view.
+    Skipped,
+    Agreed,
+    Differed(String),
+}
+
+/// Makes a view of a query that both systems answer, on both, in a transaction that is then rolled back.
+///
+/// PostgreSQL's view is the reference for Ledgerline's, and for views remade from Ledgerline's text on both systems.
+pub async fn view_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, their_query: &str) -> RoundTrip {
+    ours.query("BEGIN").await;
+    reference.query("BEGIN").await;
+    let outcome = try_round_trip(ours, reference, query, their_query).await.unwrap_or(RoundTrip::Skipped);
+    ours.query("ROLLBACK").await;
+    reference.query("ROLLBACK").await;
+    outcome
+}
+
+async fn try_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, their_query: &str) -> Option<RoundTrip> {
+    let described = succeeded(reference.query(their_query).await)?;
+    let Reply::Columns(columns) = described.first()? else { return None };
+    let names: Vec<_> = (0..columns.len()).map(|position| format!("c{position}")).collect();
+    let create = |view: &str, query: &str| format!("CREATE TEMP VIEW {view} ({}) AS {query}", names.join(", "));
+    succeeded(reference.query(&create("original", their_query)).await)?;
+    let changes = changes(reference).await?;
+    succeeded(reference.query(&changes).await)?;
+    let expected = succeeded(reference.query("TABLE original").await)?;
+
+    for step in [create("original", query), changes.clone()] {
+        let replies = ours.query(&step).await;
+        if succeeded(replies.clone()).is_none() {
+            return Some(RoundTrip::Differed(format!("{step}\nLedgerline: {replies:?}")));
+        }
+    }
+    if let Some(how) = difference("", &expected, &ours.query("TABLE original").await) {
+        return Some(RoundTrip::Differed(format!("as a view, after {changes}\n{how}")));
+    }
+    for (view, is_pretty) in [("remade", false), ("remade_pretty", true)] {
+        let printed = ours.query(&format!("SELECT pg_get_viewdef('original'::regclass, {is_pretty})")).await;
+        let text = texts(printed).concat().concat();
+        // The text is read in a third time zone, and the view in the same one as the original.
+        let remake = format!("SET LOCAL timezone = 'Asia/Tokyo'; {} {READERS_ZONE}", create(view, &text));
+        // PostgreSQL's planner needs a hint in some queries, which Ledgerline's text does not have.
+        let checks_postgres = is_pretty && query == their_query;
+        for (wire, system) in [(&mut *ours, "Ledgerline"), (&mut *reference, "PostgreSQL")] {
+            if system == "PostgreSQL" && !checks_postgres {
+                continue;
+            }
+            let made = wire.query(&remake).await;
+            let got = if succeeded(made.clone()).is_some() { wire.query(&format!("TABLE {view}")).await } else { made };
+            if system == "PostgreSQL" && got.iter().any(|it| matches!(it, Reply::Error { code, .. } if code == "57014")) {
+                return None;
+            }
+            if let Some(how) = difference("", &expected, &got) {
+                return Some(RoundTrip::Differed(format!("remade on {system}, after {changes}, from\n{text}\n{how}")));
+            }
+        }
+    }
+    Some(RoundTrip::Agreed)
+}
+
+const READERS_ZONE: &str = "SET LOCAL timezone = 'America/St_Johns';";
+
+/// Statements that swap the names of two columns in each table that the view reads, and give each table the name of the
+/// one before it. Then they change the settings.
+async fn changes(reference: &mut Wire) -> Option<String> {
+    let tables = "SELECT oid::regclass, quote_ident(relname), attnames[1], attnames[2]
+        FROM pg_class, LATERAL (SELECT array_agg(quote_ident(attname) ORDER BY attnum) FROM pg_attribute
+            WHERE attrelid = pg_class.oid AND attnum > 0 AND NOT attisdropped) a(attnames)
+        WHERE relkind = 'r' AND relnamespace <> 'pg_catalog'::regnamespace AND pg_table_is_visible(oid) AND oid IN (
+            SELECT refobjid FROM pg_depend JOIN pg_rewrite r ON objid = r.oid WHERE ev_class = 'original'::regclass)
+        ORDER BY relname";
+    let mut sql = String::new();
+    let mut free_name = "\"Order\"".to_owned();
+    for row in texts(succeeded(reference.query(tables).await)?) {
+        if let [table, _, first, second] = row.as_slice() {
+            for (old, new) in [(first.as_str(), "spare"), (second, first), ("spare", second)] {
+                sql += &format!("ALTER TABLE {table} RENAME {old} TO {new}; ");
+            }
+        }
+        sql += &format!("ALTER TABLE {} RENAME TO {free_name}; ", row[0]);
+        free_name.clone_from(&row[1]);
+    }
+    Some(format!("{sql}SET LOCAL search_path = nowhere; {READERS_ZONE}"))
+}
+
+fn succeeded(replies: Vec<Reply>) -> Option<Vec<Reply>> {
+    replies.iter().all(|reply| !matches!(reply, Reply::Error { .. })).then_some(replies)
+}
+
+/// The values of each row that are not NULL.
+fn texts(replies: Vec<Reply>) -> Vec<Vec<String>> {
+    let rows = replies.into_iter().filter_map(|reply| if let Reply::Row(row) = reply { Some(row) } else { None });
+    rows.map(|row| row.into_iter().flatten().map(|text| String::from_utf8_lossy(&text).into_owned()).collect()).collect()
+}
