@@ -28,6 +28,7 @@ impl Session {
             database: self.database.clone(),
             search_path: self.settings.search_path(&view.catalog.roles().name_of(role)),
             temp_schema: self.temp_schema.clone(),
+            time_zone: self.settings.text("timezone").to_owned(),
             segments: view.leader.segments(),
         };
         let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);

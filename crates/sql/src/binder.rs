@@ -299,9 +299,9 @@ impl<'a> Binder<'a> {
         match expr {
             Expr::Literal(value, _) => Ok(Some(value.clone())),
             _ if !varies => {
- self.record_evaluation(expr)?;
- expr::evaluate_constant(expr, self.environment.context()).map(Some)
-}
+                self.record_evaluation(expr)?;
+                expr::evaluate_constant(expr, self.environment.context()).map(Some)
+            }
             _ => Ok(None),
         }
     }

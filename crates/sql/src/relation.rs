@@ -52,8 +52,8 @@ impl Binder<'_> {
         let (schema, name) = self.split_name(name)?;
         // The names in a view were looked up when it was made, with the rights of whoever made it.
         if let Some(schema) = schema.as_ref().filter(|_| self.views.is_empty()) {
- self.require_on_schema(self.user(), schema, Privileges::USAGE)?;
-}
+            self.require_on_schema(self.user(), schema, Privileges::USAGE)?;
+        }
         let schemas = schema.map(|schema| vec![schema]).unwrap_or_else(|| {
             [vec![self.environment.temp_schema(), "pg_catalog".to_owned()], self.environment.search_path()].concat()
         });
@@ -122,7 +122,7 @@ impl Binder<'_> {
             Relation::View(view) => {
                 let (plan, fields) = self.expand_view(view)?;
                 let renamed = |(field, column): (Field, &TableColumn)| Field { name: column.name.clone(), ..field };
- (plan, Source::anonymous(fields.into_iter().zip(&view.columns).map(renamed).collect()))
+                (plan, Source::anonymous(fields.into_iter().zip(&view.columns).map(renamed).collect()))
             }
         };
         let numbered = source.fields.iter().zip(relation.columns());

@@ -16,6 +16,7 @@ pub struct Asker {
     /// With `$user` resolved. The schemas need not exist.
     pub search_path: Vec<String>,
     pub temp_schema: String,
+    pub time_zone: String,
     /// How many its cluster has.
     pub segments: u16,
 }

@@ -53,7 +53,8 @@ async fn try_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, thei
             }
             let made = wire.query(&remake).await;
             let got = if succeeded(made.clone()).is_some() { wire.query(&format!("TABLE {view}")).await } else { made };
-            if system == "PostgreSQL" && got.iter().any(|it| matches!(it, Reply::Error { code, .. } if code == "57014")) {
+            if system == "PostgreSQL" && got.iter().any(|it| matches!(it, Reply::Error { code, .. } if code == "57014"))
+            {
                 return None;
             }
             if let Some(how) = difference("", &expected, &got) {
@@ -96,5 +97,6 @@ fn succeeded(replies: Vec<Reply>) -> Option<Vec<Reply>> {
 /// The values of each row that are not NULL.
 fn texts(replies: Vec<Reply>) -> Vec<Vec<String>> {
     let rows = replies.into_iter().filter_map(|reply| if let Reply::Row(row) = reply { Some(row) } else { None });
-    rows.map(|row| row.into_iter().flatten().map(|text| String::from_utf8_lossy(&text).into_owned()).collect()).collect()
+    rows.map(|row| row.into_iter().flatten().map(|text| String::from_utf8_lossy(&text).into_owned()).collect())
+        .collect()
 }

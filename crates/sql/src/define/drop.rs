@@ -82,7 +82,7 @@ impl Binder<'_> {
                 None => {
                     if self.catalog.get(id).is_some() {
                         self.change(CatalogChange::Drop(id))?;
- dropped.insert(id);
+                        dropped.insert(id);
                     }
                     pending.pop();
                 }

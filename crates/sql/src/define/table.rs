@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use model::catalog::{CheckConstraint, Definition, Distribution, Privileges, QualifiedName, Relation, Table, TableColumn};
+use model::catalog::{
+    CheckConstraint, Definition, Distribution, Privileges, QualifiedName, Relation, Table, TableColumn,
+};
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use crate::binder::Binder;
@@ -11,8 +13,7 @@ use crate::query::Rows;
 use crate::relation::SEGMENT_ID;
 use crate::scope::Field;
 use crate::syntax::{
-    CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement,
-    syntax_error,
+    CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, syntax_error,
 };
 use crate::write::{check_distinct_columns, column_position};
 use crate::{Statement, WriteVerb};

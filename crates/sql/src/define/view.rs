@@ -31,16 +31,20 @@ impl Binder<'_> {
 
         // A view of a temporary relation must go when that does.
         let temp_schema = self.environment.temp_schema();
-        let is_temporary = *temporary || query.relations().filter_map(|id| self.catalog.get(id)).any(|relation| relation.name().schema == temp_schema);
+        let is_temporary = *temporary
+            || query
+                .relations()
+                .filter_map(|id| self.catalog.get(id))
+                .any(|relation| relation.name().schema == temp_schema);
         let name = self.place(name, is_temporary)?;
         let view = |id| Arc::new(View { id, name: name.clone(), columns, query });
         match self.catalog.find(&name).filter(|_| *replace).cloned() {
             None => {
- let new = view(self.fresh_object());
- // Written out in full, the query may pass a limit. It must fail now rather than when it is read.
- self.for_stored_text().expand_view(&new)?;
- self.create_relation(Relation::View(new))?;
-}
+                let new = view(self.fresh_object());
+                // Written out in full, the query may pass a limit. It must fail now rather than when it is read.
+                self.for_stored_text().expand_view(&new)?;
+                self.create_relation(Relation::View(new))?;
+            }
             Some(Relation::Table(_)) => return Err(wrong_kind(&name, "view")),
             Some(Relation::View(old)) => {
                 self.require_owner(old.id)?;

@@ -39,7 +39,9 @@ impl Rows {
 impl Binder<'_> {
     pub fn query(&mut self, query: &ast::Query) -> Result<Rows> {
         self.nested(|binder| {
-            binder.record_query(|binder| { binder.with_ctes(query.with.as_ref(), |binder| binder.ordered_body(&query.body, &query.ordering)) })
+            binder.record_query(|binder| {
+                binder.with_ctes(query.with.as_ref(), |binder| binder.ordered_body(&query.body, &query.ordering))
+            })
         })
     }
 

@@ -128,9 +128,9 @@ impl Binder<'_> {
     fn target(&mut self, targets: &mut Targets, item: &ast::Expr, clause: &str) -> Result<usize> {
         let target = match targets.output(item, clause)?.or_else(|| self.output_spelled_like(item)) {
             Some(output) => {
- self.record_output(item, output);
- output
-}
+                self.record_output(item, output);
+                output
+            }
             None => {
                 let expr = self.scalar(item)?;
                 targets.exprs.iter().position(|existing| *existing == expr).unwrap_or_else(|| {

@@ -74,8 +74,8 @@ impl Binder<'_> {
             } else {
                 let bound = self.output(item, outputs.len())?;
                 let name = alias.clone().unwrap_or_else(|| self.output_name(item));
- self.record_label(item, &name);
- outputs.push((name, bound));
+                self.record_label(item, &name);
+                outputs.push((name, bound));
             }
             if outputs.len() > MAX_OUTPUTS {
                 let message = format!("target lists can have at most {MAX_OUTPUTS} entries");

@@ -132,7 +132,7 @@ impl Writer {
 
     /// The operand of a test, and the words that follow it.
     fn tested(&mut self, operand: &Expr, words: &str) -> Result<()> {
-        self.operand(operand, Precedence::Sum)?;
+        self.operand(operand, Precedence::Atom)?;
         self.sql(words);
         Ok(())
     }
@@ -160,8 +160,7 @@ impl Writer {
                 let (for_left, for_right) = match precedence(node) {
                     Precedence::Sum => (Precedence::Sum, Precedence::Product),
                     Precedence::Product => (Precedence::Product, Precedence::Atom),
-                    _ if operator == "^" => (Precedence::Atom, Precedence::Atom),
-                    _ => (Precedence::Sum, Precedence::Sum),
+                    _ => (Precedence::Atom, Precedence::Atom),
                 };
                 self.operand(left, for_left)?;
                 self.sql(&format!(" {operator} "));
@@ -180,21 +179,21 @@ impl Writer {
             }
             Expr::IsDistinct { left, right, negated } => {
                 self.tested(left, &format!(" IS{} DISTINCT FROM ", not_if(*negated)))?;
-                self.operand(right, Precedence::Sum)?;
+                self.operand(right, Precedence::Atom)?;
             }
             Expr::Between { value, low, high, symmetric, negated } => {
                 self.tested(value, &format!("{} BETWEEN ", not_if(*negated)))?;
                 self.sql_if(*symmetric, "SYMMETRIC ");
                 self.tested(low, " AND ")?;
-                self.operand(high, Precedence::Sum)?;
+                self.operand(high, Precedence::Atom)?;
             }
             Expr::InList { value, items, negated } => {
                 self.tested(value, not_if(*negated))?;
                 self.between(" IN (", ")", |w| w.exprs(items))?;
             }
             Expr::Quantified { value, operator, set, all } => {
-                self.operand(value, Precedence::Atom)?;
-                self.between(&format!(" {operator} {} (", if *all { "ALL" } else { "ANY" }), ")", |w| match set {
+                self.tested(value, &format!(" {operator} "))?;
+                self.between(if *all { "ALL (" } else { "ANY (" }, ")", |w| match set {
                     QuantifiedSet::Array(array) => w.expr(array),
                     QuantifiedSet::Query(query) => w.query(query),
                 })?;
@@ -247,7 +246,11 @@ impl Writer {
             (Some((Value::Bytes(value), ty @ Type::Reg(Registry::Class))), _) => {
                 let (oid, _) = expr::reg_parts(&value);
                 let is_users = self.catalog.get(ObjectId(oid)).is_some();
-                self.term(if is_users { Term::Regclass(ObjectId(oid)) } else { Term::Constant(Value::Int(oid.into()), ty) });
+                self.term(if is_users {
+                    Term::Regclass(ObjectId(oid))
+                } else {
+                    Term::Constant(Value::Int(oid.into()), ty)
+                });
             }
             (Some((value, ty)), _) => self.term(Term::Constant(value, ty)),
             (None, Literal::Null) => self.sql("NULL"),

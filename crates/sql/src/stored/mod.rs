@@ -36,6 +36,10 @@ impl Reader for Exact {
     fn regclass_name(&self, _: ObjectId) -> Option<String> {
         None
     }
+
+    fn time_zone(&self) -> &str {
+        "UTC"
+    }
 }
 
 fn exact_sql(catalog: &Catalog, definition: &Definition, checked: &[TableColumn]) -> Result<String> {

@@ -8,12 +8,13 @@ use model::{ObjectId, Registry, Result, SqlError, SqlState, Type, Value};
 
 use super::expression::{quote_text, spell_type};
 
-/// What the search path of the session that will read the text finds.
+/// The session that will read the text.
 pub trait Reader {
     /// Whether a relation's name finds it without its schema.
     fn is_on_search_path(&self, relation: ObjectId) -> bool;
     /// Without a name, a `regclass` is printed as its number.
     fn regclass_name(&self, relation: ObjectId) -> Option<String>;
+    fn time_zone(&self) -> &str;
 }
 
 pub struct Printer<'a> {
@@ -95,7 +96,7 @@ impl Printer<'_> {
                 Term::Constant(Value::Int(oid), Type::Reg(Registry::Class)) => {
                     sql += &self.regclass(ObjectId(*oid as u32));
                 }
-                Term::Constant(value, ty) => sql += &constant(value, *ty)?,
+                Term::Constant(value, ty) => sql += &constant(value, *ty, self.reader.time_zone())?,
                 Term::Regclass(relation) => sql += &self.regclass(*relation),
             }
         }
@@ -121,10 +122,11 @@ impl Printer<'_> {
     }
 }
 
-/// A moment is spelled in UTC and with its offset, so that every session reads it alike.
-fn constant(value: &Value, ty: Type) -> Result<String> {
+/// A moment is spelled with its offset, so that every session reads it alike.
+fn constant(value: &Value, ty: Type, time_zone: &str) -> Result<String> {
+    let context = Context { time_zone: time_zone.to_owned(), ..Context::default() };
     let spelled = expr::coerce(Expr::Literal(value.clone(), ty), Type::Text, Coercion::Explicit)?;
-    match expr::evaluate_constant(&spelled, &Context::default())? {
+    match expr::evaluate_constant(&spelled, &context)? {
         Value::Text(text) => Ok(format!("{}::{}", quote_text(&text), spell_type(ty)?)),
         _ => Err(SqlError::internal("a stored constant is NULL")),
     }

@@ -129,7 +129,12 @@ impl Binder<'_> {
         self.record(|recorder| drop(recorder.sources.insert(item, source.clone())));
     }
 
-    pub fn record_using(&mut self, join: &ast::JoinConstraint, equal: &[(Column, Column)], computed: &[(Column, Expr)]) {
+    pub fn record_using(
+        &mut self,
+        join: &ast::JoinConstraint,
+        equal: &[(Column, Column)],
+        computed: &[(Column, Expr)],
+    ) {
         let using = || Using { equal: equal.to_vec(), computed: computed.to_vec() };
         self.record(|recorder| drop(recorder.usings.insert(join, using())));
     }

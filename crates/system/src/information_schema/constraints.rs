@@ -18,7 +18,10 @@ struct Constraint<'a> {
 
 fn constraints<'a>(snapshot: &'a Snapshot, table: &'a Relation) -> impl Iterator<Item = Constraint<'a>> + use<'a> {
     let schema = snapshot.schema_of(table).unwrap_or_default();
-    let written = table.checks().iter().map(move |check| (check.name.clone(), check_clause(snapshot, table, check, false).unwrap_or_default()));
+    let written = table
+        .checks()
+        .iter()
+        .map(move |check| (check.name.clone(), check_clause(snapshot, table, check, false).unwrap_or_default()));
     let not_null = table.columns().iter().filter(|column| column.not_null).map(move |column| {
         (format!("{schema}_{}_{}_not_null", table.id(), column.number), format!("{} IS NOT NULL", column.name))
     });

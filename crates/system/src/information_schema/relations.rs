@@ -5,7 +5,7 @@ use model::catalog::{Privileges, Relation, TableColumn, View};
 
 use super::{COLUMN_PRIVILEGES, System, yes_or_no};
 use crate::listing::{PG_CATALOG, as_users_view, is_table};
-use crate::pg_catalog::{spell_type, type_name, view_definition, expression};
+use crate::pg_catalog::{expression, spell_type, type_name, view_definition};
 use crate::snapshot::columns;
 use crate::{Module, NULL, Snapshot, relation};
 

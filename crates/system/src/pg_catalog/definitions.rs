@@ -63,6 +63,10 @@ impl sql::Reader for Snapshot {
     fn regclass_name(&self, relation: ObjectId) -> Option<String> {
         self.spell(Registry::Class, relation)
     }
+
+    fn time_zone(&self) -> &str {
+        &self.asker.time_zone
+    }
 }
 
 /// One of a relation's definitions as SQL. There is none if a column that it uses is gone.

@@ -1,7 +1,7 @@
 //! Schemas, tables, views, and their columns and constraints.
 
 use model::catalog::{CheckConstraint, Distribution, Relation, TableColumn};
-use model::{Value, ObjectId, Type};
+use model::{ObjectId, Type, Value};
 
 use super::NO_OID;
 use super::database::TABLE_ACCESS_METHOD;
@@ -189,7 +189,13 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
     found.extend(relation.checks().iter().map(|check| ((PG_CONSTRAINT.heading.id, Some(check.id)), own, 'a')));
     if let Some(view) = as_users_view(relation) {
         found.push((rule, own, 'i'));
-        found.extend(view.query.relations().collect::<std::collections::BTreeSet<_>>().into_iter().map(|id| (rule, class(id), 'n')));
+        found.extend(
+            view.query
+                .relations()
+                .collect::<std::collections::BTreeSet<_>>()
+                .into_iter()
+                .map(|id| (rule, class(id), 'n')),
+        );
     }
     found
 }

@@ -34,7 +34,8 @@ SELECT lag(at, 1, '2025-01-01') OVER w, count(*) FILTER (WHERE at < '2025-02-01'
 SELECT at FROM bill UNION SELECT '2025-06-01';
 SELECT * FROM (VALUES ('2025-06-01', '2025-07-01'), (timestamptz '2025-08-01', 'text')) v;
 SELECT * FROM generate_series('2025-06-01', timestamptz '2025-06-01 02:00', '1 hour');
-SELECT generate_series('2025-06-01', timestamptz '2025-06-01 02:00', '1 hour'), unnest('{2025-06-01}'::timestamptz[]);
+SELECT generate_series('2025-06-01', timestamptz '2025-06-01 02:00', '1 hour');
+SELECT unnest('{2025-06-01}'::timestamptz[]);
 SELECT coalesce(nullif(at, '2025-01-31 20:00'), '2025-06-01'), CASE at WHEN '2025-01-31 20:00' THEN 'first' END, greatest(at, '2025-02-01') FROM bill;
 SELECT '2025-06-01 10:00:00.567'::timestamptz(1), '0044-03-15 BC'::timestamptz, 'infinity'::timestamptz;
 WITH RECURSIVE r(at) AS (SELECT min(at) FROM bill UNION SELECT '2025-06-01' FROM r) SELECT * FROM r;

@@ -128,7 +128,10 @@ impl Lowering<'_> {
             ConstrType::ConstrIdentity | ConstrType::ConstrGenerated => return Err(SqlError::unsupported("GENERATED")),
             _ => return Err(SqlError::unsupported("this form of constraint")),
         }
-        Ok(CheckDefinition { name: non_empty(&constraint.conname), condition: self.expr(required(&constraint.raw_expr)?)? })
+        Ok(CheckDefinition {
+            name: non_empty(&constraint.conname),
+            condition: self.expr(required(&constraint.raw_expr)?)?,
+        })
     }
 
     fn column_definition(&mut self, definition: &raw::ColumnDef) -> Result<ColumnDefinition> {
@@ -161,7 +164,8 @@ impl Lowering<'_> {
 
     pub(super) fn alter_table(&mut self, alter: &raw::AlterTableStmt) -> Result<Command> {
         let kind = self.object_kind(alter.objtype())?;
-        let actions = self.each(&alter.cmds, |lowering, action| lowering.alteration(contents!(action, AlterTableCmd)?))?;
+        let actions =
+            self.each(&alter.cmds, |lowering, action| lowering.alteration(contents!(action, AlterTableCmd)?))?;
         Ok(Command::Alter {
             kind,
             name: relation_name(required(&alter.relation)?),
@@ -181,7 +185,9 @@ impl Lowering<'_> {
                 let cascade = action.behavior() == raw::DropBehavior::DropCascade;
                 Alteration::DropColumn { name, if_exists: action.missing_ok, cascade }
             }
-            AlterTableType::AtColumnDefault => Alteration::SetDefault { column: name, default: self.optional_expr(&action.def)? },
+            AlterTableType::AtColumnDefault => {
+                Alteration::SetDefault { column: name, default: self.optional_expr(&action.def)? }
+            }
             AlterTableType::AtDropNotNull => Alteration::DropNotNull(name),
             AlterTableType::AtDropConstraint => Alteration::DropConstraint { name, if_exists: action.missing_ok },
             AlterTableType::AtChangeOwner => Alteration::Owner(role_name(required(&action.newowner)?)?),

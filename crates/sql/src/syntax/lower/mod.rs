@@ -37,21 +37,9 @@ struct Lowering<'a> {
 }
 
 /// Fails only for an error of grammar. Any other error becomes [`Command::Refused`].
-pub(super) fn statement(
-    tree: &Node,
-    text: &Text,
-    extensions: Extensions,
-    long_lists: &[LongList],
-) -> Result<Command> {
-    let mut lowering = Lowering {
-        text,
-        extensions,
-        long_lists,
-        is_in_piece: false,
-        piece_error: None,
-        depth: 0,
-        into_location: None,
-    };
+pub(super) fn statement(tree: &Node, text: &Text, extensions: Extensions, long_lists: &[LongList]) -> Result<Command> {
+    let mut lowering =
+        Lowering { text, extensions, long_lists, is_in_piece: false, piece_error: None, depth: 0, into_location: None };
     let command = lowering.command(tree).unwrap_or_else(Command::Refused);
     lowering.piece_error.map_or(Ok(command), Err)
 }
