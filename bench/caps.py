@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
 """Sets each hog of attacks/hogs.py on a cluster, alone and then many at once, beside a client that asks for little.
 
+With --generated, the hogs are instead made up by attacks/gluttons.py, and each client of a trial has a different one.
+
 It passes if no process died or passed its cap, each hog ended as it may, every query of the neighbour succeeded,
 and no spill file was left open.
 """
 
 import argparse
+import itertools
 import os
 import subprocess
 import sys
@@ -19,7 +22,7 @@ from pathlib import Path
 import psycopg
 
 import servers
-from attacks import hogs
+from attacks import gluttons, hogs
 
 NEIGHBOUR = """SELECT s.industry, count(DISTINCT p.lane_id) FROM shipment p JOIN shipper s USING (shipper_id)
     WHERE p.shipment_id < %s GROUP BY 1 ORDER BY 2"""
@@ -47,7 +50,8 @@ def open_spill_files(processes):
     return count
 
 
-def trial(cluster, name, clients):
+def trial(cluster, name, clients, attempt):
+    """`attempt` takes the number of a client, and returns how it ended and whether that is allowed."""
     processes = [process for process in cluster.status()["processes"] if process["pid"]]
     for process in processes:
         # Makes the peak start again from the present size.
@@ -56,24 +60,38 @@ def trial(cluster, name, clients):
     with ThreadPoolExecutor(clients + 1) as pool:
         neighbour = pool.submit(be_a_neighbour, cluster.dsn, over)
         try:
-            outcomes = list(pool.map(lambda _: hogs.attempt(cluster.dsn, name), range(clients)))
+            outcomes = list(pool.map(attempt, range(clients)))
         finally:
             over.set()
     seconds, (errors, slowest) = time.monotonic() - started, neighbour.result()
     peaks = [(process, servers.peak_bytes(process["pid"])) for process in processes]
     faults = [f"the neighbour failed {len(errors)} times: {errors[0]}"] if errors else []
-    faults += ["a hog ended badly"] * (not all(is_allowed for _, is_allowed in outcomes))
+    faults += [f"a hog ended badly: {ending}" for ending in {ending for ending, is_allowed in outcomes if not is_allowed}]
     faults += ["a process died"] * any(peak is None for _, peak in peaks)
     faults += ["over a cap"] * any((peak or 0) > process["memory_cap_bytes"] for process, peak in peaks)
     deadline = time.monotonic() + 10
     while open_spill_files(processes) and time.monotonic() < deadline:
         time.sleep(0.1)
     faults += ["spill files were left"] * bool(open_spill_files(processes))
-    primary, coordinator = (max(peak or 0 for p, peak in peaks if p["role"] == role) >> 20 for role in ("primary", "coordinator"))
+    primary, mirror, coordinator = (max(peak or 0 for p, peak in peaks if p["role"] == role) >> 20 for role in ("primary", "mirror", "coordinator"))
     endings = ", ".join(f"{count} {ending}" for ending, count in Counter(ending for ending, _ in outcomes).most_common(3))
-    print(f"{name:18} x{clients:<3} {seconds:5.1f} s  primary {primary:4} MiB  coordinator {coordinator:4} MiB  neighbour {slowest:4.1f} s  {endings}", end="")
+    print(f"{name:18} x{clients:<3} {seconds:5.1f} s  primary {primary:4} MiB  mirror {mirror:4} MiB  coordinator {coordinator:4} MiB  neighbour {slowest:4.1f} s  {endings}", end="")
     print("".join(f"  FAULT: {fault}" for fault in faults), flush=True)
     return not faults
+
+
+def generated_trials(cluster, args):
+    gluttons.set_up(cluster.dsn)
+    seed, counts = args.seed, itertools.cycle(map(int, args.clients.split(",")))
+    while seed < args.seed + args.generated:
+        clients = next(counts)
+        yield trial(cluster, f"seeds {seed}+", clients, lambda client: gluttons.attempt(cluster.dsn, seed + client, args.patience))
+        seed += clients
+
+
+def listed_trials(cluster, args):
+    for name, clients in itertools.product(args.hogs, args.clients.split(",")):
+        yield trial(cluster, name, int(clients), lambda _: hogs.attempt(cluster.dsn, name))
 
 
 def main():
@@ -81,6 +99,9 @@ def main():
     servers.add_cluster_options(parser)
     parser.add_argument("--rows", default="2000000", help="how many events to load")
     parser.add_argument("--clients", default="1,40", help="how many copies of each hog run at once, in turn")
+    parser.add_argument("--generated", type=int, help="how many hogs to make up")
+    parser.add_argument("--seed", type=int, default=0, help="that of the first")
+    parser.add_argument("--patience", type=int, default=10, help="the seconds that each of their statements may take")
     parser.add_argument("hogs", nargs="*", default=[*hogs.SPILLS, *hogs.TOO_LARGE])
     args = parser.parse_args()
     is_loaded = args.dir and Path(args.dir).exists()
@@ -88,8 +109,9 @@ def main():
         if not is_loaded:
             closebench = Path(__file__).with_name("closebench.py")
             subprocess.run([sys.executable, closebench, "load", "--dsn", cluster.dsn, "--rows", args.rows, "--via", "sql"], check=True)
+        if not is_loaded and not args.generated:
             hogs.set_up(cluster.dsn)
-        passed = [trial(cluster, name, int(clients)) for name in args.hogs for clients in args.clients.split(",")]
+        passed = list((generated_trials if args.generated else listed_trials)(cluster, args))
     print(f"{passed.count(False)} of {len(passed)} trials failed")
     sys.exit(not all(passed))
 

@@ -183,6 +183,8 @@ TOO_LARGE = {
     "copy_huge_row": copy_rows(1, 100 * MB),
     "huge_statement": undone(lambda: "SELECT '%s'" % ("x" * 100 * MB)),
     "huge_literal": undone(lambda: "SELECT count(*) FROM shipper WHERE name = '%s'" % ("x" * 50 * MB)),
+    "patterns": query("SELECT count(*) FROM shipper WHERE shipper_id < 100 AND (%s)" % " OR ".join(rf"name ~ '(\w{{200}}){{20}}{n}'" for n in range(300))),
+    "many_groups": query("SELECT count(*) FROM shipper WHERE shipper_id < 9 AND name ~ '%sz'" % ("(a?)" * 3000)),
     "long_literal": undone(lambda: "SELECT count(*) FROM shipper WHERE name = '%s'" % ("x" * 10 * MB)),
     "repeated_parameter": undone("SELECT count(*) FROM shipper WHERE name IN (%s)" % ", ".join(["$1"] * 300), lambda: "x" * 10 * MB),
     "sunk_literal": undone(lambda: "SELECT count(*) FROM (%s) u WHERE name = '%s'" % (" UNION ALL ".join(["SELECT name FROM shipper"] * 300), "x" * 10 * MB)),

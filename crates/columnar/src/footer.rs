@@ -58,7 +58,7 @@ impl Footer {
     }
 
     pub fn cached(file: &VisibleFile) -> Option<Arc<Footer>> {
-        CACHE.lock().get(cache_key(file))
+        memory::on_the_house(|| CACHE.lock().get(cache_key(file)))
     }
 
     pub fn load(file: &VisibleFile) -> Result<Arc<Footer>> {
@@ -66,7 +66,7 @@ impl Footer {
             return Ok(footer);
         }
         let footer = Arc::new(memory::on_the_house(|| Footer::read(file))?);
-        CACHE.lock().insert(cache_key(file), footer.clone());
+        memory::on_the_house(|| CACHE.lock().insert(cache_key(file), footer.clone()));
         Ok(footer)
     }
 

@@ -39,8 +39,9 @@ impl Meter {
         Self { memory: query.metered(), sleep, rows: AtomicU64::new(0), busy_nanos: AtomicU64::new(0) }
     }
 
+    /// For an operator's work on its own state, which the memory guard may unwind.
     pub fn time<T>(&self, work: impl FnOnce() -> T) -> T {
-        self.time_from(Instant::now(), work)
+        self.time_from(Instant::now(), || memory::refusable(work))
     }
 
     fn time_from<T>(&self, start: Instant, work: impl FnOnce() -> T) -> T {
@@ -53,6 +54,7 @@ impl Meter {
     }
 
     /// Wraps one worker's output of this node. What the node holds is freed as soon as its rows end.
+    /// The memory guard may unwind the node at any allocation, unless its rows are [`crate::stream::sharing_state`].
     pub fn watch(self: &Arc<Self>, rows: Rows) -> Rows {
         let (meter, mut rows, mut pieces) = (self.clone(), Some(rows), Vec::new());
         let (mut pause, mut alarm) = (None, None);
@@ -77,7 +79,7 @@ impl Meter {
                 {
                     return Poll::Ready(Some(Ok(piece)));
                 }
-                let next = ready!(meter.time_from(now, || input.poll_next_unpin(context))?);
+                let next = ready!(meter.time_from(now, || memory::refusable(|| input.poll_next_unpin(context)))?);
                 pause = None;
                 match next {
                     Some(batch) if batch.rows() == 0 => {}

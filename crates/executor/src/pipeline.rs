@@ -27,13 +27,27 @@ pub fn workers_for(rows: f64, width: usize) -> usize {
     ((rows / ROWS_FOR_A_WORKER) as usize).clamp(1, width)
 }
 
+/// Whether an operator uses the network, the store or a session, rather than only what belongs to its query.
+fn shares_state(operator: &Operator) -> bool {
+    use Operator::*;
+    match operator {
+        Motion(_) | Insert { .. } | Delete { .. } | SystemScan { .. } | ClientData | Recursive { .. } => true,
+        // These reach the store only through calls that are on the house.
+        Scan(_) | ParseCopy(_) | ReadParquet { .. } => false,
+        Values { .. } | SplitFiles { .. } | Series { .. } | Filter(_) | Project(_) | Limit { .. } | Join(_) => false,
+        Aggregate { .. } | Shortlist(_) | Sort { .. } | Window(_) | UnionAll { .. } | OnlyOn(_) => false,
+        With { .. } | CteScan { .. } => false,
+    }
+}
+
 impl Run {
     /// Opens `node`, which `gang` runs, for at most `width` workers. The phases before it must be over.
     /// Nothing is read until a stream is polled.
     pub fn open(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
         let meter = self.meter(node);
         let workers = self.open_operator(node, gang, width)?;
-        Ok(workers.into_iter().map(|rows| meter.watch(rows)).collect())
+        let guard = |rows| if shares_state(&node.operator) { stream::sharing_state(rows) } else { rows };
+        Ok(workers.into_iter().map(|rows| meter.watch(guard(rows))).collect())
     }
 
     fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {

@@ -147,14 +147,17 @@ impl Spawner {
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Task<T> {
         let (mut work, memory) = (Box::pin(work), self.memory.clone());
         let work = std::future::poll_fn(move |context| memory.step(|| work.poll_unpin(context)));
-        let guarded = AssertUnwindSafe(work).catch_unwind().map(|outcome| {
-            outcome.unwrap_or_else(|panic| {
+        let memory = self.memory.clone();
+        let guarded = AssertUnwindSafe(work).catch_unwind().map(move |outcome| {
+            let outcome = outcome.unwrap_or_else(|panic| {
                 let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
                 Err(SqlError::internal(format!("the executor failed: {}", text.unwrap_or("no reason was given"))))
-            })
+            });
+            // A refused allocation unwinds one task, and may make the query's others fail in any way.
+            outcome.map_err(|error| memory.cancellation().unwrap_or(error))
         });
         let pool = self.pool.clone();
-        let schedule = WithInfo(move |task, info| pool.enqueue(task, info));
+        let schedule = WithInfo(move |task, info| memory::on_the_house(|| pool.enqueue(task, info)));
         let (runnable, task) = async_task::Builder::new().metadata(self.usage.clone()).spawn(|_| guarded, schedule);
         runnable.schedule();
         task

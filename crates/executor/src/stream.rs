@@ -82,6 +82,22 @@ pub fn transform(mut input: Rows, mut transform: Box<dyn Transform>) -> Rows {
     })
 }
 
+/// For an operator that uses what other queries use too, and so must not be unwound at just any allocation.
+pub fn sharing_state(rows: Rows) -> Rows {
+    struct Guarded(Option<Rows>);
+    impl Drop for Guarded {
+        fn drop(&mut self) {
+            memory::on_the_house(|| self.0 = None);
+        }
+    }
+    let mut guarded = Guarded(Some(rows));
+    let next = move |context: &mut std::task::Context<'_>| {
+        let rows = guarded.0.as_mut().expect("the rows are there until they are dropped");
+        memory::sharing_state(|| rows.poll_next_unpin(context))
+    };
+    stream::poll_fn(next).boxed()
+}
+
 /// Shares one stream between several workers, so that what follows it runs in parallel.
 pub fn spread(input: Rows, workers: usize) -> Vec<Rows> {
     let input = Arc::new(tokio::sync::Mutex::new(input.fuse()));

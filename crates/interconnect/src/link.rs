@@ -160,14 +160,17 @@ impl Link {
     /// Writes on the caller's thread if the socket has room, which saves waking another. If it has not, the frame
     /// is queued, and the receiver that is returned resolves when it has left or the link has closed.
     pub fn send(&self, mut frame: Bytes) -> Option<oneshot::Receiver<()>> {
-        let mut backlog = self.backlog.lock();
-        if self.is_closed() || backlog.is_empty() && self.write_some(&mut frame) {
-            return None;
-        }
-        let (written, receiver) = oneshot::channel();
-        backlog.push_back((frame, written));
-        self.has_backlog.notify_one();
-        Some(receiver)
+        // Queries share the link, so the memory guard must not unwind one in the middle of a frame.
+        memory::on_the_house(|| {
+            let mut backlog = self.backlog.lock();
+            if self.is_closed() || backlog.is_empty() && self.write_some(&mut frame) {
+                return None;
+            }
+            let (written, receiver) = oneshot::channel();
+            backlog.push_back((frame, written));
+            self.has_backlog.notify_one();
+            Some(receiver)
+        })
     }
 
     /// Returns whether there is no more to do for this frame.

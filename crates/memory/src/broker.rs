@@ -11,23 +11,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::{Poll, Waker};
 
-use model::{Result, SqlError, SqlState};
+use model::{Result, Retry, SqlError, SqlState};
 use parking_lot::Mutex;
 
 use crate::guard;
 use crate::ledger::{Holding, Ledger, Purpose};
-use crate::owners::Tab;
+use crate::owners::{Tab, on_the_house};
 use crate::spill::{SpillArea, SpillPages, SpillWriter};
 
-/// The ledger hears of a query's large blocks when they have changed by this much.
+/// The ledger hears of a query's blocks when they have changed by this much.
 const REPORT_STRIDE: usize = 1 << 20;
-
-const QUERY_HINT: &str = "Make its largest single values smaller: shorter strings, or a string_agg over fewer rows.";
-
-/// Whether a broker refused or cancelled a query, which with a larger minimum it might not have.
-pub fn is_refusal(error: &SqlError) -> bool {
-    error.state == SqlState::OUT_OF_MEMORY && error.hint.as_deref() == Some(QUERY_HINT)
-}
+/// The caches of one query may take this part of the pool.
+const POOL_PER_CACHES: usize = 8;
 
 /// What a process with this cap has to lend, once code, stacks, caches and the guard's margin are set aside.
 pub fn lendable_bytes(cap_bytes: usize) -> usize {
@@ -52,7 +47,7 @@ struct Line {
     holding: Holding,
     /// Whoever awaits [`Account::cancelled`]. Without one, cancelling would free nothing.
     canceller: Option<Waker>,
-    is_cancelled: bool,
+    tab: Arc<Tab>,
 }
 
 impl Books {
@@ -61,21 +56,30 @@ impl Books {
     }
 
     fn set(&mut self, id: u64, after: Holding) {
-        let before = std::mem::replace(&mut self.line(id).holding, after);
+        let line = self.line(id);
+        line.tab.allow(after.allowance());
+        let before = std::mem::replace(&mut line.holding, after);
         self.ledger = self.ledger.with(before, after);
     }
 
     /// Cancels queries, those most at fault first, until the cancelled ones hold this much.
     fn cancel(&mut self, bytes: usize) {
-        let mut lines: Vec<_> = self.lines.values_mut().filter(|line| line.canceller.is_some()).collect();
-        lines.sort_by_key(|line| (!line.is_cancelled, line.holding.innocence()));
+        // The query at fault may be in a long step, and not have reported what it took.
+        for line in self.lines.values_mut() {
+            let after = Holding { seen: line.tab.bytes(), ..line.holding };
+            self.ledger = self.ledger.with(std::mem::replace(&mut line.holding, after), after);
+        }
+        let lines = self.lines.values().filter(|line| line.canceller.is_some());
+        let mut lines: Vec<_> = lines.map(|line| (line.tab.is_cancelled(), line)).collect();
+        lines.sort_by_key(|(is_cancelled, line)| (!is_cancelled, line.holding.innocence()));
         let mut freed = 0;
-        for line in lines {
-            if freed >= bytes || line.holding.held() <= line.holding.minimum && !line.is_cancelled {
+        for (is_cancelled, line) in lines {
+            if freed >= bytes || line.holding.held() <= line.holding.minimum && !is_cancelled {
                 return;
             }
             freed += line.holding.held();
-            if !std::mem::replace(&mut line.is_cancelled, true) {
+            if !is_cancelled {
+                line.tab.cancel(0);
                 line.canceller.iter().for_each(Waker::wake_by_ref);
             }
         }
@@ -115,10 +119,17 @@ impl Broker {
         let mut books = self.books.lock();
         let id = books.next_id;
         books.next_id += 1;
-        books.lines.insert(id, Line { holding: Holding::default(), canceller: None, is_cancelled: false });
+        let tab = Arc::<Tab>::default();
+        books.lines.insert(id, Line { holding: Holding::default(), canceller: None, tab: tab.clone() });
         books.set(id, holding);
-        let tab = (!holding.is_client).then(Arc::default);
-        let holder = Holder { broker: self.clone(), id, stingy, tab, reported: AtomicUsize::new(0) };
+        let holder = Holder {
+            broker: self.clone(),
+            id,
+            stingy,
+            tab: (!holding.is_client).then_some(tab),
+            reported: AtomicUsize::new(0),
+            caches: Arc::default(),
+        };
         Account { holder: Arc::new(holder), meter: Arc::default() }
     }
 
@@ -142,6 +153,8 @@ struct Holder {
     tab: Option<Arc<Tab>>,
     /// What the ledger last heard of the tab.
     reported: AtomicUsize,
+    /// Counts the reservations of [`crate::caching`].
+    caches: Arc<Meter>,
 }
 
 impl Holder {
@@ -175,7 +188,9 @@ impl Holder {
 
     fn refusal(&self, more: usize) -> SqlError {
         let (holding, _) = self.position();
-        let mebibytes = (holding.held() - holding.borrowed).saturating_add(more).div_ceil(1 << 20);
+        let wanted = self.tab.as_deref().map_or(0, Tab::wanted);
+        let mebibytes =
+            holding.held().saturating_add(more).max(wanted).saturating_sub(holding.borrowed).div_ceil(1 << 20);
         let error = SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory");
         if holding.is_client {
             return error
@@ -184,7 +199,8 @@ impl Holder {
         }
         error
             .detail(format!("The query needs {mebibytes} MiB in one process that it cannot spill to disk."))
-            .hint(QUERY_HINT)
+            .hint("Make its largest single values smaller: shorter strings, or a string_agg over fewer rows.")
+            .retry(Retry::WithMoreMemory)
     }
 }
 
@@ -263,11 +279,13 @@ impl Account {
         if excess <= holder.broker.tolerance {
             return Ok(Pace::Full);
         }
-        let mut books = holder.broker.books.lock();
-        books.cancel(excess);
-        let is_cancelled = books.line(holder.id).is_cancelled;
-        drop(books);
-        if is_cancelled { Err(holder.refusal(0)) } else { Ok(Pace::Slow) }
+        on_the_house(|| holder.broker.books.lock().cancel(excess));
+        self.cancellation().map_or(Ok(Pace::Slow), Err)
+    }
+
+    /// The query's error, if the broker has cancelled it or the guard has refused it a block.
+    pub fn cancellation(&self) -> Option<SqlError> {
+        self.tab().is_some_and(|tab| tab.is_cancelled()).then(|| self.holder.refusal(0))
     }
 
     /// Resolves if the query is cancelled, which may be while it waits for rows and so checks nothing.
@@ -276,7 +294,7 @@ impl Account {
             let mut books = self.holder.broker.books.lock();
             let line = books.line(self.holder.id);
             line.canceller = Some(context.waker().clone());
-            if line.is_cancelled { Poll::Ready(()) } else { Poll::Pending }
+            if line.tab.is_cancelled() { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
         self.holder.refusal(0)
@@ -302,6 +320,13 @@ impl Account {
 
     pub(crate) fn tab(&self) -> Option<&Arc<Tab>> {
         self.holder.tab.as_ref()
+    }
+
+    pub(crate) fn reserve_cache(&self, bytes: usize) -> Option<Reservation> {
+        let caches = &self.holder.caches;
+        let mut reservation = Account { holder: self.holder.clone(), meter: caches.clone() }.reservation();
+        let is_modest = caches.used.load(Relaxed) + bytes <= self.holder.position().1.pool() / POOL_PER_CACHES;
+        (is_modest && reservation.try_resize(bytes)).then_some(reservation)
     }
 
     pub(crate) fn reserve_scratch(&self, bytes: usize) -> Result<()> {
@@ -344,7 +369,7 @@ impl Reservation {
     /// Resizes to `bytes`, for the little that an operator needs in order to make progress at all.
     /// Fails with 53200 only if that is far more than the query's minimum, and more than the process has free.
     pub fn require(&mut self, bytes: usize) -> Result<()> {
-        if self.resize(bytes, Purpose::Require) { Ok(()) } else { Err(self.account.holder.refusal(bytes - self.size)) }
+        if self.resize(bytes, Purpose::Require) { Ok(()) } else { Err(self.refusal(bytes - self.size)) }
     }
 
     /// Whether the broker wants memory back from this query. Whoever can spill looks at every batch.
@@ -358,7 +383,11 @@ impl Reservation {
 
     /// Fails if the process really has no room for so much more, whatever the ledger says.
     pub(crate) fn check_headroom(&self, bytes: usize) -> Result<()> {
-        if guard::excess_after(bytes) == 0 { Ok(()) } else { Err(self.account.holder.refusal(bytes)) }
+        if guard::excess_after(bytes) == 0 { Ok(()) } else { Err(self.refusal(bytes)) }
+    }
+
+    pub(crate) fn refusal(&self, more: usize) -> SqlError {
+        self.account.holder.refusal(more)
     }
 
     fn resize(&mut self, bytes: usize, purpose: Purpose) -> bool {
@@ -429,7 +458,8 @@ mod tests {
         let (mut hog, mut neighbour) =
             (broker.account(MIB, false).reservation(), broker.account(8 * MIB, false).reservation());
         hog.require(152 * MIB).unwrap();
-        assert_eq!(hog.require(153 * MIB).unwrap_err().state, SqlState::OUT_OF_MEMORY);
+        let error = hog.require(153 * MIB).unwrap_err().hint("Any other words.");
+        assert_eq!((error.state, error.retry), (SqlState::OUT_OF_MEMORY, Retry::WithMoreMemory));
         assert!(neighbour.try_resize(8 * MIB));
     }
 

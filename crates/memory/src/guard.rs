@@ -6,25 +6,33 @@
 //! itself looks, each time that a thread has made the heap grow by [`STRIDE`] bytes, and before it can touch them.
 //!
 //! ```text
-//!  0                      shed_above        wait_above                        cap
-//!  ├───────────────────────────┼─────────────────┼─────────────────────────────┤
-//!    freed pages are kept        one thread        whoever has grown waits
-//!                                purges them       until it has
+//!  0                 shed_above        wait_above                 refuse_above       cap
+//!  ├──────────────────────┼─────────────────┼───────────────────────────┼─────────────┤
+//!    freed pages are kept   one thread        whoever has grown waits;    no query
+//!                           purges them       overdrafts are refused      may grow
 //! ```
 //!
-//! Invariant: freed pages never take the process past `wait_above` by more than a stride for each thread. Only live
-//! data can, and that is the [`excess`] for which the broker has queries spill, or cancels them.
+//! Freed pages never take the process past `wait_above` by more than a stride for each thread. Only live data can, and
+//! that is the [`excess`] for which the broker has queries spill, or cancels them. But the broker is asked only between
+//! batches. So above `wait_above` the allocator itself refuses a query whose overdraft, what it holds and did not
+//! reserve, is over [`OVERDRAFT_PER_ROOM`] times the room left below `refuse_above`. The worst is thus stopped first.
+//!
+//! Invariant: blocks that may be refused ([`refusal`] says which) never take the process past `refuse_above` by more
+//! than two strides for each thread.
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::ptr::null_mut;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, Once, OnceLock, PoisonError};
 use std::time::Duration;
 
 use tikv_jemallocator::Jemalloc;
 
-use crate::{heap, owners};
+use crate::owners::Tab;
+use crate::{heap, owners, refusal};
 
 const STRIDE: usize = 256 << 10;
 /// Stacks and jemalloc's own books, as they usually are. When they are more, the resident size shows it.
@@ -35,6 +43,10 @@ const MOST_GROWTH_BYTES: usize = 192 << 20;
 const IDLE_LOOK_EVERY: Duration = Duration::from_secs(5);
 /// The caches of a pool of threads could hold this part of the cap if all were full. They are seldom half so.
 const CAP_PER_THREAD_CACHES: usize = 8;
+const OVERDRAFT_PER_ROOM: usize = 4;
+/// When there is no room at all, a query with little or no overdraft waits so many times for the others to let go.
+const MOST_PAUSES: usize = 100;
+const PAUSE: Duration = Duration::from_millis(2);
 
 #[global_allocator]
 static ALLOCATOR: Guarded = Guarded;
@@ -45,15 +57,25 @@ struct Watch {
     cap_bytes: usize,
     shed_above: usize,
     wait_above: usize,
+    refuse_above: usize,
     /// The right to purge. Its holder needs no lock but jemalloc's, so waiting for it is safe wherever a thread is.
     /// It is the standard library's because that one never allocates.
     turn: Mutex<()>,
     heap_after_purge: AtomicUsize,
+    /// What the last footprint had besides the heap.
+    beside_heap: AtomicUsize,
+    /// The blocks that have been admitted, and that the heap may not have counted yet.
+    admitted: AtomicUsize,
 }
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
 /// By how much the process was over `shed_above` at the last look, without its freed pages.
 static EXCESS: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    /// Whether this thread's last look found live data above `wait_above`, and it has not asked for admission since.
+    static MUST_ASK: Cell<bool> = const { Cell::new(false) };
+}
 
 /// The room between the point at which the process starts to shed memory, and its cap.
 pub(crate) fn margin(cap_bytes: usize) -> usize {
@@ -67,6 +89,7 @@ pub(crate) fn watch(cap_bytes: usize) {
         let Ok(statm) = File::open("/proc/self/statm") else { return };
         let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE).ok().flatten().unwrap_or(4096);
         heap::take_charge();
+        std::alloc::set_alloc_error_hook(refusal::on_failed_allocation);
         let shed_above = cap_bytes - margin(cap_bytes);
         let watch = WATCH.get_or_init(|| Watch {
             statm,
@@ -74,8 +97,11 @@ pub(crate) fn watch(cap_bytes: usize) {
             cap_bytes,
             shed_above,
             wait_above: shed_above + margin(cap_bytes) / 4,
+            refuse_above: cap_bytes - margin(cap_bytes) / 4,
             turn: Mutex::new(()),
             heap_after_purge: AtomicUsize::new(0),
+            beside_heap: AtomicUsize::new(OVERHEAD_BYTES),
+            admitted: AtomicUsize::new(0),
         });
         let thread = std::thread::Builder::new().name("guard".to_owned());
         thread.spawn(|| watch.shrink_when_idle()).expect("a starting process can start threads");
@@ -111,6 +137,7 @@ pub fn has_room_for(bytes: usize) -> bool {
 #[cold]
 fn look() {
     heap::FRESH_BYTES.set(0);
+    MUST_ASK.set(false);
     let Some(watch) = WATCH.get() else { return };
     let footprint = watch.footprint();
     if footprint <= watch.shed_above && !watch.has_grown_much() {
@@ -118,7 +145,9 @@ fn look() {
     }
     let turn = if footprint > watch.wait_above { Some(watch.take_turn()) } else { watch.turn.try_lock().ok() };
     if let Some(turn) = turn {
-        EXCESS.store(watch.shed(&turn, 0), Relaxed);
+        let excess = watch.shed(&turn, 0);
+        EXCESS.store(excess, Relaxed);
+        MUST_ASK.set(watch.shed_above + excess > watch.wait_above);
     }
 }
 
@@ -131,7 +160,39 @@ impl Watch {
         let number = |digits: &[u8]| digits.iter().fold(0, |number, digit| number * 10 + usize::from(digit - b'0'));
         let mut fields = line[..length].split(|&byte| byte == b' ').skip(1);
         let [resident, code] = [(); 2].map(|()| fields.next().map_or(0, number) * self.page_bytes);
-        resident.max(code + OVERHEAD_BYTES + heap::committed_bytes())
+        let heap = heap::committed_bytes();
+        let footprint = resident.max(code + OVERHEAD_BYTES + heap);
+        self.beside_heap.store(footprint - heap, Relaxed);
+        footprint
+    }
+
+    /// Decides whether a query may have a block, and if so adds it to `admitted`.
+    fn admit(&self, tab: &Tab, bytes: usize) -> bool {
+        let add_if_ample = |admitted: usize| {
+            let footprint = self.beside_heap.load(Relaxed) + heap::committed_bytes() + admitted;
+            (footprint + bytes <= self.wait_above).then_some(admitted + bytes)
+        };
+        for _ in 0..MOST_PAUSES {
+            if tab.is_cancelled() || bytes > self.cap_bytes {
+                return false;
+            }
+            if self.admitted.try_update(Relaxed, Relaxed, add_if_ample).is_ok() {
+                return true;
+            }
+            let turn = self.take_turn();
+            let live = self.shed_above + self.shed(&turn, self.admitted.load(Relaxed) + bytes);
+            let overdraft = tab.overdraft(bytes);
+            match self.refuse_above.checked_sub(live) {
+                Some(room) if live <= self.wait_above || overdraft <= OVERDRAFT_PER_ROOM * room => {
+                    self.admitted.fetch_add(bytes, Relaxed);
+                    return true;
+                }
+                _ if overdraft > self.refuse_above - self.wait_above => return false,
+                _ => drop(turn),
+            }
+            std::thread::sleep(PAUSE);
+        }
+        false
     }
 
     fn has_grown_much(&self) -> bool {
@@ -171,6 +232,25 @@ impl Watch {
     }
 }
 
+/// Allocates, unless the block is refused.
+#[inline]
+fn if_admitted(bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
+    if bytes > STRIDE || MUST_ASK.get() { after_asking(bytes, allocate) } else { allocate() }
+}
+
+#[cold]
+fn after_asking(bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
+    let Some((watch, tab)) = WATCH.get().zip(refusal::candidate(bytes)) else { return allocate() };
+    MUST_ASK.set(false);
+    if !watch.admit(&tab, bytes) {
+        tab.cancel(bytes);
+        return null_mut();
+    }
+    let block = allocate();
+    watch.admitted.fetch_sub(bytes, Relaxed);
+    block
+}
+
 /// Call it on each block, before anything has touched it.
 #[inline]
 fn taken(block: *mut u8, bytes: usize) -> *mut u8 {
@@ -197,34 +277,37 @@ unsafe impl GlobalAlloc for Guarded {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises are jemalloc's.
-        taken(unsafe { Jemalloc.alloc(layout) }, layout.size())
+        taken(if_admitted(layout.size(), || unsafe { Jemalloc.alloc(layout) }), layout.size())
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        taken(unsafe { Jemalloc.alloc_zeroed(layout) }, layout.size())
+        taken(if_admitted(layout.size(), || unsafe { Jemalloc.alloc_zeroed(layout) }), layout.size())
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        owners::freeing(block, layout.size());
-        // SAFETY: as above. A block that moves is copied to a new one that is at least as long, and then freed.
-        unsafe {
-            if new_size <= layout.size().max(STRIDE) {
-                return taken(Jemalloc.realloc(block, layout, new_size), new_size);
+        let resize = || {
+            owners::freeing(block, layout.size());
+            // SAFETY: as above. A block that moves is copied to a new one that is at least as long, and then freed.
+            unsafe {
+                if new_size <= layout.size().max(STRIDE) {
+                    return taken(Jemalloc.realloc(block, layout, new_size), new_size);
+                }
+                if grows_in_place(block, layout.align(), new_size) {
+                    return taken(block, new_size);
+                }
+                // jemalloc would copy it before the guard could look.
+                let moved = Jemalloc.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+                if !taken(moved, new_size).is_null() {
+                    moved.copy_from_nonoverlapping(block, layout.size());
+                    Jemalloc.dealloc(block, layout);
+                }
+                moved
             }
-            if grows_in_place(block, layout.align(), new_size) {
-                return taken(block, new_size);
-            }
-            // jemalloc would copy it before the guard could look.
-            let moved = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
-            if !moved.is_null() {
-                moved.copy_from_nonoverlapping(block, layout.size());
-                Jemalloc.dealloc(block, layout);
-            }
-            moved
-        }
+        };
+        if new_size <= layout.size() { resize() } else { if_admitted(new_size, resize) }
     }
 
     #[inline]

@@ -38,8 +38,11 @@ pub(crate) fn committed_bytes() -> usize {
 
 /// What [`purge`] would give back. It takes some tens of microseconds.
 pub(crate) fn freed_bytes() -> usize {
-    write(c"epoch", 0u64);
-    read::<usize>(c"stats.arenas.0.pdirty") * read::<usize>(c"arenas.page")
+    // SAFETY: the epoch is a `uint64_t`, and the other two are `size_t`.
+    unsafe {
+        write(c"epoch", 0u64);
+        read::<usize>(c"stats.arenas.0.pdirty") * read::<usize>(c"arenas.page")
+    }
 }
 
 /// Gives freed pages back to the kernel. While one thread does, this does nothing in any other, and nobody can reuse them.
@@ -53,10 +56,14 @@ pub(crate) fn take_charge() {
     // SAFETY: the control gives a pointer to jemalloc's own hooks, which are static.
     let usual = USUAL_HOOKS.get_or_init(|| unsafe { *read::<*const Hooks>(c"arena.0.extent_hooks") });
     let ours = Hooks { alloc: Some(map), dalloc: None, commit: Some(commit), decommit: Some(decommit), ..*usual };
-    write(c"arena.0.dirty_decay_ms", -1isize);
-    write(c"arena.0.extent_hooks", Box::into_raw(Box::new(ours)));
+    // SAFETY: the first is an `ssize_t`. The second is a pointer to hooks, which are leaked so as to outlive the arena.
+    unsafe {
+        write(c"arena.0.dirty_decay_ms", -1isize);
+        write(c"arena.0.extent_hooks", Box::into_raw(Box::new(ours)));
+    }
     // To jemalloc, all that it had mapped by now is committed for good, until it is used and freed.
-    let mapped = freed_bytes() + read::<usize>(c"stats.active") + read::<usize>(c"stats.retained");
+    // SAFETY: both are `size_t`.
+    let mapped = freed_bytes() + unsafe { read::<usize>(c"stats.active") + read::<usize>(c"stats.retained") };
     COMMITTED.store(mapped as isize, Relaxed);
 }
 
@@ -64,20 +71,24 @@ pub(crate) fn take_charge() {
 pub(crate) fn limit_thread_cache(bytes: usize) {
     let slots = (bytes / BYTES_PER_CACHE_SLOT).clamp(1, MOST_CACHE_SLOTS);
     let limits = CString::new(format!("1-1024:{}|1025-32768:{slots}", 10 * slots)).expect("there is no NUL in it");
-    write(c"thread.tcache.ncached_max.write", limits.as_ptr());
+    // SAFETY: the control takes a C string, and reads it only during the call.
+    unsafe { write(c"thread.tcache.ncached_max.write", limits.as_ptr()) };
 }
 
-/// `T` must be the control's type. jemalloc checks its size.
-pub(crate) fn read<T: Copy>(name: &CStr) -> T {
+/// # Safety
+/// `T` is the control's type. jemalloc checks only its size.
+pub(crate) unsafe fn read<T: Copy>(name: &CStr) -> T {
     let (mut value, mut length) = (MaybeUninit::<T>::zeroed(), size_of::<T>());
     // SAFETY: the name ends in NUL, and there is room for `length` bytes.
     let status = unsafe { mallctl(name.as_ptr(), value.as_mut_ptr().cast(), &mut length, null_mut(), 0) };
     assert!(status == 0, "jemalloc has no {name:?}");
-    // SAFETY: jemalloc wrote all of it, and its controls are numbers and pointers.
+    // SAFETY: jemalloc wrote all of it, and the caller promises that it is a `T`.
     unsafe { value.assume_init() }
 }
 
-fn write<T: Copy>(name: &CStr, mut value: T) {
+/// # Safety
+/// `T` is the control's type, and a pointer is valid for as long as the control uses it.
+unsafe fn write<T: Copy>(name: &CStr, mut value: T) {
     // SAFETY: the name ends in NUL, and jemalloc reads no more than the length that it is given.
     let status = unsafe { mallctl(name.as_ptr(), null_mut(), null_mut(), (&raw mut value).cast(), size_of::<T>()) };
     assert!(status == 0, "jemalloc refused {name:?}");

@@ -28,7 +28,7 @@ pub(crate) struct Holding {
     pub borrowed: usize,
     /// Reserved, and could not.
     pub required: usize,
-    /// The large blocks that the allocator has seen it take, reserved or not.
+    /// What the allocator has seen it take, reserved or not.
     pub seen: usize,
     /// For the copies that its running threads are about to make.
     pub scratch: usize,
@@ -47,6 +47,11 @@ impl Holding {
 
     fn claim(self) -> usize {
         self.held().max(self.minimum)
+    }
+
+    /// The guard holds only what the allocator has seen beyond this against it.
+    pub fn allowance(self) -> usize {
+        self.reserved().max(self.minimum) + self.scratch + BENEFIT_OF_THE_DOUBT
     }
 
     /// What it holds that it can neither spill nor was promised.
@@ -89,6 +94,10 @@ impl Ledger {
             claimed: self.claimed - before.claim() + after.claim(),
             claimed_by_clients: self.claimed_by_clients - by_client(before) + by_client(after),
         }
+    }
+
+    pub fn pool(self) -> usize {
+        self.pool
     }
 
     fn free(self) -> usize {

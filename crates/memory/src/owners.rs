@@ -1,19 +1,23 @@
-//! Charges each large block to the query whose thread asked for it, until some thread frees it.
+//! Charges memory to the query whose thread asked for it, until some thread frees it.
 //!
 //! Operators reserve what they mean to keep, but not the batches that pass between them, and they can be wrong. This
 //! count cannot. A block is often freed by another thread than took it, so its owner is looked up by its address.
-//! Small blocks are left out: they are nearly all of the calls, and little of the memory.
-//! So are blocks for which a running [`crate::step`] has made room, until it ends, or they would count twice.
+//!
+//! Small blocks are nearly all of the calls, so they are sampled. Every [`SAMPLE_BYTES`]th address is a sampling point.
+//! A block that covers none is free of charge, and a small block that covers one pays for that whole stretch. That is
+//! right on average, to about 8% for 10 MiB, and the address alone tells `dealloc` whether there is anything to undo.
+//!
+//! Blocks for which a running [`crate::step`] has made room are left out until it ends, or they would count twice.
 
 use std::cell::Cell;
 use std::ptr::{null, null_mut};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{AcqRel, Relaxed};
-use std::sync::atomic::{AtomicIsize, AtomicPtr};
+use std::sync::atomic::Ordering::{AcqRel, Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicPtr, AtomicUsize};
 
-/// No column of a batch is larger, unless it is text. No two larger blocks start in one stretch of this length.
-const SMALL_BYTES: usize = 64 << 10;
+const SAMPLE_BYTES: usize = 64 << 10;
 
+/// The owner of each block, at the first sampling point that it covers.
 /// Blocks that are 64 GiB apart share an entry, and then one may be credited to the other's owner.
 /// Only the pages of this table that are touched take memory.
 static OWNERS: [AtomicPtr<Tab>; 1 << 20] = [const { AtomicPtr::new(null_mut()) }; 1 << 20];
@@ -46,17 +50,47 @@ fn fill_room(filled: impl FnOnce(usize) -> usize) {
     if let Some(tab) = unsafe { PAYER.get().as_ref() }.filter(|_| before.made > 0) {
         let filled = filled(before.filled).min(before.made);
         ROOM.set(Room { filled, ..before });
-        tab.0.fetch_add(before.filled as isize - filled as isize, Relaxed);
+        tab.bytes.fetch_add(before.filled as isize - filled as isize, Relaxed);
     }
 }
 
-/// The bytes in one owner's large blocks.
+/// What the allocator knows of one query. It needs no lock, since the allocator may be called under any.
 #[derive(Default)]
-pub(crate) struct Tab(AtomicIsize);
+pub(crate) struct Tab {
+    bytes: AtomicIsize,
+    /// What the broker has promised or lent to the query.
+    allowance: AtomicUsize,
+    is_cancelled: AtomicBool,
+    /// What it would have held, had it not been cancelled.
+    wanted: AtomicUsize,
+}
 
 impl Tab {
     pub(crate) fn bytes(&self) -> usize {
-        self.0.load(Relaxed).max(0) as usize
+        self.bytes.load(Relaxed).max(0) as usize
+    }
+
+    pub(crate) fn allow(&self, bytes: usize) {
+        self.allowance.store(bytes, Relaxed);
+    }
+
+    /// By how much it would exceed its allowance if it took so much more.
+    pub(crate) fn overdraft(&self, more: usize) -> usize {
+        (self.bytes() + more).saturating_sub(self.allowance.load(Relaxed))
+    }
+
+    /// Marks the query as failed, for want of so much more memory. There is no way back.
+    pub(crate) fn cancel(&self, more: usize) {
+        self.wanted.fetch_max(self.bytes() + more, Relaxed);
+        self.is_cancelled.store(true, SeqCst);
+    }
+
+    pub(crate) fn is_cancelled(&self) -> bool {
+        self.is_cancelled.load(SeqCst)
+    }
+
+    pub(crate) fn wanted(&self) -> usize {
+        self.wanted.load(Relaxed)
     }
 }
 
@@ -73,43 +107,69 @@ pub(crate) fn charging<T>(tab: Option<&Arc<Tab>>, work: impl FnOnce() -> T) -> T
     work()
 }
 
-/// For filling a cache, which belongs to the process and not to the query that happened to miss it.
+/// For changing what belongs to the process, such as a cache, and not to the query that happened to miss it.
+/// Nothing is charged to that query, and no allocation is refused.
 pub fn on_the_house<T>(work: impl FnOnce() -> T) -> T {
     charging(None, work)
 }
 
+pub(crate) fn payer() -> Option<Arc<Tab>> {
+    let payer = PAYER.get();
+    // SAFETY: `charging` borrows the `Arc` that this came from.
+    (!payer.is_null()).then(|| unsafe {
+        Arc::increment_strong_count(payer);
+        Arc::from_raw(payer)
+    })
+}
+
+#[inline]
+pub(crate) fn is_payer_cancelled() -> bool {
+    // SAFETY: `charging` borrows the `Arc` that this came from.
+    unsafe { PAYER.get().as_ref() }.is_some_and(Tab::is_cancelled)
+}
+
+#[inline]
+fn covers_a_point(block: *mut u8, bytes: usize) -> bool {
+    block.addr().wrapping_neg() % SAMPLE_BYTES < bytes
+}
+
 fn entry(block: *mut u8) -> &'static AtomicPtr<Tab> {
-    &OWNERS[block.addr() / SMALL_BYTES % OWNERS.len()]
+    &OWNERS[block.addr().div_ceil(SAMPLE_BYTES) % OWNERS.len()]
 }
 
 #[inline]
 pub(crate) fn taken(block: *mut u8, bytes: usize) {
-    if bytes <= SMALL_BYTES || block.is_null() || PAYER.get().is_null() {
-        return;
+    if covers_a_point(block, bytes) {
+        charge(block, bytes.max(SAMPLE_BYTES));
     }
-    // SAFETY: `charging` borrows the `Arc` that this came from.
-    let tab = unsafe {
-        Arc::increment_strong_count(PAYER.get());
-        Arc::from_raw(PAYER.get())
-    };
-    tab.0.fetch_add(bytes as isize, Relaxed);
-    fill_room(|filled| filled + bytes);
-    credit(entry(block).swap(Arc::into_raw(tab).cast_mut(), AcqRel), bytes);
 }
 
 /// Call it while the block's address cannot yet be given out again.
 #[inline]
 pub(crate) fn freeing(block: *mut u8, bytes: usize) {
-    if bytes > SMALL_BYTES {
-        fill_room(|filled| filled.saturating_sub(bytes));
-        credit(entry(block).swap(null_mut(), AcqRel), bytes);
+    if covers_a_point(block, bytes) {
+        discharge(block, bytes.max(SAMPLE_BYTES));
     }
+}
+
+#[inline(never)]
+fn charge(block: *mut u8, bytes: usize) {
+    let Some(tab) = payer().filter(|_| !block.is_null()) else { return };
+    tab.bytes.fetch_add(bytes as isize, Relaxed);
+    fill_room(|filled| filled + bytes);
+    credit(entry(block).swap(Arc::into_raw(tab).cast_mut(), AcqRel), bytes);
+}
+
+#[inline(never)]
+fn discharge(block: *mut u8, bytes: usize) {
+    fill_room(|filled| filled.saturating_sub(bytes));
+    credit(entry(block).swap(null_mut(), AcqRel), bytes);
 }
 
 fn credit(owner: *mut Tab, bytes: usize) {
     if !owner.is_null() {
         // SAFETY: an entry holds one count of its `Arc`, and the swap that emptied it gave that to this thread alone.
-        unsafe { Arc::from_raw(owner) }.0.fetch_sub(bytes as isize, Relaxed);
+        unsafe { Arc::from_raw(owner) }.bytes.fetch_sub(bytes as isize, Relaxed);
     }
 }
 
@@ -126,5 +186,17 @@ mod tests {
         assert_eq!(tab.bytes(), 3 << 20);
         std::thread::spawn(move || drop(block)).join().unwrap();
         assert_eq!((tab.bytes(), Arc::strong_count(&tab)), (0, 1));
+    }
+
+    #[test]
+    fn small_blocks_of_any_size_are_charged_about_what_they_take() {
+        for bytes in [24, 100, 1000, 4096, 20_000, 65_536] {
+            let tab = Arc::default();
+            let mut blocks = Vec::with_capacity((64 << 20) / bytes);
+            charging(Some(&tab), || blocks.resize_with((64 << 20) / bytes, || Vec::<u8>::with_capacity(bytes)));
+            assert!((52 << 20..96 << 20).contains(&tab.bytes()), "{} for blocks of {bytes}", tab.bytes());
+            std::thread::spawn(move || drop(blocks)).join().unwrap();
+            assert_eq!((tab.bytes(), Arc::strong_count(&tab)), (0, 1));
+        }
     }
 }

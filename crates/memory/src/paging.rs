@@ -111,7 +111,7 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.owner.space.lock().free[size_class(self.length)].push(self.offset);
+        crate::on_the_house(|| self.owner.space.lock().free[size_class(self.length)].push(self.offset));
     }
 }
 

@@ -1,7 +1,7 @@
 //! Lets code that has no account at hand ask before it makes something large.
 //!
-//! An allocation cannot be refused, and by the time that the guard has noticed a 15 MB value, a thread has copied it
-//! three times. So a thread knows whose work it is doing. Whatever is about to make or pass on an oversize value calls
+//! A refused allocation ends its query, whereas an operator that asks first can try again with fewer rows.
+//! So a thread knows whose work it is doing. Whatever is about to make or pass on an oversize value calls
 //! [`make_room`], which reserves for all of those copies, or fails that query alone.
 //!
 //! Invariant: room is held only while the thread is, so there is never more of it than there are threads to use it.
@@ -36,7 +36,8 @@ thread_local! {
 }
 
 impl Account {
-    /// Does some of this account's work, without waiting. Its large blocks, and any room that it makes, are charged here.
+    /// Does some of this account's work, without waiting. Its blocks, and any room that it makes, are charged here.
+    /// If the guard refuses a block this unwinds, and [`Account::cancellation`] then has the error.
     pub fn step<T>(&self, work: impl FnOnce() -> T) -> T {
         struct Restore(Option<Step>);
         impl Drop for Restore {
@@ -47,6 +48,11 @@ impl Account {
         let _restore = Restore(STEP.replace(Some(Step { account: self.clone(), scratch: 0 })));
         owners::charging(self.tab(), work)
     }
+}
+
+/// The account whose step this thread is doing.
+pub(crate) fn account() -> Option<Account> {
+    STEP.with_borrow(|step| step.as_ref().map(|step| step.account.clone()))
 }
 
 /// Call it before making or handling a value or a batch of this many bytes. Outside a step it does nothing.

@@ -3,16 +3,18 @@
 //! A plan is made of many small blocks, by code that copies subtrees freely, and a short statement can make a huge
 //! one. So nobody estimates: jemalloc counts what each thread takes and frees, and at each [`checkpoint`] the
 //! reservation catches up with the difference. If it is refused the work is unwound, much as PostgreSQL jumps out
-//! of `palloc`, which spares `Clone` and every rewrite an error path.
+//! of `palloc`, which spares `Clone` and every rewrite an error path. Between checkpoints the work is
+//! [`refusable`], so one that is missing costs fairness and not the cap.
 //!
 //! Invariant: work that is weighed does not wait, and changes nothing that outlives it.
 
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
 
 use model::{Result, SqlError};
 
-use crate::{Reservation, heap};
+use crate::{Reservation, heap, owners, refusable};
 
 /// The reservation is kept this far ahead, so that few checkpoints have anything to do.
 const STRIDE: i64 = 1 << 20;
@@ -25,14 +27,17 @@ struct Scales {
 }
 
 thread_local! {
-    static COUNTERS: [*const u64; 2] = [heap::read(c"thread.allocatedp"), heap::read(c"thread.deallocatedp")];
+    static COUNTERS: [*const u64; 2] = [c"thread.allocatedp", c"thread.deallocatedp"].map(|name| {
+        // SAFETY: both controls are pointers to a `uint64_t`.
+        unsafe { heap::read(name) }
+    });
     static SCALES: RefCell<Option<Scales>> = const { RefCell::new(None) };
     /// The [`net_bytes`] at which to reserve more, while something is being weighed.
     static NEXT_LOOK: Cell<Option<i64>> = const { Cell::new(None) };
 }
 
 /// All that this thread has taken, less all that it has freed.
-fn net_bytes() -> i64 {
+pub(crate) fn net_bytes() -> i64 {
     // SAFETY: the counters last as long as this thread, and only it writes them.
     COUNTERS.with(|[taken, freed]| unsafe { taken.read_volatile().wrapping_sub(freed.read_volatile()) as i64 })
 }
@@ -41,12 +46,16 @@ impl Reservation {
     /// Becomes a reservation for the memory that `work` leaves allocated. It keeps its size until then, so
     /// work without checkpoints can start from an estimate. Calls do not nest.
     pub fn weigh<T>(self, work: impl FnOnce() -> Result<T>) -> Result<(T, Reservation)> {
+        let tab = Arc::default();
         let tare = net_bytes();
         NEXT_LOOK.set(Some(tare + STRIDE.max(self.size() as i64)));
         SCALES.set(Some(Scales { reservation: self, tare }));
-        let outcome = catch_unwind(AssertUnwindSafe(work));
+        let outcome = catch_unwind(AssertUnwindSafe(|| owners::charging(Some(&tab), || refusable(work))));
         NEXT_LOOK.set(None);
         let mut reservation = SCALES.take().expect("weighing does not nest").reservation;
+        if tab.is_cancelled() {
+            return Err(reservation.refusal(tab.wanted().saturating_sub(reservation.size())));
+        }
         let made = match outcome.map_err(|unwound| unwound.downcast::<SqlError>()) {
             Ok(made) => made?,
             Err(Ok(refusal)) => return Err(*refusal),

@@ -132,14 +132,26 @@ pub struct Fields {
     pub hint: Option<String>,
     /// Where it happened, such as the line and column of a COPY.
     pub context: Option<String>,
-    /// Whether it is [`SqlError::interrupted`]. A conflict has the same SQLSTATE, but no second attempt gets past that.
-    pub is_interruption: bool,
+    pub retry: Retry,
+}
+
+/// When a second attempt at a statement may succeed. The SQLSTATE does not say: a conflict has that of a failover, and a
+/// value that is too long for any process has that of a query with unlucky neighbours.
+///
+/// The coordinators' log stores it, so new variants go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Retry {
+    Never,
+    /// See [`SqlError::interrupted`].
+    AfterInterruption,
+    /// A process refused the query memory or cancelled it, which with a larger minimum it might not have.
+    WithMoreMemory,
 }
 
 impl SqlError {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
         let message = message.into();
-        Self(Box::new(Fields { state, message, detail: None, hint: None, context: None, is_interruption: false }))
+        Self(Box::new(Fields { state, message, detail: None, hint: None, context: None, retry: Retry::Never }))
     }
 
     #[must_use]
@@ -157,6 +169,12 @@ impl SqlError {
     #[must_use]
     pub fn context(mut self, context: impl Into<String>) -> Self {
         self.0.context = Some(context.into());
+        self
+    }
+
+    #[must_use]
+    pub fn retry(mut self, retry: Retry) -> Self {
+        self.0.retry = retry;
         self
     }
 
@@ -180,9 +198,8 @@ impl SqlError {
 
     /// The membership changed, or a peer was lost, under a statement. Drivers read 40001 as "safe to repeat".
     pub fn interrupted(message: impl Into<String>) -> Self {
-        let mut error = Self::new(SqlState::SERIALIZATION_FAILURE, message);
-        error.0.is_interruption = true;
-        error
+        Self::new(SqlState::SERIALIZATION_FAILURE, message)
+            .retry(Retry::AfterInterruption)
             .detail("The transaction was rolled back.")
             .hint("Run the transaction again; failover finishes within a minute.")
     }

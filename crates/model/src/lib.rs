@@ -21,7 +21,7 @@ pub mod vocabulary;
 
 pub use batch::Batch;
 pub use byte_size::ByteSize;
-pub use error::{Result, SqlError, SqlState};
+pub use error::{Result, Retry, SqlError, SqlState};
 pub use ids::*;
 pub use lock::LockMode;
 pub use oids::Element;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use columnar::{FileSummary, Sketch, VisibleFile};
 use executor::{Executor, Job, JobReport, NewFile, Role, RunJob, Tables};
 use futures::{StreamExt, TryStreamExt};
-use memory::Broker;
+use memory::{Broker, on_the_house};
 use model::call::Address;
 use model::{Result, SegmentStamp, Site, SqlError, StorageId};
 use roaring::RoaringBitmap;
@@ -104,18 +104,19 @@ impl SegmentTables {
     }
 }
 
+/// The store outlives the query, so the memory guard must not unwind a change to it.
 impl Tables for SegmentTables {
     fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
-        self.statement.files(storage)
+        on_the_house(|| self.statement.files(storage))
     }
 
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>> {
-        let builder = self.statement.create_file(storage)?;
+        let builder = on_the_house(|| self.statement.create_file(storage))?;
         Ok(Box::new(MirroredFile { builder, server: self.server.clone(), runtime: self.runtime.clone() }))
     }
 
     fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
-        self.statement.delete(storage, rows)
+        on_the_house(|| self.statement.delete(storage, rows))
     }
 }
 
@@ -127,19 +128,21 @@ struct MirroredFile {
 
 impl Write for MirroredFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.builder.write(bytes)
+        on_the_house(|| self.builder.write(bytes))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.builder.flush()
+        on_the_house(|| self.builder.flush())
     }
 }
 
 impl NewFile for MirroredFile {
     fn finish(self: Box<Self>, summary: FileSummary) -> Result<()> {
-        if let Some(file) = self.builder.finish(summary)?.filter(|file| file.inline.is_none()) {
-            self.runtime.spawn(mirroring::offer(self.server, file));
-        }
-        Ok(())
+        on_the_house(|| {
+            if let Some(file) = self.builder.finish(summary)?.filter(|file| file.inline.is_none()) {
+                self.runtime.spawn(mirroring::offer(self.server, file));
+            }
+            Ok(())
+        })
     }
 }

@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use memory::{Account, Reservation};
 use model::catalog::Table;
-use model::{Batch, Result, SegmentId, Site, SqlError, StatementNumber};
+use model::{Batch, Result, Retry, SegmentId, Site, SqlError, StatementNumber};
 use plan::logical::{Logical, Query};
 use plan::physical::Plan;
 use planner::Planned;
@@ -123,8 +123,8 @@ impl Dispatch {
         loop {
             let error = tokio::select! {
                 attempt = self.attempt(delivery, client_data.take(), second_chance.is_some()) => match attempt {
-                    Err(error) if error.is_interruption => error,
-                    Err(error) if memory::is_refusal(&error) && second_chance.is_none() => error,
+                    Err(error) if error.retry == Retry::AfterInterruption => error,
+                    Err(error) if error.retry == Retry::WithMoreMemory && second_chance.is_none() => error,
                     outcome => return outcome,
                 },
                 () = self.view.leader.deposed() => return Err(SqlError::interrupted("another coordinator took over")),
@@ -136,7 +136,7 @@ impl Dispatch {
                 return Err(error);
             }
             self.record.retry(&error);
-            if memory::is_refusal(&error) {
+            if error.retry == Retry::WithMoreMemory {
                 second_chance = Some(self.warehouse.second_chance.lock().await);
             }
             tokio::time::sleep(pause).await;

@@ -150,7 +150,7 @@ impl Warehouse {
             tokio::select! {
                 slices = self.network.call(&route.address, &call) => match slices.map_err(SqlError::from) {
                     // The leader may not know yet that it is lost.
-                    Err(error) if error.is_interruption => tokio::time::sleep(PATIENCE).await,
+                    Err(error) if error.retry == model::Retry::AfterInterruption => tokio::time::sleep(PATIENCE).await,
                     slices => return Ok((segment, slices?)),
                 },
                 () = view.leader.route_lost(segment, &route) => {}

@@ -17,7 +17,7 @@ pub(crate) struct Live {
 
 const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES];
 
-static LISTING: LazyLock<Listing> = LazyLock::new(|| Listing::with(MODULES));
+static LISTING: LazyLock<Listing> = LazyLock::new(|| memory::on_the_house(|| Listing::with(MODULES)));
 
 impl Session {
     /// The context of a statement that runs on this view.

@@ -19,7 +19,8 @@ impl Inquiry {
         let (mut answers, mut bytes) = (Vec::new(), 0);
         for row in 0..if scalar { 1 } else { rows } {
             let value = |arg: &Datum| Value::from_array(&arg.array, if arg.scalar { 0 } else { row });
-            let answer = self.system.call(self.function.id, &args.iter().map(value).collect::<Vec<_>>())?;
+            let values: Vec<_> = args.iter().map(value).collect();
+            let answer = memory::sharing_state(|| self.system.call(self.function.id, &values))?;
             bytes += answer.heap_bytes();
             check_size(bytes)?;
             answers.push(answer);

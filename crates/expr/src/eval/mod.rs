@@ -43,7 +43,8 @@ pub struct Evaluator {
 impl Evaluator {
     /// `input` names the columns of the batches to come.
     pub fn new(expr: &Expr, input: &[ColumnId], context: &Context) -> Result<Self> {
-        Ok(Self { root: Compiler { input, clock: &Clock::new(context)?, per_value: true }.compile(expr)? })
+        let compiler = Compiler { input, clock: &Clock::new(context)?, per_value: true };
+        Ok(Self { root: memory::refusable(|| compiler.compile(expr))? })
     }
 
     /// Fails with 53200 if the text that it makes is too much for one batch; fewer rows may then succeed.
@@ -51,7 +52,7 @@ impl Evaluator {
         if batch.rows() == 0 {
             return Ok(new_empty_array(&self.root.ty.layout().data_type()));
         }
-        self.root.evaluate(&Input::new(batch.columns(), batch.rows()))?.into_array(batch.rows())
+        memory::refusable(|| self.root.evaluate(&Input::new(batch.columns(), batch.rows()))?.into_array(batch.rows()))
     }
 
     /// The rows for which a boolean expression is true.
@@ -59,7 +60,8 @@ impl Evaluator {
         if batch.rows() == 0 {
             return Ok(BooleanBuffer::new_unset(0));
         }
-        Ok(self.root.test(&Input::new(batch.columns(), batch.rows()))?.rows_that_are(true, batch.rows()))
+        let passed = memory::refusable(|| self.root.test(&Input::new(batch.columns(), batch.rows())))?;
+        Ok(passed.rows_that_are(true, batch.rows()))
     }
 }
 
@@ -73,8 +75,10 @@ pub(crate) fn constant_value(expr: &Expr, clock: &Clock) -> Result<Value> {
         return Ok(value.clone());
     }
     memory::checkpoint();
-    let node = Compiler { input: &[], clock, per_value: false }.compile(expr)?;
-    Ok(Value::from_array(&node.evaluate(&Input::new(&[], 1))?.array, 0))
+    memory::refusable(|| {
+        let node = Compiler { input: &[], clock, per_value: false }.compile(expr)?;
+        Ok(Value::from_array(&node.evaluate(&Input::new(&[], 1))?.array, 0))
+    })
 }
 
 /// A value for each row of a batch.

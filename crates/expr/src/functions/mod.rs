@@ -155,11 +155,13 @@ impl Overload {
 
 pub(crate) fn overloads(name: &str) -> &'static [&'static Overload] {
     static BY_NAME: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
-        let mut by_name: HashMap<_, Vec<_>> = HashMap::new();
-        for overload in FAMILIES.iter().copied().flatten() {
-            overload.names.split(' ').for_each(|name| by_name.entry(name).or_default().push(overload));
-        }
-        by_name
+        memory::on_the_house(|| {
+            let mut by_name: HashMap<_, Vec<_>> = HashMap::new();
+            for overload in FAMILIES.iter().copied().flatten() {
+                overload.names.split(' ').for_each(|name| by_name.entry(name).or_default().push(overload));
+            }
+            by_name
+        })
     });
     BY_NAME.get(name).map_or(&[], Vec::as_slice)
 }

@@ -12,8 +12,8 @@ use super::digits::to_float;
 use super::{MAX_DIGITS, QUOTIENT_DIGITS, fits, leading_group, overflow, pow10, shortcuts};
 
 const PLACES: u32 = 100;
-static ONE: LazyLock<BigInt> = LazyLock::new(|| ten_to(PLACES));
-static LN_2: LazyLock<BigInt> = LazyLock::new(|| ln_near_one(&(&*ONE * 2)));
+static ONE: LazyLock<BigInt> = LazyLock::new(|| memory::on_the_house(|| ten_to(PLACES)));
+static LN_2: LazyLock<BigInt> = LazyLock::new(|| memory::on_the_house(|| ln_near_one(&(&*ONE * 2))));
 
 fn ten_to(exponent: u32) -> BigInt {
     BigInt::from(10).pow(exponent)

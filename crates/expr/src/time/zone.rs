@@ -40,7 +40,7 @@ impl Zone {
         if let Some(west) = parse_offset(name) {
             return Ok(Zone::Fixed(-west));
         }
-        match DATABASE.get(name).or_else(|_| TimeZone::posix(name)) {
+        match memory::on_the_house(|| DATABASE.get(name)).or_else(|_| TimeZone::posix(name)) {
             Ok(rules) if !rules.is_unknown() => Ok(Zone::Ruled(rules)),
             _ => fail!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"),
         }
