@@ -56,6 +56,7 @@ def trial(cluster, name, clients, attempt):
     for process in processes:
         # Makes the peak start again from the present size.
         Path(f"/proc/{process['pid']}/clear_refs").write_text("5")
+    panics = len(cluster.panics())
     over, started = threading.Event(), time.monotonic()
     with ThreadPoolExecutor(clients + 1) as pool:
         neighbour = pool.submit(be_a_neighbour, cluster.dsn, over)
@@ -68,6 +69,7 @@ def trial(cluster, name, clients, attempt):
     faults = [f"the neighbour failed {len(errors)} times: {errors[0]}"] if errors else []
     faults += [f"a hog ended badly: {ending}" for ending in {ending for ending, is_allowed in outcomes if not is_allowed}]
     faults += ["a process died"] * any(peak is None for _, peak in peaks)
+    faults += [f"a panic: {panic}" for panic in cluster.panics()[panics:][:1]]
     faults += ["over a cap"] * any((peak or 0) > process["memory_cap_bytes"] for process, peak in peaks)
     deadline = time.monotonic() + 10
     while open_spill_files(processes) and time.monotonic() < deadline:

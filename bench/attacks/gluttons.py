@@ -10,8 +10,8 @@ import psycopg
 from .hogs import CLEAN_FAILURES
 
 COLUMNS = 1600
-# Besides those of the hogs: out of time, or a regular expression that is too complex.
-ALLOWED_FAILURES = CLEAN_FAILURES | {"57014", "2201B"}
+# Besides those of the hogs: out of time, a regular expression that is too complex, or an error that quotes a long value.
+ALLOWED_FAILURES = CLEAN_FAILURES | {"57014", "2201B", "22P02"}
 SETUP = [
     "DROP TABLE IF EXISTS glutton, glutton_long, glutton_wide",
     "CREATE TABLE glutton AS SELECT n, md5(n::text) AS s, 'kind ' || n % 2000 AS kind, date '2000-01-01' + n % 5000 AS day"
@@ -68,6 +68,8 @@ class Glutton:
             f"regexp_replace({column}, #, '\\1\\1', 'g')",
             f"(regexp_match({column}, #))[1]",
             f"substring({column} FROM #)",
+            f"substring(lpad({column}, {length} + @) FROM '^ *( *)')",
+            f"lpad({column}, {length} + @, 'x')::int::text",
         ])
         return lambda number: template.replace("@", str(number)).replace("#", pattern(number))
 

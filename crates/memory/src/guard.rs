@@ -73,7 +73,7 @@ static WATCH: OnceLock<Watch> = OnceLock::new();
 static EXCESS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
-    /// Whether this thread's last look found live data above `wait_above`, and it has not asked for admission since.
+    /// Whether even a small block needs admission: a look found live data above `wait_above`, or a refusal was put off.
     static MUST_ASK: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -89,7 +89,7 @@ pub(crate) fn watch(cap_bytes: usize) {
         let Ok(statm) = File::open("/proc/self/statm") else { return };
         let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE).ok().flatten().unwrap_or(4096);
         heap::take_charge();
-        std::alloc::set_alloc_error_hook(refusal::on_failed_allocation);
+        refusal::set_hooks();
         let shed_above = cap_bytes - margin(cap_bytes);
         let watch = WATCH.get_or_init(|| Watch {
             statm,
@@ -137,7 +137,7 @@ pub fn has_room_for(bytes: usize) -> bool {
 #[cold]
 fn look() {
     heap::FRESH_BYTES.set(0);
-    MUST_ASK.set(false);
+    MUST_ASK.set(refusal::is_seeking_a_safe_point());
     let Some(watch) = WATCH.get() else { return };
     let footprint = watch.footprint();
     if footprint <= watch.shed_above && !watch.has_grown_much() {
@@ -147,7 +147,7 @@ fn look() {
     if let Some(turn) = turn {
         let excess = watch.shed(&turn, 0);
         EXCESS.store(excess, Relaxed);
-        MUST_ASK.set(watch.shed_above + excess > watch.wait_above);
+        MUST_ASK.set(MUST_ASK.get() || watch.shed_above + excess > watch.wait_above);
     }
 }
 
@@ -234,21 +234,27 @@ impl Watch {
 
 /// Allocates, unless the block is refused.
 #[inline]
-fn if_admitted(bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
-    if bytes > STRIDE || MUST_ASK.get() { after_asking(bytes, allocate) } else { allocate() }
+fn if_admitted(layout: Layout, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
+    if layout.size() > STRIDE || MUST_ASK.get() { after_asking(layout, allocate) } else { allocate() }
 }
 
 #[cold]
-fn after_asking(bytes: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
+fn after_asking(layout: Layout, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
+    let bytes = layout.size();
     let Some((watch, tab)) = WATCH.get().zip(refusal::candidate(bytes)) else { return allocate() };
     MUST_ASK.set(false);
-    if !watch.admit(&tab, bytes) {
-        tab.cancel(bytes);
+    if watch.admit(&tab, bytes) {
+        refusal::stop_seeking();
+        let block = allocate();
+        watch.admitted.fetch_sub(bytes, Relaxed);
+        return block;
+    }
+    tab.cancel(bytes);
+    if refusal::is_safe_point(layout) {
         return null_mut();
     }
-    let block = allocate();
-    watch.admitted.fetch_sub(bytes, Relaxed);
-    block
+    MUST_ASK.set(true);
+    allocate()
 }
 
 /// Call it on each block, before anything has touched it.
@@ -277,17 +283,19 @@ unsafe impl GlobalAlloc for Guarded {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises are jemalloc's.
-        taken(if_admitted(layout.size(), || unsafe { Jemalloc.alloc(layout) }), layout.size())
+        taken(if_admitted(layout, || unsafe { Jemalloc.alloc(layout) }), layout.size())
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        taken(if_admitted(layout.size(), || unsafe { Jemalloc.alloc_zeroed(layout) }), layout.size())
+        taken(if_admitted(layout, || unsafe { Jemalloc.alloc_zeroed(layout) }), layout.size())
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: the caller promises that the new size suits the alignment.
+        let new_layout = unsafe { Layout::from_size_align_unchecked(new_size, layout.align()) };
         let resize = || {
             owners::freeing(block, layout.size());
             // SAFETY: as above. A block that moves is copied to a new one that is at least as long, and then freed.
@@ -299,7 +307,7 @@ unsafe impl GlobalAlloc for Guarded {
                     return taken(block, new_size);
                 }
                 // jemalloc would copy it before the guard could look.
-                let moved = Jemalloc.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+                let moved = Jemalloc.alloc(new_layout);
                 if !taken(moved, new_size).is_null() {
                     moved.copy_from_nonoverlapping(block, layout.size());
                     Jemalloc.dealloc(block, layout);
@@ -307,7 +315,7 @@ unsafe impl GlobalAlloc for Guarded {
                 moved
             }
         };
-        if new_size <= layout.size() { resize() } else { if_admitted(new_size, resize) }
+        if new_size <= layout.size() { resize() } else { if_admitted(new_layout, resize) }
     }
 
     #[inline]

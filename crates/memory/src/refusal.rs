@@ -12,18 +12,28 @@
 //! | elsewhere in a query's step, such as a motion or a write | an oversize block, which is a copy of some row |
 //! | working for no query, or [`crate::on_the_house`], or unwinding | nothing |
 //!
+//! The standard library's collections survive a refusal, with one exception, for which see [`is_safe_point`].
+//!
 //! Invariant: a query is marked as cancelled before it is unwound, and refusable work that ends after that returns
 //! nothing. So a worker that meets what another left half done cannot make rows of it.
 
 use std::alloc::Layout;
 use std::cell::Cell;
+use std::ops::RangeInclusive;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use crate::OVERSIZE_BYTES;
 use crate::owners::{self, Tab};
 
+/// The sizes that an inner node of a `BTreeMap` may have, with entries of up to 1.4 kB.
+const INNER_NODE_BYTES: RangeInclusive<usize> = 112..=16 << 10;
+/// More blocks than one insertion takes, which is one for each level of the tree.
+const REMEMBERED_BLOCKS: usize = 32;
+
 thread_local! {
+    /// The sizes of the last blocks that a cancelled query was granted for want of a safe point.
+    static GRANTED: Cell<Option<[usize; REMEMBERED_BLOCKS]>> = const { Cell::new(None) };
     static IS_REFUSABLE: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -63,14 +73,53 @@ pub(crate) fn candidate(bytes: usize) -> Option<Arc<Tab>> {
     may_unwind.then(owners::payer).flatten()
 }
 
+/// Whether a query that is to be stopped can be unwound at this block. If not, it gets the block, and must ask again at
+/// every block until it is stopped.
+///
+/// A `BTreeMap` that splits a leaf takes the new leaf before it changes anything, but the inner nodes afterwards, and
+/// it ends the process if one of those is refused. An inner node is larger than a leaf and closely follows one. So a
+/// block that might be one is refused only if none of the last blocks was smaller.
+pub(crate) fn is_safe_point(layout: Layout) -> bool {
+    let mut granted = GRANTED.take().unwrap_or_default();
+    let might_be_a_node = layout.align() >= align_of::<usize>() && INNER_NODE_BYTES.contains(&layout.size());
+    if !might_be_a_node || granted.iter().all(|&earlier| earlier >= layout.size()) {
+        return true;
+    }
+    granted.rotate_right(1);
+    granted[0] = layout.size();
+    GRANTED.set(Some(granted));
+    false
+}
+
+pub(crate) fn is_seeking_a_safe_point() -> bool {
+    GRANTED.get().is_some()
+}
+
+/// For a thread that has gone on to another query.
+pub(crate) fn stop_seeking() {
+    GRANTED.set(None);
+}
+
 fn unwind_if_cancelled() {
     if owners::is_payer_cancelled() && !std::thread::panicking() {
         resume_unwind(Box::new(Refused));
     }
 }
 
+/// Call it once, before any block is refused.
+pub(crate) fn set_hooks() {
+    std::alloc::set_alloc_error_hook(on_failed_allocation);
+    // Arrow panics by itself when it gets no block. That is no bug, and printing a backtrace would take more memory.
+    let usual = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !owners::is_payer_cancelled() {
+            usual(panic);
+        }
+    }));
+}
+
 /// If this returns, the kernel itself had no memory, and the process ends as usual.
-pub(crate) fn on_failed_allocation(layout: Layout) {
+fn on_failed_allocation(layout: Layout) {
     unwind_if_cancelled();
     eprintln!("memory allocation of {} bytes failed", layout.size());
 }

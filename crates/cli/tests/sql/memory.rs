@@ -45,6 +45,22 @@ async fn values_that_cannot_fit_fail_only_their_own_queries() {
 }
 
 #[tokio::test]
+async fn patterns_that_cannot_all_be_kept_are_answered() {
+    let report = set_hogs_on_a_cluster("--rows 200000 --clients 2 patterns").await;
+    assert!(report.lines().filter(|line| line.contains(" x2 ")).all(|line| line.ends_with("2 answered")), "{report}");
+}
+
+#[tokio::test]
+async fn memory_that_nobody_reserves_fails_only_its_own_queries() {
+    set_hogs_on_a_cluster("--rows 200000 --clients 1,4 submatches").await;
+}
+
+#[tokio::test]
+async fn generated_expressions_wide_rows_and_large_plans_stay_within_the_caps() {
+    set_hogs_on_a_cluster("--rows 200000 --clients 10 --seed 50 --generated 20 --patience 5").await;
+}
+
+#[tokio::test]
 async fn a_recursion_without_an_end_is_stopped_within_the_caps() {
     set_hogs_on_a_cluster("--rows 200000 --clients 1 runaway_recursion").await;
 }

@@ -5,7 +5,9 @@ use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::AsArray;
+use memory::CacheRoom;
 use model::{Interval, Layout, Numeric, Result, Type};
+use parking_lot::Mutex;
 
 use super::Datum;
 use crate::Expr;
@@ -21,7 +23,17 @@ pub struct Call {
     pub ty: Type,
     pub clock: Clock,
     is_literal: Vec<bool>,
-    compiled: OnceLock<Box<dyn Any + Send + Sync>>,
+    compiled: OnceLock<Cache>,
+}
+
+/// How long a call keeps what it has compiled from its literal arguments.
+enum Cache {
+    ForTheQuery {
+        compiled: Arc<dyn Any + Send + Sync>,
+        _room: CacheRoom,
+    },
+    /// There was no room. It is dropped when any worker finishes a batch, and compiled again when it is next needed.
+    ForABatch(Mutex<Option<Arc<dyn Any + Send + Sync>>>),
 }
 
 /// A pattern, a format or the like, made from some of a function's arguments.
@@ -52,6 +64,14 @@ impl Call {
 
     pub(super) fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
         self.clock.wanted.check()?;
+        let result = self.apply_to_batch(args, rows);
+        if let Some(Cache::ForABatch(compiled)) = self.compiled.get() {
+            compiled.lock().take();
+        }
+        result
+    }
+
+    fn apply_to_batch(&self, args: &[Datum], rows: usize) -> Result<Datum> {
         let overload = self.overload;
         if overload.is_strict && args.iter().any(Datum::is_null_scalar) {
             return Ok(Datum::null(self.ty));
@@ -88,21 +108,48 @@ impl Call {
         positions.iter().all(|&position| self.is_literal.get(position) != Some(&false))
     }
 
-    /// Compiles once for the whole query if the arguments at these positions are literals.
+    /// Compiles once for the whole query if the arguments at these positions are literals, and there is room to keep it.
     pub fn compiled<T: Any + Send + Sync>(
         &self,
         positions: &[usize],
         compile: impl FnOnce() -> Result<T>,
     ) -> Result<Compiled<'_, T>> {
-        if self.compiled.get().is_none() {
-            let compiled = compile()?;
-            if !self.are_literals(positions) {
-                return Ok(Compiled::ForThisRow(compiled));
+        self.compiled_with_scratch(positions, 0, compile)
+    }
+
+    /// The same, for something that grows by up to `scratch_bytes` as it is used.
+    pub fn compiled_with_scratch<T: Any + Send + Sync>(
+        &self,
+        positions: &[usize],
+        scratch_bytes: usize,
+        compile: impl FnOnce() -> Result<T>,
+    ) -> Result<Compiled<'_, T>> {
+        const ONE_KIND: &str = "a function compiles one kind of thing";
+        match self.compiled.get() {
+            Some(Cache::ForTheQuery { compiled, .. }) => Ok(Compiled::Shared(compiled.downcast_ref().expect(ONE_KIND))),
+            Some(Cache::ForABatch(slot)) => {
+                let known = slot.lock().clone();
+                let compiled = match known {
+                    Some(compiled) => compiled.downcast().expect(ONE_KIND),
+                    None => {
+                        let compiled = Arc::new(compile()?);
+                        *slot.lock() = Some(compiled.clone());
+                        compiled
+                    }
+                };
+                Ok(Compiled::Remembered(compiled))
             }
-            self.compiled.get_or_init(|| Box::new(compiled));
+            None if !self.are_literals(positions) => compile().map(Compiled::ForThisRow),
+            None => {
+                let (compiled, bytes) = memory::measured(compile);
+                let compiled = Arc::new(compiled?);
+                self.compiled.get_or_init(|| match memory::room_to_cache(bytes + scratch_bytes) {
+                    Some(room) => Cache::ForTheQuery { compiled: compiled.clone(), _room: room },
+                    None => Cache::ForABatch(Mutex::new(Some(compiled.clone()))),
+                });
+                Ok(Compiled::Remembered(compiled))
+            }
         }
-        let shared = self.compiled.get().and_then(|compiled| compiled.downcast_ref());
-        Ok(Compiled::Shared(shared.expect("a function compiles one kind of thing")))
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int32Array, UInt32Array};
 use arrow::datatypes::{Int32Type, Int64Type};
-use model::batch::{flat_bytes, flatten};
+use model::batch::flatten;
 use model::{Result, Type, Value};
 use parking_lot::Mutex;
 
@@ -145,7 +145,7 @@ impl PerDay {
     fn tabulate(&self, days: RangeInclusive<i32>, input: &Input) -> Option<Calendar> {
         let dates = array_of(days.clone().collect(), None);
         let results = flatten(&self.apply(dates.clone(), input).ok()?.into_array(dates.len()).ok()?).ok()?;
-        (flat_bytes(&results) <= MAX_TABLE_BYTES).then(|| Calendar { days, table: Table::new(results) })
+        Some(Calendar { days, table: Table::new(results).for_keeping()? })
     }
 }
 

@@ -10,6 +10,7 @@ use arrow::array::*;
 use arrow::buffer::NullBuffer;
 use arrow::compute::take;
 use arrow::datatypes::UInt32Type;
+use memory::CacheRoom;
 use model::batch::{TextDictionary, flat_bytes, flatten};
 use model::{Layout, Result, Type, Value};
 use parking_lot::Mutex;
@@ -22,7 +23,7 @@ use crate::cell::{MAX_BATCH_BYTES, check_size};
 
 /// About one for each worker that may share the evaluator.
 const REMEMBERED_DICTIONARIES: usize = 8;
-/// No broker accounts for the tables, so they are kept small.
+/// A larger table would not stay in a processor's cache.
 pub(super) const MAX_TABLE_BYTES: usize = 256 << 10;
 
 /// Whether the expression is a function of one text column, and does more than test it for NULL.
@@ -64,6 +65,7 @@ pub(super) struct Table {
     /// Boolean results again, since bytes are quicker to look up than bits.
     truths: Option<Arc<[bool]>>,
     longest_text: usize,
+    _room: Option<Arc<CacheRoom>>,
 }
 
 impl PerValue {
@@ -109,7 +111,7 @@ impl PerValue {
                 let width = self.function.ty.layout().width().unwrap_or(1);
                 let is_small = values.len() * width <= MAX_TABLE_BYTES && flat_bytes(values) <= 16 * MAX_TABLE_BYTES;
                 let table = is_small.then(|| self.apply(values, input).ok()).flatten().map(|all| Table::new(all.array));
-                let kept = table.clone().filter(|table| flat_bytes(&table.results) <= MAX_TABLE_BYTES);
+                let kept = table.clone().and_then(Table::for_keeping);
                 self.update(values, |state| *state = kept.map_or(State::Unsuitable, State::Tabulated));
                 table
             }
@@ -141,7 +143,14 @@ impl Table {
         let offsets = results.as_string_opt().map(StringArray::offsets);
         let offsets = offsets.or_else(|| results.as_binary_opt().map(BinaryArray::offsets));
         let longest_text = offsets.and_then(|offsets| offsets.lengths().max()).unwrap_or(0);
-        Self { results, truths, longest_text }
+        Self { results, truths, longest_text, _room: None }
+    }
+
+    /// `None` if it is too large, or the query has no room for it.
+    pub fn for_keeping(self) -> Option<Self> {
+        let bytes = Some(flat_bytes(&self.results)).filter(|&bytes| bytes <= MAX_TABLE_BYTES)?;
+        let room = memory::room_to_cache(bytes + self.truths.as_ref().map_or(0, |truths| truths.len()))?;
+        Some(Self { _room: Some(Arc::new(room)), ..self })
     }
 
     pub fn look_up(&self, keys: &UInt32Array) -> Result<ArrayRef> {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
+use memory::CacheRoom;
 use model::Type::{Bool, Int4, Text};
 use model::{Result, Type};
 use parking_lot::Mutex;
@@ -35,7 +36,7 @@ pub const FUNCTIONS: &[Overload] = &[
     function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0))?)),
     function("substring", &[Text, Text, Text], Text, |r| {
         let compile = || Pattern::new(&from_similar(r.text(1), r.text(2))?, "");
-        ok(r.call.compiled(&[1, 2], compile)?.extract(r.text(0))?)
+        ok(r.call.compiled_with_scratch(&[1, 2], SCRATCH_BYTES, compile)?.extract(r.text(0))?)
     }),
     function("similar_to_escape", &[Text, Text], Text, |r| ok(from_similar(r.text(0), r.text_or(1, "\\"))?))
         .optional(1),
@@ -66,6 +67,11 @@ pub const FUNCTIONS: &[Overload] = &[
     .optional(5),
 ];
 
+/// The most that an automaton remembers of the states that it has been in.
+const CACHE_BYTES: usize = 64 << 10;
+/// What a pattern that is run row by row keeps for a worker. Those of further workers are left to the allocator's count.
+const SCRATCH_BYTES: usize = 2 * CACHE_BYTES;
+
 struct Pattern {
     first: Regex,
     /// The engine prefers the first alternative that matches, and POSIX the longest. This lengthens a match.
@@ -79,7 +85,6 @@ impl Pattern {
     fn new(source: &str, flags: &str) -> Result<Self> {
         const MAX_SOURCE_BYTES: usize = 64 << 10;
         const MAX_AUTOMATON_BYTES: usize = 1 << 20;
-        const CACHE_BYTES: usize = 64 << 10;
         if source.len() > MAX_SOURCE_BYTES {
             return Err(invalid("regular expression is too complex"));
         }
@@ -172,26 +177,35 @@ fn match_all(call: &Call, args: &[Datum], flags: &str) -> Option<ArrayRef> {
     Some(Arc::new(BooleanArray::new(matches, texts.nulls().cloned())))
 }
 
+/// A pattern that came from a column.
+struct Known {
+    source: String,
+    flags: String,
+    pattern: Arc<Pattern>,
+    _room: CacheRoom,
+}
+
 /// Compiling takes far longer than matching, so patterns that come from a column are remembered too, within bounds.
 fn compile<'a>(r: Row<'a>, positions: &[usize], flags: &str) -> Result<Compiled<'a, Pattern>> {
     const REMEMBERED: usize = 32;
-    const MAX_REMEMBERED_BYTES: usize = 64 << 10;
     let source = r.text(1);
     if r.call.are_literals(positions) {
-        return r.call.compiled(positions, || Pattern::new(source, flags));
+        return r.call.compiled_with_scratch(positions, SCRATCH_BYTES, || Pattern::new(source, flags));
     }
-    let known = r.call.compiled(&[], || Ok(Mutex::new(Vec::<(String, String, Arc<Pattern>)>::new())))?;
-    if let Some((.., pattern)) = known.lock().iter().find(|known| known.0 == source && known.1 == flags) {
-        return Ok(Compiled::Remembered(pattern.clone()));
+    let known = r.call.compiled(&[], || Ok(Mutex::new(Vec::<Known>::new())))?;
+    if let Some(known) = known.lock().iter().find(|known| known.source == source && known.flags == flags) {
+        return Ok(Compiled::Remembered(known.pattern.clone()));
     }
-    let pattern = Arc::new(Pattern::new(source, flags)?);
-    if pattern.first.memory_usage() + flags.len() <= MAX_REMEMBERED_BYTES {
+    r.call.clock.wanted.check()?;
+    let (pattern, bytes) = memory::measured(|| Pattern::new(source, flags));
+    let pattern = Arc::new(pattern?);
+    if let Some(room) = memory::room_to_cache(bytes + SCRATCH_BYTES + source.len() + flags.len()) {
         let mut known = known.lock();
         // A join cycles through its patterns, and so would always miss if the oldest were the one to go.
         if known.len() == REMEMBERED {
             known.swap_remove(rand::random_range(0..REMEMBERED));
         }
-        known.push((source.to_owned(), flags.to_owned(), pattern.clone()));
+        known.push(Known { source: source.to_owned(), flags: flags.to_owned(), pattern: pattern.clone(), _room: room });
     }
     Ok(Compiled::Remembered(pattern))
 }
