@@ -156,6 +156,6 @@ since that saved a motion. Nothing finds a hot key while running, nor one made o
 - Grouping or joining *by* 15 MB strings may fail with 53200 even alone.
 - A finished join table cannot yield.
 - Only a query that has sent no row, and is not a COPY or after a write in its transaction, gets a second chance.
-- Blocks of 64 KiB or less, the footer cache and calls in flight are charged to nobody. They come out of the 56 MiB that is never lent.
-- For live data the guard is still a race: an allocation cannot be refused, and a cancelled query needs a thread in order to let go.
+- The footer cache and calls in flight are charged to nobody. They come out of the 56 MiB that is never lent.
+- A cancelled query needs a thread in order to let go. The guard used to be a race for that reason; it now [refuses allocations](refusing-allocations.md), and charges small blocks too.
 - The spill quota is tested with a pretended total, not by filling a disk.
