@@ -21,7 +21,7 @@ All figures are from `bench/caps.py --hosts 3 --segments-per-host 1 --rows 20000
 | Sampling by a countdown, as heap profilers do | `dealloc` must then look every block up, or sampled blocks must be laid out differently. Reasoned. |
 | **Sampling by address** | Built. A small block pays 64 KiB if it covers a multiple of 64 KiB, and otherwise nothing. |
 
-The last costs three instructions in `alloc` and in `dealloc`, uses the table that large blocks already had, and never drifts.
+The last costs a few instructions in `alloc` and in `dealloc`, uses the table that large blocks already had, and never drifts.
 
 ## How is a query stopped in the middle of a step?
 
@@ -48,7 +48,7 @@ for the others to let go. A refused query gets the usual second chance.
 
 ## What went wrong
 
-The first version refused any block, and 275 generated statements found no fault with it. Then the `substring` above **killed a primary with SIGILL**.
+The first version refused any block, and 275 generated hogs found no fault with it. Then the `substring` above **killed a primary with SIGILL**.
 We had assumed that the standard collections survive a failed allocation. `BTreeMap` does not: it splits a leaf, and then allocates the
 parent. A refusal is now put off while the block might be an inner node (`is_safe_point`), and the test of collections dies without that.
 It rests on how the standard library builds its trees, so it is the part to look at when the compiler changes.
@@ -63,7 +63,23 @@ borrowed from the broker (`caching.rs`): patterns, formats, sets made from array
 caches get at most an eighth of the pool. What does not fit is compiled again for each batch, and `ledgerline.force_spill` sends all but the smallest that way.
 Sets for IN lists and the compiled trees grow with the plan, so admission already counts them, and now the allocator does too.
 
-RESULTS
+## Results
+
+| Worst primary, in MiB | Before (`2ae11d2`) | The guard alone (`f8f4e7e`) | Now |
+| --- | --- | --- | --- |
+| `patterns`, one client | 607 | 214, and 53200 | answered, at about 100 with the review's own statement |
+| `patterns`, four clients | 2,224 | 222, and 53200 | answered, at 210 with twenty clients |
+| `submatches`, eight clients | 296 | a primary died (see above) | 196, and 53200 |
+| `--generated`, 4 to 40 at once | 393; 3 of 18 trials failed | 235 | 230; no trial failed |
+
+The last cell covers 1,880 seeds, 980 of them on a release build, with mirrors at 30 MiB or less, the coordinator at 814, and no failure of the neighbour.
+About half of those hogs were stopped by their time limit of 4 to 15 s, so a quiet machine would take them further. In 60 seeds of wide writes and COPY, with 40 s each, none was.
+
+To look for more like `BTreeMap`, a trial build refused one refusable allocation in 30,000 at random. The SQL test scripts and the close then met about 2,500 failed jobs.
+No process died or panicked, and the close had no wrong answer among the 1,756 queries that succeeded.
+
+The close at 5 million events (`closebench.py run --decks 6`, release builds in turn, six runs each) took 10.5 to 12.5 processor seconds before and 10.1 to 12.9 after,
+and 68.7 against 68.0 in all. The noise is too large to show a change of under about 5%.
 
 ## Still weak
 
