@@ -48,7 +48,7 @@ for the others to let go. A refused query gets the usual second chance.
 
 ## What went wrong
 
-The first version refused any block, and 275 generated hogs found no fault with it. Then the `substring` above **killed a primary with SIGILL**.
+The first version refused any block, and 275 generated hogs found no fault with it. Then two clients with the `substring` above **killed a primary with SIGILL**.
 We had assumed that the standard collections survive a failed allocation. `BTreeMap` does not: it splits a leaf, and then allocates the
 parent. A refusal is now put off while the block might be an inner node (`is_safe_point`), and the test of collections dies without that.
 It rests on how the standard library builds its trees, so it is the part to look at when the compiler changes.
@@ -69,7 +69,7 @@ Sets for IN lists and the compiled trees grow with the plan, so admission alread
 | --- | --- | --- | --- |
 | `patterns`, one client | 607 | 214, and 53200 | answered, at about 100 with the review's own statement |
 | `patterns`, four clients | 2,224 | 222, and 53200 | answered, at 210 with twenty clients |
-| `submatches`, eight clients | 296 | a primary died (see above) | 196, and 53200 |
+| `submatches`, eight clients | 296 | not run | 196, and 53200 |
 | `--generated`, 4 to 40 at once | 393; 3 of 18 trials failed | 235 | 230; no trial failed |
 
 The last cell covers 1,880 seeds, 980 of them on a release build, with mirrors at 30 MiB or less, the coordinator at 814, and no failure of the neighbour.
