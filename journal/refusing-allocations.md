@@ -38,9 +38,10 @@ Only the last was built, since each of the others breaks the promise by construc
 **`set_alloc_error_hook` is not stable.** `.cargo/config.toml` allows it to the one crate, with `RUSTC_BOOTSTRAP`, on the ordinary stable
 compiler. If a later compiler drops it the build fails, and if one stops unwinding from it `crates/memory/tests/unreserved.rs` does.
 
-**Work can be unwound half done.** So an allocation of any size is refused only in work on a query's own state: expressions, the
-operators that share nothing, parsing, binding and planning. Motions and writes are refused only blocks of over 2 MiB. Changes to the store, to links
-and to shared caches are never refused. The lists are in `refusal.rs` and in `shares_state` of the executor.
+**Work can be unwound half done.** So an allocation is refused only in work on a query's own state, which is marked `refusable`: expressions, the
+operators that share nothing (`shares_state` in the executor lists them), parsing, binding, planning, and the parts of motions and writes that copy or
+encode rows. Changes to the store, to links, to mailboxes and to shared caches are never refused. At first a block of over 2 MiB could be refused anywhere
+in a query's task. An independent review had that taken out, because a shared table that happens to double is such a block too.
 
 The allocator cannot take the broker's lock to find the worst query. It refuses whoever's overdraft is over four times the room that is left, which
 stops an overdraft of 100 MiB at 218 MiB and one of 20 MiB at 238. At 243 MiB nobody may grow, and a query that is not at fault waits up to 200 ms

@@ -32,10 +32,10 @@ pub fn recursive(run: &Arc<Run>, node: &Node, gang: Gang) -> Result<Rows> {
             let mut writer = SpoolWriter::new(columns.clone(), &memory);
             while let Some(mut batch) = round.try_next().await? {
                 if let Some(seen) = &mut seen {
-                    batch = seen.keep_new(batch)?;
+                    batch = memory::refusable(|| seen.keep_new(batch))?;
                 }
                 if batch.rows() > 0 {
-                    writer.push(batch.clone())?;
+                    memory::refusable(|| writer.push(batch.clone()))?;
                 }
                 output.emit(batch.project(&outputs)).await;
             }

@@ -268,7 +268,7 @@ impl Run {
                     let results = results.clone();
                     async move {
                         while let Some(batch) = rows.try_next().await? {
-                            results.send(batch.flatten()?).await.map_err(|_| results_closed())?;
+                            results.send(memory::refusable(|| batch.flatten())?).await.map_err(|_| results_closed())?;
                         }
                         Ok(())
                     }

@@ -158,7 +158,9 @@ impl Spawner {
         });
         let pool = self.pool.clone();
         let schedule = WithInfo(move |task, info| memory::on_the_house(|| pool.enqueue(task, info)));
-        let (runnable, task) = async_task::Builder::new().metadata(self.usage.clone()).spawn(|_| guarded, schedule);
+        let builder = async_task::Builder::new().metadata(self.usage.clone());
+        // `async_task` ends the process if it is refused a block.
+        let (runnable, task) = memory::sharing_state(|| builder.spawn(|_| guarded, schedule));
         runnable.schedule();
         task
     }

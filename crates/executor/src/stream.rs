@@ -82,7 +82,7 @@ pub fn transform(mut input: Rows, mut transform: Box<dyn Transform>) -> Rows {
     })
 }
 
-/// For an operator that uses what other queries use too, and so must not be unwound at just any allocation.
+/// For an operator that uses what other queries use too, and so is refused no block but in the parts that it marks.
 pub fn sharing_state(rows: Rows) -> Rows {
     struct Guarded(Option<Rows>);
     impl Drop for Guarded {

@@ -33,6 +33,7 @@ pub struct Target {
     pub wrote: Arc<AtomicBool>,
 }
 
+/// The memory guard may unwind either method, so they reach the store only through [`Tables`].
 trait Change: Send + 'static {
     /// Returns the rows that were changed.
     fn apply(&mut self, batch: Batch) -> Result<Batch>;
@@ -47,12 +48,15 @@ fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<
         let (shared, outputs) = (shared.clone(), outputs.clone());
         stream::generate(|output| async move {
             while let Some(batch) = rows.try_next().await? {
-                let changed = shared.lock().await.0.apply(batch)?;
+                let changed = {
+                    let (change, _) = &mut *shared.lock().await;
+                    memory::refusable(|| change.apply(batch))?
+                };
                 output.emit(changed.project(&outputs)).await;
             }
             let (change, workers_left) = &mut *shared.lock().await;
             *workers_left -= 1;
-            if *workers_left == 0 { change.finish() } else { Ok(()) }
+            if *workers_left == 0 { memory::refusable(|| change.finish()) } else { Ok(()) }
         })
     };
     Ok(input.into_iter().map(worker).collect())

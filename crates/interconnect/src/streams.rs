@@ -145,7 +145,7 @@ impl MotionSender {
                 SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Make the longest values shorter.")
             );
         }
-        let (batch, mut packed) = (batch.flatten_sparse()?, Vec::new());
+        let (batch, mut packed) = (memory::refusable(|| batch.flatten_sparse())?, Vec::new());
         if receivers != [here] {
             packing::pack(&batch, self.ends.compression, &mut packed)?;
         }
@@ -201,7 +201,9 @@ impl MotionSender {
         let mailbox = &self.ends.mailbox;
         let stream = StreamId { query: mailbox.query, channel: self.channel, from: mailbox.here, to };
         match (path, contents) {
-            (Path::Remote(link), Contents::Packed(bytes)) => link.send(frame(&Header::Notice(stream, notice), &bytes)),
+            (Path::Remote(link), Contents::Packed(bytes)) => {
+                link.send(memory::refusable(|| frame(&Header::Notice(stream, notice), &bytes)))
+            }
             (Path::Remote(_), Contents::Plain(_)) => unreachable!("rows for another site are packed"),
             (Path::Local, contents) => {
                 mailbox.deliver(stream, notice, contents, Path::Local);

@@ -73,7 +73,7 @@ static WATCH: OnceLock<Watch> = OnceLock::new();
 static EXCESS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
-    /// Whether even a small block needs admission: a look found live data above `wait_above`, or a refusal was put off.
+    /// Whether even a small block needs admission: a look found live data above `wait_above`, or a query is being stopped.
     static MUST_ASK: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -241,7 +241,7 @@ fn if_admitted(layout: Layout, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
 #[cold]
 fn after_asking(layout: Layout, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
     let bytes = layout.size();
-    let Some((watch, tab)) = WATCH.get().zip(refusal::candidate(bytes)) else { return allocate() };
+    let Some((watch, tab)) = WATCH.get().zip(refusal::candidate()) else { return allocate() };
     MUST_ASK.set(false);
     if watch.admit(&tab, bytes) {
         refusal::stop_seeking();
@@ -250,11 +250,9 @@ fn after_asking(layout: Layout, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
         return block;
     }
     tab.cancel(bytes);
-    if refusal::is_safe_point(layout) {
-        return null_mut();
-    }
+    // Even after a refusal, since the caller may go on without the block.
     MUST_ASK.set(true);
-    allocate()
+    if refusal::is_safe_point(layout) { null_mut() } else { allocate() }
 }
 
 /// Call it on each block, before anything has touched it.

@@ -39,6 +39,10 @@ pub enum Compression {
 }
 
 pub fn pack(batch: &Batch, compression: Compression, out: &mut Vec<u8>) -> Result<()> {
+    crate::refusable(|| pack_columns(batch, compression, out))
+}
+
+fn pack_columns(batch: &Batch, compression: Compression, out: &mut Vec<u8>) -> Result<()> {
     let batch = batch.flatten_sparse()?;
     let bytes = batch.flat_bytes();
     make_room(bytes)?;
@@ -87,7 +91,7 @@ pub fn unpack(bytes: &[u8]) -> Result<Batch> {
     if rows > MAX_ROWS {
         return Err(malformed());
     }
-    Ok(Batch::new((0..columns).map(|_| input.column(rows)).collect::<Result<_>>()?, rows))
+    crate::refusable(|| Ok(Batch::new((0..columns).map(|_| input.column(rows)).collect::<Result<_>>()?, rows)))
 }
 
 trait Integer: ArrowNativeType + Ord + Into<i128> {

@@ -4,18 +4,15 @@
 //! unwinds the query's task instead of ending the process. That frees what the task held, and the query fails with 53200.
 //!
 //! Unwinding may leave whatever was being changed half done. That is harmless if it belongs to the query alone, and
-//! not if it is a link's queue or a table's list of files. So what may be refused depends on where a thread is.
-//!
-//! | The thread is | It may be refused |
-//! |---|---|
-//! | in [`refusable`] work, such as an expression or a sort | any block |
-//! | elsewhere in a query's step, such as a motion or a write | an oversize block, which is a copy of some row |
-//! | working for no query, or [`crate::on_the_house`], or unwinding | nothing |
+//! not if it is a link's queue or a table's list of files. So a block is refused only in work that has been marked as
+//! [`refusable`], such as an expression, a sort or the packing of a message. Even there, none is refused in a part
+//! that is [`sharing_state`] or [`crate::on_the_house`], or while the thread is unwinding.
 //!
 //! The standard library's collections survive a refusal, with one exception, for which see [`is_safe_point`].
 //!
-//! Invariant: a query is marked as cancelled before it is unwound, and refusable work that ends after that returns
-//! nothing. So a worker that meets what another left half done cannot make rows of it.
+//! Invariant: a query is marked as cancelled before it is unwound. After that, refusable work does not begin, and
+//! what had begun returns nothing. So a worker that meets what another left half done cannot make rows of it, and
+//! nor can one that catches the unwinding or ignores the failure of a `try_reserve`.
 
 use std::alloc::Layout;
 use std::cell::Cell;
@@ -23,7 +20,6 @@ use std::ops::RangeInclusive;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 
-use crate::OVERSIZE_BYTES;
 use crate::owners::{self, Tab};
 
 /// The sizes that an inner node of a `BTreeMap` may have, with entries of up to 1.4 kB.
@@ -44,6 +40,7 @@ struct Refused;
 /// [`crate::on_the_house`].
 #[inline]
 pub fn refusable<T>(work: impl FnOnce() -> T) -> T {
+    unwind_if_cancelled();
     let result = with_flag(true, work);
     unwind_if_cancelled();
     result
@@ -67,9 +64,9 @@ fn with_flag<T>(is_refusable: bool, work: impl FnOnce() -> T) -> T {
     work()
 }
 
-/// The tab of the query that a block of this size would be for, if the block may be refused.
-pub(crate) fn candidate(bytes: usize) -> Option<Arc<Tab>> {
-    let may_unwind = (IS_REFUSABLE.get() || bytes > OVERSIZE_BYTES) && !std::thread::panicking();
+/// The tab of the query that the next block would be for, if the block may be refused.
+pub(crate) fn candidate() -> Option<Arc<Tab>> {
+    let may_unwind = IS_REFUSABLE.get() && !std::thread::panicking();
     may_unwind.then(owners::payer).flatten()
 }
 

@@ -37,7 +37,7 @@ thread_local! {
 
 impl Account {
     /// Does some of this account's work, without waiting. Its blocks, and any room that it makes, are charged here.
-    /// If the guard refuses a block this unwinds, and [`Account::cancellation`] then has the error.
+    /// If the guard refuses a block of [`crate::refusable`] work this unwinds, and [`Account::cancellation`] then has the error.
     pub fn step<T>(&self, work: impl FnOnce() -> T) -> T {
         struct Restore(Option<Step>);
         impl Drop for Restore {

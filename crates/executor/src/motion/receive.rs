@@ -39,8 +39,11 @@ pub fn listen(
         let mut merger = Merger::new(merge, &node.inputs[0].columns, senders.len(), &run.context)?;
         return Ok(vec![stream::generate(|output| async move {
             loop {
-                match merger.step()? {
-                    MergeStep::Needs(sender) => merger.feed(sender, receiver.next_from(sender).await?)?,
+                match memory::refusable(|| merger.step())? {
+                    MergeStep::Needs(sender) => {
+                        let batch = receiver.next_from(sender).await?;
+                        memory::refusable(|| merger.feed(sender, batch))?;
+                    }
                     MergeStep::Rows(batch) => output.emit(batch).await,
                     MergeStep::Done => return Ok(()),
                 }
