@@ -88,5 +88,5 @@ and 68.7 against 68.0 in all. The noise is too large to show a change of under a
 - Compaction, the decoding of calls and a session's work outside its trees are no query's step. They rely on their reservations and limits.
 - A library that keeps global state, or has unsafe code that assumes that allocation cannot unwind, could be harmed as `BTreeMap` was. We know of one:
   `parking_lot` may grow its table of waiting threads the first time that a thread waits. That would have to be the very block that is refused.
-- A new `LazyLock` that expressions or the binder use must be filled `on_the_house`, or a refusal could poison it. No lint checks that.
+- A refusal would poison a `LazyLock`, so clippy forbids that type in favour of `memory::Global`. No lint finds other shared state that refusable work might change.
 - When nobody has a large overdraft and the process still reaches 243 MiB for 200 ms, an innocent query is refused, and depends on its second chance.

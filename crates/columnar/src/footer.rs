@@ -1,9 +1,10 @@
 //! A file's index of blocks, and the process's cache of those that were used lately.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, StringArray};
 use foldhash::HashMap;
+use memory::Global;
 use model::{Result, SqlError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -96,7 +97,7 @@ fn cache_key(file: &VisibleFile) -> CacheKey {
     (file.bytes.cache_key(), file.summary.footer)
 }
 
-static CACHE: LazyLock<Mutex<Cache>> = LazyLock::new(Mutex::default);
+static CACHE: Global<Mutex<Cache>> = Global::new(Mutex::default);
 
 /// Two generations, each of half the budget. When the young one fills, whatever was not used during its time is dropped.
 #[derive(Default)]

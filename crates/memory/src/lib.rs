@@ -19,6 +19,7 @@
 
 mod broker;
 mod caching;
+mod global;
 mod guard;
 mod heap;
 mod ledger;
@@ -32,6 +33,7 @@ mod weighing;
 
 pub use broker::{Account, Broker, Pace, Reservation, lendable_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
+pub use global::Global;
 pub use guard::{has_room_for, share_thread_caches};
 pub use owners::on_the_house;
 pub use paging::{PageFile, Pageable};

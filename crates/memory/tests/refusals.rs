@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use ledgerline_memory::{Account, Broker, refusable, sharing_state};
+use ledgerline_memory::{Account, Broker, Global, refusable, sharing_state};
 
 const CAP_BYTES: usize = 256 << 20;
 
@@ -52,6 +52,17 @@ fn work_that_shares_state_is_refused_no_block_of_any_size() {
         shared.push(black_box(vec![1u8; 8 << 20]));
     }));
     assert_eq!(shared.len(), 2);
+}
+
+#[test]
+fn a_global_is_made_even_for_a_query_that_is_being_stopped() {
+    static TABLE: Global<Vec<u8>> = Global::new(|| vec![1; 1 << 20]);
+    let mut length = 0;
+    assert!(is_stopped(|| {
+        ignore_a_refusal();
+        length = TABLE.len();
+    }));
+    assert_eq!(length, 1 << 20);
 }
 
 /// The guard relies on the order in which the standard library allocates a tree's nodes. If this ends the process after

@@ -1,7 +1,8 @@
 //! The system relations and functions that tell of the session and the cluster as they are now, at no snapshot.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
+use memory::Global;
 use system::{Asker, Listing, Module, Registry, Snapshot};
 
 use crate::Session;
@@ -17,7 +18,7 @@ pub(crate) struct Live {
 
 const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES];
 
-static LISTING: LazyLock<Listing> = LazyLock::new(|| memory::on_the_house(|| Listing::with(MODULES)));
+static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));
 
 impl Session {
     /// The context of a statement that runs on this view.

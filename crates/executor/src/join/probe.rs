@@ -5,9 +5,10 @@
 //!
 //! Invariant: however many matches a row has, and however wide they are, no step handles more than a batch of them.
 
+use std::cell::LazyCell;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
@@ -180,7 +181,7 @@ impl<'a> Prober<'a> {
     async fn offer(&mut self, batch: &Batch, pairs: Pairs, widest_probe_row: usize, output: &Output) -> Result<()> {
         let (table, payload, mut done, mut most) = (self.table, self.payload(batch), 0, usize::MAX);
         // Rows that do not repeat already fit in a batch.
-        let probe_widths = LazyLock::new(|| Widths::of(if widest_probe_row == 0 { &[] } else { payload }));
+        let probe_widths = LazyCell::new(|| Widths::of(if widest_probe_row == 0 { &[] } else { payload }));
         while done < pairs.build.len() {
             let pair_bytes = |pair: usize| {
                 probe_widths.row(pairs.probe_row(pair) as usize) + table.row_bytes(pairs.build.value(pair))

@@ -21,10 +21,9 @@ mod regex_dialect;
 mod string;
 mod submatch;
 
-use std::sync::LazyLock;
-
 use arrow::array::ArrayRef;
 use hashbrown::HashMap;
+use memory::Global;
 use model::{Element, Result, Type};
 
 pub(crate) use self::fields::start_of;
@@ -154,14 +153,12 @@ impl Overload {
 }
 
 pub(crate) fn overloads(name: &str) -> &'static [&'static Overload] {
-    static BY_NAME: LazyLock<HashMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
-        memory::on_the_house(|| {
-            let mut by_name: HashMap<_, Vec<_>> = HashMap::new();
-            for overload in FAMILIES.iter().copied().flatten() {
-                overload.names.split(' ').for_each(|name| by_name.entry(name).or_default().push(overload));
-            }
-            by_name
-        })
+    static BY_NAME: Global<HashMap<&str, Vec<&Overload>>> = Global::new(|| {
+        let mut by_name: HashMap<_, Vec<_>> = HashMap::new();
+        for overload in FAMILIES.iter().copied().flatten() {
+            overload.names.split(' ').for_each(|name| by_name.entry(name).or_default().push(overload));
+        }
+        by_name
     });
     BY_NAME.get(name).map_or(&[], Vec::as_slice)
 }

@@ -3,9 +3,8 @@
 //! Invariant: each gives exactly what [the long way](super::transcendental) would, or declines. Roots and powers are
 //! exact. A logarithm has a known error, and declines if that could change how it rounds.
 
-use std::sync::LazyLock;
-
 use arrow::datatypes::i256;
+use memory::Global;
 use model::Numeric;
 
 use super::transcendental::binary_ln;
@@ -58,10 +57,8 @@ fn divide(a: i128, b: i128) -> i128 {
 
 /// With `x` the mantissa and `c` its first bits, `ln x = ln c + 2 atanh((x - c) / (x + c))`.
 fn approximate_ln(value: Numeric) -> Option<i128> {
-    static OF_INTEGERS: LazyLock<Vec<i128>> = LazyLock::new(|| {
-        memory::on_the_house(|| {
-            (0..1 << LOOKED_UP_BITS).map(|integer| binary_ln(from_int(integer), BITS.into()).unwrap_or(0)).collect()
-        })
+    static OF_INTEGERS: Global<Vec<i128>> = Global::new(|| {
+        (0..1 << LOOKED_UP_BITS).map(|integer| binary_ln(from_int(integer), BITS.into()).unwrap_or(0)).collect()
     });
     let dropped_bits = (value.mantissa.checked_ilog2()? + 1).saturating_sub(LOOKED_UP_BITS.into());
     let first_bits = value.mantissa >> dropped_bits;

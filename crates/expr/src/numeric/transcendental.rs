@@ -3,8 +3,7 @@
 //! Series are summed in fixed point with 100 places, so the 38 digits that survive are correctly rounded. That takes
 //! microseconds a value, so the commonest cases are first tried by [`shortcuts`].
 
-use std::sync::LazyLock;
-
+use memory::Global;
 use model::{Numeric, Result};
 use num_bigint::{BigInt, Sign};
 
@@ -12,8 +11,8 @@ use super::digits::to_float;
 use super::{MAX_DIGITS, QUOTIENT_DIGITS, fits, leading_group, overflow, pow10, shortcuts};
 
 const PLACES: u32 = 100;
-static ONE: LazyLock<BigInt> = LazyLock::new(|| memory::on_the_house(|| ten_to(PLACES)));
-static LN_2: LazyLock<BigInt> = LazyLock::new(|| memory::on_the_house(|| ln_near_one(&(&*ONE * 2))));
+static ONE: Global<BigInt> = Global::new(|| ten_to(PLACES));
+static LN_2: Global<BigInt> = Global::new(|| ln_near_one(&(&*ONE * 2)));
 
 fn ten_to(exponent: u32) -> BigInt {
     BigInt::from(10).pow(exponent)

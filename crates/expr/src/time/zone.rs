@@ -1,15 +1,14 @@
 //! Time zones. The rules are compiled in, so every host of a cluster agrees on them whatever its system has.
 
-use std::sync::LazyLock;
-
 use jiff::Timestamp;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
+use memory::Global;
 use model::Result;
 
 use super::calendar::{DAYS_IN_400_YEARS, days_from_civil};
 use super::{DAY, HOUR, MINUTE, SECOND, is_finite, timestamp_at};
 
-static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+static DATABASE: Global<TimeZoneDatabase> = Global::new(TimeZoneDatabase::bundled);
 
 /// The commoner of PostgreSQL's default abbreviations, in minutes east of Greenwich.
 #[rustfmt::skip]

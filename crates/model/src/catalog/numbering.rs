@@ -8,7 +8,7 @@
 //!
 //! Invariant: an id is not that of any schema, relation or role in the catalog, or in an open transaction.
 
-use std::sync::Mutex;
+use std::sync::{Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +67,8 @@ impl Numbering {
     }
 
     fn count<T>(&self, catalog: &Catalog, step: impl FnOnce(&mut Newest) -> T) -> T {
-        step(self.0.lock().expect("counting does not panic").get_or_insert(catalog.newest))
+        // The memory guard may unwind a step, which leaves the count as sound as it was.
+        step(self.0.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert(catalog.newest))
     }
 }
 

@@ -1,8 +1,7 @@
 //! The end of a query: its outputs, DISTINCT, ORDER BY and LIMIT.
 
-use std::sync::LazyLock;
-
 use expr::{CompareOp, Expr, SortKey};
+use memory::Global;
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
 use plan::{Frame, Window, WindowCall, WindowFunction};
@@ -58,8 +57,7 @@ impl<'a> Ordering<'a> {
         }
         if let Some(ast::Fetch { with_ties, percent, quantity }) = fetch {
             refuse(*percent, "FETCH ... PERCENT")?;
-            static ONE: LazyLock<ast::Expr> =
-                LazyLock::new(|| ast::Expr::value(ast::Value::Number("1".to_owned(), false)));
+            static ONE: Global<ast::Expr> = Global::new(|| ast::Expr::value(ast::Value::Number("1".to_owned(), false)));
             if ordering.limit.replace(quantity.as_ref().unwrap_or(&ONE)).is_some() {
                 return Err(syntax_error("multiple LIMIT clauses not allowed"));
             }

@@ -4,8 +4,8 @@
 
 use std::collections::HashSet;
 use std::ops::Range;
-use std::sync::LazyLock;
 
+use memory::Global;
 use model::{Result, SqlError, SqlState};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
@@ -21,7 +21,7 @@ pub(super) const MAX_NESTING: usize = 400;
 const MAX_NAME_BYTES: usize = 63;
 
 /// The words that mean something in PostgreSQL's queries. To `sqlparser`, all others are made to look like names.
-static KEYWORDS: LazyLock<HashSet<&str>> = LazyLock::new(|| {
+static KEYWORDS: Global<HashSet<&str>> = Global::new(|| {
     "all and any array as asc at between both by case cast char character collate conflict constraint cross \
      current current_catalog current_date current_time current_timestamp current_user day dec decimal default delete \
      desc distinct do double else end escape except exists extract false fetch filter first float following for from \
@@ -41,7 +41,7 @@ pub(crate) fn byte_range(span: Span) -> Range<usize> {
 }
 
 /// The words that PostgreSQL never takes for a name unless they are quoted.
-static RESERVED: LazyLock<HashSet<&str>> = LazyLock::new(|| {
+static RESERVED: Global<HashSet<&str>> = Global::new(|| {
     "all and any array as asc both case cast check collate column constraint create default desc distinct do else end \
      except false fetch for foreign from grant group having in intersect into lateral leading limit not null offset on \
      only or order primary references returning select some table then to trailing true union unique using when where \
