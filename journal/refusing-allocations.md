@@ -86,7 +86,9 @@ and 68.7 against 68.0 in all. The noise is too large to show a change of under a
 
 - Memory that C code takes from `malloc`, and stacks, are seen in the resident size but can be neither charged nor refused.
 - Compaction, the decoding of calls and a session's work outside its trees are no query's step. They rely on their reservations and limits.
-- A library that keeps global state, or has unsafe code that assumes that allocation cannot unwind, could be harmed as `BTreeMap` was. We know of one:
-  `parking_lot` may grow its table of waiting threads the first time that a thread waits. That would have to be the very block that is refused.
+- A library that keeps global state, or has unsafe code that assumes that allocation cannot unwind, could be harmed as `BTreeMap` was. We know of two more,
+  and keep refusals away from both: `parking_lot` grows its table of waiting threads with all of it locked, and `async_task` ends the process if it gets no block.
+- `is_safe_point` remembers 32 blocks. A `BTreeMap` could still be refused an inner node, and end the process, if its entries are over 1.4 kB, or if
+  it is being cloned and one leaf's entries take more than 32 blocks, each larger than that node and than one before it. We know of no such map here.
 - A refusal would poison a `LazyLock`, so clippy forbids that type in favour of `memory::Global`. No lint finds other shared state that refusable work might change.
 - When nobody has a large overdraft and the process still reaches 243 MiB for 200 ms, an innocent query is refused, and depends on its second chance.

@@ -19,6 +19,9 @@ use std::cell::Cell;
 use std::ops::RangeInclusive;
 use std::panic::resume_unwind;
 use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
 
 use crate::owners::{self, Tab};
 
@@ -31,6 +34,7 @@ thread_local! {
     /// The sizes of the last blocks that a cancelled query was granted for want of a safe point.
     static GRANTED: Cell<Option<[usize; REMEMBERED_BLOCKS]>> = const { Cell::new(None) };
     static IS_REFUSABLE: Cell<bool> = const { Cell::new(false) };
+    static HAS_PARKED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// What a refused task is unwound with. Whoever catches it learns the rest from the account.
@@ -40,10 +44,21 @@ struct Refused;
 /// [`crate::on_the_house`].
 #[inline]
 pub fn refusable<T>(work: impl FnOnce() -> T) -> T {
+    if !HAS_PARKED.get() {
+        park_once();
+    }
     unwind_if_cancelled();
     let result = with_flag(true, work);
     unwind_if_cancelled();
     result
+}
+
+/// The first time that a thread waits, `parking_lot` may allocate while it has locked the table that all of the process's
+/// locks wait in. A refusal then would leave that locked for good.
+#[cold]
+fn park_once() {
+    HAS_PARKED.set(true);
+    Condvar::new().wait_for(&mut Mutex::new(()).lock(), Duration::ZERO);
 }
 
 /// Inside [`refusable`] work, does a part that uses what queries share, such as the network. It is still charged.

@@ -5,8 +5,11 @@
 use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Barrier, mpsc};
+use std::time::Duration;
 
 use ledgerline_memory::{Account, Broker, Global, refusable, sharing_state};
+use parking_lot::{Condvar, Mutex};
 
 const CAP_BYTES: usize = 256 << 20;
 
@@ -63,6 +66,26 @@ fn a_global_is_made_even_for_a_query_that_is_being_stopped() {
         length = TABLE.len();
     }));
     assert_eq!(length, 1 << 20);
+}
+
+/// With so many threads, the table that they wait in grows to a size at which a block is always safe to refuse.
+#[test]
+fn threads_that_first_wait_while_being_stopped_leave_locks_working() {
+    const THREADS: usize = 200;
+    let (all_have_waited, (report, reports)) = (Arc::new(Barrier::new(THREADS)), mpsc::channel());
+    for _ in 0..THREADS {
+        let (all_have_waited, report) = (all_have_waited.clone(), report.clone());
+        std::thread::spawn(move || {
+            let mut has_waited = false;
+            is_stopped(|| {
+                ignore_a_refusal();
+                has_waited = Condvar::new().wait_for(&mut Mutex::new(()).lock(), Duration::ZERO).timed_out();
+            });
+            report.send(has_waited).unwrap();
+            all_have_waited.wait();
+        });
+        assert_eq!(reports.recv(), Ok(true));
+    }
 }
 
 /// The guard relies on the order in which the standard library allocates a tree's nodes. If this ends the process after
