@@ -36,7 +36,8 @@ The last costs a few instructions in `alloc` and in `dealloc`, uses the table th
 Only the last was built, since each of the others breaks the promise by construction. It has two prices.
 
 **`set_alloc_error_hook` is not stable.** `.cargo/config.toml` allows it to the one crate, with `RUSTC_BOOTSTRAP`, on the ordinary stable
-compiler. If a later compiler drops it the build fails, and if one stops unwinding from it `crates/memory/tests/unreserved.rs` does.
+compiler. If a later compiler drops it the build fails, and if one stops unwinding from it `crates/memory/tests/refusals.rs` does.
+`rust-toolchain.toml` pins the compiler, so that it changes only when somebody means it to and runs those tests.
 
 **Work can be unwound half done.** So an allocation is refused only in work on a query's own state, which is marked `refusable`: expressions, the
 operators that share nothing (`shares_state` in the executor lists them), parsing, binding, planning, and the parts of motions and writes that copy or

@@ -17,6 +17,14 @@
 
 #![feature(alloc_error_hook)]
 
+const _: &str = env!(
+    "RUSTC_BOOTSTRAP",
+    "Cargo did not read .cargo/config.toml: run it from inside the repository, or set RUSTC_BOOTSTRAP=ledgerline_memory"
+);
+
+#[cfg(not(panic = "unwind"))]
+compile_error!("the memory guard stops a query by unwinding it, so Ledgerline cannot be built with panic = \"abort\"");
+
 mod broker;
 mod caching;
 mod global;
