@@ -15,7 +15,7 @@
 //!
 //! What a segment knows of its files belongs to no query, and `paging` holds it to a budget of its own.
 
-#![feature(alloc_error_hook)]
+#![feature(alloc_error_hook, panic_can_unwind)]
 
 const _: &str = env!(
     "RUSTC_BOOTSTRAP",

@@ -124,7 +124,8 @@ pub(crate) fn set_hooks() {
     // Arrow panics by itself when it gets no block. That is no bug, and printing a backtrace would take more memory.
     let usual = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        if !owners::is_payer_cancelled() {
+        // One that is about to end the process must leave its trace, though.
+        if !owners::is_payer_cancelled() || !panic.can_unwind() {
             usual(panic);
         }
     }));
