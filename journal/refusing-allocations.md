@@ -78,7 +78,9 @@ The last cell covers 1,880 seeds, 980 of them on a release build, with mirrors a
 About half of those hogs were stopped by their time limit of 4 to 15 s, so a quiet machine would take them further. In 60 seeds of wide writes and COPY, with 40 s each, none was.
 
 To look for more like `BTreeMap`, a trial build refused one refusable allocation in 30,000 at random. The SQL test scripts and the close then met about 2,500 failed jobs.
-No process died or panicked, and the close had no wrong answer among the 1,756 queries that succeeded.
+No process died or panicked, and the close had no wrong answer among the 1,756 queries that succeeded. Once writes and motions
+had their own refusable parts, another such build refused one in 2,500 while three clients wrote and read tables and kept a model of each. Of 10,091
+statements 3,551 failed, all with 53200. Every answer matched its model, and no process died.
 
 The close at 5 million events (`closebench.py run --decks 6`, release builds in turn, six runs each) took 10.5 to 12.5 processor seconds before and 10.1 to 12.9 after,
 and 68.7 against 68.0 in all. The noise is too large to show a change of under about 5%.
