@@ -1,15 +1,14 @@
 //! Time zones. The rules are compiled in, so every host of a cluster agrees on them whatever its system has.
 
-use std::sync::LazyLock;
-
 use jiff::Timestamp;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
+use memory::Global;
 use model::Result;
 
 use super::calendar::{DAYS_IN_400_YEARS, days_from_civil};
 use super::{DAY, HOUR, MINUTE, SECOND, is_finite, timestamp_at};
 
-static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+static DATABASE: Global<TimeZoneDatabase> = Global::new(TimeZoneDatabase::bundled);
 
 /// The commoner of PostgreSQL's default abbreviations, in minutes east of Greenwich.
 #[rustfmt::skip]
@@ -40,7 +39,7 @@ impl Zone {
         if let Some(west) = parse_offset(name) {
             return Ok(Zone::Fixed(-west));
         }
-        match DATABASE.get(name).or_else(|_| TimeZone::posix(name)) {
+        match memory::on_the_house(|| DATABASE.get(name)).or_else(|_| TimeZone::posix(name)) {
             Ok(rules) if !rules.is_unknown() => Ok(Zone::Ruled(rules)),
             _ => fail!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"),
         }
