@@ -2,8 +2,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, StringArray};
+use arrow::array::{Array, StringArray};
 use foldhash::HashMap;
+use model::dictionary::DictionaryValues;
 use model::{Result, SqlError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -33,7 +34,7 @@ pub(crate) struct ColumnIndex {
     pub blocks: Vec<BlockEntry>,
     /// What the codes in the column's blocks stand for.
     #[serde(with = "strings")]
-    pub dictionary: Option<ArrayRef>,
+    pub dictionary: Option<DictionaryValues>,
     pub symbols: Option<SymbolTable>,
 }
 
@@ -82,7 +83,7 @@ impl Footer {
         let column = |column: &ColumnIndex| {
             size_of::<ColumnIndex>()
                 + column.blocks.capacity() * size_of::<BlockEntry>()
-                + column.dictionary.as_ref().map_or(0, |values| values.get_array_memory_size())
+                + column.dictionary.as_ref().map_or(0, |values| values.array().get_array_memory_size())
                 + column.symbols.as_ref().map_or(0, |_| SymbolTable::HELD_BYTES)
         };
         2 * size_of::<Footer>() + size_of_val(&*self.block_starts) + self.columns.iter().map(column).sum::<usize>()
@@ -127,20 +128,19 @@ impl Cache {
     }
 }
 
-/// Stores a `StringArray` without NULLs as a list of strings.
+/// Stores a dictionary's values as a list of strings.
 mod strings {
-    use arrow::array::AsArray;
     use serde::{Deserializer, Serializer};
 
     use super::*;
 
-    pub fn serialize<S: Serializer>(array: &Option<ArrayRef>, serializer: S) -> Result<S::Ok, S::Error> {
-        let strings = array.as_ref().map(|array| array.as_string::<i32>().iter().flatten().collect::<Vec<_>>());
+    pub fn serialize<S: Serializer>(values: &Option<DictionaryValues>, serializer: S) -> Result<S::Ok, S::Error> {
+        let strings = values.as_ref().map(|values| values.strings().iter().flatten().collect::<Vec<_>>());
         strings.serialize(serializer)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<ArrayRef>, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<DictionaryValues>, D::Error> {
         let strings = Option::<Vec<&str>>::deserialize(deserializer)?;
-        Ok(strings.map(|strings| Arc::new(StringArray::from_iter_values(strings)) as ArrayRef))
+        Ok(strings.map(|strings| DictionaryValues::new(&StringArray::from_iter_values(strings))))
     }
 }

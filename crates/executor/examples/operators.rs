@@ -10,7 +10,8 @@ use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, SortKey};
 use ledgerline_executor::operator::Setup;
 use ledgerline_executor::{aggregate, sort, window};
 use memory::Account;
-use model::batch::{BATCH_ROWS, TextDictionary};
+use model::batch::BATCH_ROWS;
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Result, Type, Value};
 use plan::physical::{Node, NodeId, Operator};
 use plan::{Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
@@ -44,7 +45,7 @@ impl Input {
     fn dictionary(&mut self, values: u64, distinct: u64, position: impl Fn(u64) -> u64) -> Column {
         let strings = StringArray::from_iter_values((0..values).map(|value| format!("category {}", value % distinct)));
         let keys = UInt32Array::from_iter_values((0..ROWS).map(|row| (position(row) % values) as u32));
-        self.add(Type::Text, TextDictionary::new(keys, Arc::new(strings)))
+        self.add(Type::Text, TextDictionary::new(keys, &DictionaryValues::new(&strings)).unwrap().into_array())
     }
 }
 

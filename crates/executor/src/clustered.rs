@@ -16,6 +16,7 @@ use plan::physical::{Node, Operator};
 
 use crate::operator::InParts;
 use crate::phases::{Phase, Sink};
+use crate::reencode::Reencoding;
 use crate::run::Run;
 use crate::stream::{self, Rows};
 use crate::{aggregate, window};
@@ -53,15 +54,17 @@ impl Run {
         let workers = (2..=most).rev().find(|workers| trial.try_resize(2 * workers * WORKER_BYTES)).unwrap_or(1);
         drop(trial);
         let setup = self.setup(node, workers);
-        let worker = |_| {
+        let worker = |worker: usize| {
             let mut operator: Box<dyn InParts> = match node.operator {
                 Operator::Window(_) => window::in_parts(node, &setup)?,
                 _ => aggregate::in_parts(node, &setup)?,
             };
             let (ranges, scan_meter) = (ranges.clone(), self.meter(&node.inputs[0]));
-            Ok(stream::generate(|output| async move {
+            let reencoding = Reencoding::of(self, &node.inputs[0]);
+            Ok(stream::generate(move |output| async move {
                 while let Some(mut cursor) = ranges.claim() {
-                    let mut rows = scan_meter.watch(stream::pull(move || cursor.next()));
+                    let rows = stream::pull(move || cursor.next());
+                    let mut rows = scan_meter.watch(reencoding.apply(rows, (worker, ranges.ranges_left())));
                     while let Some(batch) = rows.try_next().await? {
                         operator.push(batch)?;
                     }

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::UInt32Type;
+use arrow::array::ArrayRef;
 use futures::TryStreamExt;
-use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary};
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::dictionary::TextDictionary;
 use model::{Batch, Result};
 
 use crate::stream::{self, Rows};
@@ -64,7 +64,7 @@ impl Held {
 }
 
 fn dictionary(array: &ArrayRef) -> Option<&ArrayRef> {
-    array.as_dictionary_opt::<UInt32Type>().map(TextDictionary::values)
+    TextDictionary::of(array).map(TextDictionary::values)
 }
 
 fn share_dictionaries(a: &Batch, b: &Batch) -> bool {

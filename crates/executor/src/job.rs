@@ -1,5 +1,6 @@
 //! What a site is asked to run, and what it answers.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use model::call::Address;
@@ -35,6 +36,8 @@ pub struct Tuning {
     pub motion_buffer_bytes: usize,
     /// For tests: a new file is full at so many rows.
     pub file_rows: u32,
+    /// For tests: the seed by which batches are given random forms between operators.
+    pub reencode: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

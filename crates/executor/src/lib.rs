@@ -26,6 +26,7 @@ mod phases;
 mod pipeline;
 mod progress;
 mod recursive;
+mod reencode;
 mod rejects;
 mod rowset;
 mod rowwise;

@@ -5,10 +5,10 @@
 //!
 //! Invariant: a batch that passes between operators is oversize only if it is one row, and there is room to copy it.
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::UInt32Type;
+use arrow::array::{Array, ArrayRef};
 use memory::{OVERSIZE_BYTES, make_room};
 use model::batch::flat_bytes;
+use model::dictionary::TextDictionary;
 use model::{Batch, Result, SqlError, SqlState};
 
 use crate::join::widest_value;
@@ -38,7 +38,7 @@ pub fn apply_to_next<T>(pending: &mut Vec<Batch>, step: impl Fn(&Batch) -> Resul
 
 /// Lets a batch pass, or fails with 53200. The maker of a dictionary has already bounded what its rows spell out.
 pub fn admit(batch: &Batch) -> Result<()> {
-    let bytes = |column: &ArrayRef| match column.as_dictionary_opt::<UInt32Type>() {
+    let bytes = |column: &ArrayRef| match TextDictionary::of(column) {
         Some(dictionary) if batch.rows() > FEW_ROWS => flat_bytes(dictionary.keys()),
         _ => flat_bytes(column),
     };
@@ -58,7 +58,7 @@ pub struct Tally(usize);
 
 impl Tally {
     pub fn add(&mut self, column: ArrayRef) -> Result<ArrayRef> {
-        let bound = column.as_dictionary_opt::<UInt32Type>().map(|_| (widest_value(&column) + 4) * column.len());
+        let bound = TextDictionary::of(&column).map(|_| (widest_value(&column) + 4) * column.len());
         self.0 += bound.filter(|bound| self.0 + bound <= OVERSIZE_BYTES / 2).unwrap_or_else(|| flat_bytes(&column));
         check(self.0, column.len()).map(|()| column)
     }

@@ -15,6 +15,7 @@ use plan::logical::SystemScan;
 use plan::physical::{Gang, Node, Operator, Scan};
 
 use crate::coalesce::coalesce;
+use crate::reencode::Reencoding;
 use crate::rowwise::{self, positions};
 use crate::run::{Prepared, Run};
 use crate::stream::{self, Rows};
@@ -33,7 +34,9 @@ impl Run {
     pub fn open(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
         let meter = self.meter(node);
         let workers = self.open_operator(node, gang, width)?;
-        Ok(workers.into_iter().map(|rows| meter.watch(rows)).collect())
+        let reencoding = Reencoding::of(self, node);
+        let watch = |(worker, rows)| meter.watch(reencoding.apply(rows, worker));
+        Ok(workers.into_iter().enumerate().map(watch).collect())
     }
 
     fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {

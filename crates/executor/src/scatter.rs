@@ -4,9 +4,9 @@
 //! as it comes, while it is still in the processor's cache. Emptying the buffer joins each target's runs.
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use arrow::array::{AsArray, UInt32Array};
+use arrow::array::UInt32Array;
+use model::dictionary::TextDictionary;
 use model::vocabulary::Vocabulary;
 use model::{Batch, Result, copying};
 
@@ -58,8 +58,8 @@ impl Scatter {
         let mut columns = batch.flatten_sparse()?.into_columns();
         vocabularies.resize_with(columns.len(), Vocabulary::default);
         for (column, vocabulary) in columns.iter_mut().zip(vocabularies) {
-            match column.as_dictionary_opt().map(|text| vocabulary.recode(text)) {
-                Some(Some(recoded)) => *column = Arc::new(recoded),
+            match TextDictionary::of(column).map(|text| vocabulary.recode(text)) {
+                Some(Some(recoded)) => *column = recoded.into_array(),
                 Some(None) => *vocabulary = Vocabulary::default(),
                 None => {}
             }

@@ -3,12 +3,12 @@
 //! Each figure is the best of many batches, so a busy machine hardly disturbs it.
 
 use std::hint::black_box;
-use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::array::{ArrayRef, StringArray, UInt32Array};
 use ledgerline_expr::*;
-use model::batch::{BATCH_ROWS, TextDictionary, flatten};
+use model::batch::{BATCH_ROWS, flatten};
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Type, Value};
 use rand::prelude::*;
 
@@ -33,7 +33,7 @@ fn main() {
     let words =
         StringArray::from_iter_values((0..500).map(|i| format!("{} carton, claim {i}", ["damaged", "lost"][i % 2])));
     let keys = UInt32Array::from_iter_values((0..BATCH_ROWS).map(|_| random.random_range(0..500)));
-    let encoded: ArrayRef = Arc::new(TextDictionary::new(keys, Arc::new(words)));
+    let encoded = TextDictionary::new(keys, &DictionaryValues::new(&words)).unwrap().into_array();
     let (flat, encoded) = (column(Type::Text, flatten(&encoded).unwrap()), column(Type::Text, encoded));
     let batch = Batch::new(arrays, BATCH_ROWS);
 

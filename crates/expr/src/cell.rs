@@ -10,6 +10,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::*;
+use model::dictionary::TextDictionary;
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, Value};
 
 use crate::eval::vector::array_of;
@@ -171,7 +172,7 @@ impl View {
             Layout::F64 => Source::F64(array.as_primitive::<Float64Type>().values().clone()),
             Layout::Numeric => Source::Numeric(array.as_primitive::<Decimal256Type>().values().clone()),
             Layout::Interval => Source::Interval(array.as_primitive::<IntervalMonthDayNanoType>().values().clone()),
-            Layout::Text => match array.as_dictionary_opt::<UInt32Type>() {
+            Layout::Text => match TextDictionary::of(array) {
                 Some(text) => Source::Dictionary(text.keys().values().clone(), text.values().as_string().clone()),
                 None => Source::Text(array.as_string().clone()),
             },

@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, StringArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray, UInt32Array};
 use ledgerline_expr::*;
-use model::batch::TextDictionary;
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Interval, Numeric, Result, SqlState, Type, Value};
 use rand::prelude::*;
 
@@ -117,7 +117,7 @@ fn random_column(random: &mut StdRng, ty: Type, rows: usize, is_tame: bool) -> A
     let mut array = Value::to_array(ty.layout(), &values);
     if array.as_any().is::<StringArray>() && random.random() {
         let keys = UInt32Array::from_iter_values((0..rows + 3).map(|_| random.random_range(0..4)));
-        array = Arc::new(TextDictionary::new(keys, array.slice(0, 4)));
+        array = TextDictionary::new(keys, &DictionaryValues::new(&array.as_string().slice(0, 4))).unwrap().into_array();
     }
     let null_share = *[0.0, 0.3].choose(random).unwrap();
     let is_null: BooleanArray = (0..rows + 3).map(|_| Some(random.random_bool(null_share))).collect();
@@ -238,8 +238,8 @@ fn division_by_a_constant_is_exact_at_the_extremes() {
 
 #[test]
 fn text_too_large_for_a_batch_is_refused_even_from_a_dictionary() {
-    let text = TextDictionary::new(UInt32Array::from(vec![0; 4096]), Arc::new(StringArray::from(vec!["x"])));
-    let batch = Batch::new(vec![Arc::new(text)], 4096);
+    let text = TextDictionary::repeat(&DictionaryValues::new(&StringArray::from(vec!["x"])), 4096);
+    let batch = Batch::new(vec![text.into_array()], 4096);
     let column = Column { id: ColumnId(0), ty: Type::Text };
     let repeated = call("repeat", vec![column.into(), number_literal("100000").unwrap()]).unwrap();
     for batch in [batch.flatten().unwrap(), batch] {

@@ -8,10 +8,10 @@
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
-use model::batch::TextDictionary;
-use model::{Batch, Layout, Result, SqlError, bits};
+use model::dictionary::{DictionaryValues, TextDictionary};
+use model::{Batch, Layout, Result, SqlError, bits, strings};
 
 use crate::make_room;
 
@@ -48,7 +48,7 @@ pub fn pack(batch: &Batch, compression: Compression, out: &mut Vec<u8>) -> Resul
     for column in batch.columns() {
         let layout = Layout::of(column);
         let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
-        let dictionary = column.as_dictionary_opt::<UInt32Type>();
+        let dictionary = TextDictionary::of(column);
         let listed = LAYOUTS.iter().position(|&listed| listed == layout).expect("every layout is listed");
         out.push(if dictionary.is_some() { DICTIONARY } else { listed as u8 });
         out.push(nulls.is_some().into());
@@ -214,8 +214,8 @@ impl<'a> Input<'a> {
         let nulls = if has_nulls == 0 { None } else { Some(NullBuffer::new(self.bits(rows)?)) };
         if layout == DICTIONARY {
             let (keys, entries) = (UInt32Array::new(self.integers(rows)?, nulls), self.length()?.min(rows));
-            let values = Arc::new(self.strings::<Utf8Type>(entries, None)?);
-            return Ok(Arc::new(TextDictionary::try_new(keys, values).map_err(|_| malformed())?));
+            let values = DictionaryValues::new(&self.strings::<Utf8Type>(entries, None)?);
+            return Ok(TextDictionary::new(keys, &values).map_err(|_| malformed())?.into_array());
         }
         Ok(match LAYOUTS.get(usize::from(layout)).ok_or_else(malformed)? {
             Layout::Bool => Arc::new(BooleanArray::new(self.bits(rows)?, nulls)),
@@ -275,23 +275,9 @@ impl<'a> Input<'a> {
     where
         T: ByteArrayType<Offset = i32>,
     {
-        let lengths = self.integers::<i32>(rows)?;
-        let total: u64 = lengths.iter().map(|&length| u64::from(length as u32)).sum();
-        let total = i32::try_from(total).map_err(|_| malformed())?;
-        let (mut offsets, mut end) = (Vec::with_capacity(rows + 1), 0);
-        offsets.push(0);
-        offsets.extend(lengths.iter().map(|length| {
-            end += length;
-            end
-        }));
-        // SAFETY: their sum shows that no length is negative.
-        let offsets = unsafe { OffsetBuffer::new_unchecked(offsets.into()) };
-        let bytes = self.compressed::<u8>(total as usize)?.into_inner();
-        if bytes.is_ascii() {
-            // SAFETY: the offsets end where the bytes do, ASCII can be cut anywhere, and `nulls` has `rows` bits.
-            return Ok(unsafe { GenericByteArray::new_unchecked(offsets, bytes, nulls) });
-        }
-        GenericByteArray::try_new(offsets, bytes, nulls).map_err(|_| malformed())
+        let offsets = strings::offsets_of(&self.integers::<i32>(rows)?).ok_or_else(malformed)?;
+        let bytes = self.compressed::<u8>(offsets[rows] as usize)?.into_inner();
+        strings::from_parts(offsets, bytes, nulls).ok_or_else(malformed)
     }
 }
 
@@ -331,8 +317,8 @@ mod tests {
     #[test]
     fn text_with_few_values_travels_as_a_dictionary() {
         let keys = UInt32Array::from_iter((0..100).map(|row| (row % 7 > 0).then_some(row % 2)));
-        let text = TextDictionary::new(keys, Arc::new(StringArray::from(vec!["even", "odd"])));
-        let (batch, mut bytes) = (Batch::new(vec![Arc::new(text)], 100), Vec::new());
+        let text = TextDictionary::new(keys, &DictionaryValues::new(&StringArray::from(vec!["even", "odd"]))).unwrap();
+        let (batch, mut bytes) = (Batch::new(vec![text.into_array()], 100), Vec::new());
         pack(&batch, Compression::None, &mut bytes).unwrap();
         assert_eq!(unpack(&bytes).unwrap().columns(), batch.columns());
         assert!(bytes.len() < 200);

@@ -1,4 +1,8 @@
 //! The unit in which rows move: a few thousand rows, column by column.
+//!
+//! A column is an Arrow array of its type's [`Layout`]. It is flat, or for text it may be a [`TextDictionary`], and the
+//! form may change from batch to batch. Any column may be a slice of a longer one, may have a null buffer although no
+//! row is NULL, and may hold any bits or any string beneath a NULL. `ledgerline.reencode` tests that operators cope.
 
 use std::sync::Arc;
 
@@ -6,6 +10,7 @@ use arrow::array::*;
 use arrow::datatypes::*;
 
 use crate::copying::{join_runs, positions_of, take};
+use crate::dictionary::TextDictionary;
 use crate::vocabulary::is_worth_keeping;
 use crate::{Interval, Layout, Numeric, Result, Value};
 
@@ -13,12 +18,6 @@ use crate::{Interval, Layout, Numeric, Result, Value};
 pub const BATCH_ROWS: usize = 4096;
 /// ... and for no more than this many bytes, unless one row is larger.
 pub const BATCH_BYTES: usize = 512 << 10;
-
-/// Text as positions in a shared `StringArray`: a file's dictionary, or a column of a join's build side.
-///
-/// NULLs are in the keys, never only in the values. Values may repeat, and may far outnumber the keys, so
-/// whatever keeps a batch calls [`Batch::flatten`] first.
-pub type TextDictionary = DictionaryArray<UInt32Type>;
 
 #[derive(Clone, Debug)]
 pub struct Batch {
@@ -29,7 +28,8 @@ pub struct Batch {
 
 impl Batch {
     pub fn new(columns: Vec<ArrayRef>, rows: usize) -> Self {
-        debug_assert!(columns.iter().all(|column| column.len() == rows), "a batch's columns differ in length");
+        assert!(columns.iter().all(|column| column.len() == rows), "a batch's columns differ in length");
+        debug_assert_eq!(columns.iter().filter_map(|column| TextDictionary::of(column)?.verify().err()).next(), None);
         Self { columns, rows }
     }
 
@@ -104,7 +104,7 @@ impl Batch {
     pub fn flatten_sparse(&self) -> Result<Self> {
         let is_dense = |text: &TextDictionary| is_worth_keeping(text.values(), self.rows);
         let column = |array: &ArrayRef| {
-            if array.as_dictionary_opt().is_some_and(is_dense) { Ok(array.clone()) } else { flatten(array) }
+            if TextDictionary::of(array).is_some_and(is_dense) { Ok(array.clone()) } else { flatten(array) }
         };
         Ok(Self::new(self.columns.iter().map(column).collect::<Result<_>>()?, self.rows))
     }
@@ -124,7 +124,7 @@ impl Batch {
 
 /// Turns a [`TextDictionary`] into a `StringArray`, and leaves any other array as it is.
 pub fn flatten(array: &ArrayRef) -> Result<ArrayRef> {
-    match array.as_dictionary_opt::<UInt32Type>() {
+    match TextDictionary::of(array) {
         Some(dictionary) => take(dictionary.values(), dictionary.keys()),
         None => Ok(array.clone()),
     }
@@ -140,7 +140,7 @@ pub fn concat(parts: &[ArrayRef]) -> Result<ArrayRef> {
 
 pub fn flat_bytes(array: &dyn Array) -> usize {
     let span = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize;
-    let variable = if let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() {
+    let variable = if let Some(dictionary) = TextDictionary::of(array) {
         let offsets = dictionary.values().as_string::<i32>().value_offsets();
         let length = |key: u32| span(&offsets[key as usize..key as usize + 2]);
         match dictionary.nulls() {

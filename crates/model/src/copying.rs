@@ -11,7 +11,8 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute;
 use arrow::datatypes::*;
 
-use crate::batch::{TextDictionary, flatten};
+use crate::batch::flatten;
+use crate::dictionary::TextDictionary;
 use crate::vocabulary::{Vocabulary, is_worth_keeping};
 use crate::{Result, SqlError, SqlState};
 
@@ -32,12 +33,10 @@ pub fn take(array: &ArrayRef, positions: &UInt32Array) -> Result<ArrayRef> {
         DataType::Int64 => Ok(Arc::new(take_values::<Int64Type>(array.as_primitive(), positions))),
         DataType::Float64 => Ok(Arc::new(take_values::<Float64Type>(array.as_primitive(), positions))),
         DataType::Decimal128(..) => Ok(Arc::new(take_values::<Decimal128Type>(array.as_primitive(), positions))),
-        DataType::Dictionary(..) => {
-            let text: &TextDictionary = array.as_dictionary();
+        _ if let Some(text) = TextDictionary::of(array) => {
+            let keys = take_values(text.keys(), positions);
             // SAFETY: these were keys of the same values.
-            Ok(Arc::new(unsafe {
-                TextDictionary::new_unchecked(take_values(text.keys(), positions), text.values().clone())
-            }))
+            Ok(unsafe { TextDictionary::new_unchecked(keys, &text.share_values()) }.into_array())
         }
         _ => Ok(compute::take(array, positions, None)?),
     }
@@ -151,9 +150,9 @@ fn take_strings<T: ByteArrayType<Offset = i32>>(
 /// Joins one or more runs. Text stays a dictionary if they share one, or all have small ones.
 pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
     let (first, rows) = (runs[0].0, runs.iter().map(|(_, run)| run.len()).sum());
-    if runs.iter().any(|(array, _)| array.as_dictionary_opt::<UInt32Type>().is_some()) {
+    if runs.iter().any(|(array, _)| TextDictionary::of(array).is_some()) {
         if let Some(joined) = join_coded(runs, rows) {
-            return Ok(Arc::new(joined));
+            return Ok(joined.into_array());
         }
         let flat = runs.iter().map(|(array, run)| flatten(&array.slice(run.start, run.len())));
         let flat = flat.collect::<Result<Vec<_>>>()?;
@@ -174,12 +173,12 @@ pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
 }
 
 fn join_coded(runs: &[Run], rows: usize) -> Option<TextDictionary> {
-    let parts: Vec<&TextDictionary> = runs.iter().map(|(array, _)| array.as_dictionary_opt()).collect::<Option<_>>()?;
+    let parts: Vec<&TextDictionary> = runs.iter().map(|(array, _)| TextDictionary::of(array)).collect::<Option<_>>()?;
     let stretches = parts.chunk_by(|a, b| Arc::ptr_eq(a.values(), b.values())).map(|same| same[0].values());
     if stretches.clone().count() == 1 {
-        let keys = join_values(runs, rows, |array| array.as_dictionary::<UInt32Type>().keys());
+        let keys = join_values(runs, rows, |array| TextDictionary::of(array).expect("all are dictionaries").keys());
         // SAFETY: these were keys of the same values.
-        return Some(unsafe { TextDictionary::new_unchecked(keys, parts[0].values().clone()) });
+        return Some(unsafe { TextDictionary::new_unchecked(keys, &parts[0].share_values()) });
     }
     let words: usize = stretches.clone().map(|values| values.len()).sum();
     if words * 4 > rows || !stretches.clone().all(|values| is_worth_keeping(values, rows)) {
@@ -189,10 +188,10 @@ fn join_coded(runs: &[Run], rows: usize) -> Option<TextDictionary> {
     for (part, (_, run)) in parts.iter().zip(runs) {
         let recoded = vocabulary.recode(&TextDictionary::slice(part, run.start, run.len()))?;
         keys.extend_from_slice(recoded.keys().values());
-        values = Some(recoded.values().clone());
+        values = Some(recoded.share_values());
     }
     // SAFETY: the vocabulary's invariant.
-    Some(unsafe { TextDictionary::new_unchecked(UInt32Array::new(keys.into(), join_nulls(runs, rows)), values?) })
+    Some(unsafe { TextDictionary::new_unchecked(UInt32Array::new(keys.into(), join_nulls(runs, rows)), &values?) })
 }
 
 fn join_values<T: ArrowPrimitiveType>(
@@ -262,6 +261,7 @@ unsafe fn whole_strings<T: ByteArrayType<Offset = i32>>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::dictionary::DictionaryValues;
 
     /// Of every length around the strides, with NULLs, and not at the start of its buffers.
     fn strings(rows: usize) -> ArrayRef {
@@ -284,7 +284,8 @@ mod tests {
     #[test]
     fn runs_are_joined_as_arrow_joins_their_slices() {
         let numbers: ArrayRef = Arc::new(Int64Array::from_iter((0..99).map(|n| (n % 5 > 0).then_some(n))).slice(3, 90));
-        let coded: ArrayRef = Arc::new(TextDictionary::new((0..90).map(|n| Some(n % 3)).collect(), strings(3)));
+        let values = DictionaryValues::new(strings(3).as_string());
+        let coded = TextDictionary::new((0..90).map(|n| Some(n % 3)).collect(), &values).unwrap().into_array();
         for (first, second) in
             [(&strings(90), &strings(91)), (&numbers, &numbers), (&coded, &coded), (&strings(90), &coded)]
         {

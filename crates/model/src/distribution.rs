@@ -10,6 +10,7 @@ use arrow::datatypes::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::batch::{comparable, flatten};
+use crate::dictionary::TextDictionary;
 use crate::{Layout, Numeric, Result, SegmentId, Type, Value};
 
 pub fn hash_rows(keys: &[(ArrayRef, Type)], rows: usize) -> Result<Vec<u64>> {
@@ -92,8 +93,8 @@ fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
         }
         // The first key has one seed for all rows, so a dictionary's values need only be hashed once.
         Layout::Text
-            if let Some(text) = array.as_dictionary_opt::<UInt32Type>()
-                && text.values().len() < text.len()
+            if let Some(text) = TextDictionary::of(array)
+                && text.values().len() < text.rows()
                 && hashes.iter().all(|&seed| seed == 0) =>
         {
             let known = hash_rows(&[(text.values().clone(), ty)], text.values().len())?;

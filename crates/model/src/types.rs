@@ -90,7 +90,7 @@ pub enum Layout {
     Numeric,
     /// An `IntervalMonthDayNanoArray` of packed [`crate::Interval`]s. Its bits do not compare as its values do.
     Interval,
-    /// A `StringArray` or a [`crate::batch::TextDictionary`]; one column may switch from batch to batch.
+    /// A `StringArray` or a [`crate::dictionary::TextDictionary`]; one column may switch from batch to batch.
     Text,
     /// A `BinaryArray`.
     Bytes,

@@ -9,6 +9,7 @@ use arrow::datatypes::*;
 use serde::{Deserialize, Serialize};
 
 use crate::Layout;
+use crate::dictionary::TextDictionary;
 
 /// `mantissa / 10^scale`, with at most 38 digits and a scale of at most 38. `1.0` and `1.00` differ here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -158,7 +159,7 @@ impl Value {
             Layout::Interval => {
                 Value::Interval(Interval::unpack(array.as_primitive::<IntervalMonthDayNanoType>().value(row)))
             }
-            Layout::Text => match array.as_dictionary_opt::<UInt32Type>() {
+            Layout::Text => match TextDictionary::of(array) {
                 Some(dictionary) => Value::from_array(dictionary.values(), dictionary.keys().value(row) as usize),
                 None => Value::Text(array.as_string::<i32>().value(row).to_owned()),
             },

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray, UInt32Array};
 
-use crate::batch::TextDictionary;
 use crate::copying::look_up;
+use crate::dictionary::{DictionaryValues, TextDictionary};
 
 pub const MOST_WORDS: usize = 1024;
 /// This bounds how much larger rows become when they are spelled out after all.
@@ -28,7 +28,7 @@ pub fn is_worth_keeping(values: &ArrayRef, rows: usize) -> bool {
 
 #[derive(Default)]
 pub struct Vocabulary {
-    values: Option<ArrayRef>,
+    values: Option<DictionaryValues>,
     /// Empty until a second dictionary comes.
     numbers: HashMap<Box<str>, u32>,
     /// The last dictionary, and the number here of each of its values.
@@ -38,36 +38,33 @@ pub struct Vocabulary {
 impl Vocabulary {
     /// The same text over this vocabulary's values. `None` if they would be too many, and then it is of no more use.
     pub fn recode(&mut self, text: &TextDictionary) -> Option<TextDictionary> {
-        if Arc::ptr_eq(self.values.get_or_insert_with(|| text.values().clone()), text.values()) {
+        if Arc::ptr_eq(self.values.get_or_insert_with(|| text.share_values()).array(), text.values()) {
             return Some(text.clone());
         }
         if !self.last.as_ref().is_some_and(|(last, _)| Arc::ptr_eq(last, text.values())) {
             self.last = Some((text.values().clone(), self.learn(text.values().as_string())?));
         }
-        let (numbers, keys) = (&self.last.as_ref()?.1, text.keys().values());
-        let keys = match text.nulls() {
-            None => look_up(numbers, keys, |number| number),
-            Some(_) => keys.iter().map(|&key| numbers.get(key as usize).copied().unwrap_or(0)).collect(),
-        };
+        let (_, numbers) = self.last.as_ref()?;
+        let keys = look_up(numbers, text.keys().values(), |number| number);
         let keys = UInt32Array::new(keys.into(), text.nulls().cloned());
         // SAFETY: each number is a position among the values.
-        Some(unsafe { TextDictionary::new_unchecked(keys, self.values.clone()?) })
+        Some(unsafe { TextDictionary::new_unchecked(keys, self.values.as_ref()?) })
     }
 
     /// The same for flat text, if there is so little of it that it could be a dictionary's values.
     pub fn encode(&mut self, flat: &ArrayRef) -> Option<TextDictionary> {
-        self.values.get_or_insert_with(|| Arc::new(StringArray::new_null(0)));
         let numbers = is_worth_keeping(flat, usize::MAX).then(|| self.learn(flat.as_string()))??;
-        TextDictionary::try_new(UInt32Array::new(numbers.into(), flat.nulls().cloned()), self.values.clone()?).ok()
+        TextDictionary::new(UInt32Array::new(numbers.into(), flat.nulls().cloned()), self.values.as_ref()?).ok()
     }
 
+    /// Gives each word a number. The string beneath a NULL counts as a word, which does no harm.
     fn learn(&mut self, words: &StringArray) -> Option<Vec<u32>> {
         fn each(words: &StringArray) -> impl Iterator<Item = &str> {
             (0..words.len()).map(|position| words.value(position))
         }
-        let known = self.values.clone()?;
+        let known = self.values.as_ref().map_or_else(|| StringArray::new_null(0), |values| values.strings().clone());
         if self.numbers.is_empty() {
-            self.numbers.extend(each(known.as_string()).map(Box::from).zip(0..));
+            self.numbers.extend(each(&known).map(Box::from).zip(0..));
         }
         let mut new = Vec::new();
         let number = |word| {
@@ -80,10 +77,10 @@ impl Vocabulary {
         };
         let numbers = each(words).map(number).collect();
         if !new.is_empty() {
-            let all = StringArray::from_iter_values(each(known.as_string()).chain(new).collect::<Vec<_>>());
-            self.values = Some(Arc::new(all));
+            let all = StringArray::from_iter_values(each(&known).chain(new).collect::<Vec<_>>());
+            self.values = Some(DictionaryValues::new(&all));
         }
-        is_worth_keeping(self.values.as_ref()?, usize::MAX).then_some(numbers)
+        is_worth_keeping(self.values.as_ref()?.array(), usize::MAX).then_some(numbers)
     }
 }
 
@@ -95,7 +92,7 @@ mod tests {
     fn text(words: impl IntoIterator<Item = usize>, rows: u32) -> ArrayRef {
         let words: Vec<_> = words.into_iter().map(|word| format!("word {word}")).collect();
         let keys = (0..rows).map(|row| (row % 5 > 0).then_some(row % words.len() as u32)).collect();
-        Arc::new(TextDictionary::new(keys, Arc::new(StringArray::from(words))))
+        TextDictionary::new(keys, &DictionaryValues::new(&StringArray::from(words))).unwrap().into_array()
     }
 
     #[test]
@@ -104,7 +101,7 @@ mod tests {
         let many = [text(0..600, 5000), text(600..1200, 5000), text(0..3, 50)];
         for (parts, stays_coded) in [(few, true), (many, false)] {
             let joined = concat(&parts).unwrap();
-            assert_eq!(joined.as_any_dictionary_opt().is_some(), stays_coded);
+            assert_eq!(TextDictionary::of(&joined).is_some(), stays_coded);
             assert_eq!(&flatten(&joined).unwrap(), &concat(&parts.map(|part| flatten(&part).unwrap())).unwrap());
         }
     }

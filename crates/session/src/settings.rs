@@ -110,6 +110,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
     setting("ledgerline.motion_buffer_bytes", "1048576", Kind::Integer(1, 4 << 20)),
+    setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
 ];
 
@@ -275,6 +276,7 @@ impl Settings {
             file_rows: self.text("ledgerline.file_rows").parse().expect("it was checked when set"),
             force_spill: self.is_on("ledgerline.force_spill"),
             motion_buffer_bytes: self.text("ledgerline.motion_buffer_bytes").parse().expect("it was checked when set"),
+            reencode: self.text("ledgerline.reencode").parse().ok(),
         }
     }
 }

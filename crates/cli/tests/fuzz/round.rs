@@ -203,6 +203,7 @@ fn settings(dice: &Dice) -> String {
         format!("ledgerline.motion_buffer_bytes = {}", dice.pick(&[1 << 20, 1 << 20, 1 << 20, 4096, 1])),
         format!("ledgerline.grid_width = {}", dice.pick(&[0, 0, 2, 3])),
         format!("ledgerline.exaggeration = {}", if dice.chance(60) { dice.below(1000) } else { 0 }),
+        format!("ledgerline.reencode = {}", if dice.chance(60) { 1 + dice.below(1_000_000) } else { 0 }),
         format!("TimeZone = '{}'", dice.pick(&["UTC", "UTC", "America/New_York", "Asia/Kolkata"])),
     ]);
     format!("SET {}", values.join("; SET "))

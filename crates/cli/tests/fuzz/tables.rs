@@ -40,7 +40,8 @@ pub struct Table {
     pub distribution: String,
     /// CREATE TABLE, without the distribution.
     pub definition: String,
-    /// Several inserts, for several files, and perhaps a delete.
+    /// Several inserts, for several files, and perhaps a delete and an update. Half of the tables are written
+    /// from re-encoded batches.
     pub filling: Vec<String>,
 }
 
@@ -68,6 +69,8 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
             "bigint" if dice.chance(30) => format!("CASE WHEN {name} % 5 = 4 THEN {name} * 4294967296 ELSE {name} END"),
             "float8" if dice.chance(30) => format!("CASE {name} WHEN 2 THEN 'NaN' ELSE {name} * 0.5::float8 END"),
             "text" if dice.chance(30) => format!("'a prefix that many share ' || {name}"),
+            // Few values, so that they stay a dictionary, and among them the one that is easily mistaken for NULL.
+            "text" | "varchar(60)" if dice.chance(40) => format!("(ARRAY['', 'a0', 'b1', 'é2'])[1 + abs({name} % 4)]"),
             _ => kind.of_number(&name.to_string()),
         });
         declarations
@@ -76,13 +79,16 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
         columns.push(Column { sql: name.to_string(), kind, commonest });
         types.push(ty);
     }
-    let (values, numbers, files) = (values.join(", "), numbers.join(", "), 1 + dice.below(4));
+    let (values, numbers, files) = (values.join(", "), numbers.join(", "), 2 + dice.below(4));
     let insert = |file: usize| {
         let series = format!("generate_series({}, {}) n", rows * file / files + 1, rows * (file + 1) / files);
         format!("INSERT INTO {name} SELECT {values} FROM (SELECT {numbers} FROM {series}) numbers")
     };
-    let mut filling: Vec<_> = (0..files).map(insert).collect();
+    let mut filling = vec![format!("SET ledgerline.reencode = {}", dice.pick(&[0, 1 + dice.below(1_000_000)]))];
+    filling.extend((0..files).map(insert));
     filling.extend(dice.maybe(50, || format!("DELETE FROM {name} WHERE id % 13 = 6 OR id BETWEEN 900 AND 1400")));
+    // This leaves a small file beside the large ones, with a dictionary of its own or none.
+    filling.extend(dice.maybe(40, || format!("UPDATE {name} SET c = c WHERE id % 41 = 3")));
     let key = || dice.pick(&columns).sql;
     let distribution = match dice.below(10) {
         0..3 => "BY (id)".to_owned(),

@@ -31,6 +31,12 @@ async fn so_it_does_with_every_motion_relayed_through_a_ragged_grid() {
     run_scripts(4, 2, "-c ledgerline.grid_width=3 -c ledgerline.motion_buffer_bytes=16384").await;
 }
 
+#[tokio::test]
+async fn so_it_does_with_batches_reencoded_between_operators() {
+    let seed = std::env::var("REENCODE_SEED").unwrap_or_else(|_| "1".to_owned());
+    run_scripts(3, 1, &format!("-c ledgerline.reencode={seed}")).await;
+}
+
 async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) {
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, hosts, segments_per_host), Postgres::start());
     let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql/scripts")).unwrap();

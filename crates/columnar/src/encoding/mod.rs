@@ -4,7 +4,8 @@
 //! of the rows that are not NULL, if some are. Then come strings as [`text`] lays them out, or else one to three
 //! *planes* of [`integers`]: a float's bits, the halves of a wide decimal, the fields of an interval.
 //!
-//! Decoding trusts its input, which has passed its checksum.
+//! Decoding trusts its input, which has passed its checksum, to mean the right values. It does not trust it for memory
+//! safety: text is checked as it is decoded, and anything else that is ill-formed panics, which fails the query.
 
 mod integers;
 mod text;
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::*;
-use model::{Layout, Numeric};
+use model::{Layout, Numeric, Result, SqlError};
 
 use model::bits;
 pub(crate) use model::bits::SLACK;
@@ -123,9 +124,9 @@ pub(crate) struct EncodedBlock<'a> {
 
 impl EncodedBlock<'_> {
     /// All the rows, or those at ascending `positions`.
-    pub fn decode(&self, positions: Option<&[u32]>) -> ArrayRef {
+    pub fn decode(&self, positions: Option<&[u32]>) -> Result<ArrayRef> {
         if self.bytes.is_empty() {
-            return self.decode_zone(positions.map_or(self.rows, <[u32]>::len));
+            return Ok(self.decode_zone(positions.map_or(self.rows, <[u32]>::len)));
         }
         let (input, rows) = (&mut { self.bytes }, self.rows);
         let nulls = (self.zone.nulls > 0).then(|| {
@@ -137,7 +138,7 @@ impl EncodedBlock<'_> {
         });
         let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
         let mut plane = || integers::decode::<i64>(input, rows, positions).into_iter();
-        match self.layout {
+        Ok(match self.layout {
             Layout::Bool => {
                 let values = integers::decode::<u8>(input, rows, positions);
                 Arc::new(BooleanArray::new(mask_of(&values, |value| value != 0), nulls))
@@ -160,8 +161,9 @@ impl EncodedBlock<'_> {
                 let join = |((months, days), micros)| IntervalMonthDayNano::new(months as i32, days as i32, micros);
                 primitive::<IntervalMonthDayNanoType>(plane().zip(plane()).zip(plane()).map(join).collect(), nulls)
             }
-            Layout::Text | Layout::Bytes => text::decode(self, input, positions, nulls),
-        }
+            Layout::Text | Layout::Bytes => text::decode(self, input, positions, nulls)
+                .ok_or_else(|| SqlError::corrupted("invalid text in a table's file"))?,
+        })
     }
 
     fn decode_zone(&self, rows: usize) -> ArrayRef {

@@ -9,11 +9,13 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::buffer::{NullBuffer, OffsetBuffer};
-use arrow::datatypes::UInt32Type;
+use arrow::datatypes::{BinaryType, Utf8Type};
 use fsst::{Compressor, Decompressor, Symbol};
 use hashbrown::HashTable;
 use model::Layout;
-use model::batch::TextDictionary;
+use model::copying::look_up;
+use model::dictionary::{DictionaryValues, TextDictionary};
+use model::strings::{from_parts, offsets_of};
 use serde::{Deserialize, Serialize};
 
 use super::EncodedBlock;
@@ -51,7 +53,7 @@ impl<'a> Strings<'a> {
 
     /// Applies a function to each row of an array, which may be a dictionary. NULL rows get any result.
     pub fn map(array: &dyn Array, function: impl Fn(&[u8]) -> i64) -> Vec<i64> {
-        let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() else {
+        let Some(dictionary) = TextDictionary::of(array) else {
             let strings = Strings::of(array);
             return (0..array.len()).map(|row| function(strings.get(row))).collect();
         };
@@ -92,9 +94,9 @@ impl TextEncoder {
         self.dictionary.held_bytes() + self.compressor.as_ref().map_or(0, |_| COMPRESSOR_BYTES)
     }
 
-    pub fn finish(self) -> (Option<ArrayRef>, Option<SymbolTable>) {
+    pub fn finish(self) -> (Option<DictionaryValues>, Option<SymbolTable>) {
         let values = (0..self.dictionary.ends.len()).map(|code| String::from_utf8_lossy(self.dictionary.get(code)));
-        let dictionary = (values.len() > 0).then(|| Arc::new(StringArray::from_iter_values(values)) as ArrayRef);
+        let dictionary = (values.len() > 0).then(|| DictionaryValues::new(&StringArray::from_iter_values(values)));
         (dictionary, self.symbols)
     }
 
@@ -204,7 +206,7 @@ impl Dictionary {
 
 /// FSST's substrings, padded to the 255 that its decoder wants.
 #[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Vec<(u64, u8)>", into = "Vec<(u64, u8)>")]
+#[serde(try_from = "Vec<(u64, u8)>", into = "Vec<(u64, u8)>")]
 pub(crate) struct SymbolTable {
     symbols: Box<[Symbol; 255]>,
     lengths: Box<[u8; 255]>,
@@ -216,7 +218,8 @@ impl SymbolTable {
 
     fn of(compressor: &Compressor) -> Self {
         let entries = compressor.symbol_table().iter().zip(compressor.symbol_lengths()).take(compressor.n_symbols());
-        entries.map(|(symbol, &length)| (symbol.to_u64(), length)).collect::<Vec<_>>().into()
+        let entries: Vec<_> = entries.map(|(symbol, &length)| (symbol.to_u64(), length)).collect();
+        entries.try_into().expect("FSST's own table is well formed")
     }
 
     fn compressor(&self) -> Compressor {
@@ -233,14 +236,20 @@ impl SymbolTable {
     }
 }
 
-impl From<Vec<(u64, u8)>> for SymbolTable {
-    fn from(entries: Vec<(u64, u8)>) -> Self {
+impl TryFrom<Vec<(u64, u8)>> for SymbolTable {
+    type Error = &'static str;
+
+    /// The decoder writes eight bytes and then moves on by a symbol's length, so a longer symbol would leave a gap.
+    fn try_from(entries: Vec<(u64, u8)>) -> Result<Self, Self::Error> {
+        if entries.len() > 255 || entries.iter().any(|&(_, length)| length > 8) {
+            return Err("a table of symbols is malformed");
+        }
         let entry = |code: usize| entries.get(code).copied().unwrap_or_default();
-        Self {
+        Ok(Self {
             symbols: Box::new(std::array::from_fn(|code| Symbol::from_slice(&entry(code).0.to_le_bytes()))),
             lengths: Box::new(std::array::from_fn(|code| entry(code).1)),
             count: entries.len(),
-        }
+        })
     }
 }
 
@@ -250,44 +259,42 @@ impl From<SymbolTable> for Vec<(u64, u8)> {
     }
 }
 
+/// `None` if the block does not hold well-formed text, in spite of its checksum.
 pub(super) fn decode(
     block: &EncodedBlock,
     input: &mut &[u8],
     positions: Option<&[u32]>,
     nulls: Option<NullBuffer>,
-) -> ArrayRef {
+) -> Option<ArrayRef> {
     let kind = take_bytes(input, 1)[0];
     if kind == CODES {
         let codes = UInt32Array::new(integers::decode::<u32>(input, block.rows, positions).into(), nulls);
-        let values = block.column.dictionary.clone().expect("a column with codes has a dictionary");
-        // SAFETY: the writer took every code from this dictionary, and checksums vouch for both.
-        return Arc::new(unsafe { TextDictionary::new_unchecked(codes, values) });
+        return TextDictionary::new(codes, block.column.dictionary.as_ref()?).ok().map(TextDictionary::into_array);
     }
     let symbols = block.column.symbols.as_ref().filter(|_| kind == COMPRESSED);
     let lengths = integers::decode::<i32>(input, block.rows, None);
     let (offsets, bytes) = match positions {
-        Some(positions) => decode_some(input, &lengths, symbols, positions),
-        None => decode_all(input, &lengths, symbols),
+        Some(positions) => decode_some(input, &lengths, symbols, positions)?,
+        None => decode_all(input, &lengths, symbols)?,
     };
-    // SAFETY: the offsets are running sums of lengths, and end at the length of `bytes`. They mark off the strings
-    // that were written, as the checksum vouches, and those of a text column came from a `StringArray`.
-    unsafe {
-        let offsets = OffsetBuffer::new_unchecked(offsets.into());
-        match block.layout {
-            Layout::Text => Arc::new(StringArray::new_unchecked(offsets, bytes.into(), nulls)),
-            _ => Arc::new(BinaryArray::new_unchecked(offsets, bytes.into(), nulls)),
-        }
-    }
+    Some(match block.layout {
+        Layout::Text => Arc::new(from_parts::<Utf8Type>(offsets, bytes.into(), nulls)?),
+        _ => Arc::new(from_parts::<BinaryType>(offsets, bytes.into(), nulls)?),
+    })
 }
 
-fn decode_all(input: &mut &[u8], lengths: &[i32], symbols: Option<&SymbolTable>) -> (Vec<i32>, Vec<u8>) {
-    let offsets = offsets_of(lengths.iter().copied());
+fn decode_all(
+    input: &mut &[u8],
+    lengths: &[i32],
+    symbols: Option<&SymbolTable>,
+) -> Option<(OffsetBuffer<i32>, Vec<u8>)> {
+    let offsets = offsets_of(lengths)?;
     let mut bytes = Vec::with_capacity(offsets[lengths.len()] as usize + DECOMPRESSION_SLACK);
     for start in (0..lengths.len()).step_by(FRAME_ROWS) {
         let length = offsets[lengths.len().min(start + FRAME_ROWS)] - offsets[start];
         append_frame(take_frame(input), length as usize, symbols, &mut bytes);
     }
-    (offsets, bytes)
+    Some((offsets, bytes))
 }
 
 fn decode_some(
@@ -295,8 +302,8 @@ fn decode_some(
     lengths: &[i32],
     symbols: Option<&SymbolTable>,
     mut positions: &[u32],
-) -> (Vec<i32>, Vec<u8>) {
-    let offsets = offsets_of(positions.iter().map(|&row| lengths[row as usize]));
+) -> Option<(OffsetBuffer<i32>, Vec<u8>)> {
+    let offsets = offsets_of(&look_up(lengths, positions, |length| length))?;
     let mut bytes = Vec::with_capacity(offsets[positions.len()] as usize);
     let mut frame = Vec::new();
     for (number, lengths) in lengths.chunks(FRAME_ROWS).enumerate() {
@@ -304,23 +311,13 @@ fn decode_some(
         if wanted.is_empty() {
             continue;
         }
-        let frame_offsets = offsets_of(lengths.iter().copied());
+        let frame_offsets = offsets_of(lengths)?;
         frame.clear();
         append_frame(stored, frame_offsets[lengths.len()] as usize, symbols, &mut frame);
         let strings = Strings { offsets: &frame_offsets, bytes: &frame };
         wanted.iter().for_each(|&row| bytes.extend_from_slice(strings.get(row as usize % FRAME_ROWS)));
     }
-    (offsets, bytes)
-}
-
-fn offsets_of(lengths: impl ExactSizeIterator<Item = i32>) -> Vec<i32> {
-    let mut offsets = vec![0; lengths.len() + 1];
-    let mut end = 0;
-    for (offset, length) in offsets[1..].iter_mut().zip(lengths) {
-        end += length;
-        *offset = end;
-    }
-    offsets
+    Some((offsets, bytes))
 }
 
 fn take_frame<'a>(input: &mut &'a [u8]) -> &'a [u8] {

@@ -6,10 +6,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
+use arrow::array::{Array, ArrayRef, Int64Array, StringArray, UInt32Array};
 use memory::Reservation;
-use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary};
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::copying::take;
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, Result, Value};
 
 use super::filter::FilterState;
@@ -218,7 +219,7 @@ impl Place<'_> {
         Ok(match self.scan.origin(stored, column) {
             Origin::File(position) => {
                 let column = (position, self.scan.columns[column].0.layout());
-                state.reader.read(&self.scan.files[*file], footer, column, self.block, self.ahead)?.decode(positions)
+                state.reader.read(&self.scan.files[*file], footer, column, self.block, self.ahead)?.decode(positions)?
             }
             Origin::Constant(value) => {
                 let rows = positions.map_or(self.rows() as usize, <[u32]>::len);
@@ -240,7 +241,10 @@ impl Place<'_> {
 /// At least `rows` of a value.
 fn repeat(value: &Value, layout: Layout, rows: usize) -> ArrayRef {
     match value {
-        Value::Text(_) => Arc::new(TextDictionary::new(vec![0; BATCH_ROWS].into(), value.repeat(layout, 1))),
+        Value::Text(text) => {
+            TextDictionary::repeat(&DictionaryValues::new(&StringArray::from(vec![text.as_str()])), BATCH_ROWS)
+                .into_array()
+        }
         _ => value.repeat(layout, rows),
     }
 }

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::{ArrowPrimitiveType, DataType, Int16Type, Int32Type, Int64Type, UInt32Type};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Int16Type, Int32Type, Int64Type};
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
-use model::batch::TextDictionary;
+use model::dictionary::TextDictionary;
 use model::{Batch, Layout, Result, SqlError, Type};
 
 use super::prune::{KeyRanges, ZoneTest};
@@ -193,7 +193,7 @@ impl FilterState {
 
     pub fn select(&mut self, filter: &Filter, input: &Batch) -> Result<BooleanBuffer> {
         match input.columns() {
-            [column] if filter.movable => match column.as_dictionary_opt::<UInt32Type>() {
+            [column] if filter.movable => match TextDictionary::of(column) {
                 Some(dictionary) => self.select_by_code(filter, dictionary),
                 None => filter.select(input),
             },
@@ -237,7 +237,7 @@ impl FilterState {
         };
         Ok(match dictionary.nulls() {
             Some(nulls) if *for_null => &mask | &!nulls.inner(),
-            _ => and_not_null(mask, dictionary),
+            _ => and_not_null(mask, dictionary.keys()),
         })
     }
 }

@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::UInt32Type;
-use model::batch::{BATCH_BYTES, BATCH_ROWS, TextDictionary, flat_bytes};
+use arrow::array::{Array, ArrayRef};
+use model::batch::{BATCH_BYTES, BATCH_ROWS, flat_bytes};
+use model::dictionary::TextDictionary;
 use model::{Batch, Result};
 
 /// A batch of this many rows is not worth copying to make it larger.
@@ -50,7 +50,7 @@ impl Output {
 }
 
 fn dictionary_of(array: &ArrayRef) -> Option<&ArrayRef> {
-    array.as_dictionary_opt::<UInt32Type>().map(TextDictionary::values)
+    TextDictionary::of(array).map(TextDictionary::values)
 }
 
 fn same_dictionary(a: &ArrayRef, b: &ArrayRef) -> bool {

@@ -87,7 +87,7 @@ impl Sketch {
                 .map_err(|error| SqlError::corrupted(format!("invalid statistics in a table's file: {error}")));
         }
         let (mut reader, stored) = (BlockReader::default(), file.summary.columns()?);
-        let column = |column| Ok(reader.read_alone(file, &footer, column, 0)?.decode(None));
+        let column = |column| reader.read_alone(file, &footer, column, 0)?.decode(None);
         let columns = stored.iter().map(|(_, ty)| ty.layout()).enumerate().map(column).collect::<Result<_>>()?;
         let block = Batch::new(columns, file.summary.rows as usize).flatten()?;
         let mut builder = SketchBuilder::new(&stored);

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::AsArray;
-use arrow::datatypes::UInt32Type;
 use expr::{CompareOp, Expr};
 use ledgerline_columnar::FileWriter;
-use model::batch::{BATCH_BYTES, TextDictionary};
+use model::batch::BATCH_BYTES;
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, SqlState, Type, Value};
 use plan::logical::ScanColumn;
 use proptest::prelude::{ProptestConfig, any, proptest};
@@ -124,7 +124,7 @@ fn selective_filters_still_give_large_batches_with_one_dictionary() {
     let query = Query::of(&types).filter(compare(column(0, Type::Int4), CompareOp::Eq, Value::Int(3)));
     let batches = query.batches(&[file]).unwrap();
     assert!(batches.len() <= 5);
-    let values = |batch: &Batch| batch.column(1).as_dictionary::<UInt32Type>().values().clone();
+    let values = |batch: &Batch| TextDictionary::of(batch.column(1)).unwrap().values().clone();
     assert!(batches.iter().all(|batch| Arc::ptr_eq(&values(batch), &values(&batches[0]))));
 }
 
@@ -134,7 +134,8 @@ fn long_values_make_small_blocks_and_the_writer_stays_small() {
     let long = |_| Value::Text((0..20_000).map(|_| rng.random_range('a'..='z')).collect());
     let values: Vec<Value> = (0..10).map(long).collect();
     let codes = (0..1000).map(|row| row % 10).collect();
-    let batch = Batch::new(vec![Arc::new(TextDictionary::new(codes, Value::to_array(Layout::Text, &values)))], 1000);
+    let values = DictionaryValues::new(Value::to_array(Layout::Text, &values).as_string());
+    let batch = Batch::new(vec![TextDictionary::new(codes, &values).unwrap().into_array()], 1000);
     let memory = account();
     let mut writer = FileWriter::new(std::io::sink(), &numbered(&[Type::Text]), &memory).unwrap();
     writer.write(&batch).unwrap();

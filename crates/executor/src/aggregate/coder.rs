@@ -11,8 +11,9 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::compute;
 use arrow::datatypes::*;
 use memory::{Account, Reservation};
-use model::batch::{TextDictionary, flat_bytes};
+use model::batch::flat_bytes;
 use model::copying::look_up;
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Layout, Result};
 
 use super::fold::strings_as;
@@ -143,7 +144,7 @@ struct Memo {
 
 impl StringCoder {
     fn encode(&mut self, array: &ArrayRef) -> Result<Codes> {
-        let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() else {
+        let Some(dictionary) = TextDictionary::of(array) else {
             return Ok(Codes::Wide(self.interner.intern_all(&as_bytes(array)).into()));
         };
         let values = as_bytes(dictionary.values());
@@ -205,7 +206,7 @@ impl StringCoder {
         let keys = UInt32Array::new(codes.iter().map(|&code| code as u32).collect(), nulls);
         let values = strings_as(self.layout, interner.into_values())?;
         Ok(match self.layout {
-            Layout::Text => Arc::new(TextDictionary::try_new(keys, values)?),
+            Layout::Text => TextDictionary::new(keys, &DictionaryValues::new(values.as_string()))?.into_array(),
             _ => compute::take(&values, &keys, None)?,
         })
     }

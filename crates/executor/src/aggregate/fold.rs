@@ -12,6 +12,7 @@ use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use expr::{Aggregate, AggregateFunction};
+use model::dictionary::TextDictionary;
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState};
 
 use super::sum::{DecimalSum, FloatSum, IntegerSum, IntervalSum, MomentsSum, NumericSum};
@@ -257,7 +258,7 @@ impl Fold for PickString {
 
     fn values(&self, array: Option<&ArrayRef>) -> Self::Values {
         let array = array.expect("only a count has no argument");
-        match array.as_dictionary_opt::<UInt32Type>() {
+        match TextDictionary::of(array) {
             Some(dictionary) => (as_bytes(dictionary.values()), Some(dictionary.keys().values().clone())),
             None => (as_bytes(array), None),
         }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int32Array, Int64Array, StringArray, UInt32Array};
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::UInt32Type;
-use model::batch::{TextDictionary, concat, flat_bytes};
+use model::batch::{concat, flat_bytes};
 use model::copying::{look_up, take, take_nulls};
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::vocabulary::{MOST_WORDS, Vocabulary};
 use model::{Layout, Result};
 
@@ -38,7 +38,7 @@ impl Collecting {
     /// Returns the piece as it is to be held.
     pub fn add(&mut self, piece: ArrayRef) -> ArrayRef {
         self.flat_bytes += piece.get_array_memory_size().max(flat_bytes(&piece));
-        let coded = self.vocabulary.as_mut().and_then(|vocabulary| match piece.as_dictionary_opt() {
+        let coded = self.vocabulary.as_mut().and_then(|vocabulary| match TextDictionary::of(&piece) {
             Some(text) => vocabulary.recode(text),
             None => vocabulary.encode(&piece),
         });
@@ -46,8 +46,9 @@ impl Collecting {
             self.vocabulary = None;
             return piece;
         };
+        let coded = coded.into_array();
         self.coded_bytes += coded.get_array_memory_size();
-        Arc::new(coded)
+        coded
     }
 
     /// What the pieces take, or will when they are joined.
@@ -57,17 +58,28 @@ impl Collecting {
 
     /// Joins what [`Self::add`] returned, of which there is something.
     pub fn join(self, pieces: Vec<ArrayRef>) -> Result<ArrayRef> {
-        let Some(last) = self.vocabulary.and(pieces.last()) else { return concat(&pieces) };
-        let keys = |piece: &ArrayRef| Arc::new(piece.as_dictionary::<UInt32Type>().keys().clone()) as ArrayRef;
-        let keys = concat(&pieces.iter().map(keys).collect::<Vec<_>>())?;
-        Ok(Arc::new(TextDictionary::try_new(keys.as_primitive().clone(), last.as_any_dictionary().values().clone())?))
+        let coded: Option<Vec<_>> = pieces.iter().map(|piece| TextDictionary::of(piece)).collect();
+        let Some(coded) = self.vocabulary.and(coded) else { return concat(&pieces) };
+        let keys: Vec<_> = coded.iter().map(|text| Arc::new(text.keys().clone()) as ArrayRef).collect();
+        let values = coded[coded.len() - 1].share_values();
+        Ok(TextDictionary::new(concat(&keys)?.as_primitive().clone(), &values)?.into_array())
     }
 }
 
 /// One column of a table's payload.
 pub enum BuildColumn {
+    /// Any layout but text.
     Plain(ArrayRef),
-    Narrow { codes: Codes, nulls: Option<NullBuffer>, meaning: Meaning },
+    /// Text with a value for each row. `values` shares the array's buffers.
+    Text {
+        array: ArrayRef,
+        values: DictionaryValues,
+    },
+    Narrow {
+        codes: Codes,
+        nulls: Option<NullBuffer>,
+        meaning: Meaning,
+    },
 }
 
 pub enum Codes {
@@ -77,23 +89,23 @@ pub enum Codes {
 
 pub enum Meaning {
     /// A position among these strings. Whatever groups or filters by it can handle each just once.
-    Text(ArrayRef),
+    Text(DictionaryValues),
     Above(i64, Layout),
 }
 
 impl BuildColumn {
     pub fn new(column: ArrayRef, is_read_often: bool) -> Self {
         let narrowed = match Layout::of(&column) {
-            Layout::Text if let Some(text) = column.as_dictionary_opt::<UInt32Type>() => {
-                let last = u16::try_from(text.values().len() - 1).expect("only small dictionaries are kept");
-                let codes = text.keys().values().iter().map(|&key| key.min(last.into()) as u16).collect();
-                Some((codes, Meaning::Text(text.values().clone())))
+            Layout::Text if let Some(text) = TextDictionary::of(&column) => {
+                assert!(text.values().len() <= 1 << u16::BITS, "only small dictionaries are kept");
+                let codes = text.keys().values().iter().map(|&key| key as u16).collect();
+                Some((codes, Meaning::Text(text.share_values())))
             }
             Layout::Text => number_strings(&column),
             Layout::I32 | Layout::I64 if is_read_often && column.len() > FEW_ROWS => measure_from_least(&column),
             _ => None,
         };
-        let Some((codes, meaning)) = narrowed else { return Self::Plain(column) };
+        let Some((codes, meaning)) = narrowed else { return Self::whole(column) };
         let codes = match codes.iter().max() {
             Some(256..) => Codes::Words(codes),
             _ => Codes::Bytes(codes.into_iter().map(|code| code as u8).collect()),
@@ -101,25 +113,38 @@ impl BuildColumn {
         Self::Narrow { codes, nulls: column.nulls().cloned(), meaning }
     }
 
+    fn whole(column: ArrayRef) -> Self {
+        match column.as_string_opt() {
+            Some(strings) => Self::Text { values: DictionaryValues::new(strings), array: column },
+            None => Self::Plain(column),
+        }
+    }
+
     pub fn held_bytes(&self) -> usize {
-        let Self::Narrow { codes, nulls, meaning } = self else {
-            return self.plain().map_or(0, Array::get_buffer_memory_size);
-        };
-        let values = if let Meaning::Text(values) = meaning { values.get_buffer_memory_size() } else { 0 };
-        let codes = match codes {
-            Codes::Bytes(codes) => codes.capacity(),
-            Codes::Words(codes) => 2 * codes.capacity(),
-        };
-        codes + values + nulls.as_ref().map_or(0, |nulls| nulls.buffer().capacity())
+        match self {
+            Self::Plain(array) | Self::Text { array, .. } => array.get_buffer_memory_size(),
+            Self::Narrow { codes, nulls, meaning } => {
+                let values =
+                    if let Meaning::Text(values) = meaning { values.array().get_buffer_memory_size() } else { 0 };
+                let codes = match codes {
+                    Codes::Bytes(codes) => codes.capacity(),
+                    Codes::Words(codes) => 2 * codes.capacity(),
+                };
+                codes + values + nulls.as_ref().map_or(0, |nulls| nulls.buffer().capacity())
+            }
+        }
     }
 
     pub fn plain(&self) -> Option<&ArrayRef> {
-        if let Self::Plain(array) = self { Some(array) } else { None }
+        if let Self::Plain(array) | Self::Text { array, .. } = self { Some(array) } else { None }
     }
 
     pub fn widest_value(&self) -> usize {
         match self {
-            Self::Plain(values) | Self::Narrow { meaning: Meaning::Text(values), .. } => widest_value(values),
+            Self::Plain(values) => widest_value(values),
+            Self::Text { values, .. } | Self::Narrow { meaning: Meaning::Text(values), .. } => {
+                widest_value(values.array())
+            }
             Self::Narrow { meaning: Meaning::Above(..), .. } => size_of::<i64>(),
         }
     }
@@ -128,7 +153,8 @@ impl BuildColumn {
     pub fn value_bytes(&self, row: usize) -> usize {
         let (values, at) = match self {
             Self::Plain(values) => (values, row),
-            Self::Narrow { codes, meaning: Meaning::Text(values), .. } => (values, codes.get(row)),
+            Self::Text { values, .. } => (values.array(), row),
+            Self::Narrow { codes, meaning: Meaning::Text(values), .. } => (values.array(), codes.get(row)),
             Self::Narrow { .. } => return size_of::<i64>(),
         };
         let fixed = || values.data_type().primitive_width().unwrap_or(1);
@@ -137,7 +163,7 @@ impl BuildColumn {
 
     pub fn reordered(self, order: &UInt32Array) -> Result<Self> {
         Ok(match self {
-            Self::Plain(array) => Self::Plain(take(&array, order)?),
+            Self::Plain(array) | Self::Text { array, .. } => Self::whole(take(&array, order)?),
             Self::Narrow { codes, nulls, meaning } => {
                 let codes = match codes {
                     Codes::Bytes(_) => Codes::Bytes(codes.at(order.values(), |code| code as u8)),
@@ -151,9 +177,9 @@ impl BuildColumn {
     /// The values at these rows. A NULL row gives NULL, but must still hold a valid position.
     pub fn gather(&self, rows: &UInt32Array) -> Result<ArrayRef> {
         match self {
-            Self::Plain(array) if Layout::of(array) == Layout::Text => {
+            Self::Text { array, values } => {
                 let keys = UInt32Array::new(rows.values().clone(), take_nulls(array.nulls(), rows));
-                Ok(Arc::new(TextDictionary::try_new(keys, array.clone())?))
+                Ok(TextDictionary::new(keys, values)?.into_array())
             }
             Self::Plain(array) => take(array, rows),
             Self::Narrow { codes, nulls, meaning } => {
@@ -162,7 +188,7 @@ impl BuildColumn {
                     Meaning::Text(ref values) => {
                         let keys = UInt32Array::new(codes.at(rows, u32::from).into(), nulls);
                         // SAFETY: each code was the number of one of these values.
-                        Ok(Arc::new(unsafe { TextDictionary::new_unchecked(keys, values.clone()) }))
+                        Ok(unsafe { TextDictionary::new_unchecked(keys, values) }.into_array())
                     }
                     Meaning::Above(least, Layout::I32) => {
                         let values = codes.at(rows, |code| least as i32 + i32::from(code));
@@ -210,7 +236,7 @@ fn number_strings(column: &ArrayRef) -> Option<(Vec<u16>, Meaning)> {
     }
     let values = interner.into_values();
     let values = StringArray::try_from_binary(values.slice(1, values.len() - 1)).ok()?;
-    Some((codes, Meaning::Text(Arc::new(values))))
+    Some((codes, Meaning::Text(DictionaryValues::new(&values))))
 }
 
 fn measure_from_least(column: &ArrayRef) -> Option<(Vec<u16>, Meaning)> {
@@ -227,7 +253,7 @@ fn measure_from_least(column: &ArrayRef) -> Option<(Vec<u16>, Meaning)> {
 
 /// No less than the bytes that any one value takes when it is flat.
 pub fn widest_value(array: &dyn Array) -> usize {
-    let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() else {
+    let Some(dictionary) = TextDictionary::of(array) else {
         let fixed = || array.data_type().primitive_width().unwrap_or(1);
         return offsets(array).map_or_else(fixed, |offsets| longest_string(offsets));
     };

@@ -10,10 +10,11 @@ use std::hash::{BuildHasher, Hasher};
 
 use arrow::array::{Array, ArrayRef, AsArray, downcast_primitive_array};
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, Int16Type, Int32Type, Int64Type, ToByteSlice, UInt32Type};
+use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, Int16Type, Int32Type, Int64Type, ToByteSlice};
 use foldhash::fast::FixedState;
 use model::Layout;
 use model::copying::positions_of;
+use model::dictionary::TextDictionary;
 
 use crate::rowset::key::same_bytes;
 use crate::rowset::{CACHED_ROWS, mix, prefetch};
@@ -245,7 +246,7 @@ fn drop_unequal_numbers(probe: &ArrayRef, build: &ArrayRef, partners: &mut [u32]
         Layout::I32 => integers::<Int32Type>(probe, build, partners),
         Layout::I64 => integers::<Int64Type>(probe, build, partners),
         _ => {
-            let (probe, build) = (probe.as_dictionary_opt::<UInt32Type>()?, build.as_dictionary_opt::<UInt32Type>()?);
+            let (probe, build) = (TextDictionary::of(probe)?, TextDictionary::of(build)?);
             let (left, right) = (&Bytes::of(probe.values()), &Bytes::of(build.values()));
             let width = Some(right.len()).filter(|width| width * left.len() <= partners.len() / 4)?;
             let pairs =
@@ -273,7 +274,7 @@ enum Entries<'a> {
 
 impl<'a> Bytes<'a> {
     fn of(array: &'a dyn Array) -> Self {
-        if let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() {
+        if let Some(dictionary) = TextDictionary::of(array) {
             return Self { positions: Some(dictionary.keys().values()), ..Self::of(dictionary.values()) };
         }
         let entries = if let Some(text) = array.as_string_opt::<i32>() {

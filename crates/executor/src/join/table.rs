@@ -6,10 +6,10 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, new_empty_array};
-use arrow::datatypes::UInt32Type;
+use arrow::array::{Array, ArrayRef, UInt32Array, new_empty_array};
 use memory::Reservation;
 use model::copying::look_up;
+use model::dictionary::TextDictionary;
 use model::{Batch, Result};
 
 use super::band::Bounds;
@@ -299,9 +299,11 @@ impl Table {
     /// Sets `groups` to the group of each row of an arranged probe batch, or [`NONE`]. `codes` is scratch space.
     pub fn find(&self, shape: &Shape, batch: &Batch, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
         let keys = shape.probe.keys_of(batch);
-        let only_text = if let [key] = &keys[..] { key.as_dictionary_opt::<UInt32Type>() } else { None };
+        let only_text = if let [key] = &keys[..] { TextDictionary::of(key) } else { None };
         // Each of a small dictionary's values is looked up once.
-        let Some(text) = only_text.filter(|text| text.null_count() == 0 && text.values().len() * 2 < text.len()) else {
+        let Some(text) =
+            only_text.filter(|text| text.keys().null_count() == 0 && text.values().len() * 2 < text.rows())
+        else {
             return self.find_keys(shape, &keys, batch.rows(), codes, groups);
         };
         self.find_keys(shape, std::slice::from_ref(text.values()), text.values().len(), codes, groups);

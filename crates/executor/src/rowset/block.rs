@@ -5,8 +5,8 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute;
-use arrow::datatypes::UInt32Type;
 use model::batch::{BATCH_ROWS, flat_bytes};
+use model::dictionary::TextDictionary;
 use model::{Batch, Result};
 
 /// The size of what is written to be read back beside many others, as a merge reads its runs.
@@ -27,7 +27,7 @@ impl Widths {
         let mut widths = Self { fixed: 0, variable: Vec::new() };
         for column in columns {
             widths.fixed += column.data_type().primitive_width().unwrap_or(4);
-            let dictionary = column.as_dictionary_opt::<UInt32Type>();
+            let dictionary = TextDictionary::of(column);
             let Some(offsets) = offsets(dictionary.map_or(column, |dictionary| dictionary.values())) else { continue };
             match (offsets.len() / 8 <= column.len()).then(|| longest_string(offsets)) {
                 Some(longest @ ..=SHORT_STRING) => widths.fixed += longest,

@@ -9,10 +9,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::UInt32Type;
+use arrow::array::ArrayRef;
 use memory::{Account, Reservation, SpillReader, SpillWriter};
 use model::batch::{BATCH_ROWS, flat_bytes};
+use model::dictionary::TextDictionary;
 use model::{Batch, Result};
 use parking_lot::Mutex;
 
@@ -137,7 +137,7 @@ impl Bucket {
 
 /// What a batch that owns its rows takes, with its arrays' own few words. A dictionary is shared by many.
 fn charge(batch: &Batch) -> usize {
-    let bytes = |column: &ArrayRef| match column.as_dictionary_opt::<UInt32Type>() {
+    let bytes = |column: &ArrayRef| match TextDictionary::of(column) {
         Some(text) => flat_bytes(text.keys()) + flat_bytes(text.values()) / 8,
         None => flat_bytes(column),
     };

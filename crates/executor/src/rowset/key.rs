@@ -11,6 +11,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use expr::SortKey;
 use model::batch::{comparable, flatten};
+use model::dictionary::TextDictionary;
 use model::{Batch, Layout, Result};
 
 use super::mix;
@@ -131,7 +132,7 @@ impl Key {
 
 /// Mixes each row's value into its hash. A dictionary's values are hashed once, if that is less work.
 pub fn hash_into(array: &ArrayRef, hashes: &mut [u64]) -> Result<()> {
-    let Some(text) = array.as_dictionary_opt::<UInt32Type>().filter(|text| text.values().len() < text.len()) else {
+    let Some(text) = TextDictionary::of(array).filter(|text| text.values().len() < text.rows()) else {
         return Key::new(array).map(|key| key.hash_into(hashes));
     };
     let known: Vec<u64> = as_bytes(text.values()).iter().map(|value| value.map_or(0, hash_bytes)).collect();

@@ -3,10 +3,10 @@
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use expr::{Column, ColumnId, SortKey};
 use memory::Account;
-use model::batch::TextDictionary;
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Interval, Layout, Numeric, Result, Type, Value};
 use plan::physical::{Node, NodeId, Operator};
 use rand::prelude::*;
@@ -69,7 +69,7 @@ impl Sample {
                 return column.clone();
             }
             let keys = UInt32Array::new((0..column.len() as u32).collect(), column.nulls().cloned());
-            Arc::new(TextDictionary::new(keys, column.clone()))
+            TextDictionary::new(keys, &DictionaryValues::new(column.as_string())).unwrap().into_array()
         };
         let coded = Batch::new(flat.columns().iter().map(as_dictionary).collect(), flat.rows());
         let (mut batches, mut start) = (Vec::new(), 0);

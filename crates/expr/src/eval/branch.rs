@@ -42,13 +42,13 @@ fn run_on(node: &Node, run: Run, wanted: &BooleanBuffer, input: &Input) -> Resul
         node,
         &Input { columns: &columns, rows: count, may_speculate: input.may_speculate && !speculates, ..*input },
     )?;
-    if datum.scalar {
+    if datum.is_scalar() {
         return Ok(datum);
     }
     let mut ranks = vec![0; input.rows];
     (0..).zip(wanted.set_indices()).for_each(|(rank, row)| ranks[row] = rank);
     let ranks = UInt32Array::new(ranks.into(), Some(NullBuffer::new(wanted.clone())));
-    Ok(Datum::rows(take(&datum.array, &ranks, None)?))
+    Ok(Datum::rows(take(datum.array(), &ranks, None)?))
 }
 
 fn booleans(values: BooleanBuffer, valid: Option<BooleanBuffer>) -> Datum {

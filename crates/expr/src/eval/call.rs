@@ -56,18 +56,18 @@ impl Call {
         if overload.is_strict && args.iter().any(Datum::is_null_scalar) {
             return Ok(Datum::null(self.ty));
         }
-        let scalar = !overload.is_volatile && args.iter().all(|arg| arg.scalar);
+        let scalar = !overload.is_volatile && args.iter().all(|arg| arg.is_scalar());
         if !scalar && let Some(array) = overload.kernel.and_then(|kernel| kernel(self, args)) {
             return Ok(Datum::rows(array));
         }
 
         if self.ty.layout() == Layout::Text {
             let arrays = args.iter().zip(&self.argument_types).filter(|(_, ty)| ty.element().is_some());
-            let longest = |(arg, _): (&Datum, _)| arg.array.as_binary::<i32>().offsets().lengths().max();
+            let longest = |(arg, _): (&Datum, _)| arg.array().as_binary::<i32>().offsets().lengths().max();
             memory::make_room(SPELLING_GROWTH * arrays.filter_map(longest).sum::<usize>())?;
         }
         let (views, rows) = (self.views(args), if scalar { 1 } else { rows });
-        let checks_nulls = overload.is_strict && args.iter().any(|arg| arg.array.null_count() > 0);
+        let checks_nulls = overload.is_strict && args.iter().any(|arg| arg.array().null_count() > 0);
         let mut results = Builder::new(self.ty, rows);
         for row in 0..rows {
             if checks_nulls && views.iter().any(|view| view.is_null(row)) {
@@ -76,11 +76,11 @@ impl Call {
                 results.push(&(overload.definition)(Row { call: self, args: &views, row })?)?;
             }
         }
-        Ok(Datum { array: results.finish(), scalar })
+        Ok(Datum::new(results.finish(), scalar))
     }
 
     pub fn views(&self, args: &[Datum]) -> Vec<View> {
-        args.iter().zip(&self.argument_types).map(|(arg, &ty)| View::new(&arg.array, ty, arg.scalar)).collect()
+        args.iter().zip(&self.argument_types).map(|(arg, &ty)| View::new(arg.array(), ty, arg.is_scalar())).collect()
     }
 
     /// An argument that was left out counts as one.

@@ -19,11 +19,11 @@ enum Test {
 }
 
 pub fn compare(op: CompareOp, a: &Datum, b: &Datum) -> Datum {
-    let (scalar, rows) = (a.scalar && b.scalar, a.array.len().max(b.array.len()));
+    let (scalar, rows) = (a.is_scalar() && b.is_scalar(), a.array().len().max(b.array().len()));
     if op == CompareOp::NotDistinct {
         let both_null = !&(&a.valid_rows(rows) | &b.valid_rows(rows));
         let same = &compare(CompareOp::Eq, a, b).rows_that_are(true, rows) | &both_null;
-        return Datum { array: Arc::new(BooleanArray::new(same, None)), scalar };
+        return Datum::new(Arc::new(BooleanArray::new(same, None)), scalar);
     }
     if a.is_null_scalar() || b.is_null_scalar() {
         return Datum::null(Type::Bool);
@@ -34,11 +34,11 @@ pub fn compare(op: CompareOp, a: &Datum, b: &Datum) -> Datum {
         CompareOp::Gt | CompareOp::LtEq => run(Test::Less, b, a, rows),
     };
     let holds = if matches!(op, CompareOp::NotEq | CompareOp::GtEq | CompareOp::LtEq) { !&passed } else { passed };
-    Datum { array: Arc::new(BooleanArray::new(holds, either_null(a, b))), scalar }
+    Datum::new(Arc::new(BooleanArray::new(holds, either_null(a, b))), scalar)
 }
 
 fn run(test: Test, a: &Datum, b: &Datum, rows: usize) -> BooleanBuffer {
-    match Layout::of(&a.array) {
+    match Layout::of(a.array()) {
         Layout::I16 => ordered::<i16>(test, a, b),
         Layout::I32 => ordered::<i32>(test, a, b),
         Layout::I64 => ordered::<i64>(test, a, b),
@@ -93,9 +93,10 @@ fn by_row<T: Native>(
 }
 
 fn strings(test: Test, a: &Datum, b: &Datum, rows: usize) -> BooleanBuffer {
-    let (left, right) = (View::new(&a.array, Type::Text, a.scalar), View::new(&b.array, Type::Text, b.scalar));
-    match (test, a.array.as_string_opt::<i32>()) {
-        (Test::Equal, Some(texts)) if b.scalar => {
+    let (left, right) =
+        (View::new(a.array(), Type::Text, a.is_scalar()), View::new(b.array(), Type::Text, b.is_scalar()));
+    match (test, a.array().as_string_opt::<i32>()) {
+        (Test::Equal, Some(texts)) if b.is_scalar() => {
             let wanted = right.text(0);
             BooleanBuffer::collect_bool(texts.len(), |row| texts.value(row) == wanted)
         }

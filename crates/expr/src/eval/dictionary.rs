@@ -9,8 +9,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use arrow::array::*;
 use arrow::buffer::NullBuffer;
 use arrow::compute::take;
-use arrow::datatypes::UInt32Type;
-use model::batch::{TextDictionary, flat_bytes, flatten};
+use model::batch::{flat_bytes, flatten};
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Layout, Result, Type, Value};
 use parking_lot::Mutex;
 
@@ -63,6 +63,8 @@ pub(super) struct Table {
     pub results: ArrayRef,
     /// Boolean results again, since bytes are quicker to look up than bits.
     truths: Option<Arc<[bool]>>,
+    /// Text results again, as values for the dictionaries that are made of them.
+    texts: Option<DictionaryValues>,
     longest_text: usize,
 }
 
@@ -73,7 +75,7 @@ impl PerValue {
     }
 
     pub fn dictionary<'a>(&self, input: &Input<'a>) -> Option<&'a TextDictionary> {
-        input.columns[self.column].as_dictionary_opt::<UInt32Type>().filter(|text| !text.values().is_empty())
+        TextDictionary::of(&input.columns[self.column])
     }
 
     pub fn evaluate(&self, input: &Input) -> Result<Datum> {
@@ -81,7 +83,7 @@ impl PerValue {
         let Some(table) = self.table(text.values(), input) else { return self.function.evaluate(input) };
         let found = Datum::rows(table.look_up(text.keys())?);
         let Some(nulls) = text.nulls().filter(|nulls| nulls.null_count() > 0) else { return Ok(found) };
-        match self.of_null.get_or_init(|| self.apply(&Datum::null(Type::Text).array, input).ok()) {
+        match self.of_null.get_or_init(|| self.apply(&Datum::null(Type::Text).array(), input).ok()) {
             Some(of_null) if of_null.is_null_scalar() => Ok(found),
             Some(of_null) => {
                 merge(vec![(found, nulls.inner().clone()), (of_null.clone(), !nulls.inner())], self.function.ty)
@@ -94,7 +96,7 @@ impl PerValue {
         let mut columns = input.columns.to_vec();
         columns[self.column] = values.clone();
         let results = self.function.evaluate(&Input { columns: &columns, rows: values.len(), ..*input })?;
-        Ok(Datum { array: flatten(&results.into_array(values.len())?)?, scalar: values.len() == 1 })
+        Ok(Datum::new(flatten(&results.into_array(values.len())?)?, values.len() == 1))
     }
 
     fn table(&self, values: &ArrayRef, input: &Input) -> Option<Table> {
@@ -108,7 +110,10 @@ impl PerValue {
             State::Counting { rows } if rows >= values.len() => {
                 let width = self.function.ty.layout().width().unwrap_or(1);
                 let is_small = values.len() * width <= MAX_TABLE_BYTES && flat_bytes(values) <= 16 * MAX_TABLE_BYTES;
-                let table = is_small.then(|| self.apply(values, input).ok()).flatten().map(|all| Table::new(all.array));
+                let table = is_small
+                    .then(|| self.apply(values, input).ok())
+                    .flatten()
+                    .map(|all| Table::new(all.array().clone()));
                 let kept = table.clone().filter(|table| flat_bytes(&table.results) <= MAX_TABLE_BYTES);
                 self.update(values, |state| *state = kept.map_or(State::Unsuitable, State::Tabulated));
                 table
@@ -141,11 +146,13 @@ impl Table {
         let offsets = results.as_string_opt().map(StringArray::offsets);
         let offsets = offsets.or_else(|| results.as_binary_opt().map(BinaryArray::offsets));
         let longest_text = offsets.and_then(|offsets| offsets.lengths().max()).unwrap_or(0);
-        Self { results, truths, longest_text }
+        let texts = results.as_string_opt().map(DictionaryValues::new);
+        Self { results, truths, texts, longest_text }
     }
 
+    /// Every key must be the position of a result, even beneath a NULL.
     pub fn look_up(&self, keys: &UInt32Array) -> Result<ArrayRef> {
-        // The key beneath a NULL may be out of range.
+        // Clamping a key spares the loops their bounds checks.
         let last = self.results.len() - 1;
         let null_results = self
             .results
@@ -160,12 +167,11 @@ impl Table {
             )));
         }
         let keys = UInt32Array::new(keys.values().clone(), nulls);
-        if Layout::of(&self.results) != Layout::Text {
+        let Some(texts) = &self.texts else {
             check_size(self.longest_text * keys.len())?;
             return Ok(take(&self.results, &keys, None)?);
-        }
-        // SAFETY: these were valid keys into the values, and there is a result for each value.
-        let text: ArrayRef = Arc::new(unsafe { TextDictionary::new_unchecked(keys, self.results.clone()) });
+        };
+        let text = TextDictionary::new(keys, texts)?.into_array();
         if self.longest_text * text.len() > MAX_BATCH_BYTES {
             check_size(flat_bytes(&text))?;
         }
@@ -174,7 +180,7 @@ impl Table {
 }
 
 /// Splits a CASE that picks among short, fixed texts into one that picks a position, and the texts.
-pub(super) fn as_choice(branches: &[(Expr, Expr)], otherwise: &Expr) -> Option<(Expr, ArrayRef)> {
+pub(super) fn as_choice(branches: &[(Expr, Expr)], otherwise: &Expr) -> Option<(Expr, DictionaryValues)> {
     const MAX_LENGTH: usize = 1024;
     let mut texts = Vec::new();
     let mut position_of = |result: &Expr| match result {
@@ -188,11 +194,12 @@ pub(super) fn as_choice(branches: &[(Expr, Expr)], otherwise: &Expr) -> Option<(
     let otherwise = Box::new(position_of(otherwise)?);
     let branches = branches.iter().map(|(when, then)| position_of(then).map(|then| (when.clone(), then)));
     let position = Expr::Case { branches: branches.collect::<Option<_>>()?, otherwise };
-    (!texts.is_empty()).then(|| (position, Arc::new(StringArray::from(texts)) as ArrayRef))
+    (!texts.is_empty()).then(|| (position, DictionaryValues::new(&StringArray::from(texts))))
 }
 
-pub(super) fn choose(positions: &Datum, texts: &ArrayRef) -> Result<Datum> {
+pub(super) fn choose(positions: &Datum, texts: &DictionaryValues) -> Result<Datum> {
     let keys = values::<i32>(positions).iter().map(|&position| position as u32).collect();
-    let keys = UInt32Array::new(keys, positions.array.nulls().cloned());
-    Ok(Datum { array: Arc::new(TextDictionary::try_new(keys, texts.clone())?), scalar: positions.scalar })
+    let keys = UInt32Array::new(keys, positions.array().nulls().cloned());
+    let chosen = TextDictionary::new(keys, texts)?.into_array();
+    Ok(positions.with_array(if positions.is_scalar() { flatten(&chosen)? } else { chosen }))
 }

@@ -15,15 +15,15 @@ pub(super) struct Inquiry {
 
 impl Inquiry {
     pub fn apply(&self, args: &[Datum], rows: usize, ty: Type) -> Result<Datum> {
-        let scalar = !self.function.is_volatile && args.iter().all(|arg| arg.scalar);
+        let scalar = !self.function.is_volatile && args.iter().all(|arg| arg.is_scalar());
         let (mut answers, mut bytes) = (Vec::new(), 0);
         for row in 0..if scalar { 1 } else { rows } {
-            let value = |arg: &Datum| Value::from_array(&arg.array, if arg.scalar { 0 } else { row });
+            let value = |arg: &Datum| Value::from_array(arg.array(), if arg.is_scalar() { 0 } else { row });
             let answer = self.system.call(self.function.id, &args.iter().map(value).collect::<Vec<_>>())?;
             bytes += answer.heap_bytes();
             check_size(bytes)?;
             answers.push(answer);
         }
-        Ok(Datum { array: Value::to_array(ty.layout(), &answers), scalar })
+        Ok(Datum::new(Value::to_array(ty.layout(), &answers), scalar))
     }
 }

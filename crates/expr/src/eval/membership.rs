@@ -56,19 +56,19 @@ impl Set {
             let found = BooleanBuffer::collect_bool(values.len(), |row| set.contains(&values[row].into()));
             &found & &sought.valid_rows(values.len())
         }
-        match (self, Layout::of(&sought.array)) {
+        match (self, Layout::of(sought.array())) {
             (Set::Integers(set), Layout::I16) => integers::<i16>(set, sought),
             (Set::Integers(set), Layout::I32) => integers::<i32>(set, sought),
             (Set::Integers(set), _) => integers::<i64>(set, sought),
             (Set::Bits(set), _) => {
-                let (bits, rows) = (comparable_bits(&sought.array), sought.array.len());
+                let (bits, rows) = (comparable_bits(sought.array()), sought.array().len());
                 let width = bits.len() / rows;
                 let found = BooleanBuffer::collect_bool(rows, |row| set.contains(&bits[row * width..][..width]));
                 &found & &sought.valid_rows(rows)
             }
             (Set::Strings(set), _) => {
-                let view = View::new(&sought.array, Type::Text, false);
-                BooleanBuffer::collect_bool(sought.array.len(), |row| {
+                let view = View::new(sought.array(), Type::Text, false);
+                BooleanBuffer::collect_bool(sought.array().len(), |row| {
                     !view.is_null(row) && set.contains(view.bytes(row))
                 })
             }
@@ -88,14 +88,14 @@ pub(super) fn evaluate(sought: &Node, set: Option<&Set>, items: &[Node], input: 
     let input = &mut { *input };
     let (sought, rows) = (input.operand(sought)?, input.rows);
     let mut found = match set.map(|set| set.contains(&sought)) {
-        Some(found) if !sought.scalar => found,
+        Some(found) if !sought.is_scalar() => found,
         found => all_or_none(found.is_some_and(|found| found.value(0)), rows),
     };
     let mut known = sought.valid_rows(rows);
     for item in items {
         let item = item.evaluate(input)?;
         found = &found | &compare(CompareOp::Eq, &sought, &item).rows_that_are(true, rows);
-        if item.array.null_count() > 0 {
+        if item.array().null_count() > 0 {
             known = &known & &item.valid_rows(rows);
         }
     }

@@ -25,7 +25,7 @@ pub fn merge(mut pieces: Vec<Piece>, ty: Type) -> Result<Datum> {
     let union = |bits_of: &dyn Fn(&Datum) -> BooleanBuffer| {
         pieces.iter().fold(BooleanBuffer::new_unset(rows), |all, (datum, taken)| &all | &(taken & &bits_of(datum)))
     };
-    let has_nulls = pieces.iter().any(|(datum, _)| datum.array.null_count() > 0);
+    let has_nulls = pieces.iter().any(|(datum, _)| datum.array().null_count() > 0);
     let nulls = has_nulls.then(|| NullBuffer::new(union(&|datum| datum.valid_rows(rows))));
     let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
     Ok(Datum::rows(match ty.layout() {
@@ -56,7 +56,7 @@ fn overlay<T: Native>(pieces: &[Piece], rows: usize, nulls: Option<NullBuffer>) 
 }
 
 fn interleave(pieces: &[Piece], rows: usize, ty: Type) -> Result<ArrayRef> {
-    let views: Vec<View> = pieces.iter().map(|(datum, _)| View::new(&datum.array, ty, datum.scalar)).collect();
+    let views: Vec<View> = pieces.iter().map(|(datum, _)| View::new(datum.array(), ty, datum.is_scalar())).collect();
     let mut sources = vec![&views[0]; rows];
     for (view, (_, taken)) in views.iter().zip(pieces).skip(1) {
         taken.set_indices().for_each(|row| sources[row] = view);

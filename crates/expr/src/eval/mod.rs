@@ -9,6 +9,7 @@
 mod branch;
 pub mod call;
 pub mod comparison;
+mod datum;
 mod days;
 mod dictionary;
 mod inquiry;
@@ -22,10 +23,12 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::BooleanBuffer;
 use arrow::compute;
-use model::batch::TextDictionary;
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, Result, SqlError, Type, Value};
 
 use self::call::Call;
+pub use self::datum::Datum;
+use self::datum::all_or_none;
 use self::days::PerDay;
 use self::dictionary::PerValue;
 use self::inquiry::Inquiry;
@@ -74,65 +77,7 @@ pub(crate) fn constant_value(expr: &Expr, clock: &Clock) -> Result<Value> {
     }
     memory::checkpoint();
     let node = Compiler { input: &[], clock, per_value: false }.compile(expr)?;
-    Ok(Value::from_array(&node.evaluate(&Input::new(&[], 1))?.array, 0))
-}
-
-/// A value for each row of a batch.
-#[derive(Clone)]
-pub struct Datum {
-    pub array: ArrayRef,
-    /// Whether the array has one value, which all rows share.
-    pub scalar: bool,
-}
-
-impl Datum {
-    pub fn rows(array: ArrayRef) -> Self {
-        Self { array, scalar: false }
-    }
-
-    fn null(ty: Type) -> Self {
-        Self { array: new_null_array(&ty.layout().data_type(), 1), scalar: true }
-    }
-
-    fn is_null_scalar(&self) -> bool {
-        self.scalar && self.array.is_null(0)
-    }
-
-    pub fn valid_rows(&self, rows: usize) -> BooleanBuffer {
-        match self.array.nulls() {
-            Some(nulls) if !self.scalar => nulls.inner().clone(),
-            _ => all_or_none(!self.is_null_scalar(), rows),
-        }
-    }
-
-    /// The rows at which a boolean has this value, and so is not NULL.
-    pub fn rows_that_are(&self, wanted: bool, rows: usize) -> BooleanBuffer {
-        let array = self.array.as_boolean();
-        if self.scalar {
-            return all_or_none(array.is_valid(0) && array.value(0) == wanted, rows);
-        }
-        let matching = if wanted { array.values().clone() } else { !array.values() };
-        array.nulls().map_or_else(|| matching.clone(), |nulls| &matching & nulls.inner())
-    }
-
-    pub fn into_array(self, rows: usize) -> Result<ArrayRef> {
-        if !self.scalar || rows == 1 {
-            return Ok(self.array);
-        }
-        if self.array.is_null(0) {
-            return Ok(new_null_array(self.array.data_type(), rows));
-        }
-        check_size(model::batch::flat_bytes(&self.array) * rows.min(model::batch::BATCH_ROWS))?;
-        let first = UInt32Array::from(vec![0; rows]);
-        match self.array.as_string_opt::<i32>() {
-            Some(_) => Ok(Arc::new(TextDictionary::try_new(first, self.array)?)),
-            None => Ok(compute::take(&self.array, &first, None)?),
-        }
-    }
-}
-
-fn all_or_none(all: bool, rows: usize) -> BooleanBuffer {
-    if all { BooleanBuffer::new_set(rows) } else { BooleanBuffer::new_unset(rows) }
+    Ok(Value::from_array(&node.evaluate(&Input::new(&[], 1))?.array(), 0))
 }
 
 /// One or more rows. Only the columns that the node at hand reads are sure to be of that length.
@@ -154,8 +99,8 @@ impl<'a> Input<'a> {
     /// Counts what a node gave, which is being kept while its siblings are evaluated.
     fn hold(&mut self, node: &Node, datum: Datum) -> Result<Datum> {
         if !matches!(node.kind, Kind::Column(_) | Kind::Literal(_)) {
-            let keys = datum.array.as_any_dictionary_opt().map(AnyDictionaryArray::keys);
-            self.held += model::batch::flat_bytes(keys.unwrap_or(&datum.array));
+            let keys = TextDictionary::of(datum.array()).map(|text| text.keys() as &dyn Array);
+            self.held += model::batch::flat_bytes(keys.unwrap_or(datum.array()));
             check_size(self.held)?;
         }
         Ok(datum)
@@ -191,7 +136,7 @@ enum Kind {
     Case(Vec<(Node, Node)>, Box<Node>),
     Coalesce(Vec<Node>),
     /// Positions among fixed texts.
-    Choice(Box<Node>, ArrayRef),
+    Choice(Box<Node>, DictionaryValues),
     PerValue(Box<PerValue>),
     PerDay(Box<PerDay>),
 }
@@ -200,7 +145,7 @@ impl Node {
     fn evaluate(&self, input: &Input) -> Result<Datum> {
         match &self.kind {
             Kind::Column(position) => Ok(Datum::rows(input.columns[*position].clone())),
-            Kind::Literal(array) => Ok(Datum { array: array.clone(), scalar: true }),
+            Kind::Literal(array) => Ok(Datum::new(array.clone(), true)),
             Kind::Call(call, args) => {
                 let mut input = *input;
                 let args = args.iter().map(|arg| input.operand(arg)).collect::<Result<Vec<_>>>()?;
@@ -218,13 +163,14 @@ impl Node {
             Kind::And(parts) => branch::connect(parts, false, input),
             Kind::Or(parts) => branch::connect(parts, true, input),
             Kind::Not(operand) => {
-                let Datum { array, scalar } = operand.evaluate(input)?;
-                Ok(Datum { array: Arc::new(compute::not(array.as_boolean())?), scalar })
+                let operand = operand.evaluate(input)?;
+                Ok(operand.with_array(Arc::new(compute::not(operand.array().as_boolean())?)))
             }
             Kind::IsNull(operand) => {
-                let Datum { array, scalar } = operand.evaluate(input)?;
+                let operand = operand.evaluate(input)?;
+                let array = operand.array();
                 let is_null = array.nulls().map_or_else(|| all_or_none(false, array.len()), |nulls| !nulls.inner());
-                Ok(Datum { array: Arc::new(BooleanArray::new(is_null, None)), scalar })
+                Ok(operand.with_array(Arc::new(BooleanArray::new(is_null, None))))
             }
             Kind::InList(sought, set, items) => membership::evaluate(sought, set.as_ref(), items, input),
             Kind::Case(branches, otherwise) => branch::case(branches, otherwise, input),

@@ -23,7 +23,7 @@ natives!(i16 => Int16Type, i32 => Int32Type, i64 => Int64Type, i128 => Decimal12
 natives!(f32 => Float32Type, f64 => Float64Type, IntervalMonthDayNano => IntervalMonthDayNanoType);
 
 pub fn values<T: Native>(datum: &Datum) -> &[T] {
-    datum.array.as_primitive::<T::Arrow>().values()
+    datum.array().as_primitive::<T::Arrow>().values()
 }
 
 #[inline(never)]
@@ -33,7 +33,7 @@ pub fn array_of<T: Native>(values: Vec<T>, nulls: Option<NullBuffer>) -> ArrayRe
 
 /// The rows at which either is NULL. A scalar must not be.
 pub fn either_null(a: &Datum, b: &Datum) -> Option<NullBuffer> {
-    NullBuffer::union(a.array.nulls().filter(|_| !a.scalar), b.array.nulls().filter(|_| !b.scalar))
+    NullBuffer::union(a.array().nulls().filter(|_| !a.is_scalar()), b.array().nulls().filter(|_| !b.is_scalar()))
 }
 
 #[inline(always)]
@@ -57,7 +57,7 @@ fn any_valid(nulls: Option<&NullBuffer>, is_flagged: &dyn Fn(usize) -> bool) -> 
 
 #[inline]
 pub fn map<A: Native, T: Native>(a: &Datum, step: impl Fn(A) -> (T, bool)) -> Option<ArrayRef> {
-    let (inputs, nulls) = (values::<A>(a), a.array.nulls());
+    let (inputs, nulls) = (values::<A>(a), a.array().nulls());
     let (results, flagged) = gather(inputs.iter().map(|&a| step(a)));
     (!flagged || !any_valid(nulls, &|row| step(inputs[row]).1)).then(|| array_of(results, nulls.cloned()))
 }

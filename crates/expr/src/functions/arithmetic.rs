@@ -78,7 +78,7 @@ fn signed(args: &[Datum], only_negative: bool) -> Option<ArrayRef> {
             )
         };
     }
-    match Layout::of(&args[0].array) {
+    match Layout::of(args[0].array()) {
         Layout::I16 => negated!(i16),
         Layout::I32 => negated!(i32),
         _ => negated!(i64),
@@ -178,7 +178,7 @@ fn multiply(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 
 fn divide(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     by_width!(call, T => match *values::<T>(&args[1]) {
-        [divisor] if args[1].scalar && divisor > 1 => {
+        [divisor] if args[1].is_scalar() && divisor > 1 => {
             let reciprocal = Reciprocal::of(divisor);
             map(&args[0], |a: T| (reciprocal.divide(a) as T, false))
         }
@@ -188,7 +188,7 @@ fn divide(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 
 fn remainder(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     by_width!(call, T => match *values::<T>(&args[1]) {
-        [divisor] if args[1].scalar && divisor > 1 => {
+        [divisor] if args[1].is_scalar() && divisor > 1 => {
             let reciprocal = Reciprocal::of(divisor);
             map(&args[0], |a: T| (a - reciprocal.divide(a) as T * divisor, false))
         }

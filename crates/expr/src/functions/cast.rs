@@ -135,7 +135,7 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         (Type::Numeric, Type::Decimal { .. }) => by_numerics(call, args, |args, row| Ok(args[0].numeric(row))),
         _ if to.is_exact_number() => convert_exact(arg, from, to),
         (_, Type::Text) if from.is_integer() => {
-            let integers = View::new(&arg.array, from, false);
+            let integers = View::new(arg.array(), from, false);
             build_text(args, |row, results| results.push_text(itoa::Buffer::new().format(integers.int(row))))
         }
         (Type::Float4, Type::Float8) => map(arg, |value: f32| (f64::from(value), false)),
@@ -149,7 +149,7 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         (Type::Timestamp | Type::TimestampTz, Type::Date) => {
             map(arg, |micros: i64| (time::timestamp_to_date(micros) as i32, false))
         }
-        (Type::Timestamp, Type::TimestampTz) | (Type::TimestampTz, Type::Timestamp) => Some(arg.array.clone()),
+        (Type::Timestamp, Type::TimestampTz) | (Type::TimestampTz, Type::Timestamp) => Some(arg.array().clone()),
         _ => None,
     }
 }
@@ -167,8 +167,8 @@ pub fn resize(arg: &Datum, to: Layout) -> Option<ArrayRef> {
             map(arg, |value: $from| (value as $to, value as $to as $from != value))
         };
     }
-    match (Layout::of(&arg.array), to) {
-        (from, to) if from == to => Some(arg.array.clone()),
+    match (Layout::of(arg.array()), to) {
+        (from, to) if from == to => Some(arg.array().clone()),
         (Layout::I16, Layout::I32) => resized!(i16 => i32),
         (Layout::I16, Layout::I64) => resized!(i16 => i64),
         (Layout::I32, Layout::I64) => resized!(i32 => i64),
@@ -183,7 +183,7 @@ pub fn resize(arg: &Datum, to: Layout) -> Option<ArrayRef> {
 /// From an integer or a `Decimal` to any exact number.
 pub fn convert_exact(arg: &Datum, from: Type, to: Type) -> Option<ArrayRef> {
     if from == to {
-        return Some(arg.array.clone());
+        return Some(arg.array().clone());
     }
     let scale = fixed_scale_of(from)?;
     let is_wide = from.layout() == Layout::I128 || to.layout() == Layout::I128;

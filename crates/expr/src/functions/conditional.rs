@@ -64,7 +64,7 @@ fn extreme(r: Row, better: Ordering) -> Result<Cell> {
 
 /// Nothing if the arguments do not compare as their bits do.
 fn row_count(call: &Call, args: &[Datum]) -> Option<usize> {
-    args.iter().map(|arg| arg.array.len()).max().filter(|_| !needs_key(call.ty))
+    args.iter().map(|arg| arg.array().len()).max().filter(|_| !needs_key(call.ty))
 }
 
 fn extremes(call: &Call, args: &[Datum], better: CompareOp) -> Option<ArrayRef> {

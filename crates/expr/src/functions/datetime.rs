@@ -168,7 +168,7 @@ fn shift_moments(call: &Call, args: &[Datum], sign: i64) -> Option<ArrayRef> {
     const NEAR: u64 = TIMESTAMPS.start.unsigned_abs() / 3;
     const NEAR_MONTHS: u32 = 1200;
     let mut moments = match call.argument_types[0] {
-        Date => Datum { array: midnights(&args[0])?, ..args[0] },
+        Date => args[0].with_array(midnights(&args[0])?),
         TimestampTz if call.clock.zone.fixed_offset() != Some(0) => return None,
         _ => args[0].clone(),
     };

@@ -161,7 +161,7 @@ pub(super) fn by_numerics(
     args: &[Datum],
     mut step: impl FnMut(&[View], usize) -> Result<model::Numeric>,
 ) -> Option<ArrayRef> {
-    let (views, rows) = (call.views(args), args.iter().map(|arg| arg.array.len()).max()?);
+    let (views, rows) = (call.views(args), args.iter().map(|arg| arg.array().len()).max()?);
     let nulls = either_null(&args[0], args.last()?);
     let mut results = Vec::with_capacity(rows);
     for row in 0..rows {
@@ -169,7 +169,7 @@ pub(super) fn by_numerics(
         results.push(if is_null { i256::ZERO } else { step(&views, row).ok()?.pack() });
     }
     let results = Datum::rows(array_of(results, nulls));
-    let Decimal { precision, scale } = call.ty else { return Some(results.array) };
+    let Decimal { precision, scale } = call.ty else { return Some(results.array().clone()) };
     let units = map(&results, |bits: i256| {
         numeric::to_units(model::Numeric::unpack(bits), precision, scale).map_or((0, true), |units| (units, false))
     });
@@ -185,7 +185,7 @@ fn by_pairs(
 }
 
 fn converted(call: &Call, args: &[Datum], position: usize, to: Type) -> Option<Datum> {
-    Some(Datum { array: cast::convert_exact(&args[position], call.argument_types[position], to)?, ..args[position] })
+    Some(args[position].with_array(cast::convert_exact(&args[position], call.argument_types[position], to)?))
 }
 
 #[inline]

@@ -183,7 +183,7 @@ fn date_part(r: Row) -> Result<Cell> {
 /// The unit, if it is the same for all rows and the values are held as they are shown.
 fn shared_unit(call: &Call, args: &[Datum]) -> Option<Unit> {
     let is_local = call.argument_types[1] != TimestampTz || call.clock.zone.fixed_offset() == Some(0);
-    (args[0].scalar && is_local).then(|| Unit::named(call.views(&args[..1])[0].text(0)))?
+    (args[0].is_scalar() && is_local).then(|| Unit::named(call.views(&args[..1])[0].text(0)))?
 }
 
 fn extract_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {

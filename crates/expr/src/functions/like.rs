@@ -170,10 +170,10 @@ pub(super) fn negated(matches: Option<ArrayRef>) -> Option<ArrayRef> {
 }
 
 fn like_all(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef> {
-    if !args[1].scalar {
+    if !args[1].is_scalar() {
         return like_each(call, args, ignores_case);
     }
-    let texts = args[0].array.as_string_opt::<i32>()?;
+    let texts = args[0].array().as_string_opt::<i32>()?;
     let views = call.views(args);
     // A long pattern is left to the definition, which bounds the work.
     let source = Some(views[1].text(0)).filter(|source| source.len() <= 256)?;
@@ -199,7 +199,7 @@ fn like_each(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef
     if matches!(call.argument_types[0], Char(Some(_))) {
         return None;
     }
-    let (views, nulls, rows) = (call.views(args), either_null(&args[0], &args[1]), args[1].array.len());
+    let (views, nulls, rows) = (call.views(args), either_null(&args[0], &args[1]), args[1].array().len());
     let (mut patterns, mut matches) = (HashMap::new(), vec![false; rows]);
     for row in (0..rows).filter(|&row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row))) {
         let (source, is_full) = (views[1].text(row), patterns.len() == MOST_PATTERNS);

@@ -163,7 +163,7 @@ fn match_all(call: &Call, args: &[Datum], flags: &str) -> Option<ArrayRef> {
     if !call.are_literals(&[1]) || matches!(call.argument_types[0], Type::Char(Some(_))) {
         return None;
     }
-    let (views, texts) = (call.views(args), &args[0].array);
+    let (views, texts) = (call.views(args), args[0].array());
     let pattern = call.compiled(&[1], || Pattern::new(views[1].text(0), flags)).ok()?;
     let mut scratch = pattern.first.create_cache();
     let mut is_found = |text| pattern.first.search_half_with(&mut scratch, &Input::new(text).earliest(true)).is_some();

@@ -109,9 +109,9 @@ fn join<'a>(r: Row<'a>, first: usize, separator: &str) -> Result<Cell<'a>> {
 /// The loop of a kernel that makes text. `push` is called for the rows that have no NULL argument.
 #[inline]
 pub fn build_text(args: &[Datum], mut push: impl FnMut(usize, &mut Builder) -> Result<()>) -> Option<ArrayRef> {
-    let rows = args.iter().map(|arg| arg.array.len()).max()?;
+    let rows = args.iter().map(|arg| arg.array().len()).max()?;
     let nulls = args.iter().fold(None, |nulls: Option<NullBuffer>, arg| {
-        NullBuffer::union(nulls.as_ref(), arg.array.nulls().filter(|_| !arg.scalar))
+        NullBuffer::union(nulls.as_ref(), arg.array().nulls().filter(|_| !arg.is_scalar()))
     });
     let mut results = Builder::new(Text, rows);
     for row in 0..rows {
@@ -134,7 +134,7 @@ fn concatenate_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 
 /// Handles positions that are the same for all rows.
 fn substring_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
-    let views = args[1..].iter().all(|arg| arg.scalar).then(|| call.views(args))?;
+    let views = args[1..].iter().all(|arg| arg.is_scalar()).then(|| call.views(args))?;
     let (skip, take) = span(views[1].int(0), views.get(2).map(|length| length.int(0))).ok()?;
     build_text(args, |row, results| results.push_text(split(split(views[0].text(row), skip).1, take).0))
 }
