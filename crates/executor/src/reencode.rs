@@ -236,8 +236,8 @@ fn untidy_values(mut words: Vec<&str>, random: &mut SmallRng) -> Result<Dictiona
         words.push(junk(random));
     }
     words.shuffle(random);
-    let words: ArrayRef = Arc::new(StringArray::from(words));
-    Ok(DictionaryValues::new(rebuild_flat(&words, random)?.as_string()))
+    let values = DictionaryValues::new(&words.into());
+    Ok(DictionaryValues::new(rebuild_flat(values.array(), random)?.as_string()))
 }
 
 fn junk(random: &mut SmallRng) -> &'static str {

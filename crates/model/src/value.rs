@@ -46,9 +46,11 @@ impl Numeric {
         i256::from_parts(self.mantissa as u128, self.header().into())
     }
 
+    /// Kernels also unpack the bits beneath a NULL, so any bits give a scale that is in range.
     pub fn unpack(bits: i256) -> Self {
         let (low, high) = bits.to_parts();
-        Self::with_header(low as i128, high as u8)
+        let unpacked = Self::with_header(low as i128, high as u8);
+        Self { scale: unpacked.scale.min(crate::Type::MAX_PRECISION), ..unpacked }
     }
 
     /// The value at a scale of 38, which orders and equates as SQL does.
