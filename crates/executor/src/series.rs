@@ -192,7 +192,7 @@ impl Generator {
         };
         let rows = UInt32Array::from(pending.rows);
         let column = |source: &Source| match *source {
-            Source::Input(position) => Ok(arrow::compute::take(input.column(position), &rows, None)?),
+            Source::Input(position) => model::copying::take(input.column(position), &rows),
             Source::Series => Ok(series.clone()),
             Source::Elements(array) => {
                 let places = rows.values().iter().zip(&pending.values);

@@ -22,10 +22,12 @@ const STRIDE: usize = 64;
 pub type Run<'a> = (&'a ArrayRef, Range<usize>);
 
 /// The values at these positions; a NULL position gives NULL.
+#[expect(clippy::disallowed_methods, reason = "Arrow is given no dictionary")]
 pub fn take(array: &ArrayRef, positions: &UInt32Array) -> Result<ArrayRef> {
     match array.data_type() {
         DataType::Utf8 => take_strings(array.as_string::<i32>(), positions),
         DataType::Binary => take_strings(array.as_binary::<i32>(), positions),
+        _ if let Some(text) = TextDictionary::of(array) => take_keys(text, positions).map(TextDictionary::into_array),
         // The position under a NULL may be out of bounds.
         _ if positions.null_count() > 0 => Ok(compute::take(array, positions, None)?),
         DataType::Int16 => Ok(Arc::new(take_values::<Int16Type>(array.as_primitive(), positions))),
@@ -33,13 +35,18 @@ pub fn take(array: &ArrayRef, positions: &UInt32Array) -> Result<ArrayRef> {
         DataType::Int64 => Ok(Arc::new(take_values::<Int64Type>(array.as_primitive(), positions))),
         DataType::Float64 => Ok(Arc::new(take_values::<Float64Type>(array.as_primitive(), positions))),
         DataType::Decimal128(..) => Ok(Arc::new(take_values::<Decimal128Type>(array.as_primitive(), positions))),
-        _ if let Some(text) = TextDictionary::of(array) => {
-            let keys = take_values(text.keys(), positions);
-            // SAFETY: these were keys of the same values.
-            Ok(unsafe { TextDictionary::new_unchecked(keys, &text.share_values()) }.into_array())
-        }
         _ => Ok(compute::take(array, positions, None)?),
     }
+}
+
+/// Arrow's own `take` would leave a dictionary of no rows without any values.
+fn take_keys(text: &TextDictionary, positions: &UInt32Array) -> Result<TextDictionary> {
+    if positions.null_count() > 0 {
+        let keys: ArrayRef = Arc::new(text.keys().clone());
+        return TextDictionary::new(take(&keys, positions)?.as_primitive().clone(), &text.share_values());
+    }
+    // SAFETY: these were keys of the same values.
+    Ok(unsafe { TextDictionary::new_unchecked(take_values(text.keys(), positions), &text.share_values()) })
 }
 
 /// What `convert` makes of the entry at each position. Checking the bounds once, and not in the loop, lets that be
@@ -270,6 +277,17 @@ mod tests {
     }
 
     #[test]
+    fn a_dictionary_keeps_its_values_when_no_row_or_only_nulls_are_taken() {
+        let values = DictionaryValues::new(strings(3).as_string());
+        let text = TextDictionary::repeat(&values, 5).into_array();
+        for positions in [UInt32Array::new_null(0), UInt32Array::new(vec![99].into(), Some(vec![false].into()))] {
+            let taken = take(&text, &positions).unwrap();
+            assert!(Arc::ptr_eq(TextDictionary::of(&taken).unwrap().values(), values.array()));
+        }
+    }
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "Arrow is the reference")]
     fn strings_are_taken_as_arrow_takes_them() {
         for rows in [1, 9, 300] {
             let positions = (0..500).map(|n| (n % 11 != 0).then_some(n * 37 % rows as u32));

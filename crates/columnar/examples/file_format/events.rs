@@ -44,7 +44,7 @@ struct Event {
     draw: i64,
 }
 
-pub fn generate(rows: usize, shuffled: bool) -> Vec<Batch> {
+pub fn generate(rows: usize, shuffled: bool, scanner_name: fn(i64) -> String) -> Vec<Batch> {
     let rng = &mut StdRng::seed_from_u64(1);
     let (mut events, mut shipment) = (Vec::with_capacity(rows), 0);
     while events.len() < rows {
@@ -59,10 +59,10 @@ pub fn generate(rows: usize, shuffled: bool) -> Vec<Batch> {
     if shuffled {
         events.chunks_mut(2560).for_each(|events| events.sort_by_key(|event| event.step));
     }
-    events.chunks(BATCH_ROWS).map(batch).collect()
+    events.chunks(BATCH_ROWS).map(|events| batch(events, scanner_name)).collect()
 }
 
-fn batch(events: &[Event]) -> Batch {
+fn batch(events: &[Event], scanner_name: fn(i64) -> String) -> Batch {
     let int8 =
         |value: &dyn Fn(&Event) -> i64| Arc::new(Int64Array::from_iter_values(events.iter().map(value))) as ArrayRef;
     let int4 = |value: &dyn Fn(&Event) -> i64| {
@@ -88,7 +88,7 @@ fn batch(events: &[Event]) -> Batch {
         Arc::new(Int32Array::from_iter(
             events.iter().map(|e| (e.draw / 50 % 4 == 0).then_some(e.draw as i32 / 200 % 600)),
         )),
-        Arc::new(StringArray::from_iter_values(events.iter().map(|event| format!("SC-{}", event.draw / 13 % 50_000)))),
+        Arc::new(StringArray::from_iter_values(events.iter().map(|event| scanner_name(event.draw / 13 % 50_000)))),
         Arc::new(StringArray::from_iter(events.iter().map(remark))),
     ];
     Batch::new(columns, events.len())

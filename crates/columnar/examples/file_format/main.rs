@@ -1,8 +1,9 @@
 //! Measures writing and scanning one segment's share of a freight company's events, on one core.
 //!
-//!     cargo run --release -p ledgerline-columnar --example file_format [ROWS] [shuffled]
+//!     cargo run --release -p ledgerline-columnar --example file_format [ROWS] [shuffled] [accented | coded]
 //!
-//! With `shuffled`, a shipment's events are not next to each other.
+//! With `shuffled`, a shipment's events are not next to each other. The column of short text is ASCII; with
+//! `accented` it is not, and with `coded` it has so few values that it is stored as codes.
 
 mod column_files;
 mod events;
@@ -20,7 +21,15 @@ pub struct Query {
 
 fn main() {
     let rows = std::env::args().nth(1).map_or(12_500_000, |rows| rows.parse().expect("a number of rows"));
-    let batches = events::generate(rows, std::env::args().any(|argument| argument == "shuffled"));
+    let is_given = |word: &str| std::env::args().any(|argument| argument == word);
+    let scanner_name: fn(i64) -> String = if is_given("accented") {
+        |number| format!("Zürich-{number}")
+    } else if is_given("coded") {
+        |number| format!("SC-{}", number % 40)
+    } else {
+        |number| format!("SC-{number}")
+    };
+    let batches = events::generate(rows, is_given("shuffled"), scanner_name);
     let mut files = column_files::ColumnFiles::default();
     let rows = batches.iter().map(Batch::rows).sum::<usize>() as f64;
     let (bytes, milliseconds, kilobytes) = best_of(2, |each_batch| files.write(&batches, each_batch));

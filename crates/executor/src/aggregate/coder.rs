@@ -8,11 +8,10 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
-use arrow::compute;
 use arrow::datatypes::*;
 use memory::{Account, Reservation};
 use model::batch::flat_bytes;
-use model::copying::look_up;
+use model::copying::{look_up, take};
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Layout, Result};
 
@@ -207,7 +206,7 @@ impl StringCoder {
         let values = strings_as(self.layout, interner.into_values())?;
         Ok(match self.layout {
             Layout::Text => TextDictionary::new(keys, &DictionaryValues::new(values.as_string()))?.into_array(),
-            _ => compute::take(&values, &keys, None)?,
+            _ => take(&values, &keys)?,
         })
     }
 }

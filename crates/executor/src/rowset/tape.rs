@@ -107,7 +107,7 @@ impl Tape {
             let offsets: Vec<u32> =
                 here.iter().map(|&at| if at == NOWHERE { 0 } else { (at - rows.start) as u32 }).collect();
             let offsets = UInt32Array::new(offsets.into(), (valid.count_set_bits() < count).then(|| valid.into()));
-            parts.push(compute::take(self.block(block)?.column(column), &offsets, None)?);
+            parts.push(model::copying::take(self.block(block)?.column(column), &offsets)?);
             positions = later;
         }
         if parts.is_empty() {

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use arrow::array::{BooleanArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::{FilterBuilder, take};
+use arrow::compute::FilterBuilder;
 use model::Result;
+use model::copying::take;
 
 use super::merge::merge;
 use super::{Datum, Input, Kind, Node};
@@ -48,7 +49,7 @@ fn run_on(node: &Node, run: Run, wanted: &BooleanBuffer, input: &Input) -> Resul
     let mut ranks = vec![0; input.rows];
     (0..).zip(wanted.set_indices()).for_each(|(rank, row)| ranks[row] = rank);
     let ranks = UInt32Array::new(ranks.into(), Some(NullBuffer::new(wanted.clone())));
-    Ok(Datum::rows(take(datum.array(), &ranks, None)?))
+    Ok(Datum::rows(take(datum.array(), &ranks)?))
 }
 
 fn booleans(values: BooleanBuffer, valid: Option<BooleanBuffer>) -> Datum {

@@ -2,8 +2,8 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, new_null_array};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute;
 use model::batch::{BATCH_ROWS, flat_bytes};
+use model::copying::take;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Result, Type};
 
@@ -79,7 +79,7 @@ impl Datum {
         check_size(flat_bytes(&self.array) * rows.min(BATCH_ROWS))?;
         match self.array.as_string_opt::<i32>() {
             Some(text) => Ok(TextDictionary::repeat(&DictionaryValues::new(text), rows).into_array()),
-            None => Ok(compute::take(&self.array, &UInt32Array::from(vec![0; rows]), None)?),
+            None => take(&self.array, &UInt32Array::from(vec![0; rows])),
         }
     }
 }

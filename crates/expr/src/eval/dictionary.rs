@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::array::*;
 use arrow::buffer::NullBuffer;
-use arrow::compute::take;
 use model::batch::{flat_bytes, flatten};
+use model::copying::take;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Layout, Result, Type, Value};
 use parking_lot::Mutex;
@@ -83,7 +83,7 @@ impl PerValue {
         let Some(table) = self.table(text.values(), input) else { return self.function.evaluate(input) };
         let found = Datum::rows(table.look_up(text.keys())?);
         let Some(nulls) = text.nulls().filter(|nulls| nulls.null_count() > 0) else { return Ok(found) };
-        match self.of_null.get_or_init(|| self.apply(&Datum::null(Type::Text).array(), input).ok()) {
+        match self.of_null.get_or_init(|| self.apply(Datum::null(Type::Text).array(), input).ok()) {
             Some(of_null) if of_null.is_null_scalar() => Ok(found),
             Some(of_null) => {
                 merge(vec![(found, nulls.inner().clone()), (of_null.clone(), !nulls.inner())], self.function.ty)
@@ -169,7 +169,7 @@ impl Table {
         let keys = UInt32Array::new(keys.values().clone(), nulls);
         let Some(texts) = &self.texts else {
             check_size(self.longest_text * keys.len())?;
-            return Ok(take(&self.results, &keys, None)?);
+            return take(&self.results, &keys);
         };
         let text = TextDictionary::new(keys, texts)?.into_array();
         if self.longest_text * text.len() > MAX_BATCH_BYTES {
