@@ -219,7 +219,7 @@ impl ColumnState {
 
 fn positions_of_words(values: &DictionaryValues) -> HashMap<&str, Vec<u32>> {
     let mut positions: HashMap<_, Vec<_>> = HashMap::new();
-    for (word, position) in values.strings().iter().flatten().zip(0..) {
+    for (word, position) in values.strings().iter().zip(0..).filter_map(|(word, position)| Some((word?, position))) {
         positions.entry(word).or_default().push(position);
     }
     positions
@@ -235,9 +235,12 @@ fn untidy_values(mut words: Vec<&str>, random: &mut SmallRng) -> Result<Dictiona
     for _ in 0..random.random_range(0..3) {
         words.push(junk(random));
     }
-    words.shuffle(random);
-    let values = DictionaryValues::new(&words.into());
-    Ok(DictionaryValues::new(rebuild_flat(values.array(), random)?.as_string()))
+    // A function's results and a join's column have NULLs among them when they are made into values.
+    let nulls = if words.is_empty() { 1 } else { random.random_range(0..3) };
+    let mut slots: Vec<_> = words.into_iter().map(Some).chain(std::iter::repeat_n(None, nulls)).collect();
+    slots.shuffle(random);
+    let slots: ArrayRef = Arc::new(StringArray::from(slots));
+    Ok(DictionaryValues::new(rebuild_flat(&slots, random)?.as_string()))
 }
 
 fn junk(random: &mut SmallRng) -> &'static str {

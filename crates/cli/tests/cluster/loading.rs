@@ -223,6 +223,7 @@ async fn parquet_values_arrive_exactly_or_not_at_all() {
     assert_eq!(session.value(TALLY).await, "800000|800000|0|799999");
 
     // In the file, the long value is there only once.
+    #[expect(clippy::disallowed_types, reason = "this goes to a Parquet writer")]
     let long =
         DictionaryArray::new(Int32Array::from(vec![0; 4000]), Arc::new(StringArray::from(vec!["x".repeat(100_000)])));
     write(&folder, "long", parquet(vec![("note", Arc::new(long))], Compression::SNAPPY));

@@ -331,3 +331,42 @@ fn append_frame(stored: &[u8], length: usize, symbols: Option<&SymbolTable>, out
         _ => out.extend_from_slice(stored),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encoding::SLACK;
+    use crate::footer::ColumnIndex;
+    use crate::zone::Zone;
+
+    /// Decodes a block of two rows that a faulty writer might have made, in a column with a dictionary of two values.
+    fn is_accepted(kind: u8, numbers: [i64; 2], frame: &[u8]) -> bool {
+        let mut bytes = vec![kind];
+        integers::encode(&numbers, &mut bytes);
+        put_varint(frame.len() as u64, &mut bytes);
+        bytes.extend(frame.iter().chain(&[0; SLACK]));
+        let dictionary = Some(DictionaryValues::new(&StringArray::from(vec!["a", "b"])));
+        let column = ColumnIndex { blocks: Vec::new(), dictionary, symbols: None };
+        let zone = Zone::of_keys(&[0, 1], 0);
+        let block = EncodedBlock { layout: Layout::Text, rows: 2, zone, bytes: &bytes, column: &column };
+        let is_accepted = block.decode(None).is_ok();
+        assert_eq!(block.decode(Some(&[1])).is_ok(), is_accepted);
+        is_accepted
+    }
+
+    #[test]
+    fn ill_formed_text_is_refused_whatever_its_checksum() {
+        assert!(is_accepted(CODES, [0, 1], &[]));
+        assert!(!is_accepted(CODES, [0, 2], &[]), "a code is beyond the dictionary");
+        assert!(is_accepted(PLAIN, [1, 2], "aé".as_bytes()));
+        assert!(!is_accepted(PLAIN, [2, 1], "aé".as_bytes()), "a character is cut in two");
+        assert!(!is_accepted(PLAIN, [1, 1], b"a\xff"), "a byte is not UTF-8");
+        assert!(!is_accepted(PLAIN, [3, -1], b"ab"), "a length is negative");
+    }
+
+    #[test]
+    fn a_symbol_of_more_than_eight_bytes_is_refused() {
+        assert!(SymbolTable::try_from(vec![(0, 8)]).is_ok());
+        assert!(SymbolTable::try_from(vec![(0, 9)]).is_err());
+    }
+}
