@@ -15,11 +15,11 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, MutableBuffer, NullBuffer};
-use arrow::datatypes::{Decimal128Type, Int64Type};
+use arrow::datatypes::{Decimal128Type, Decimal256Type, Int64Type};
 use futures::TryStreamExt;
 use model::batch::{BATCH_BYTES, flat_bytes, flatten};
 use model::dictionary::{DictionaryValues, TextDictionary};
-use model::{Batch, Layout, Result, Site, SqlError, Type};
+use model::{Batch, Layout, Numeric, Result, Site, SqlError, Type};
 use plan::physical::{Node, NodeId};
 use rand::prelude::*;
 use rand::rngs::SmallRng;
@@ -84,21 +84,29 @@ fn verify(batch: &Batch, types: &[Type]) -> Result<()> {
     for (column, &ty) in batch.columns().iter().zip(types) {
         TextDictionary::of(column).map_or(Ok(()), TextDictionary::verify)?;
         column.to_data().validate_full()?;
-        if let Type::Decimal { precision, .. } = ty
-            && greatest_magnitude(column) >= 10u128.pow(precision.into())
-        {
-            return Err(SqlError::internal(format!("a value is too large for its type, {ty}")));
+        if !numbers_fit(column, ty) {
+            return Err(SqlError::internal(format!("a value does not fit its type, {ty}")));
         }
     }
     Ok(())
 }
 
-fn greatest_magnitude(decimals: &ArrayRef) -> u128 {
-    let greatest = match decimals.as_primitive_opt::<Int64Type>() {
-        Some(narrow) => narrow.iter().flatten().map(|units| units.unsigned_abs().into()).max(),
-        None => decimals.as_primitive::<Decimal128Type>().iter().flatten().map(i128::unsigned_abs).max(),
-    };
-    greatest.unwrap_or(0)
+/// Arithmetic skips overflow checks because decimals are within their precision.
+fn numbers_fit(column: &ArrayRef, ty: Type) -> bool {
+    let fits = |units: i128, digits: u8| units.unsigned_abs() < 10u128.pow(digits.into());
+    match (ty, ty.layout()) {
+        (Type::Decimal { precision, .. }, Layout::I64) => {
+            column.as_primitive::<Int64Type>().iter().flatten().all(|units| fits(units.into(), precision))
+        }
+        (Type::Decimal { precision, .. }, _) => {
+            column.as_primitive::<Decimal128Type>().iter().flatten().all(|units| fits(units, precision))
+        }
+        (_, Layout::Numeric) => column.as_primitive::<Decimal256Type>().iter().flatten().all(|bits| {
+            let number = Numeric::unpack(bits);
+            number.pack() == bits && fits(number.mantissa, Type::MAX_PRECISION)
+        }),
+        _ => true,
+    }
 }
 
 #[derive(Clone, Copy)]
