@@ -31,9 +31,16 @@ pub fn from_parts<T: ByteArrayType<Offset = i32>>(
     if offsets[rows] as usize != bytes.len() || nulls.as_ref().is_some_and(|nulls| nulls.len() != rows) {
         return None;
     }
-    if T::DATA_TYPE == DataType::Binary || bytes.is_ascii() {
-        // SAFETY: the parts agree in length, and both bytes and ASCII can be cut anywhere.
-        return Some(unsafe { GenericByteArray::new_unchecked(offsets, bytes, nulls) });
+    if T::DATA_TYPE == DataType::Utf8 && !are_utf8(&offsets, &bytes) {
+        return None;
     }
-    GenericByteArray::try_new(offsets, bytes, nulls).ok()
+    // SAFETY: the parts agree in length, and text has just been checked.
+    Some(unsafe { GenericByteArray::new_unchecked(offsets, bytes, nulls) })
+}
+
+/// Arrow's own check is not vectorised, and makes a scan of accented text several times slower.
+fn are_utf8(offsets: &[i32], bytes: &[u8]) -> bool {
+    bytes.is_ascii()
+        || simdutf8::basic::from_utf8(bytes)
+            .is_ok_and(|text| offsets.iter().all(|&offset| text.is_char_boundary(offset as usize)))
 }
