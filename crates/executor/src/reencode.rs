@@ -103,7 +103,7 @@ fn numbers_fit(column: &ArrayRef, ty: Type) -> bool {
         }
         (_, Layout::Numeric) => column.as_primitive::<Decimal256Type>().iter().flatten().all(|bits| {
             let number = Numeric::unpack(bits);
-            number.pack() == bits && fits(number.mantissa, Type::MAX_PRECISION)
+            number.scale <= Type::MAX_PRECISION && fits(number.mantissa, Type::MAX_PRECISION)
         }),
         _ => true,
     }

@@ -46,16 +46,16 @@ impl Numeric {
         i256::from_parts(self.mantissa as u128, self.header().into())
     }
 
-    /// Kernels also unpack the bits beneath a NULL, so any bits give a scale that is in range.
+    /// The bits beneath a NULL give any scale and mantissa, so arithmetic must skip those rows.
     pub fn unpack(bits: i256) -> Self {
         let (low, high) = bits.to_parts();
-        let unpacked = Self::with_header(low as i128, high as u8);
-        Self { scale: unpacked.scale.min(crate::Type::MAX_PRECISION), ..unpacked }
+        Self::with_header(low as i128, high as u8)
     }
 
-    /// The value at a scale of 38, which orders and equates as SQL does.
+    /// The value at a scale of 38, which orders and equates as SQL does. It also takes the bits beneath a NULL.
     pub fn comparable(self) -> i256 {
-        i256::from_i128(self.mantissa).wrapping_mul(i256::from_i128(10i128.pow(38 - u32::from(self.scale))))
+        let shift = 38_u32.saturating_sub(self.scale.into());
+        i256::from_i128(self.mantissa).wrapping_mul(i256::from_i128(10i128.pow(shift)))
     }
 
     /// The same value without trailing zeros after the point.

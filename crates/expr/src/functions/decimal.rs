@@ -195,18 +195,16 @@ fn is_too_long(units: i128) -> bool {
 
 /// Adds, or subtracts if the sign is negative.
 fn add(call: &Call, args: &[Datum], sign: i8) -> Option<ArrayRef> {
+    if call.ty.layout() == Layout::Numeric {
+        return by_pairs(call, args, |a, b| numeric::add(a, if sign > 0 { b } else { numeric::negate(b) }));
+    }
     let (a, b) = (converted(call, args, 0, call.ty)?, converted(call, args, 1, call.ty)?);
     match call.ty.layout() {
         Layout::I64 if sign > 0 => zip(&a, &b, |a: i64, b| (a.wrapping_add(b), false)),
         Layout::I64 => zip(&a, &b, |a: i64, b| (a.wrapping_sub(b), false)),
-        Layout::I128 => zip(&a, &b, |a: i128, b: i128| {
+        _ => zip(&a, &b, |a: i128, b: i128| {
             let sum = a.saturating_add(if sign > 0 { b } else { b.wrapping_neg() });
             (sum, is_too_long(sum))
-        }),
-        _ => zip(&a, &b, |a: i256, b: i256| {
-            let (a, b) = (model::Numeric::unpack(a), model::Numeric::unpack(b));
-            let sum = numeric::add(a, if sign > 0 { b } else { numeric::negate(b) });
-            sum.map_or((i256::ZERO, true), |sum| (sum.pack(), false))
         }),
     }
 }

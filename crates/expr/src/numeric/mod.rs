@@ -151,10 +151,9 @@ pub fn compare(a: Numeric, b: Numeric) -> Ordering {
     align(a, b).map_or_else(|| a.comparable().cmp(&b.comparable()), |(a, b)| a.cmp(&b))
 }
 
-/// Only the bits beneath a NULL can wrap.
 #[inline]
 pub fn negate(value: Numeric) -> Numeric {
-    Numeric { mantissa: value.mantissa.wrapping_neg(), ..value }
+    Numeric { mantissa: -value.mantissa, ..value }
 }
 
 #[inline]
