@@ -11,7 +11,7 @@ A figure is what was measured at the time, on the machine that the entry names. 
 | Planning | [subqueries](subqueries.md) · [join order](join-order.md) · [motion planning](motion-planning.md) |
 | Execution | [phases and threads](execution-order.md) · [the interconnect](interconnect.md) · [many segments](many-segments.md) · [scaling out](scaling-out.md) · [the hash join](hash-join.md) · [aggregation](aggregation.md) · [sorting and windows](sorting-and-windows.md) · [clustered keys](clustered-keys.md) · [loading](loading.md) |
 | Memory | [admission](admission.md) · [the broker and the guard](memory.md) |
-| Right answers | [other people's queries](outside-suites.md) · [the fuzzer](right-answers.md) |
+| Right answers | [other people's queries](outside-suites.md) · [the fuzzer](right-answers.md) · [the forms of a column](vector-forms.md) |
 | Clients | [the system catalogs](system-catalogs.md) |
 | Security | [members and TLS](members-and-tls.md) · [roles and grants](roles-and-grants.md) |
 | Operating | [watching a cluster](watching-a-cluster.md) |

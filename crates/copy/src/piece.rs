@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, BinaryArray, Int64Array, StringArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::Int64Type;
+use model::dictionary::TextDictionary;
 use model::{Batch, SqlError};
 
 #[derive(Clone, Copy)]
@@ -24,9 +25,13 @@ impl<'a> Piece<'a> {
     }
 
     pub fn unpack(batch: &'a Batch, row: usize) -> Self {
-        let files = batch.column(2).as_string::<i32>();
+        let files = batch.column(2);
+        let file = || match TextDictionary::of(files) {
+            Some(files) => files.values().as_string::<i32>().value(files.keys().value(row) as usize),
+            None => files.as_string::<i32>().value(row),
+        };
         Self {
-            file: files.is_valid(row).then(|| files.value(row)),
+            file: files.is_valid(row).then(file),
             first_line: batch.column(0).as_primitive::<Int64Type>().value(row),
             bytes: batch.column(1).as_binary::<i32>().value(row),
         }

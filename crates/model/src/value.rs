@@ -46,7 +46,7 @@ impl Numeric {
         i256::from_parts(self.mantissa as u128, self.header().into())
     }
 
-    /// The bits beneath a NULL give any scale and mantissa, so arithmetic must skip those rows.
+    /// The bits beneath a NULL give any scale and mantissa, so a kernel must skip those rows or test them.
     pub fn unpack(bits: i256) -> Self {
         let (low, high) = bits.to_parts();
         Self::with_header(low as i128, high as u8)

@@ -201,6 +201,23 @@ async fn rejected_rows_are_counted_and_their_record_commits_with_the_load() {
 }
 
 #[tokio::test]
+async fn loads_give_the_same_rows_with_batches_reencoded_between_operators() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    write(&folder, "good.csv", csv(0..3000));
+    write(&folder, "bad.csv", "one,\n");
+    let ids = Int64Array::from_iter_values(6000..9000);
+    write(&folder, "ids.parquet", parquet(vec![("id", Arc::new(ids))], Compression::SNAPPY));
+    for seed in 1..=6 {
+        session.run(&format!("SET ledgerline.reencode = {seed}; TRUNCATE t")).await;
+        session.run("COPY t FROM 'good.csv' CSV; COPY t (id) FROM 'ids.parquet' (FORMAT parquet)").await;
+        copy_from_client(&session, "COPY t FROM STDIN CSV", &csv(3000..6000)).await.unwrap();
+        assert_eq!(session.value(TALLY).await, "9000|9000|0|8999");
+        let bad_row = failure(&session, "COPY t FROM 'bad.csv' CSV").await;
+        assert_eq!(bad_row, "22P02: COPY t, file \"bad.csv\", line 1, column id: \"one\"");
+    }
+}
+
+#[tokio::test]
 async fn parquet_values_arrive_exactly_or_not_at_all() {
     let (cluster, session, folder) = cluster_with_folder(3, 2).await;
     let codecs = [

@@ -195,16 +195,23 @@ fn is_too_long(units: i128) -> bool {
 
 /// Adds, or subtracts if the sign is negative.
 fn add(call: &Call, args: &[Datum], sign: i8) -> Option<ArrayRef> {
-    if call.ty.layout() == Layout::Numeric {
-        return by_pairs(call, args, |a, b| numeric::add(a, if sign > 0 { b } else { numeric::negate(b) }));
-    }
     let (a, b) = (converted(call, args, 0, call.ty)?, converted(call, args, 1, call.ty)?);
     match call.ty.layout() {
         Layout::I64 if sign > 0 => zip(&a, &b, |a: i64, b| (a.wrapping_add(b), false)),
         Layout::I64 => zip(&a, &b, |a: i64, b| (a.wrapping_sub(b), false)),
-        _ => zip(&a, &b, |a: i128, b: i128| {
+        Layout::I128 => zip(&a, &b, |a: i128, b: i128| {
             let sum = a.saturating_add(if sign > 0 { b } else { b.wrapping_neg() });
             (sum, is_too_long(sum))
+        }),
+        _ => zip(&a, &b, |a: i256, b: i256| {
+            let (a, b) = (model::Numeric::unpack(a), model::Numeric::unpack(b));
+            // The bits beneath a NULL may have any scale and mantissa. Skipping those rows is twice as slow.
+            if a.scale.max(b.scale) > Type::MAX_PRECISION {
+                return (i256::ZERO, true);
+            }
+            let mantissa = if sign > 0 { b.mantissa } else { b.mantissa.wrapping_neg() };
+            let sum = numeric::add(a, model::Numeric { mantissa, ..b });
+            sum.map_or((i256::ZERO, true), |sum| (sum.pack(), false))
         }),
     }
 }
