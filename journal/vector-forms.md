@@ -43,8 +43,13 @@ within one operator or expression. Spills get whatever the operator kept of its 
 | Arrow's `take` of no rows gave a dictionary without values, in `generate_series` | The fuzzer | Dictionaries go through our own `take`. |
 | COPY assumed that a piece's file name was flat | A load by hand | It reads both forms, and a test loads under the mode. |
 
-None of these was a wrong answer, and we know of no query that met them without the mode and the new checks. The last long
+None of these was a wrong answer, and we know of no query that met them without the mode and the new checks. The longest clean
 run, `FUZZ_SEED=150000 FUZZ_ROUNDS=60` at `4ce3221`, compared 29,388 statements with no difference.
+
+A later run (seed 160007) did find a wrong answer, which had nothing to do with forms and was there at `2ae11d2`. A run-time filter
+from a replicated build side is not exchanged between segments, but a higher join's filter had thinned that side differently on
+each. Such a higher filter is now exchanged (`planner/src/runtime_filter.rs`, `stacked_runtime_filters.sql`). The first guess, junk
+beneath a NULL key, was wrong: cutting batches had only changed which segment was dealt which rows.
 
 ### Does it find the bug?
 

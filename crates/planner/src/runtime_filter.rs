@@ -5,7 +5,10 @@
 //! A value that must reach, or not pass, one of the build side's is followed in the same way.
 //!
 //! Invariant: a scan filters by the keys of every site that might join its rows. If the rows will cross a motion,
-//! and each site has only a share of the build side, the sites therefore exchange their filters.
+//! and each site has only a share of the build side, the sites therefore exchange their filters. If each has all
+//! of the build side they do not, so a higher join's filter may thin that side only if it is the same on every site.
+
+use std::collections::HashSet;
 
 use expr::{Column, ColumnId, Expr};
 use model::Result;
@@ -15,12 +18,14 @@ use crate::finish::MotionIds;
 use crate::scalar::{filtered_column, widened_column};
 
 pub fn connect(root: &mut Node, motions: &mut MotionIds) -> Result<()> {
-    Connector { motions, filters: 0 }.connect(root, Gang::Coordinator)
+    Connector { motions, filters: 0, from_whole_builds: HashSet::new() }.connect(root, Gang::Coordinator)
 }
 
 struct Connector<'a> {
     motions: &'a mut MotionIds,
     filters: u16,
+    /// The filters that are not exchanged, though they must be the same on every site.
+    from_whole_builds: HashSet<RuntimeFilterId>,
 }
 
 impl Connector<'_> {
@@ -36,11 +41,19 @@ impl Connector<'_> {
             let Some(key) = key.filter(|_| self.filters < u16::MAX) else { continue };
             filter.id = RuntimeFilterId(self.filters);
             // A site that does not run the join would have no filter to use.
-            let mut descent =
-                Descent { id: filter.id, may_cross: gang == Gang::All, has_landed: false, has_crossed: false };
+            let mut descent = Descent {
+                id: filter.id,
+                from_whole_builds: &self.from_whole_builds,
+                may_cross: gang == Gang::All,
+                has_landed: false,
+                has_crossed: false,
+            };
             descent.follow(&mut node.inputs[0], &key, false);
             if descent.has_landed {
                 let needs_exchange = filter.exchange.is_some() && descent.has_crossed;
+                if descent.has_crossed && !needs_exchange {
+                    self.from_whole_builds.insert(filter.id);
+                }
                 filter.exchange = needs_exchange.then(|| self.motions.take()).transpose()?;
                 join.runtime_filters.push(filter);
                 self.filters += 1;
@@ -50,14 +63,15 @@ impl Connector<'_> {
     }
 }
 
-struct Descent {
+struct Descent<'a> {
     id: RuntimeFilterId,
+    from_whole_builds: &'a HashSet<RuntimeFilterId>,
     may_cross: bool,
     has_landed: bool,
     has_crossed: bool,
 }
 
-impl Descent {
+impl Descent<'_> {
     /// The parts of `key` are among the node's outputs. They go down only together.
     fn follow(&mut self, node: &mut Node, key: &[Column], is_past_motion: bool) {
         if let Operator::Scan(scan) = &mut node.operator {
@@ -73,12 +87,16 @@ impl Descent {
         if is_motion && !self.may_cross {
             return;
         }
+        // Such a build side decides which rows other sites get, so thinning it counts as crossing a motion.
+        let has_whole_build = matches!(&node.operator, Operator::Join(join)
+            if join.runtime_filters.iter().any(|filter| self.from_whole_builds.contains(&filter.id)));
         for (position, first) in sources(node, key[0], key.len()) {
             let source =
                 |part: &Column| sources(node, *part, key.len()).into_iter().find(|(input, _)| *input == position);
             let rest = key[1..].iter().map(|part| Some(source(part)?.1));
             if let Some(key) = [Some(first)].into_iter().chain(rest).collect::<Option<Vec<_>>>() {
-                self.follow(&mut node.inputs[position], &key, is_past_motion || is_motion);
+                let crosses = is_motion || (has_whole_build && position == 1);
+                self.follow(&mut node.inputs[position], &key, is_past_motion || crosses);
             }
         }
     }
