@@ -11,18 +11,19 @@
 use std::collections::HashSet;
 
 use expr::{Column, ColumnId, Expr};
-use model::Result;
-use plan::physical::{Gang, JoinKind, Node, Operator, RuntimeFilterId};
+use model::{Result, Rule, Rules};
+use plan::physical::{FilterBasis, Gang, JoinKind, Node, Operator, RuntimeFilterId};
 
 use crate::finish::MotionIds;
 use crate::scalar::{filtered_column, widened_column};
 
-pub fn connect(root: &mut Node, motions: &mut MotionIds) -> Result<()> {
-    Connector { motions, filters: 0, from_whole_builds: HashSet::new() }.connect(root, Gang::Coordinator)
+pub fn connect(root: &mut Node, motions: &mut MotionIds, rules: &Rules) -> Result<()> {
+    Connector { motions, rules, filters: 0, from_whole_builds: HashSet::new() }.connect(root, Gang::Coordinator)
 }
 
 struct Connector<'a> {
     motions: &'a mut MotionIds,
+    rules: &'a Rules,
     filters: u16,
     /// The filters that are not exchanged, though they must be the same on every site.
     from_whole_builds: HashSet<RuntimeFilterId>,
@@ -55,6 +56,10 @@ impl Connector<'_> {
                     self.from_whole_builds.insert(filter.id);
                 }
                 filter.exchange = needs_exchange.then(|| self.motions.take()).transpose()?;
+                self.rules.record(match filter.basis {
+                    FilterBasis::Keys(_) => Rule::RuntimeKeyFilter,
+                    FilterBasis::Bound { .. } => Rule::RuntimeRangeFilter,
+                });
                 join.runtime_filters.push(filter);
                 self.filters += 1;
             }
