@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use expr::{Aggregate, Coercion, Column, Expr};
 use itertools::Itertools;
-use model::catalog::{Privileges, Relation, Table, TableColumn};
+use model::catalog::{Distribution, Privileges, Relation, Table, TableColumn};
 use model::{LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::{Check, Logical, ScanColumn};
 use sqlparser::ast;
@@ -37,6 +37,13 @@ impl Found {
             row_id: self.row_id,
         }
     }
+}
+
+/// Whether any expression of the plan, or of a subquery in it, uses the column.
+fn reads(plan: &Logical, column: Column) -> bool {
+    let mut is_read = false;
+    plan.visit(&mut |node| is_read |= node.exprs().iter().any(|expr| expr.columns().contains(&column.id)));
+    is_read
 }
 
 pub(crate) fn no_such_column(table: &Table, name: &str) -> SqlError {
@@ -272,6 +279,10 @@ impl Binder<'_> {
         self.level().sources.push(source.aliased(alias)?);
         let plan = self.cross_join_items(Some(Logical::Scan(scan)), others)?;
         let plan = self.where_clause(plan, condition)?;
+        if table.distribution == Distribution::Replicated && reads(&plan, segment_id) {
+            // Each segment finds the rows in its own copy, so each would change different ones.
+            return Err(SqlError::unsupported("choosing the rows to change in a replicated table by gp_segment_id"));
+        }
         self.require_select_if_target_is_read(table);
         Ok(Found { plan, segment_id, row_id })
     }
