@@ -51,6 +51,10 @@ from a replicated build side is not exchanged between segments, but a higher joi
 each. Such a higher filter is now exchanged (`planner/src/runtime_filter.rs`, `stacked_runtime_filters.sql`). The first guess, junk
 beneath a NULL key, was wrong: cutting batches had only changed which segment was dealt which rows.
 
+An independent review then looked for other ways in which the copies of replicated rows can differ, and found one:
+`DELETE FROM t WHERE gp_segment_id = 0` emptied one copy of a replicated table and left the others. It is now refused
+(`replicated_copies.sql`).
+
 ### Does it find the bug?
 
 To put the bug back, `DictionaryValues::new` kept its NULLs and `verify` allowed them, so that only a wrong answer could show it.

@@ -12,3 +12,12 @@ SET ledgerline.exaggeration = 19;
 SELECT count(v) FROM spread r1 RIGHT JOIN small r2 ON r1.id = r2.a RIGHT JOIN small r3 ON r2.b = r3.a;
 SET ledgerline.exaggeration = 31;
 SELECT count(v) FROM spread r1 RIGHT JOIN small r2 ON r1.id = r2.a RIGHT JOIN small r3 ON r2.b = r3.a;
+
+-- Three deep: the middle filter is from a replicated side too, and crosses no motion, but it thins the lowest one's
+-- build side. So the highest filter must be exchanged. It is a filter of keys in one query, and of a range in the other.
+SET ledgerline.exaggeration = 19;
+SELECT count(r1.v) FROM spread r1 RIGHT JOIN small r2 ON r1.id = r2.a JOIN small r3 ON r2.b = r3.a RIGHT JOIN spread r4 ON r3.b = r4.v;
+SELECT count(r1.v) FROM spread r1 RIGHT JOIN small r2 ON r1.id = r2.a RIGHT JOIN small r3 ON r2.b = r3.a RIGHT JOIN small r4 ON r3.b < r4.b;
+SET ledgerline.exaggeration = 31;
+SELECT count(r1.v) FROM spread r1 RIGHT JOIN small r2 ON r1.id = r2.a JOIN small r3 ON r2.b = r3.a RIGHT JOIN spread r4 ON r3.b = r4.v;
+SELECT count(r1.v) FROM spread r1 RIGHT JOIN small r2 ON r1.id = r2.a RIGHT JOIN small r3 ON r2.b = r3.a RIGHT JOIN small r4 ON r3.b < r4.b;
