@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use arrow::array::*;
 use arrow::buffer::NullBuffer;
+use memory::CacheRoom;
 use model::batch::{flat_bytes, flatten};
 use model::copying::take;
 use model::dictionary::{DictionaryValues, TextDictionary};
@@ -22,7 +23,7 @@ use crate::cell::{MAX_BATCH_BYTES, check_size};
 
 /// About one for each worker that may share the evaluator.
 const REMEMBERED_DICTIONARIES: usize = 8;
-/// No broker accounts for the tables, so they are kept small.
+/// A larger table would not stay in a processor's cache.
 pub(super) const MAX_TABLE_BYTES: usize = 256 << 10;
 
 /// Whether the expression is a function of one text column, and does more than test it for NULL.
@@ -66,6 +67,7 @@ pub(super) struct Table {
     /// Text results again, as values for the dictionaries that are made of them.
     texts: Option<DictionaryValues>,
     longest_text: usize,
+    _room: Option<Arc<CacheRoom>>,
 }
 
 impl PerValue {
@@ -115,7 +117,7 @@ impl PerValue {
                     .then(|| self.apply(values, input).ok())
                     .flatten()
                     .map(|all| Table::new(all.array().clone()));
-                let kept = table.clone().filter(|table| flat_bytes(&table.results) <= MAX_TABLE_BYTES);
+                let kept = table.clone().and_then(Table::for_keeping);
                 self.update(values, |state| *state = kept.map_or(State::Unsuitable, State::Tabulated));
                 table
             }
@@ -148,7 +150,14 @@ impl Table {
         let offsets = offsets.or_else(|| results.as_binary_opt().map(BinaryArray::offsets));
         let longest_text = offsets.and_then(|offsets| offsets.lengths().max()).unwrap_or(0);
         let texts = results.as_string_opt().map(DictionaryValues::new);
-        Self { results, truths, texts, longest_text }
+        Self { results, truths, texts, longest_text, _room: None }
+    }
+
+    /// `None` if it is too large, or the query has no room for it.
+    pub fn for_keeping(self) -> Option<Self> {
+        let bytes = Some(flat_bytes(&self.results)).filter(|&bytes| bytes <= MAX_TABLE_BYTES)?;
+        let room = memory::room_to_cache(bytes + self.truths.as_ref().map_or(0, |truths| truths.len()))?;
+        Some(Self { _room: Some(Arc::new(room)), ..self })
     }
 
     /// Every key must be the position of a result, even beneath a NULL.
