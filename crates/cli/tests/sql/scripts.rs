@@ -32,6 +32,12 @@ async fn so_it_does_with_every_motion_relayed_through_a_ragged_grid() {
 }
 
 #[tokio::test]
+async fn so_it_does_with_batches_reencoded_between_operators() {
+    let seed = std::env::var("REENCODE_SEED").unwrap_or_else(|_| "1".to_owned());
+    run_scripts(3, 1, &format!("-c ledgerline.reencode={seed}")).await;
+}
+
+#[tokio::test]
 async fn so_it_does_with_every_rule_disabled() {
     run_scripts(3, 1, "-c ledgerline.disabled_rules=all").await;
 }

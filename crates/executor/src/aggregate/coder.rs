@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
-use arrow::compute;
 use arrow::datatypes::*;
 use memory::{Account, Reservation};
-use model::batch::{TextDictionary, flat_bytes};
-use model::copying::look_up;
+use model::batch::flat_bytes;
+use model::copying::{look_up, take};
+use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Layout, Result};
 
 use super::fold::strings_as;
@@ -143,7 +143,7 @@ struct Memo {
 
 impl StringCoder {
     fn encode(&mut self, array: &ArrayRef) -> Result<Codes> {
-        let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() else {
+        let Some(dictionary) = TextDictionary::of(array) else {
             return Ok(Codes::Wide(self.interner.intern_all(&as_bytes(array)).into()));
         };
         let values = as_bytes(dictionary.values());
@@ -205,8 +205,8 @@ impl StringCoder {
         let keys = UInt32Array::new(codes.iter().map(|&code| code as u32).collect(), nulls);
         let values = strings_as(self.layout, interner.into_values())?;
         Ok(match self.layout {
-            Layout::Text => Arc::new(TextDictionary::try_new(keys, values)?),
-            _ => compute::take(&values, &keys, None)?,
+            Layout::Text => TextDictionary::new(keys, &DictionaryValues::new(values.as_string()))?.into_array(),
+            _ => take(&values, &keys)?,
         })
     }
 }

@@ -181,7 +181,7 @@ pub(super) fn by_numerics(
     args: &[Datum],
     mut step: impl FnMut(&[View], usize) -> Result<model::Numeric>,
 ) -> Option<ArrayRef> {
-    let (views, rows) = (call.views(args), args.iter().map(|arg| arg.array.len()).max()?);
+    let (views, rows) = (call.views(args), args.iter().map(|arg| arg.array().len()).max()?);
     let nulls = either_null(&args[0], args.last()?);
     let mut results = Vec::with_capacity(rows);
     for row in 0..rows {
@@ -189,7 +189,7 @@ pub(super) fn by_numerics(
         results.push(if is_null { i256::ZERO } else { step(&views, row).ok()?.pack() });
     }
     let results = Datum::rows(array_of(results, nulls));
-    let Decimal { precision, scale } = call.ty else { return Some(results.array) };
+    let Decimal { precision, scale } = call.ty else { return Some(results.array().clone()) };
     let units = map(&results, |bits: i256| {
         numeric::to_units(model::Numeric::unpack(bits), precision, scale).map_or((0, true), |units| (units, false))
     });
@@ -205,7 +205,7 @@ fn by_pairs(
 }
 
 fn converted(call: &Call, args: &[Datum], position: usize, to: Type) -> Option<Datum> {
-    Some(Datum { array: cast::convert_exact(&args[position], call.argument_types[position], to)?, ..args[position] })
+    Some(args[position].with_array(cast::convert_exact(&args[position], call.argument_types[position], to)?))
 }
 
 #[inline]
@@ -225,7 +225,12 @@ fn add(call: &Call, args: &[Datum], sign: i8) -> Option<ArrayRef> {
         }),
         _ => zip(&a, &b, |a: i256, b: i256| {
             let (a, b) = (model::Numeric::unpack(a), model::Numeric::unpack(b));
-            let sum = numeric::add(a, if sign > 0 { b } else { numeric::negate(b) });
+            // The bits beneath a NULL may have any scale and mantissa. Skipping those rows is twice as slow.
+            if a.scale.max(b.scale) > Type::MAX_PRECISION {
+                return (i256::ZERO, true);
+            }
+            let mantissa = if sign > 0 { b.mantissa } else { b.mantissa.wrapping_neg() };
+            let sum = numeric::add(a, model::Numeric { mantissa, ..b });
             sum.map_or((i256::ZERO, true), |sum| (sum.pack(), false))
         }),
     }
