@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use arrow::array::{BooleanArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::{FilterBuilder, take};
+use arrow::compute::FilterBuilder;
+use model::copying::take;
 use model::{Result, Rule};
 
 use super::merge::merge;
@@ -42,13 +43,13 @@ fn run_on(node: &Node, run: Run, wanted: &BooleanBuffer, input: &Input) -> Resul
         node,
         &Input { columns: &columns, rows: count, may_speculate: input.may_speculate && !speculates, ..*input },
     )?;
-    if datum.scalar {
+    if datum.is_scalar() {
         return Ok(datum);
     }
     let mut ranks = vec![0; input.rows];
     (0..).zip(wanted.set_indices()).for_each(|(rank, row)| ranks[row] = rank);
     let ranks = UInt32Array::new(ranks.into(), Some(NullBuffer::new(wanted.clone())));
-    Ok(Datum::rows(take(&datum.array, &ranks, None)?))
+    Ok(Datum::rows(take(datum.array(), &ranks)?))
 }
 
 fn booleans(values: BooleanBuffer, valid: Option<BooleanBuffer>) -> Datum {
