@@ -25,44 +25,47 @@ async fn try_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, thei
     let described = succeeded(reference.query(their_query).await)?;
     let Reply::Columns(columns) = described.first()? else { return None };
     let names: Vec<_> = (0..columns.len()).map(|position| format!("c{position}")).collect();
-    let create = |view: &str, query: &str| format!("CREATE TEMP VIEW {view} ({}) AS {query}", names.join(", "));
-    succeeded(reference.query(&create("original", their_query)).await)?;
+    let view = texts(reference.query("SELECT current_schema || '.round_trip'").await).concat().pop()?;
+    let create = |query: &str| format!("CREATE VIEW {view} ({}) AS {query}", names.join(", "));
+    let read = format!("TABLE {view}");
+    succeeded(reference.query(&create(their_query)).await)?;
     let changes = changes(reference).await?;
     succeeded(reference.query(&changes).await)?;
-    let expected = succeeded(reference.query("TABLE original").await)?;
+    let expected = succeeded(reference.query(&read).await)?;
 
-    for step in [create("original", query), changes.clone()] {
-        let replies = ours.query(&step).await;
-        if succeeded(replies.clone()).is_none() {
-            return Some(RoundTrip::Differed(format!("{step}\nLedgerline: {replies:?}")));
-        }
-    }
-    if let Some(how) = difference("", &expected, &ours.query("TABLE original").await) {
+    let got = read_after(ours, &[&create(query), &changes], &read).await;
+    if let Some(how) = difference("", &expected, &got) {
         return Some(RoundTrip::Differed(format!("as a view, after {changes}\n{how}")));
     }
-    for (view, is_pretty) in [("remade", false), ("remade_pretty", true)] {
-        let printed = ours.query(&format!("SELECT pg_get_viewdef('original'::regclass, {is_pretty})")).await;
-        let text = texts(printed).concat().concat();
-        // The text is read in a third time zone, and the view in the same one as the original.
-        let remake = format!("SET LOCAL timezone = 'Asia/Tokyo'; {} {READERS_ZONE}", create(view, &text));
-        // PostgreSQL's planner needs a hint in some queries, which Ledgerline's text does not have.
-        let checks_postgres = is_pretty && query == their_query;
-        for (wire, system) in [(&mut *ours, "Ledgerline"), (&mut *reference, "PostgreSQL")] {
-            if system == "PostgreSQL" && !checks_postgres {
-                continue;
-            }
-            let made = wire.query(&remake).await;
-            let got = if succeeded(made.clone()).is_some() { wire.query(&format!("TABLE {view}")).await } else { made };
-            if system == "PostgreSQL" && got.iter().any(|it| matches!(it, Reply::Error { code, .. } if code == "57014"))
-            {
-                return None;
-            }
-            if let Some(how) = difference("", &expected, &got) {
-                return Some(RoundTrip::Differed(format!("remade on {system}, after {changes}, from\n{text}\n{how}")));
-            }
+    let print = format!("SELECT pg_get_viewdef('{view}'::regclass), pg_get_viewdef('{view}'::regclass, true)");
+    let [plain, pretty] = <[String; 2]>::try_from(texts(ours.query(&print).await).concat()).expect("two definitions");
+    let mut remakes = vec![(false, &plain), (false, &pretty)];
+    // PostgreSQL's planner needs a hint in some queries, which Ledgerline's text does not have.
+    remakes.extend((query == their_query).then_some((true, &pretty)));
+    for (on_postgres, text) in remakes {
+        let (wire, system) = if on_postgres { (&mut *reference, "PostgreSQL") } else { (&mut *ours, "Ledgerline") };
+        // The text is read in a third time zone.
+        let remake = format!("DROP VIEW {view}; SET LOCAL timezone = 'Asia/Tokyo'; {} {READERS_ZONE}", create(text));
+        let got = read_after(wire, &[&remake], &read).await;
+        if on_postgres && got.iter().any(|reply| matches!(reply, Reply::Error { code, .. } if code == "57014")) {
+            return None;
+        }
+        if let Some(how) = difference("", &expected, &got) {
+            return Some(RoundTrip::Differed(format!("remade on {system}, after {changes}, from\n{text}\n{how}")));
         }
     }
     Some(RoundTrip::Agreed)
+}
+
+/// The answer to `read`, or the replies to the first step that fails.
+async fn read_after(wire: &mut Wire, steps: &[&str], read: &str) -> Vec<Reply> {
+    for step in steps {
+        let replies = wire.query(step).await;
+        if succeeded(replies.clone()).is_none() {
+            return replies;
+        }
+    }
+    wire.query(read).await
 }
 
 const READERS_ZONE: &str = "SET LOCAL timezone = 'America/St_Johns';";
@@ -74,7 +77,7 @@ async fn changes(reference: &mut Wire) -> Option<String> {
         FROM pg_class, LATERAL (SELECT array_agg(quote_ident(attname) ORDER BY attnum) FROM pg_attribute
             WHERE attrelid = pg_class.oid AND attnum > 0 AND NOT attisdropped) a(attnames)
         WHERE relkind = 'r' AND relnamespace <> 'pg_catalog'::regnamespace AND pg_table_is_visible(oid) AND oid IN (
-            SELECT refobjid FROM pg_depend JOIN pg_rewrite r ON objid = r.oid WHERE ev_class = 'original'::regclass)
+            SELECT refobjid FROM pg_depend JOIN pg_rewrite r ON objid = r.oid WHERE ev_class = 'round_trip'::regclass)
         ORDER BY relname";
     let mut sql = String::new();
     let mut free_name = "\"Order\"".to_owned();

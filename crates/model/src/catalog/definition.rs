@@ -16,6 +16,8 @@ pub struct Definition {
     /// One entry for each FROM item that reads a table or a view, as in PostgreSQL's range table.
     pub range_table: Arc<[RangeEntry]>,
     pub terms: Arc<[Term]>,
+    /// The tables and views that it reads, or names as a `regclass`. Each comes once.
+    pub dependencies: Arc<[ObjectId]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -47,17 +49,13 @@ pub enum Term {
     Qualifier(RangeIndex),
     /// The present name of a column of that FROM item or, in a check, of the table that is checked.
     Column(Option<RangeIndex>, ColumnNumber),
-    /// A literal as the session that wrote it read it. The `regclass` of a system relation is its oid.
+    /// A literal as the session that wrote it read it. A `regclass` is its oid.
     Constant(Value, Type),
-    /// A `regclass` literal that names a table or a view.
-    Regclass(ObjectId),
 }
 
 impl Definition {
-    /// The relations that it reads or names. One may come more than once.
     pub fn relations(&self) -> impl Iterator<Item = ObjectId> {
-        let named = self.terms.iter().filter_map(|term| if let Term::Regclass(id) = term { Some(*id) } else { None });
-        self.range_table.iter().map(|entry| entry.relation).chain(named)
+        self.dependencies.iter().copied()
     }
 
     pub fn entry(&self, index: RangeIndex) -> Option<&RangeEntry> {
@@ -85,6 +83,6 @@ impl Definition {
             Term::Column(None, number) => Term::Column(None, new_number(*number)),
             other => other.clone(),
         };
-        Self { range_table: self.range_table.clone(), terms: self.terms.iter().map(renumber).collect() }
+        Self { terms: self.terms.iter().map(renumber).collect(), ..self.clone() }
     }
 }

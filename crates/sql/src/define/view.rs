@@ -1,5 +1,6 @@
 //! CREATE VIEW. How a view keeps its meaning is told in [`crate::stored`].
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use model::catalog::{Relation, TableColumn, View};
@@ -8,7 +9,7 @@ use model::{ColumnNumber, Result, SqlError, SqlState, Value};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::relation::wrong_kind;
-use crate::scope::Field;
+use crate::scope::{Field, refuse};
 use crate::syntax::{CreateView, syntax_error};
 use crate::write::check_distinct_columns;
 
@@ -52,10 +53,22 @@ impl Binder<'_> {
                 let new = view(old.id);
                 // This fails if the view would now read itself.
                 self.for_stored_text().expand_view(&new)?;
+                refuse(self.depends_on_itself(&new), "a view that depends on itself through a regclass")?;
                 self.replace(Relation::View(old), Relation::View(new))?;
             }
         }
         Ok(self.defined("CREATE VIEW"))
+    }
+
+    fn depends_on_itself(&self, view: &View) -> bool {
+        let mut pending: Vec<_> = view.query.relations().collect();
+        let mut seen = HashSet::new();
+        while let Some(id) = pending.pop() {
+            if let (true, Some(Relation::View(other))) = (seen.insert(id), self.catalog.get(id)) {
+                pending.extend(other.query.relations());
+            }
+        }
+        seen.contains(&view.id)
     }
 
     /// Other views may read this one, so it can only gain columns at its end.

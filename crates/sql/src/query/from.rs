@@ -46,7 +46,8 @@ impl Binder<'_> {
 
     fn table_reference(&mut self, item: &ast::FromItem) -> Result<FromItem> {
         let alias = item.alias.as_ref();
-        let (plan, source) = match &item.source {
+        let start = self.recorded_so_far();
+        let (mut plan, source) = match &item.source {
             ast::FromSource::Named(name) => self.read_named(name, alias.map(|alias| alias.name.as_str()))?,
             ast::FromSource::Function { name, args, with_ordinality } => {
                 self.table_function(name, args, *with_ordinality, alias)?
@@ -65,7 +66,7 @@ impl Binder<'_> {
                 (joined.plan, Source::anonymous(unqualified_fields(&joined.sources).cloned().collect()))
             }
         };
-        self.record_source(item, &source);
+        self.record_source(start, item, &mut plan, &source)?;
         Ok(FromItem { plan, sources: vec![source.aliased(alias)?] })
     }
 

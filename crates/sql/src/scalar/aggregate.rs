@@ -34,7 +34,7 @@ const MISSING: [&str; 7] =
     ["json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg", "xmlagg", "bit_xor", "range_agg"];
 const MAX_GROUPING_ARGUMENTS: usize = 31;
 
-pub(crate) fn is_aggregate(name: &str) -> bool {
+pub(super) fn is_aggregate(name: &str) -> bool {
     [&PLAIN[..], &ORDERED_SET, &MISSING, &statistics::OF_ONE, &statistics::OF_TWO]
         .iter()
         .any(|names| names.contains(&name))

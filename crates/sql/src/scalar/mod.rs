@@ -10,7 +10,6 @@ mod statistics;
 mod subquery;
 mod window;
 
-pub(crate) use aggregate::is_aggregate;
 use expr::{Coercion, CompareOp, Expr, unify};
 pub(crate) use function::no_such_function;
 pub(crate) use literal::{INTERVAL_FIELDS, round_time};

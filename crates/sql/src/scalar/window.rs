@@ -106,7 +106,8 @@ impl Binder<'_> {
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
                 let offset = rest.first().map_or_else(|| expr::number_literal("1"), integer)?;
                 let default = rest.get(1).cloned().unwrap_or_else(|| Expr::null(value.ty()));
-                let both = unify(name, vec![value.clone(), default])?;
+                let mut both = unify(name, vec![value.clone(), default])?;
+                both.iter_mut().try_for_each(|operand| self.record_operand(operand))?;
                 let [value, default] = <[Expr; 2]>::try_from(both).map_err(|_| missing.clone())?;
                 match name {
                     "lag" => (value.ty(), WindowFunction::Lag { value, offset, default }),

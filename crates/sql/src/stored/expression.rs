@@ -4,7 +4,7 @@ use std::ptr::from_ref;
 
 use expr::{ColumnId, quote_identifier};
 use itertools::Itertools;
-use model::catalog::Term;
+use model::catalog::{Relation, Term};
 use model::oids::TYPES;
 use model::{ColumnNumber, ObjectId, Registry, Result, SqlError, Type, Value};
 use plan::{FrameExclusion, FrameUnits};
@@ -245,12 +245,8 @@ impl Writer {
         match (self.recorded.constants.get(&from_ref(node)).cloned(), literal) {
             (Some((Value::Bytes(value), ty @ Type::Reg(Registry::Class))), _) => {
                 let (oid, _) = expr::reg_parts(&value);
-                let is_users = self.catalog.get(ObjectId(oid)).is_some();
-                self.term(if is_users {
-                    Term::Regclass(ObjectId(oid))
-                } else {
-                    Term::Constant(Value::Int(oid.into()), ty)
-                });
+                self.term(Term::Constant(Value::Int(oid.into()), ty));
+                self.dependencies.extend(self.catalog.get(ObjectId(oid)).map(Relation::id));
             }
             (Some((value, ty)), _) => self.term(Term::Constant(value, ty)),
             (None, Literal::Null) => self.sql("NULL"),

@@ -97,7 +97,6 @@ impl Printer<'_> {
                     sql += &self.regclass(ObjectId(*oid as u32));
                 }
                 Term::Constant(value, ty) => sql += &constant(value, *ty, self.reader.time_zone())?,
-                Term::Regclass(relation) => sql += &self.regclass(*relation),
             }
         }
         Ok(sql)

@@ -203,6 +203,7 @@ impl Writer {
         let index = RangeIndex(self.range_table.len() as u32);
         let alias = alias.map(|alias| self.aliases.take(&alias.name));
         self.range_table.push(RangeEntry { relation: relation.id(), alias });
+        self.dependencies.insert(relation.id());
         self.term(Term::Relation(index));
         let stored = relation.columns().iter().map(|column| Term::Column(Some(index), column.number));
         let hidden = source.hidden.iter().map(|field| (field, Term::Name(field.name.clone())));

@@ -16,7 +16,6 @@ use plan::logical::Logical;
 
 use crate::binder::Binder;
 use crate::query::{Rows, returns_set};
-use crate::scalar::is_aggregate;
 use crate::scope::{Field, Source};
 use crate::syntax::ast;
 
@@ -51,6 +50,16 @@ pub(super) struct Using {
 struct Untyped {
     node: *const ast::Expr,
     text: String,
+    /// Whether it is a whole output of the query that is being bound, which gives it no type but text.
+    is_output: bool,
+}
+
+/// How much had been noted when a construct began to be bound.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mark {
+    untyped: usize,
+    in_plan: usize,
+    readings: usize,
 }
 
 /// A text, and the value and type that it was read as.
@@ -65,21 +74,39 @@ fn session_literal(expr: &Expr) -> Option<(&str, Type)> {
     (is_moment || *to == Type::Reg(Registry::Class)).then_some((text, *to))
 }
 
-/// The operand that BETWEEN or IN compares several times, and how many more times than once at least.
-fn repeated_operand(node: &ast::Expr) -> Option<(&ast::Expr, usize)> {
+/// The operands that a comparison reads more than once, each as many times as it is read again at least.
+fn repeated_operands(node: &ast::Expr) -> Vec<&ast::Expr> {
+    // In ordering two rows, each field but the last is compared twice.
+    fn leading_fields(row: &ast::Expr) -> &[ast::Expr] {
+        if let ast::Expr::Row(fields) = row { &fields[..fields.len().saturating_sub(1)] } else { &[] }
+    }
     match node {
-        ast::Expr::Between { value, symmetric, .. } => Some((value, if *symmetric { 3 } else { 1 })),
-        ast::Expr::InList { value, items, .. } => {
-            Some((value, items.iter().filter(|item| matches!(item, ast::Expr::Column(_))).count().saturating_sub(1)))
+        ast::Expr::Between { value, low, high, symmetric, .. } => {
+            let mut repeated = if *symmetric { vec![&**value, value, value, low, high] } else { vec![&**value] };
+            repeated.extend([value, low, high].into_iter().flat_map(|row| leading_fields(row)));
+            repeated
         }
-        _ => None,
+        ast::Expr::InList { value, items, .. } => {
+            items.iter().filter(|item| matches!(item, ast::Expr::Column(_))).skip(1).map(|_| &**value).collect()
+        }
+        ast::Expr::Infix(left, operator, right) if matches!(operator.as_str(), "<" | "<=" | ">" | ">=") => {
+            leading_fields(left).iter().chain(leading_fields(right)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+impl Untyped {
+    fn of(node: &ast::Expr) -> Option<Self> {
+        let ast::Expr::Literal(ast::Literal::Text(text)) = node else { return None };
+        Some(Self { node, text: text.clone(), is_output: false })
     }
 }
 
 /// Whether binding moves the node's operands out of its expression, into the plan.
 fn has_operands_in_plan(node: &ast::Expr) -> bool {
     match node {
-        ast::Expr::Call(call) => call.over.is_some() || is_aggregate(&call.name) || returns_set(&call.name),
+        ast::Expr::Call(call) => returns_set(&call.name),
         ast::Expr::Quantified { .. } => true,
         _ => false,
     }
@@ -118,15 +145,45 @@ impl Binder<'_> {
     }
 
     pub fn record_label(&mut self, output: &ast::Expr, label: &str) {
-        self.record(|recorder| drop(recorder.labels.insert(output, label.to_owned())));
+        let Some(recorder) = &mut self.recorder else { return };
+        recorder.labels.insert(output, label.to_owned());
+        if let Some(literal) = recorder.untyped.last_mut().filter(|literal| literal.node == from_ref(output)) {
+            literal.is_output = true;
+        }
     }
 
     pub fn record_output(&mut self, item: &ast::Expr, position: usize) {
         self.record(|recorder| recorder.outputs.extend([(from_ref(item), position)]));
     }
 
-    pub fn record_source(&mut self, item: &ast::FromItem, source: &Source) {
-        self.record(|recorder| drop(recorder.sources.insert(item, source.clone())));
+    pub fn recorded_so_far(&self) -> Mark {
+        self.recorder.as_ref().map_or_else(Mark::default, |recorder| Mark {
+            untyped: recorder.untyped.len(),
+            in_plan: recorder.in_plan.len(),
+            readings: recorder.readings.len(),
+        })
+    }
+
+    /// Notes a FROM item that was begun at `start`. No literal in it is left untyped.
+    pub fn record_source(
+        &mut self,
+        start: Mark,
+        item: &ast::FromItem,
+        plan: &mut Logical,
+        source: &Source,
+    ) -> Result<()> {
+        let Some(recorder) = &mut self.recorder else { return Ok(()) };
+        recorder.sources.insert(item, source.clone());
+        let literals = recorder.untyped.split_off(start.untyped);
+        if !literals.is_empty() {
+            self.read_literals_in_plan(plan)?;
+        }
+        self.recorder().settle(literals, start.readings).map(drop)
+    }
+
+    /// Notes the literals in an operand that has its type, and that is about to move into the plan.
+    pub fn record_operand(&mut self, operand: &mut Expr) -> Result<()> {
+        if self.recorder.is_some() { self.read_literals(operand) } else { Ok(()) }
     }
 
     pub fn record_using(
@@ -149,28 +206,24 @@ impl Binder<'_> {
     }
 
     pub fn record_scalar(&mut self, node: &ast::Expr, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
-        let Some(recorder) = &self.recorder else { return bind(self) };
-        let first_literal = recorder.untyped.len();
-        let first_reading = recorder.readings.len();
+        if self.recorder.is_none() {
+            return bind(self);
+        }
+        let start = self.recorded_so_far();
         let mut bound = bind(self)?;
         let recorder = self.recorder();
-        match (node, &bound) {
-            (ast::Expr::Column(_), Expr::Column(column)) => recorder.columns.extend([(from_ref(node), *column)]),
-            (ast::Expr::Literal(ast::Literal::Text(text)), _) => {
-                recorder.untyped.push(Untyped { node, text: text.clone() });
-            }
-            _ => {}
+        if let (ast::Expr::Column(_), Expr::Column(column)) = (node, &bound) {
+            recorder.columns.insert(node, *column);
         }
-        if bound.ty() == Type::Unknown || recorder.untyped.len() == first_literal {
+        recorder.untyped.extend(Untyped::of(node));
+        if bound.ty() == Type::Unknown || recorder.untyped.len() == start.untyped {
             return Ok(bound);
         }
-        let mut literals = recorder.untyped.split_off(first_literal);
-        if let Some((operand @ ast::Expr::Literal(ast::Literal::Text(text)), repeats)) = repeated_operand(node) {
-            literals.extend((0..repeats).map(|_| Untyped { node: operand, text: text.clone() }));
-        }
+        let mut literals = recorder.untyped.split_off(start.untyped);
+        literals.extend(repeated_operands(node).into_iter().filter_map(Untyped::of));
         self.read_literals(&mut bound)?;
         let recorder = self.recorder();
-        let others = recorder.settle(literals, first_reading)?;
+        let others = recorder.settle(literals, start.readings)?;
         if has_operands_in_plan(node) {
             recorder.in_plan.extend(others);
         }
@@ -187,23 +240,26 @@ impl Binder<'_> {
     }
 
     pub fn record_query(&mut self, bind: impl FnOnce(&mut Self) -> Result<Rows>) -> Result<Rows> {
-        let Some(recorder) = &self.recorder else { return bind(self) };
-        let first_literal = recorder.untyped.len();
-        let first_in_plan = recorder.in_plan.len();
-        let first_reading = recorder.readings.len();
+        if self.recorder.is_none() {
+            return bind(self);
+        }
+        let start = self.recorded_so_far();
         let mut rows = bind(self)?;
         self.read_literals_in_plan(&mut rows.plan)?;
         rows.outputs.iter_mut().try_for_each(|(_, output)| self.read_literals(output))?;
         let recorder = self.recorder();
-        let mut literals = recorder.untyped.split_off(first_literal);
-        literals.extend(recorder.in_plan.split_off(first_in_plan));
-        let others = recorder.settle(literals, first_reading)?;
+        let (mut others, mut literals): (Vec<_>, Vec<_>) =
+            recorder.untyped.drain(start.untyped..).partition(|literal| literal.is_output);
+        literals.extend(recorder.in_plan.split_off(start.in_plan));
+        others.extend(recorder.settle(literals, start.readings)?);
         // A set operation around the query gives these their types.
-        let is_output = |literal: &Untyped| {
+        let is_still_untyped = |literal: &Untyped| {
             let untyped = Expr::Literal(Value::Text(literal.text.clone()), Type::Unknown);
             rows.outputs.iter().any(|(_, output)| *output == untyped)
         };
-        recorder.untyped.extend(others.into_iter().filter(is_output));
+        recorder
+            .untyped
+            .extend(others.into_iter().filter(is_still_untyped).map(|literal| Untyped { is_output: false, ..literal }));
         Ok(rows)
     }
 

@@ -1,12 +1,12 @@
 //! The state of turning a syntax tree, and what was recorded of it, into a [`Definition`].
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::Hash;
 use std::rc::Rc;
 
 use expr::{ColumnId, Expr};
 use model::catalog::{Catalog, Definition, RangeEntry, Term};
-use model::{Result, SqlError};
+use model::{ObjectId, Result, SqlError};
 
 use super::Recorder;
 use super::expression::spell_type;
@@ -21,6 +21,7 @@ pub(super) struct Writer {
     pub catalog: Catalog,
     pub recorded: Rc<Recorder>,
     pub range_table: Vec<RangeEntry>,
+    pub dependencies: BTreeSet<ObjectId>,
     pub aliases: UniqueNames,
     /// How to refer to each column of the FROM items that have been written.
     pub references: HashMap<ColumnId, Vec<Term>>,
@@ -39,6 +40,7 @@ impl Writer {
             catalog: binder.catalog.clone(),
             recorded: binder.recorder.take().expect("the definition was recorded").into(),
             range_table: Vec::new(),
+            dependencies: BTreeSet::new(),
             aliases: UniqueNames::default(),
             references: HashMap::new(),
             terms: Vec::new(),
@@ -47,7 +49,11 @@ impl Writer {
     }
 
     pub fn finish(self) -> Definition {
-        Definition { range_table: self.range_table.into(), terms: self.terms.into() }
+        Definition {
+            range_table: self.range_table.into(),
+            terms: self.terms.into(),
+            dependencies: self.dependencies.into_iter().collect(),
+        }
     }
 
     pub fn sql(&mut self, text: &str) {

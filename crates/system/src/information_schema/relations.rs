@@ -87,8 +87,7 @@ const VIEWS: System = relation!(information_schema.views(13005), |snapshot|
 /// Each view, with each of the asker's relations that it reads.
 fn uses(snapshot: &Snapshot) -> impl Iterator<Item = (&View, &Relation)> {
     snapshot.catalog.relations().filter_map(as_users_view).flat_map(move |view| {
-        let read: std::collections::BTreeSet<_> = view.query.relations().collect();
-        let owned = read.into_iter().filter(|id| snapshot.acts_as(snapshot.owner(*id)));
+        let owned = view.query.relations().filter(|id| snapshot.acts_as(snapshot.owner(*id)));
         owned.filter_map(move |id| Some((view, snapshot.catalog.get(id)?)))
     })
 }

@@ -189,13 +189,7 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
     found.extend(relation.checks().iter().map(|check| ((PG_CONSTRAINT.heading.id, Some(check.id)), own, 'a')));
     if let Some(view) = as_users_view(relation) {
         found.push((rule, own, 'i'));
-        found.extend(
-            view.query
-                .relations()
-                .collect::<std::collections::BTreeSet<_>>()
-                .into_iter()
-                .map(|id| (rule, class(id), 'n')),
-        );
+        found.extend(view.query.relations().map(|id| (rule, class(id), 'n')));
     }
     found
 }

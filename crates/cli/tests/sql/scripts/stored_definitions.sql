@@ -39,6 +39,11 @@ SELECT unnest('{2025-06-01}'::timestamptz[]);
 SELECT coalesce(nullif(at, '2025-01-31 20:00'), '2025-06-01'), CASE at WHEN '2025-01-31 20:00' THEN 'first' END, greatest(at, '2025-02-01') FROM bill;
 SELECT '2025-06-01 10:00:00.567'::timestamptz(1), '0044-03-15 BC'::timestamptz, 'infinity'::timestamptz;
 WITH RECURSIVE r(at) AS (SELECT min(at) FROM bill UNION SELECT '2025-06-01' FROM r) SELECT * FROM r;
+SELECT lead(at, 1, '2099-12-31') OVER w, lead(at, 1, '2099-12-31') OVER w - at, lead(due, 1, '2099-12-31') OVER w FROM bill WINDOW w AS (ORDER BY at);
+SELECT '2025-06-01' AS label, * FROM generate_series('2025-06-01', timestamptz '2025-06-01 02:00', '1 hour'), (SELECT '2025-06-01') s;
+SELECT (at, amount) IN (('2025-01-31 20:00', 100), ('2025-01-31 20:00', 10)), (at, amount) < ('2025-01-31 21:00', 0) FROM bill;
+-- expect: 0A000
+CREATE VIEW two_types AS SELECT (at, due) < ('2025-02-01', '2025-02-01') FROM bill;
 -- expect: 0A000
 CREATE VIEW two_types AS SELECT CASE at WHEN '2025-02-01' THEN '2025-02-01' END FROM bill;
 CREATE VIEW invalid AS SELECT amount FROM bill WHERE at < 'never';
@@ -84,6 +89,8 @@ CREATE TABLE pointing (id int, target text DEFAULT 'named'::regclass);
 ALTER TABLE named RENAME TO renamed;
 CREATE TABLE named (id int);
 TABLE naming;
+-- expect: 0A000
+CREATE OR REPLACE VIEW naming AS SELECT 'naming'::regclass::text AS own, '' AS system;
 INSERT INTO pointing (id) VALUES (1);
 DROP TABLE renamed;
 DROP VIEW naming;
