@@ -25,15 +25,19 @@ async fn try_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, thei
     let described = succeeded(reference.query(their_query).await)?;
     let Reply::Columns(columns) = described.first()? else { return None };
     let names: Vec<_> = (0..columns.len()).map(|position| format!("c{position}")).collect();
-    let view = texts(reference.query("SELECT current_schema || '.round_trip'").await).concat().pop()?;
+    // In a schema of its own, the view is not among what a query of the catalog lists.
+    let schema = texts(reference.query("SELECT 'views_of_' || current_schema").await).concat().pop()?;
+    let create_schema = format!("CREATE SCHEMA {schema}");
+    succeeded(reference.query(&create_schema).await)?;
+    let view = format!("{schema}.round_trip");
     let create = |query: &str| format!("CREATE VIEW {view} ({}) AS {query}", names.join(", "));
     let read = format!("TABLE {view}");
     succeeded(reference.query(&create(their_query)).await)?;
-    let changes = changes(reference).await?;
+    let changes = changes(reference, &view).await?;
     succeeded(reference.query(&changes).await)?;
     let expected = succeeded(reference.query(&read).await)?;
 
-    let got = read_after(ours, &[&create(query), &changes], &read).await;
+    let got = read_after(ours, &[&create_schema, &create(query), &changes], &read).await;
     if let Some(how) = difference("", &expected, &got) {
         return Some(RoundTrip::Differed(format!("as a view, after {changes}\n{how}")));
     }
@@ -72,16 +76,18 @@ const READERS_ZONE: &str = "SET LOCAL timezone = 'America/St_Johns';";
 
 /// Statements that swap the names of two columns in each table that the view reads, and give each table the name of the
 /// one before it. Then they change the settings.
-async fn changes(reference: &mut Wire) -> Option<String> {
-    let tables = "SELECT oid::regclass, quote_ident(relname), attnames[1], attnames[2]
+async fn changes(reference: &mut Wire, view: &str) -> Option<String> {
+    let tables = format!(
+        "SELECT oid::regclass, quote_ident(relname), attnames[1], attnames[2]
         FROM pg_class, LATERAL (SELECT array_agg(quote_ident(attname) ORDER BY attnum) FROM pg_attribute
             WHERE attrelid = pg_class.oid AND attnum > 0 AND NOT attisdropped) a(attnames)
         WHERE relkind = 'r' AND relnamespace <> 'pg_catalog'::regnamespace AND pg_table_is_visible(oid) AND oid IN (
-            SELECT refobjid FROM pg_depend JOIN pg_rewrite r ON objid = r.oid WHERE ev_class = 'round_trip'::regclass)
-        ORDER BY relname";
+            SELECT refobjid FROM pg_depend JOIN pg_rewrite r ON objid = r.oid WHERE ev_class = '{view}'::regclass)
+        ORDER BY relname"
+    );
     let mut sql = String::new();
     let mut free_name = "\"Order\"".to_owned();
-    for row in texts(succeeded(reference.query(tables).await)?) {
+    for row in texts(succeeded(reference.query(&tables).await)?) {
         if let [table, _, first, second] = row.as_slice() {
             for (old, new) in [(first.as_str(), "spare"), (second, first), ("spare", second)] {
                 sql += &format!("ALTER TABLE {table} RENAME {old} TO {new}; ");

@@ -34,8 +34,9 @@ impl Binder<'_> {
         let temp_schema = self.environment.temp_schema();
         let is_temporary = *temporary
             || query
-                .relations()
-                .filter_map(|id| self.catalog.get(id))
+                .range_table
+                .iter()
+                .filter_map(|entry| self.catalog.get(entry.relation))
                 .any(|relation| relation.name().schema == temp_schema);
         let name = self.place(name, is_temporary)?;
         let view = |id| Arc::new(View { id, name: name.clone(), columns, query });

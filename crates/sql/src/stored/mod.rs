@@ -42,8 +42,9 @@ impl Reader for Exact {
     }
 }
 
+/// It is the pretty form, in which a long sum does not nest too deeply for the grammar.
 fn exact_sql(catalog: &Catalog, definition: &Definition, checked: &[TableColumn]) -> Result<String> {
-    Printer { catalog, reader: &Exact, is_pretty: false }.print(definition, checked)
+    Printer { catalog, reader: &Exact, is_pretty: true }.print(definition, checked)
 }
 
 impl<'a> Binder<'a> {
