@@ -41,7 +41,7 @@ pub(crate) fn parse(sql: &str) -> Result<Vec<u8>> {
     unsafe { assign_max_stack_depth(STACK_KILOBYTES, std::ptr::null_mut()) };
     // SAFETY: the text ends in NUL. The result holds either an error with a message or `len` bytes, which are copied
     // before it is freed, once.
-    unsafe {
+    without_refusals(|| unsafe {
         let result = c::pg_query_parse_protobuf_opts(sql.as_ptr(), 0);
         let outcome = match result.error.as_ref() {
             Some(failure) => Err(error(&CStr::from_ptr(failure.message).to_string_lossy())),
@@ -49,7 +49,13 @@ pub(crate) fn parse(sql: &str) -> Result<Vec<u8>> {
         };
         c::pg_query_free_protobuf_parse_result(result);
         outcome
-    }
+    })
+}
+
+/// Calls the library and copies its result. A refused allocation would unwind past the freeing of that result, so none
+/// is refused. The caller has reserved the memory.
+pub(crate) fn without_refusals<T>(call: impl FnOnce() -> T) -> T {
+    memory::sharing_state(call)
 }
 
 pub(crate) fn zero_byte() -> SqlError {
@@ -65,5 +71,16 @@ pub(crate) fn error(message: &str) -> SqlError {
     match STATES.iter().find(|(phrase, _)| wording.contains(phrase)) {
         Some((_, state)) => SqlError::new(*state, message),
         None => syntax_error(message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    /// The library takes a key of thread-specific data for each thread, and a process has only 1,024.
+    #[test]
+    fn threads_can_parse_after_the_library_has_run_out_of_keys() {
+        for _ in 0..1100 {
+            assert!(std::thread::spawn(|| super::parse("SELECT 1").is_ok()).join().unwrap());
+        }
     }
 }

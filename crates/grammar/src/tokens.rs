@@ -84,7 +84,8 @@ fn tokens_of(sql: &str) -> Result<Vec<Token>> {
     }
     memory::reserve_ahead(TEXT_COPIES * sql.len() + BYTES_PER_PUNCTUATION * punctuation)?;
     // With no token to return, `scan_tokens` would make a slice from a null pointer. So one is added.
-    let scanned = pg_query::scan_tokens(&format!("{sql}\n;")).map_err(|error| match error {
+    let scanned = library::without_refusals(|| pg_query::scan_tokens(&format!("{sql}\n;")));
+    let scanned = scanned.map_err(|error| match error {
         pg_query::Error::Scan(message) if message == "invalid Unicode escape" => {
             SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, message)
         }
