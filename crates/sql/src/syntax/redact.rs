@@ -6,6 +6,8 @@ use model::{SqlError, SqlState};
 
 const KEYWORD: &[u8] = b"password";
 const NOUNS: [&[u8]; 3] = [b"role", b"user", b"group"];
+/// The grammar says this of any stray word, such as the middle of a password whose quotes were not doubled.
+const UNKNOWN_OPTION: &str = "unrecognized role option";
 
 /// Cuts the text short after the word PASSWORD, if ROLE, USER or GROUP comes before that.
 pub fn without_passwords(sql: &str) -> &str {
@@ -22,7 +24,10 @@ pub fn without_passwords(sql: &str) -> &str {
 
 /// Keeps a syntax error from quoting what may be a password.
 pub(super) fn error_without_passwords(sql: &str, error: SqlError) -> SqlError {
-    let Some((problem, quoted)) = error.message.split_once(" at or near ") else { return error };
+    let unknown_option = || Some((UNKNOWN_OPTION, error.message.strip_prefix(UNKNOWN_OPTION)?));
+    let Some((problem, quoted)) = error.message.split_once(" at or near ").or_else(unknown_option) else {
+        return error;
+    };
     // The word PASSWORD may be what was misspelt or left out.
     let is_string = quoted.contains(['\'', '$']);
     let has_word = |words: &[&[u8]]| {
@@ -51,6 +56,7 @@ mod tests {
             "CREATE ROLE a PASSWORD 'secret",
             "CREATE ROLE a PASSWORD secret",
             "ALTER ROLE a PASSWORD 'top' 'secret'",
+            "ALTER ROLE a PASSWORD 'top'secret'word'",
             "ALTER USER a WITH 'secret'",
             "CREATE ROLE a PASWORD 'secret'",
         ] {
