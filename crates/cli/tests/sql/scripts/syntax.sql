@@ -67,3 +67,15 @@ TABLE stored;
 -- Greenplum's words are names anywhere else.
 CREATE TABLE script_syntax.distributed (segment int, log int, encoding varchar(3), randomly int);
 SELECT segment reject, log errors FROM script_syntax.distributed randomly;
+
+-- A count inside parentheses, and an offset outside them.
+(SELECT b FROM t ORDER BY b LIMIT 2) OFFSET 1;
+(SELECT b FROM t ORDER BY b OFFSET 1) LIMIT 2;
+(SELECT a FROM t ORDER BY a FETCH FIRST ROW WITH TIES) OFFSET 0;
+SELECT b FROM t WHERE a IN (SELECT a FROM t ORDER BY a FETCH FIRST ROW WITH TIES) OFFSET 0;
+
+-- With the word ROW, a grouping key is one value and not a list of keys.
+-- expect: 0A000
+SELECT count(*) FROM t WHERE false GROUP BY ROW();
+-- expect: 0A000
+SELECT a FROM t GROUP BY ROLLUP (a, (b, ROW(a)));

@@ -53,6 +53,8 @@ struct Lowering<'a> {
     depth: usize,
     /// The location of the table that `SELECT ... INTO` makes. No other INTO is allowed.
     into_location: Option<i32>,
+    /// How many of the queries so far have WITH TIES, once there has been any query.
+    ties_lowered: Option<usize>,
 }
 
 /// Fails only for an error of grammar. Any other error becomes [`Command::Refused`].
@@ -71,6 +73,7 @@ pub(super) fn statement(
         mentions: Mentions::default(),
         depth: 0,
         into_location: None,
+        ties_lowered: None,
     };
     let command = lowering.command(tree).unwrap_or_else(Command::Refused);
     lowering.piece_error.map_or(Ok((command, lowering.mentions)), Err)
@@ -78,6 +81,12 @@ pub(super) fn statement(
 
 impl Lowering<'_> {
     fn command(&mut self, node: &Node) -> Result<Command> {
+        let command = self.command_node(node)?;
+        self.check_no_ties_were_lost()?;
+        Ok(command)
+    }
+
+    fn command_node(&mut self, node: &Node) -> Result<Command> {
         let session = |statement| Command::Session(Box::new(statement));
         match kind(node)? {
             Kind::SelectStmt(select) => self.select_statement(select),

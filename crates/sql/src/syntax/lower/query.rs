@@ -47,8 +47,21 @@ impl Lowering<'_> {
                 limit: lowering.optional_expr(&select.limit_count)?,
                 with_ties: select.limit_option() == raw::LimitOption::WithTies,
             };
+            *lowering.ties_lowered.get_or_insert(0) += usize::from(ordering.with_ties);
             Ok(Query { with, body, ordering })
         })
+    }
+
+    /// The grammar forgets the WITH TIES in `(... WITH TIES) OFFSET n`. That of PostgreSQL 15 refuses it.
+    pub(super) fn check_no_ties_were_lost(&self) -> Result<()> {
+        use grammar::TokenKind::{Row, Rows, Ties, With};
+        let is_clause = |words: &&[grammar::Token]| {
+            matches!((words[0].kind, words[1].kind, words[2].kind), (Row | Rows, With, Ties))
+        };
+        if self.ties_lowered.is_some_and(|lowered| lowered < self.text.tokens.windows(3).filter(is_clause).count()) {
+            return Err(syntax_error("multiple limit options not allowed"));
+        }
+        Ok(())
     }
 
     fn rows(&mut self, nodes: &[Node]) -> Result<Vec<Vec<Expr>>> {
@@ -174,16 +187,27 @@ impl Lowering<'_> {
     }
 
     fn grouping_item(&mut self, node: &Node) -> Result<GroupingItem> {
-        let Kind::GroupingSet(set) = kind(node)? else { return self.expr(node).map(GroupingItem::Keys) };
+        let Kind::GroupingSet(set) = kind(node)? else { return self.grouping_keys(node).map(GroupingItem::Keys) };
         self.nested(|lowering| match set.kind() {
             GroupingSetKind::GroupingSetEmpty => Ok(GroupingItem::Keys(Expr::Row(Vec::new()))),
-            GroupingSetKind::GroupingSetRollup => lowering.exprs(&set.content).map(GroupingItem::Rollup),
-            GroupingSetKind::GroupingSetCube => lowering.exprs(&set.content).map(GroupingItem::Cube),
+            GroupingSetKind::GroupingSetRollup => {
+                lowering.each(&set.content, Self::grouping_keys).map(GroupingItem::Rollup)
+            }
+            GroupingSetKind::GroupingSetCube => {
+                lowering.each(&set.content, Self::grouping_keys).map(GroupingItem::Cube)
+            }
             GroupingSetKind::GroupingSetSets => {
                 lowering.each(&set.content, Self::grouping_item).map(GroupingItem::Sets)
             }
             _ => Err(malformed()),
         })
+    }
+
+    /// `(a, b)` is two keys, but `ROW(a, b)` is one.
+    fn grouping_keys(&mut self, node: &Node) -> Result<Expr> {
+        let Kind::RowExpr(row) = kind(node)? else { return self.expr(node) };
+        refuse(row.row_format() == raw::CoercionForm::CoerceExplicitCall, "ROW(...) as a grouping key")?;
+        self.nested(|lowering| lowering.each(&row.args, Self::grouping_keys)).map(Expr::Row)
     }
 
     pub(super) fn table_reference(&mut self, node: &Node) -> Result<FromItem> {
