@@ -53,6 +53,18 @@ that the statements before it in the same string run, as they do in PostgreSQL.
 One mechanism answers both: a list of over 500 rows or set operations is parsed in pieces (`syntax/long_lists.rs`). A test checks that the
 pieces give the same tree as the whole. A long IN list is still parsed whole; 400,000 items fit and 800,000 do not, as before.
 
+An independent review, which compared each field of the tree with what lowering reads, found more.
+
+- `(SELECT 1 LIMIT 1) OFFSET 1` ended the coordinator of a debug build, at a mistaken assertion in the grammar. A release has no such
+  assertions, and `.cargo/config.toml` now turns them off in tests too.
+- The same code forgets a WITH TIES inside those parentheses. Lowering now counts that clause in the tokens, and refuses as version 15 does.
+- `GROUP BY ROW()` was read as `GROUP BY ()`, and so gave a row for an empty table. ROW as a grouping key is now refused.
+- A refused allocation could unwind past the freeing of the library's result. None is refused there now. No test shows this.
+- "Unrecognized role option" could quote the middle of a password.
+
+Two habits of the library remain. It takes a `pthread` key for each thread that parses and never gives it back, so a coordinator can
+run out of keys. Parsing goes on, but a library that first asked for a key after that would get none. And if `protoc` is on the path, its build script runs that, though it does not need it.
+
 ## The price
 
 From text to our tree, the short query takes 49 µs where the old parser took 33 (the best of 30 runs, side by side), and BEGIN takes
