@@ -24,7 +24,9 @@ HEADERS = re.findall(r"^    (\w+)", re.search(r"pub enum Header \{(.*?)\n\}", SO
 GREETING, WRONG_GREETING = b"member, " * 8, b"stranger" * 8
 LOGIN = message(b"", STARTUP)
 # The calls by which one process changes what another stores, or whom it follows.
-ORDERS = b"directive prepare mirror offer compact raft.append raft.vote raft.snapshot raft.declare_lost".split()
+ORDERS = b"directive relay_directives prepare mirror offer compact raft.append raft.vote raft.snapshot raft.declare_lost".split()
+# Of a flood by a member or a client, and again of one by a stranger.
+FLOOD_CHANCE = 0.0025
 TYPE_OIDS = [0, 16, 17, 20, 21, 23, 25, 700, 701, 1042, 1043, 1082, 1083, 1114, 1184, 1186, 1700, 2950]
 
 
@@ -55,8 +57,10 @@ class Garbage:
         random, entrances = self.random, self.entrances
         port = random.choice(random.choice([entrances.ports, entrances.ports, entrances.sql_ports]))
         native, foreign = (self.client, self.peer) if port in entrances.sql_ports else (self.peer, self.client)
-        if random.random() < 0.002:
-            return self.flood(port)
+        if random.random() < FLOOD_CHANCE:
+            return self.flood(port, as_stranger=False)
+        if port not in entrances.sql_ports and random.random() < FLOOD_CHANCE:
+            return self.flood(port, as_stranger=True)
         data = random.choice([self.browser if port in entrances.console_ports else native] * 6 + [foreign, self.noise])(statement)
         data = random.choice([data, data, data, self.damage(data), data[: random.randrange(len(data) + 1)]])
         with ExitStack() as connections:
@@ -84,13 +88,13 @@ class Garbage:
         self.counts[f"as {role}"] += 1
         return connection, data, role
 
-    def flood(self, port):
+    def flood(self, port, as_stranger):
         """More than the cap at once, in messages that never end. A stranger greets a peer by echoing it."""
         is_sql, length = port in self.entrances.sql_ports, 60 << 20
         if is_sql:
             opening = LOGIN + b"Q" + struct.pack("!I", length + 5)
         else:
-            opening = self.random.choice([self.first_words(port)] * 2 + [GREETING]) + struct.pack("<II", length + 1, 0)
+            opening = (self.first_words(port) if as_stranger else GREETING) + struct.pack("<II", length + 1, 0)
         with ExitStack() as connections:
             for _ in range(20 if is_sql else 5):
                 connection = connections.enter_context(dial(port))

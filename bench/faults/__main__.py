@@ -3,6 +3,7 @@
     python bench/faults --faults 200 --clusters 10 [--seed 1] [--only REGEX] [--keep FOLDER]
     python bench/faults --grid-width 3 --paged           # motions go through relays, and manifests do not fit in memory
     python bench/faults --segments-per-host 9            # 36 segments, which have relays without being asked
+    python bench/faults --stalls .                       # staged power cuts, partitions and clients that vanish
     python bench/faults --soak 60
     python bench/faults --close '--rows 100000000 --decks 10'
 
@@ -23,7 +24,7 @@ from random import Random
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 
-from faults import close, repertoire, soak, trial
+from faults import close, repertoire, soak, stalls, trial
 from faults.rig import HOSTS, PRIVATE_NAMESPACES
 from servers import RELEASE_BUILD
 
@@ -38,6 +39,13 @@ def deal(args):
     while len(cards) < args.faults:
         cards += random.sample(deck, len(deck))
     return [cards[first : args.faults : args.clusters] for first in range(args.clusters)]
+
+
+def plans(args):
+    """One for each cluster."""
+    if args.stalls:
+        return [name for name in stalls.SCENARIOS if re.search(args.stalls, name)]
+    return [args.close.split()] if args.close else deal(args)
 
 
 def report(folders, in_detail):
@@ -67,7 +75,7 @@ def run_trials(args):
         folders, trials = [], []
         if args.grid_width:
             os.environ["PGOPTIONS"] = f"-c ledgerline.grid_width={args.grid_width} {os.environ.get('PGOPTIONS', '')}"
-        for number, plan in enumerate([args.close.split()] if args.close else deal(args)):
+        for number, plan in enumerate(plans(args)):
             folders.append(Path(args.keep or scratch, f"cluster-{number}").resolve())
             folders[-1].mkdir(parents=True)
             orders = json.dumps([str(folders[-1]), f"{args.seed}.{number}", plan])
@@ -88,12 +96,13 @@ parser.add_argument("--grid-width", type=int, default=0, help="relay motions and
 parser.add_argument("--paged", action="store_true", help="with a table of so many files and columns that segments page their manifests")
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
+parser.add_argument("--stalls", metavar="PATTERN", help="instead, the scenarios of stalls.py whose names match")
 parser.add_argument("--keep", help="a new folder for the records and logs")
 parser.add_argument("--trial", help=argparse.SUPPRESS)
 arguments = parser.parse_args()
 if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
-    (soak if arguments.soak else close if arguments.close else trial).run(arguments, *json.loads(arguments.trial))
+    (soak if arguments.soak else close if arguments.close else stalls if arguments.stalls else trial).run(arguments, *json.loads(arguments.trial))
 else:
     sys.exit(0 if run_trials(arguments) else 1)

@@ -22,6 +22,7 @@ from promises.rights import WATCHWORD
 PRIVATE_NAMESPACES = "unshare --map-root-user --net --mount --pid --fork --mount-proc --kill-child".split()
 HOSTS = ["h0", "h1", "h2", "h3"]
 PORT = 5432
+DOOMED_ADDRESS = "10.9.0.101"
 DISK_SIZE = "4g"
 HEALTH_PATIENCE = 120
 CAPS = {"coordinator": 1 << 30, "segment": 256 << 20, "host": 256 << 20}
@@ -100,12 +101,10 @@ class Rig:
         self.peaks, self.panics, self.patience = Counter(), set(), patience
         self.segments, self.leaks = range(len(HOSTS) * segments_per_host), set()
         sh("mount -t tmpfs tmpfs /run && ip link set lo up")
-        sh("ip link add name switch type bridge && ip addr add 10.9.0.100/24 dev switch && ip link set switch up")
+        sh("ip link add name switch address 02:00:00:00:02:00 type bridge && ip addr add 10.9.0.100/24 dev switch && ip link set switch up")
         config = f'cluster_id = 1\nsegments_per_host = {segments_per_host}\nthreads_per_segment = {threads}\ncoordinators = ["h0", "h1", "h2"]\n'
         for host in HOSTS:
-            sh(f"ip netns add {host} && ip link add name port{host} type veth peer name eth0 netns {host}")
-            sh(f"ip link set port{host} master switch up && ip -n {host} addr add {address(host)}/24 dev eth0")
-            sh(f"ip -n {host} link set eth0 up && ip -n {host} link set lo up")
+            self.plug_in(host)
             self.disk(host).mkdir(parents=True, exist_ok=True)
             if disks_in_memory:
                 sh(f"mount -t tmpfs -o size={DISK_SIZE} tmpfs {self.disk(host)}")
@@ -116,6 +115,12 @@ class Rig:
         threading.Thread(target=self.watch_memory, daemon=True).start()
         self.start(*HOSTS)
         self.dsn = self.await_health()["dsn"].replace("@", f":{self.password}@")
+
+    def plug_in(self, host):
+        hardware = f"02:00:00:00:01:{HOSTS.index(host):02}"
+        sh(f"ip netns add {host} && ip link add name port{host} type veth peer name eth0 address {hardware} netns {host}")
+        sh(f"ip link set port{host} master switch up && ip -n {host} addr add {address(host)}/24 dev eth0")
+        sh(f"ip -n {host} link set eth0 up && ip -n {host} link set lo up")
 
     def disk(self, host):
         return self.folder / "disks" / host
@@ -138,6 +143,24 @@ class Rig:
         kill(*self.pids(*hosts))
         for host in hosts:
             self.supervisors[host].wait()
+
+    def cut_power(self, host):
+        """Its connections vanish without a word, and it is left with a kernel that knows none of them. Its disk loses nothing."""
+        sh(f"ip link del port{host}")
+        self.kill_hosts(host)
+        sh(f"ip netns del {host}")
+        self.plug_in(host)
+
+    @contextmanager
+    def doomed_clients(self):
+        """Connections that are made in the block come from an address that vanishes at its end."""
+        sh(f"ip addr add {DOOMED_ADDRESS}/32 dev switch && ip route add 10.9.0.0/28 dev switch src {DOOMED_ADDRESS}")
+        for host in HOSTS:
+            sh(f"ip -n {host} neigh replace {DOOMED_ADDRESS} lladdr 02:00:00:00:02:00 dev eth0")
+        yield
+        sh(f"ip route del 10.9.0.0/28 && ip addr del {DOOMED_ADDRESS}/32 dev switch")
+        for host in HOSTS:
+            sh(f"ip -n {host} neigh replace {DOOMED_ADDRESS} lladdr 02:00:00:00:00:00 dev eth0")
 
     @contextmanager
     def held_down(self, *processes):

@@ -15,7 +15,6 @@ import threading
 import time
 from collections import Counter, defaultdict
 from contextlib import contextmanager
-from functools import partial
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -126,16 +125,8 @@ def processor_seconds(pids):
     return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
-def note_leaders(rig, have_led, done):
-    while not done.wait(1):
-        have_led.update(it["pid"] for it in rig.status()["processes"] if it["role"] in ("coordinator", "primary"))
-
-
-def measure(rig, office, have_led):
-    """Returns the figures of the whole cluster, and of each process.
-
-    One that has once been the leader, or a primary, keeps that role's connections. So from then on it has another name.
-    """
+def measure(rig, office):
+    """Returns the figures of the whole cluster, and of each process."""
     pids, waits = [it["pid"] for it in rig.await_health()["processes"]], []
     before = processor_seconds(pids)
     with meanwhile(*office.bookkeeping(waits)):
@@ -148,7 +139,7 @@ def measure(rig, office, have_led):
     for process in rig.await_health()["processes"]:
         folder = Path(f"/proc/{process['pid']}")
         resident, threads = map(int, re.findall(r"(?:VmRSS|Threads):\s*(\d+)", (folder / "status").read_text()))
-        name = f"{process['host']}/{Path(process['dir']).name} ({process['pid']}){' since it led' * (process['pid'] in have_led)}"
+        name = f"{process['host']}/{Path(process['dir']).name} ({process['pid']})"
         figures[name] = {"memory MiB": resident / 1024, "descriptors": len(os.listdir(folder / "fd")), "threads": threads}
     return figures
 
@@ -175,7 +166,7 @@ def summary(figures):
 
 def run(args, folder, seed, plan):
     rig, random = Rig(args.ledgerline, folder, patience=TIMEOUT), Random(seed)
-    office, rounds, outages, have_led = Office(rig), [], [], set()
+    office, rounds, outages = Office(rig), [], []
     for host in HOSTS:
         rig.back_up(host)
     # The close's clients do not try again when a disk is full.
@@ -186,7 +177,7 @@ def run(args, folder, seed, plan):
         cards, faults = list(itertools.islice(gentle_card if minutes < args.soak / 2 else any_card, FAULTS_A_ROUND)), []
         try:
             with Recording(rig.dsn, rig.folder / f"record-{len(rounds)}.jsonl", f"{seed} {len(rounds)}") as recording:
-                with meanwhile(office.keep_analysing, *office.bookkeeping([]), *office.loading(), partial(note_leaders, rig, have_led)):
+                with meanwhile(office.keep_analysing, *office.bookkeeping([]), *office.loading()):
                     inflict_all(rig, recording, random, cards, faults)
             (rig.folder / f"faults-{len(rounds)}.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
             verdict = judge(recording.lines, faults)
@@ -195,7 +186,7 @@ def run(args, folder, seed, plan):
             outages += verdict.outages
             with psycopg.connect(rig.dsn, autocommit=True) as connection:
                 connection.execute("TRUNCATE audit_journal, audit_entries, audit_archive")
-            rounds.append(measure(rig, office, have_led))
+            rounds.append(measure(rig, office))
         except Stuck as stuck:
             office.problems.append(f"after {faults[-1]['what']}: {stuck}")
             break

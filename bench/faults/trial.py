@@ -1,13 +1,14 @@
 """One cluster, its clients, and a series of faults; then the verdict on what the clients saw and the copies hold."""
 
 import json
+import threading
 from contextlib import suppress
 from pathlib import Path
 from random import Random
 
 import psycopg
 from promises.check import judge
-from promises.clients import Recording, now
+from promises.clients import Recording
 
 from .repertoire import Fault
 from .rig import HOSTS, Rig, Stuck, wait_for
@@ -15,8 +16,6 @@ from .rig import HOSTS, Rig, Stuck, wait_for
 # History, so that a backfill takes long enough to be interrupted.
 BALLAST_ROWS = 1_000_000
 BALLAST = f"CREATE TABLE ballast AS SELECT n, md5(n::text) AS hash FROM generate_series(1, {BALLAST_ROWS}) n DISTRIBUTED BY (n)"
-# The cluster gives up on nobody this soon, so no client may notice a pause that is shorter.
-HARMLESS_PAUSE_SECONDS = 1
 
 
 def copies_are_equal(rig, segment):
@@ -26,16 +25,29 @@ def copies_are_equal(rig, segment):
         return len(contents) == 2 and contents[0] and contents[0] == contents[1]
 
 
-def back_up_all(rig, recording, random, faults):
-    """A host is paused while its disk is copied. If a busy machine makes that long, it is a fault, though none was dealt."""
-    status = rig.status()
-    for host in HOSTS:
-        pause = Fault(rig, recording, random, status)
-        rig.back_up(pause.hit_host(host))
-        if now() - pause.line["at"] > HARMLESS_PAUSE_SECONDS:
-            pause.line |= {"what": f"back up: {host}", "until": now(), "is_incidental": True}
-            faults.append(pause.line)
-            status = pause.await_recovery()
+def back_up_all(rig):
+    """A host is paused while its disk is copied, which is a fault. So this is done before the clients begin, and excuses nothing.
+
+    A writer that is not judged works meanwhile, so that an old disk may hold a transaction that was under way.
+    """
+    done = threading.Event()
+
+    def write():
+        while not done.is_set():
+            with suppress(psycopg.OperationalError), psycopg.connect(rig.dsn, autocommit=True) as connection:
+                connection.execute("CREATE TABLE IF NOT EXISTS scratch (n int)")
+                while not done.is_set():
+                    connection.execute("INSERT INTO scratch SELECT generate_series(1, 100)")
+
+    writer = threading.Thread(target=write)
+    writer.start()
+    try:
+        for host in HOSTS:
+            rig.back_up(host)
+    finally:
+        done.set()
+        writer.join()
+    rig.await_health()
 
 
 def inflict_all(rig, recording, random, plan, faults, may_be_brief=True):
@@ -53,8 +65,7 @@ def conclude(rig, recording, faults, problems):
     verdict = judge(recording.lines, faults)
     (rig.folder / "report.txt").write_text(verdict.report() + "\n")
     problems += verdict.problems()
-    dealt = [outage for outage in verdict.outages if not outage[0].get("is_incidental")]
-    summary = {"problems": problems, "tally": verdict.tally, "outages": dealt, "peaks": rig.peaks}
+    summary = {"problems": problems, "tally": verdict.tally, "outages": verdict.outages, "peaks": rig.peaks}
     (rig.folder / "verdict.json").write_text(json.dumps(summary))
 
 
@@ -69,12 +80,13 @@ def run(args, folder, seed, plan):
     rig, faults, problems = Rig(args.ledgerline, folder, segments_per_host=args.segments_per_host), [], []
     with psycopg.connect(rig.dsn, autocommit=True) as connection:
         connection.execute(BALLAST)
-    with Recording(rig.dsn, rig.folder / "record.jsonl", seed, args.paged) as recording:
+    recording = Recording(rig.dsn, rig.folder / "record.jsonl", seed, args.paged)
+    back_up_all(rig)
+    with recording:
         Fault(rig, recording, Random(seed), rig.status()).await_service()
         if args.paged and not wait_for(lambda: any(map(is_paging, rig.status()["processes"])), 30, every=1):
             problems.append("no segment paged its manifest")
         try:
-            back_up_all(rig, recording, Random(seed), faults)
             inflict_all(rig, recording, Random(seed), [*plan, ["lose_every_primary"]], faults)
         except Stuck as stuck:
             problems.append(f"after {faults[-1]['what']}: {stuck}")

@@ -236,7 +236,7 @@ def check_errors(record, faults, verdict):
             verdict.breach("errors have the contract's SQLSTATEs", line, f"no disk was full, yet {code} {message}")
         if code == "57P03" and not re.search(r"segments? \d+|coordinator", message):
             verdict.breach("57P03 names what is unavailable", line, message)
-        is_reader = line["op"] in ("read", "glance", "stream", "knock", "look") and not (line["probe"] and "gave_up" in line)
+        is_reader = line["op"] in ("read", "glance", "stream", "knock", "look", "locate") and not (line["probe"] and "gave_up" in line)
         if faults is not None and is_reader and not any(explains(fault, line) for fault in faults):
             verdict.breach("readers and idle sessions notice nothing unless their coordinator is hit", line, f"{code} {message}")
 

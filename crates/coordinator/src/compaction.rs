@@ -92,6 +92,7 @@ impl Leader {
         thorough: bool,
     ) -> Result<BTreeSet<SegmentId>> {
         let transaction = self.begin();
+        transaction.wait_out_drain().await;
         self.while_in_office(self.compactions.acquire(transaction.id(), table, LockMode::Exclusive)).await?;
         let snapshot = self.snapshot().await?;
         let Some(table) = snapshot.catalog().get(table).and_then(|relation| relation.as_table()) else {
@@ -120,7 +121,7 @@ impl Leader {
         txn: TxnId,
         thorough: bool,
     ) -> Result<Option<SegmentId>> {
-        let route = self.route(segment).await?;
+        let route = self.route_for(txn, segment).await?;
         let own = OwnWrites { txn, current: THE_STATEMENT, earlier: RoaringBitmap::new() };
         let call = Compact { table: table.clone(), stamp: snapshot.stamp(segment, &route, Some(own)), thorough };
         tokio::select! {

@@ -1,22 +1,75 @@
-//! A leader whose host limps hands over to a standby whose host does not.
+//! A leader hands over to a standby that would serve better. Raft alone would keep it, in both of these cases.
 //!
-//! Raft alone would keep it: its heartbeats are small enough to get through, and the other two are a majority without
-//! its disk. But every plan and every result passes through the leader.
+//! **It is cut off from some segment.** It has each standby relay its heartbeat to every copy, as SWIM's indirect probe
+//! does, and compares the [`Outage`] that the standby would have with its own. The standby's must be strictly smaller,
+//! several times in a row. So nothing moves when the copies are really down, and a cut that stays as it is cannot pass
+//! the leadership round in a circle.
 //!
-//! A handover costs the sessions as much as a failover. So in case it is leading itself that slows a host, a coordinator
-//! waits twice as long before each of its next ones.
+//! **Its host limps.** Its heartbeats are small enough to get through, and the other two are a majority without its
+//! disk. But every plan and every result passes through the leader. In case it is leading itself that slows a host, a
+//! coordinator waits twice as long before each of its next such handovers.
+//!
+//! A handover costs the sessions as much as a failover.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use model::CoordinatorId;
+use futures::future::join_all;
+use model::call::{Call, Lane};
+use model::{CoordinatorId, SqlError};
 use parking_lot::Mutex;
-use protocol::Penalty;
-use tokio::time::{Instant, sleep};
+use protocol::{Directive, Outage, Penalty, Place, Report};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Leader;
+use crate::raft::Peers;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+const COMPARE_EVERY: Duration = Duration::from_secs(1);
+/// A host that is just coming back answers one coordinator a moment before another.
+const COMPARISONS_IN_A_ROW: u32 = 3;
+/// How long a standby waits for a copy.
+const COPY_PATIENCE: Duration = Duration::from_secs(1);
+/// How long the leader waits for a standby.
+const RELAY_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Has a standby deliver these heartbeats. A directive does no harm late or twice, whoever brings it.
+#[derive(Serialize, Deserialize)]
+struct RelayDirectives(Vec<(Place, Directive)>);
+
+impl Call for RelayDirectives {
+    /// In the same order, with `None` for a copy that did not answer.
+    type Reply = Vec<Option<Report>>;
+    const NAME: &'static str = "relay_directives";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}
+
+pub fn serve(peers: &Arc<Peers>) {
+    let shared = peers.clone();
+    peers.network.handle(move |RelayDirectives(directives)| {
+        let peers = shared.clone();
+        async move {
+            let config = &peers.config;
+            let exists = |place: &Place| {
+                usize::from(place.host.0) < config.hosts.len() && place.slot.0 < config.slots_per_host()
+            };
+            if !directives.iter().all(|(place, _)| exists(place)) {
+                return Err(SqlError::corrupted("a directive is addressed to a place that the cluster does not have"));
+            }
+            let mut calls = Vec::new();
+            for (place, directive) in directives {
+                let address = config.slot_address(place.host, place.slot);
+                let network = &peers.network;
+                calls.push(async move { timeout(COPY_PATIENCE, network.call(&address, &directive)).await.ok()?.ok() });
+            }
+            Ok(join_all(calls).await)
+        }
+    });
+}
 
 /// Outlasts the terms.
 pub struct Handovers {
@@ -31,6 +84,36 @@ impl Handovers {
 }
 
 impl Leader {
+    pub(crate) async fn hand_over_if_cut_off(&self) -> Infallible {
+        let mut lost_in_a_row = 0;
+        loop {
+            sleep(COMPARE_EVERY).await;
+            let Some((outage, successor)) = self.better_placed_standby().await else {
+                lost_in_a_row = 0;
+                continue;
+            };
+            lost_in_a_row += 1;
+            if lost_in_a_row == COMPARISONS_IN_A_ROW {
+                lost_in_a_row = 0;
+                tracing::warn!(
+                    here = ?self.outage(),
+                    there = ?outage,
+                    "handing over to coordinator {successor}, which reaches segments that this one cannot"
+                );
+                self.log.hand_over_to(successor).await;
+            }
+        }
+    }
+
+    async fn better_placed_standby(&self) -> Option<(Outage, CoordinatorId)> {
+        if self.heartbeats.has_only_just_begun() || self.outage().is_none() {
+            return None;
+        }
+        let best = self.standbys_outages().await.into_iter().min();
+        // The leader's own outage is read last, so that a copy that has returned meanwhile counts in its favour.
+        best.filter(|(outage, _)| *outage < self.outage())
+    }
+
     pub(crate) async fn hand_over_if_limping(&self, handovers: &Handovers) -> Infallible {
         let peers = &self.log.peers;
         loop {
@@ -46,13 +129,37 @@ impl Leader {
         }
     }
 
+    /// A standby that does not limp, and that would not have to hand the leadership straight back.
     async fn fit_standby(&self) -> Option<CoordinatorId> {
         let peers = &self.log.peers;
         for standby in peers.others() {
-            if !self.heartbeats.limps(peers.config.coordinator_host(standby)) && self.hears_from(standby).await {
+            if !self.heartbeats.limps(peers.config.coordinator_host(standby))
+                && let Some(outage) = self.outage_under(standby).await
+                && outage.unreadable <= self.outage().unreadable
+            {
                 return Some(standby);
             }
         }
         None
+    }
+
+    fn outage(&self) -> Outage {
+        self.heartbeats.outage(&self.applied().state)
+    }
+
+    async fn standbys_outages(&self) -> Vec<(Outage, CoordinatorId)> {
+        let ask = async |standby| Some((self.outage_under(standby).await?, standby));
+        join_all(self.log.peers.others().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// The outage that there would be if this standby led. `None` if it is silent, or is not taking part in Raft.
+    async fn outage_under(&self, standby: CoordinatorId) -> Option<Outage> {
+        self.log.term_of(standby).await?;
+        let applied = self.applied();
+        let directives = applied.state.copies().map(|(segment, place)| (place, self.directive_for(segment, place)));
+        let relay = RelayDirectives(directives.collect());
+        let reports = self.log.peers.call(standby, &relay, RELAY_PATIENCE).await.ok()?;
+        let reports: HashMap<_, _> = applied.state.copies().zip(reports).collect();
+        Some(Outage::given(&applied.state, |segment, place| reports.get(&(segment, place))?.as_ref()))
     }
 }

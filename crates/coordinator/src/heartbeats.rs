@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
-use protocol::{ClusterState, Command, HEARTBEAT, Member, Place, Watch};
+use protocol::{ClusterState, Command, Directive, HEARTBEAT, Member, Outage, Place, Watch, WriteGate};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -29,6 +29,7 @@ type CopyId = (SegmentId, Place);
 pub struct Heartbeats {
     took_office: Instant,
     watch: Mutex<Watch>,
+    pub gate: Mutex<WriteGate>,
     contacts: Mutex<HashMap<CopyId, Contact>>,
 }
 
@@ -43,7 +44,12 @@ struct Contact {
 
 impl Heartbeats {
     pub fn new() -> Heartbeats {
-        Heartbeats { took_office: Instant::now(), watch: Mutex::default(), contacts: Mutex::default() }
+        Heartbeats {
+            took_office: Instant::now(),
+            watch: Mutex::default(),
+            gate: Mutex::default(),
+            contacts: Mutex::default(),
+        }
     }
 
     pub fn has_only_just_begun(&self) -> bool {
@@ -70,6 +76,10 @@ impl Heartbeats {
         self.watch.lock().limps(host)
     }
 
+    pub fn outage(&self, state: &ClusterState) -> Outage {
+        self.watch.lock().outage(self.now(), state)
+    }
+
     pub fn untidy(&self, state: &ClusterState) -> BTreeMap<StorageId, BTreeSet<SegmentId>> {
         self.watch.lock().untidy(state)
     }
@@ -85,7 +95,8 @@ impl Heartbeats {
         began
     }
 
-    fn now(&self) -> Duration {
+    /// The time as the watch and the gate count it.
+    pub fn now(&self) -> Duration {
         self.took_office.elapsed()
     }
 }
@@ -128,16 +139,18 @@ impl Leader {
         Caller { _task: AbortOnDropHandle::new(task), call_now, told }
     }
 
+    pub(crate) fn directive_for(&self, segment: SegmentId, place: Place) -> Directive {
+        // In this order, a transaction that commits in between is in both, never in neither.
+        let open = self.open.note(self.term());
+        let applied = self.applied();
+        applied.state.directive(segment, open, self.heartbeats.watch.lock().last_report(segment, place))
+    }
+
     async fn keep_calling(self: Arc<Self>, (segment, place): CopyId, call_now: Arc<Notify>) {
         let (address, heartbeats) = (self.address_of(place), &self.heartbeats);
         loop {
             let asked_at = Instant::now();
-            // In this order, a transaction that commits in between is in both, never in neither.
-            let open = self.open.note(self.term());
-            let applied = self.applied();
-            let directive = applied.state.directive(segment, open, heartbeats.watch.lock().last_report(segment, place));
-            drop(applied);
-
+            let directive = self.directive_for(segment, place);
             let report = timeout(CALL_TIMEOUT, self.log.peers.network.call(&address, &directive)).await;
             let report = report.ok().and_then(Result::ok);
             let answered = report.is_some();
@@ -161,7 +174,9 @@ impl Leader {
             sleep(DECISION_INTERVAL).await;
             let applied = self.applied();
             let oldest_snapshot = self.pins.oldest();
-            let commands = self.heartbeats.watch.lock().decide(self.heartbeats.now(), &applied.state, oldest_snapshot);
+            let Heartbeats { watch, gate, .. } = &self.heartbeats;
+            let commands =
+                watch.lock().decide(self.heartbeats.now(), &applied.state, oldest_snapshot, &mut gate.lock());
             if commands.is_empty() {
                 continue;
             }
@@ -172,6 +187,7 @@ impl Leader {
             if self.log.propose(self.term(), commands).await.is_none() {
                 return;
             }
+            gate.lock().reopen();
         }
     }
 }

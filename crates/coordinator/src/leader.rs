@@ -84,6 +84,7 @@ impl Leader {
             () = leader.confirm_in_batches(requests, |has_majority| announce(&leader, has_majority)) => {}
             () = leader.direct_copies() => {}
             () = leader.act_on_reports() => {}
+            never = leader.hand_over_if_cut_off() => match never {},
             never = leader.hand_over_if_limping(handovers) => match never {},
             () = leader.compact_untidy_tables() => {}
             () = leader.reclaim_dropped_columns() => {}

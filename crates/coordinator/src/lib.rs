@@ -8,7 +8,7 @@
 //! | `snapshot` | gives each statement a pinned, confirmed view of the state |
 //! | `locks`, `transaction` | order conflicting writers, and drive commits |
 //! | `heartbeats` | tells the copies what the log says, and proposes what [`protocol::Watch`] makes of their answers |
-//! | `handover` | gives up the office if its own host limps |
+//! | `handover` | gives up the leadership if its own host limps, or a standby reaches more segments |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
 //! | `survey` | answers host processes and `ledgerline status` |

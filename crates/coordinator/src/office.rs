@@ -16,7 +16,7 @@ use tokio::sync::{SetOnce, watch};
 
 use crate::handover::Handovers;
 use crate::raft::{Joining, Peers, ReplicatedLog};
-use crate::{Leader, survey};
+use crate::{Leader, handover, survey};
 
 /// One of the three coordinators, leading or not.
 pub struct Coordinator {
@@ -49,6 +49,7 @@ impl Coordinator {
         let (handovers, failure) = (Handovers::new(), SetOnce::new());
         let coordinator = Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, failure });
         survey::serve(&peers.network, &coordinator);
+        handover::serve(&peers);
         peers.network.listen(&peers.config.coordinator_address(me)).await?;
 
         let (this, dir) = (coordinator.clone(), dir.to_owned());

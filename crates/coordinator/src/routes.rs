@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use model::call::Address;
-use model::{Epoch, HostId, Result, SegmentId, Site, SqlError};
+use model::{Epoch, HostId, Result, SegmentId, Site, SqlError, TxnId};
 use protocol::Place;
 use tokio::time::Instant;
 
@@ -14,7 +15,7 @@ use crate::Leader;
 
 /// Well past the time that a failover takes.
 pub const FAILOVER_PATIENCE: Duration = Duration::from_secs(15);
-const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
+pub const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Where a segment's primary is.
 #[derive(Clone, Debug, PartialEq)]
@@ -42,6 +43,15 @@ impl Leader {
             Err(no_whole_copy(segment))
         })
         .await
+    }
+
+    /// The same for a statement of an open transaction. It also waits out a planned switchover, and no other moves this
+    /// primary until the transaction has ended.
+    pub async fn route_for(&self, txn: TxnId, segment: SegmentId) -> Result<Route> {
+        while !self.try_enter_gate(txn, segment) {
+            self.while_in_office(tokio::time::sleep(RECHECK_INTERVAL).map(Ok)).await?;
+        }
+        self.route(segment).await
     }
 
     /// Returns when the primary that `route` names has been replaced, restarted or given up on; a new mirror alone

@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -22,7 +23,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::raft::check_size;
-use crate::routes::{FAILOVER_PATIENCE, no_whole_copy};
+use crate::routes::{FAILOVER_PATIENCE, RECHECK_INTERVAL, no_whole_copy};
 use crate::{HeldLocks, Leader};
 
 const REPREPARE_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,7 +51,20 @@ impl Leader {
         let sequence = sequences.next;
         sequences.next += 1;
         sequences.open.insert(sequence);
-        Transaction { leader: self.clone(), id: TxnId { term: self.term(), sequence }, is_in_doubt: false }
+        Transaction {
+            leader: self.clone(),
+            id: TxnId { term: self.term(), sequence },
+            is_in_doubt: false,
+            has_started: false.into(),
+        }
+    }
+
+    /// Returns false while the segment's switchover is in flight.
+    pub(crate) fn try_enter_gate(&self, txn: TxnId, segment: SegmentId) -> bool {
+        // An abandoned statement may outlive its transaction, and would never leave. The lock is held until it has entered.
+        let sequences = self.open.0.lock();
+        let has_ended = !sequences.open.contains(&txn.sequence);
+        has_ended || self.heartbeats.gate.lock().try_enter(self.heartbeats.now(), txn, segment)
     }
 
     /// What became of a transaction of any term. `None` if no such transaction has begun yet.
@@ -68,6 +82,8 @@ pub struct Transaction {
     id: TxnId,
     /// Whether its record has been proposed, and neither applied nor rejected.
     is_in_doubt: bool,
+    /// Whether it has been let past [`Transaction::wait_out_drain`].
+    has_started: AtomicBool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -89,6 +105,17 @@ enum Setback {
 impl Transaction {
     pub fn id(&self) -> TxnId {
         self.id
+    }
+
+    /// Called before locking or writing. The first time, it waits for up to two seconds if a switchover needs a gap
+    /// between writers. It never waits later, when those that the switchover is waiting for may need its locks.
+    pub async fn wait_out_drain(&self) {
+        let heartbeats = &self.leader.heartbeats;
+        if !self.has_started.swap(true, Ordering::Relaxed) {
+            while heartbeats.gate.lock().is_draining(heartbeats.now()) {
+                tokio::time::sleep(RECHECK_INTERVAL).await;
+            }
+        }
     }
 
     /// Waits its turn; fails with 40P01 if that would be a deadlock. Dropping the future leaves the queue.
@@ -203,6 +230,7 @@ impl Drop for Transaction {
         self.leader.compactions.release_all(self.id);
         if !self.is_in_doubt {
             self.leader.open.0.lock().open.remove(&self.id.sequence);
+            self.leader.heartbeats.gate.lock().leave(self.id);
             self.leader.locks.release_all(self.id);
         }
     }

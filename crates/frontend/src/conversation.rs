@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use expr::{Format, ValueReader};
 use futures::FutureExt;
@@ -21,6 +22,9 @@ use crate::oids;
 use crate::results::{copy_out, description, formats, send_rows};
 use crate::wire::{Received, Wire, protocol_violation};
 
+/// How long a client is given to make room for the error that ends its session.
+const FATAL_PATIENCE: Duration = Duration::from_secs(5);
+
 pub struct Conversation {
     session: Session,
     wire: Wire,
@@ -28,6 +32,8 @@ pub struct Conversation {
     /// What the client was last told of each reported setting.
     reported: HashMap<&'static str, String>,
     is_skipping_to_sync: bool,
+    /// As in PostgreSQL, this limits only the wait that follows a ReadyForQuery.
+    idle_timeout: Option<Duration>,
 }
 
 struct Portal {
@@ -49,15 +55,26 @@ enum Progress {
 impl Conversation {
     pub fn new(session: Session, mut wire: Wire) -> Self {
         wire.outgoing.session = Some(session.handle().clone());
-        Self { session, wire, portals: HashMap::new(), reported: HashMap::new(), is_skipping_to_sync: false }
+        Self {
+            session,
+            wire,
+            portals: HashMap::new(),
+            reported: HashMap::new(),
+            is_skipping_to_sync: false,
+            idle_timeout: None,
+        }
     }
 
     pub async fn run(mut self) {
-        if let Err(error) = self.converse().await {
+        let outcome = self.converse().await;
+        // The locks go first, since the client may never read the error.
+        drop(self.portals);
+        self.session.roll_back();
+        if let Err(error) = outcome {
             self.wire.outgoing.error("FATAL", &error);
-            let _ = self.wire.outgoing.flush().await;
+            let _ = tokio::time::timeout(FATAL_PATIENCE, self.wire.outgoing.flush()).await;
         }
-        drop((self.portals, self.wire));
+        drop(self.wire);
         self.session.close().await;
     }
 
@@ -93,10 +110,16 @@ impl Conversation {
     }
 
     async fn next_message(&mut self) -> Result<Option<Received>> {
+        let idle_timeout = self.idle_timeout.take();
+        let idled = async move { tokio::time::sleep(idle_timeout?).map(Some).await };
         tokio::select! {
             biased;
             received = self.wire.incoming.next() => Ok(received),
             error = self.session.handle().terminated() => Err(error),
+            Some(()) = idled => Err(SqlError::new(
+                SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                "terminating connection due to idle-in-transaction timeout",
+            )),
         }
     }
 
@@ -270,6 +293,7 @@ impl Conversation {
 
     async fn ready(&mut self) -> Result<()> {
         self.session.show_idle();
+        self.idle_timeout = self.session.idle_timeout();
         for (name, value) in self.session.reported_settings() {
             if self.reported.get(name).is_none_or(|reported| reported != value) {
                 self.reported.insert(name, value.to_owned());

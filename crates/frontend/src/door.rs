@@ -33,6 +33,15 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub type Channel = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
+/// Another handle on a channel's socket, by which to watch it and to cut it.
+pub fn socket_of(channel: &Channel) -> io::Result<socket2::Socket> {
+    let stream = match channel {
+        Either::Left(stream) => stream,
+        Either::Right(encrypted) => encrypted.get_ref().0,
+    };
+    socket2::SockRef::from(stream).try_clone()
+}
+
 /// One coordinator's SQL port.
 pub struct Door {
     address: Address,
@@ -48,8 +57,8 @@ pub struct Arrival {
     pub packet: BytesMut,
     /// The client's own, even if it came through a standby.
     pub address: SocketAddr,
-    /// With another handle on the socket, by which to cut it.
-    pub standby: Option<(CoordinatorId, socket2::Socket)>,
+    /// The one that forwards it, if any.
+    pub standby: Option<CoordinatorId>,
 }
 
 impl Door {
@@ -79,7 +88,7 @@ impl Door {
                     self.credentials.challenge(&mut client, &self.address).await?;
                     let forwarded = Forwarded::decode(packet).ok_or(io::ErrorKind::InvalidData)?;
                     address = forwarded.client;
-                    standby = Some((forwarded.standby, socket2::SockRef::from(&client).try_clone()?));
+                    standby = Some(forwarded.standby);
                 }
                 ((code, packet), _) => {
                     return Ok(Arrival { channel: Either::Left(client), code, packet, address, standby });

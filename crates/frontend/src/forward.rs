@@ -3,11 +3,11 @@
 //! The leader cannot tell a standby that hangs from a client that is thinking, so the standby first says who it is,
 //! and proves that it is a member. It does not look at what follows, so a client's TLS runs unbroken to the leader.
 //!
-//! Invariant: no lock is held for long on behalf of a client whose standby has gone silent.
+//! Invariant: no lock is held for long on behalf of a client whose standby has gone silent, and no client waits for long
+//! on a connection that the leader no longer has.
 
 use std::io;
 use std::net::{Shutdown, SocketAddr};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
@@ -15,12 +15,12 @@ use coordinator::{Coordinator, Leadership};
 use model::CoordinatorId;
 use model::call::Address;
 use session::{Handle, Warehouse};
-use socket2::Socket;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use socket2::SockRef;
+use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{ReadHalf, WriteHalf};
 
 use crate::Door;
+use crate::liveness::{keep_probing, peer_lost};
 
 const BUFFER_BYTES: usize = 64 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -56,6 +56,7 @@ impl Forwarded {
 pub async fn dial_leader(address: &str, client: SocketAddr, door: &Door, me: &Coordinator) -> io::Result<TcpStream> {
     let mut leader = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     leader.set_nodelay(true)?;
+    keep_probing((&leader).into())?;
     leader.write_all(&Forwarded { standby: me.id(), client }.encode()).await?;
     tokio::select! {
         answered = door.credentials.answer(&mut leader, address) => answered?,
@@ -71,33 +72,46 @@ pub struct Passage {
 }
 
 impl Passage {
-    /// Ends when the leader hangs up, whether or not the client does.
-    pub async fn run(mut self, me: &Coordinator) -> io::Result<()> {
-        let ((from_client, to_client), (from_leader, to_leader)) = (self.client.split(), self.leader.split());
+    /// Ends when the leader hangs up, whether or not the client does, and when either of them is lost.
+    pub async fn run(self, me: &Coordinator) -> io::Result<()> {
+        // Closing would queue the news behind whatever the session has not read. A reset reaches it at once.
+        SockRef::from(&self.leader).set_linger(Some(Duration::ZERO))?;
+        let Passage { client, leader, address } = &self;
         let requests = async {
-            let _ = pass_on(from_client, to_leader).await;
+            let _ = pass_on(client, leader).await;
+            std::future::pending().await
+        };
+        let leader_lost = async {
+            peer_lost(leader.into()).await;
+            // The replies end by themselves, once the client has been given those that did arrive.
+            let _ = SockRef::from(leader).shutdown(Shutdown::Both);
             std::future::pending().await
         };
         tokio::select! {
-            replies = pass_on(from_leader, to_client) => replies,
-            () = succeeded(&self.address, me) => Ok(()),
+            replies = pass_on(leader, client) => replies,
+            () = succeeded(address, me) => Ok(()),
+            () = peer_lost(client.into()) => Ok(()),
             never = requests => never,
+            never = leader_lost => never,
         }
     }
 }
 
 /// The buffer grows with the traffic, so a stranger who is waiting to log in holds next to none.
-async fn pass_on(mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> io::Result<()> {
+async fn pass_on(from: &TcpStream, to: &TcpStream) -> io::Result<()> {
     let mut buffer = Vec::with_capacity(1024);
-    while let Ok(length @ 1..) = from.read_buf(&mut buffer).await {
-        to.write_all(&buffer).await?;
+    while let Ok(length @ 1..) = from.async_io(Interest::READABLE, || from.try_read_buf(&mut buffer)).await {
+        let mut unsent = &buffer[..];
+        while !unsent.is_empty() {
+            unsent.advance(to.async_io(Interest::WRITABLE, || to.try_write(unsent)).await?);
+        }
         buffer.clear();
         buffer.reserve_exact((2 * length).next_power_of_two().min(BUFFER_BYTES));
     }
-    to.shutdown().await
+    SockRef::from(to).shutdown(Shutdown::Write)
 }
 
-/// A leader that is paused or cut off never closes the connection, so the client is freed once it has a successor.
+/// The kernel of a leader that is paused still answers, so the client is freed once it has a successor.
 async fn succeeded(leader: &str, me: &Coordinator) {
     loop {
         match me.leadership() {
@@ -109,9 +123,9 @@ async fn succeeded(leader: &str, me: &Coordinator) {
     }
 }
 
-/// The leader's side: cuts the connection if `standby` goes silent while the session is writing, which rolls it back.
-/// A session that only reads is in nobody's way, and is left for the standby to come back to.
-pub async fn cut_if_stranded(socket: Socket, standby: CoordinatorId, session: Arc<Handle>, warehouse: Arc<Warehouse>) {
+/// The leader's side: returns if `standby` goes silent while the session is writing. Its process may hang while its
+/// kernel still answers. A session that only reads is in nobody's way, and is left for the standby to come back to.
+pub async fn standby_silent(standby: CoordinatorId, session: &Handle, warehouse: &Warehouse) {
     let mut missed = 0;
     while missed < MISSED_CHECKS {
         tokio::time::sleep(CHECK_INTERVAL).await;
@@ -120,8 +134,4 @@ pub async fn cut_if_stranded(socket: Socket, standby: CoordinatorId, session: Ar
             _ => 0,
         };
     }
-    tracing::info!(pid = session.pid, "ending a session, because coordinator {standby}, which forwards it, is silent");
-    session.terminate("connection to client lost");
-    // This also ends a wait to read or write, which no interruption reaches.
-    let _ = socket.shutdown(Shutdown::Both);
 }

@@ -7,6 +7,7 @@ mod authenticate;
 mod conversation;
 mod door;
 mod forward;
+mod liveness;
 mod oids;
 mod results;
 mod startup;
@@ -41,10 +42,7 @@ pub async fn serve(listener: TcpListener, door: Door, warehouse: Arc<Warehouse>)
 
 async fn welcome(client: TcpStream, door: Arc<Door>, warehouse: Arc<Warehouse>) -> io::Result<()> {
     client.set_nodelay(true)?;
-    // A client whose machine has vanished must not hold its locks for ever.
-    let keepalive =
-        socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(10));
-    socket2::SockRef::from(&client).set_tcp_keepalive(&keepalive)?;
+    liveness::keep_probing((&client).into())?;
     match door.lobby.hold(let_in(client, &door, &warehouse)).await? {
         // Boxed, so that a connection in the lobby does not pay for a conversation's state.
         Entered::Session(greeted) => Box::pin(greeted.converse(warehouse)).await,

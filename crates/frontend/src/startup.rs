@@ -1,19 +1,23 @@
 //! The first messages of a connection: cancel requests, and the parameters that open a session.
 
 use std::io;
+use std::net::Shutdown;
 use std::sync::Arc;
 
 use bytes::Buf;
+use futures::FutureExt;
 use model::{CoordinatorId, Result, SqlError, SqlState};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
-use session::{Session, Warehouse};
+use session::{Handle, Session, Warehouse};
+use socket2::Socket;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadHalf};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::authenticate::authenticate;
 use crate::conversation::Conversation;
-use crate::door::{Arrival, Channel, Door};
-use crate::forward::cut_if_stranded;
+use crate::door::{Arrival, Channel, Door, socket_of};
+use crate::forward::standby_silent;
+use crate::liveness::peer_lost;
 use crate::wire::{Incoming, Outgoing, Wire, protocol_violation};
 
 const CANCEL_REQUEST: u32 = 80877102;
@@ -23,7 +27,8 @@ pub struct Greeted {
     session: Session,
     reader: ReadHalf<Channel>,
     outgoing: Outgoing,
-    standby: Option<(CoordinatorId, socket2::Socket)>,
+    socket: Socket,
+    standby: Option<CoordinatorId>,
 }
 
 /// Without a warehouse, the client is told why not.
@@ -37,12 +42,13 @@ pub async fn greet(arrival: Arrival, door: &Door, warehouse: Result<Arc<Warehous
         return Ok(None);
     }
     let warehouse = door.check_encryption(&channel).and(warehouse);
+    let socket = socket_of(&channel)?;
     let (mut reader, writer) = tokio::io::split(channel);
     let mut outgoing = Outgoing::new(writer);
     match open(code, &packet, &warehouse, &mut reader, &mut outgoing).await {
         Ok(session) => {
             session.show_client(address);
-            Ok(Some(Greeted { session, reader, outgoing, standby }))
+            Ok(Some(Greeted { session, reader, outgoing, socket, standby }))
         }
         Err(error) => {
             tracing::debug!(client = %address, state = error.state.as_str(), "refused a client");
@@ -55,13 +61,31 @@ pub async fn greet(arrival: Arrival, door: &Door, warehouse: Result<Arc<Warehous
 
 impl Greeted {
     pub async fn converse(self, warehouse: Arc<Warehouse>) {
-        let Greeted { session, reader, outgoing, standby } = self;
-        let _watch = standby.map(|(standby, socket)| {
-            AbortOnDropHandle::new(tokio::spawn(cut_if_stranded(socket, standby, session.handle().clone(), warehouse)))
-        });
+        let Greeted { session, reader, outgoing, socket, standby } = self;
+        let watch = end_if_abandoned(session.handle().clone(), socket, standby, warehouse);
+        let _watch = AbortOnDropHandle::new(tokio::spawn(watch));
         let incoming = Incoming::start(reader, session.handle().clone(), session.memory().clone());
         Conversation::new(session, Wire { incoming, outgoing }).run().await;
     }
+}
+
+/// Ends a session whose client can no longer be heard from, whatever the session is waiting for.
+async fn end_if_abandoned(
+    session: Arc<Handle>,
+    socket: Socket,
+    standby: Option<CoordinatorId>,
+    warehouse: Arc<Warehouse>,
+) {
+    let stranded = async { standby_silent(standby?, &session, &warehouse).map(|()| standby).await };
+    tokio::select! {
+        () = peer_lost((&socket).into()) => tracing::info!(pid = session.pid, "ending a session, because its client is lost"),
+        Some(standby) = stranded => {
+            tracing::info!(pid = session.pid, "ending a session, because coordinator {standby}, which forwards it, is silent");
+        }
+    }
+    session.terminate("connection to client lost");
+    // This also ends a wait to read or write, which no interruption reaches.
+    let _ = socket.shutdown(Shutdown::Both);
 }
 
 async fn open(

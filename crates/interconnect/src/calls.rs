@@ -135,6 +135,10 @@ impl Pending {
         }
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.lock().replies.is_empty()
+    }
+
     pub(crate) fn abandon(&self) {
         let mut state = self.0.lock();
         state.abandoned = true;

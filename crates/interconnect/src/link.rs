@@ -143,7 +143,8 @@ pub struct Link {
 impl Link {
     pub fn new(stream: TcpStream, cipher: Option<Cipher>, arrivals: Arrivals) -> io::Result<(Arc<Link>, FrameReader)> {
         let options = socket2::SockRef::from(&stream);
-        options.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(3 * SILENCE).with_interval(SILENCE / 5))?;
+        // A caller that awaits a reply sends nothing, so only these find a peer that has vanished or restarted.
+        options.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(SILENCE / 2).with_interval(SILENCE / 10))?;
         #[cfg(target_os = "linux")]
         options.set_tcp_user_timeout(Some(SILENCE))?;
         let (reader, socket) = stream.into_split();
@@ -220,6 +221,10 @@ impl Link {
 
     pub fn close(&self) {
         self.closed.send_replace(true);
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.backlog.lock().is_empty()
     }
 
     pub fn is_closed(&self) -> bool {

@@ -218,6 +218,19 @@ impl Mailboxes {
         }
     }
 
+    /// The links over which the queries that are running here have sent rows.
+    pub fn links_in_use(&self) -> Vec<Arc<Link>> {
+        let mut links = Vec::new();
+        for mailbox in self.all() {
+            for path in mailbox.state.lock().paths_out.values() {
+                if let Path::Remote(link) = path {
+                    links.push(link.clone());
+                }
+            }
+        }
+        links
+    }
+
     /// Fails the queries that sent rows over this link, since some may not have arrived.
     pub fn link_lost(&self, lost: &Arc<Link>) {
         for mailbox in self.all() {

@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -25,6 +25,8 @@ use crate::mailbox::{Mailboxes, Path};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Every segment of a large cluster may dial at once.
 const MOST_ARRIVING: usize = 4096;
+/// A process that has lost a role gives back that role's connections after this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A connection that this process dialled.
 #[derive(Clone)]
@@ -36,13 +38,18 @@ pub(crate) struct Connection {
 /// Shared, so that callers who arrive during a dial wait for it instead of making their own.
 type Dial = Shared<BoxFuture<'static, Result<Connection, String>>>;
 
+struct Dialled {
+    dial: Dial,
+    last_used: Instant,
+}
+
 pub struct Network {
     credentials: Credentials,
     lobby: Lobby,
     arrivals: Arrivals,
     /// For dials from threads that belong to no runtime, as the executor's do.
     runtime: OnceLock<Handle>,
-    dials: Mutex<HashMap<Lane, HashMap<Address, Dial>>>,
+    dials: Mutex<HashMap<Lane, HashMap<Address, Dialled>>>,
     /// The peers that would not have us when last dialled, so that the log says so only once.
     estranged: Mutex<HashSet<Address>>,
     pub(crate) handlers: Handlers,
@@ -128,11 +135,14 @@ impl Network {
     }
 
     pub(crate) async fn connect(self: &Arc<Self>, to: &str, lane: Lane) -> Result<Connection, String> {
-        let is_usable = |dial: &&Dial| dial.peek().is_none_or(|done| done.as_ref().is_ok_and(|c| !c.link.is_closed()));
+        let is_usable = |dial: &Dial| dial.peek().is_none_or(|done| done.as_ref().is_ok_and(|c| !c.link.is_closed()));
         let dial = {
             let mut dials = self.dials.lock();
             let dials = dials.entry(lane).or_default();
-            dials.get(to).filter(is_usable).cloned().unwrap_or_else(|| {
+            if let Some(dialled) = dials.get_mut(to).filter(|dialled| is_usable(&dialled.dial)) {
+                dialled.last_used = Instant::now();
+                dialled.dial.clone()
+            } else {
                 let runtime = Handle::try_current().ok().or_else(|| self.runtime.get().cloned());
                 let runtime = runtime.expect("a network that dials from outside a runtime has listened");
                 let task = runtime.spawn(self.clone().dial(to.to_owned()));
@@ -140,11 +150,30 @@ impl Network {
                 let dial = dial.boxed().shared();
                 // Its callers may all give up, and the next must find an outcome, not an old failure still pending.
                 runtime.spawn(dial.clone());
-                dials.insert(to.to_owned(), dial.clone());
+                dials.insert(to.to_owned(), Dialled { dial: dial.clone(), last_used: Instant::now() });
                 dial
-            })
+            }
         };
         dial.await
+    }
+
+    /// Only the dialler closes a connection, under the lock that hands it out, so no call or row is ever lost to this.
+    pub(crate) fn close_idle_connections(&self) {
+        let links_in_use = self.mailboxes.links_in_use();
+        let carrying_rows: HashSet<_> = links_in_use.iter().map(Arc::as_ptr).collect();
+        let now = Instant::now();
+        for dials in self.dials.lock().values_mut() {
+            dials.retain(|_, Dialled { dial, last_used }| {
+                let Some(Ok(Connection { link, pending })) = dial.peek() else { return dial.peek().is_none() };
+                if !pending.is_empty() || link.has_backlog() || carrying_rows.contains(&Arc::as_ptr(link)) {
+                    *last_used = now;
+                }
+                if now.saturating_duration_since(*last_used) >= IDLE_TIMEOUT {
+                    link.close();
+                }
+                !link.is_closed()
+            });
+        }
     }
 
     async fn dial(self: Arc<Self>, to: Address) -> io::Result<Connection> {

@@ -48,6 +48,7 @@ pub(crate) fn start(network: &Arc<Network>) {
         for round in 1.. {
             rounds.tick().await;
             misses = check_waits(&network, &misses).await;
+            network.close_idle_connections();
             if round % ROUNDS_BETWEEN_SWEEPS == 0 {
                 network.mailboxes.sweep();
             }

@@ -8,22 +8,28 @@
 //! |---|---|---|
 //! | [`ClusterState`] | every coordinator | what each entry of the replicated log does |
 //! | [`Watch`] | the leader | which entries to propose, given who has answered and when |
+//! | [`WriteGate`] | the leader | when a healthy primary may give its role back, so that no write is lost |
+//! | [`Outage`] | the leader | whether a standby could serve more segments |
 //! | [`Replica`] | every copy of a segment | what to apply, refuse and acknowledge |
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
 mod membership;
 mod messages;
+mod outage;
 mod outcomes;
 mod placement;
 mod replica;
 mod state;
 mod watch;
+mod write_gate;
 
 pub use membership::{Incarnation, Member, Membership, Place};
 pub use messages::{Compact, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
+pub use outage::Outage;
 pub use outcomes::TxnStatus;
 pub use placement::Layout;
 pub use replica::{Ledger, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, Rejection};
 pub use watch::{HEARTBEAT, PROBE_SILENCE, Penalty, Watch};
+pub use write_gate::WriteGate;

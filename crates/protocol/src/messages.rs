@@ -98,8 +98,6 @@ pub struct Report {
     pub links: Vec<(HostId, Pace)>,
     /// Whether its host is sending and receiving more than a slow network could.
     pub is_network_busy: bool,
-    /// The age of the oldest transaction that would be lost with this primary.
-    pub oldest_work: Option<Duration>,
     /// Some of the tables that compaction would improve.
     pub untidy: Vec<StorageId>,
 }

@@ -111,7 +111,6 @@ impl Server {
             unreachable: self.probes.unreachable(),
             links: self.probes.paces(),
             is_network_busy: self.traffic.is_heavy(),
-            oldest_work: self.store.oldest_work(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
         })
     }

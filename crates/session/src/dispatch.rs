@@ -208,7 +208,7 @@ impl Dispatch {
             need.minimum = need.minimum.max(warehouse.admission.generous_minimum());
             need.wanted = need.wanted.max(need.minimum);
         }
-        let find_routes = || try_join_all(segments.iter().map(|&segment| view.leader.route(segment)));
+        let find_routes = || try_join_all(segments.iter().map(|&segment| view.route(segment)));
         self.record.queue(&planned, segments.len());
         // A query waits out a failover before it queues, so as not to keep the others from the segments that are up.
         find_routes().await?;

@@ -144,7 +144,7 @@ impl Warehouse {
         storages: &[StorageId],
     ) -> Result<(SegmentId, Vec<SliceSize>)> {
         for _ in 0..MEASUREMENT_ATTEMPTS {
-            let route = view.leader.route(segment).await?;
+            let route = view.route(segment).await?;
             let call =
                 Measure { storages: storages.to_vec(), stamp: view.stamp(segment, &route, view.next_statement()) };
             tokio::select! {

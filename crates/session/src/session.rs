@@ -146,6 +146,11 @@ impl Session {
         }
     }
 
+    /// How long the session may now wait for its client's next message, if there is a limit.
+    pub fn idle_timeout(&self) -> Option<std::time::Duration> {
+        self.settings.timeout("idle_in_transaction_session_timeout").filter(|_| self.status() != Status::Idle)
+    }
+
     /// A portal lasts only as long as this stays the same.
     pub fn transactions_ended(&self) -> u64 {
         self.transactions_ended
@@ -357,6 +362,7 @@ impl Session {
         self.handle.set_writing(true);
         let transaction = &*self.open_transaction();
         let writer = transaction.writer();
+        writer.wait_out_drain().await;
         for &(object, mode) in locks {
             let timed_out = |_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
             tokio::time::timeout(patience, writer.lock(object, mode)).await.map_err(timed_out)??;
@@ -431,7 +437,7 @@ impl Session {
         outcome
     }
 
-    pub(crate) fn roll_back(&mut self) {
+    pub fn roll_back(&mut self) {
         if let Some(transaction) = self.transaction.take() {
             self.end_transaction(false, transaction.settings_before);
         }

@@ -75,7 +75,7 @@ const DEFINITIONS: &[Definition] = &[
     reported("default_transaction_read_only", "off", Kind::Bool),
     // Any value above zero asks for the shortest text that reads back exactly.
     setting("extra_float_digits", "1", Kind::Integer(1, 3)),
-    setting("idle_in_transaction_session_timeout", "0", Kind::Only(&["0"])),
+    setting("idle_in_transaction_session_timeout", "0", Kind::Milliseconds),
     reported("in_hot_standby", "off", Kind::ReadOnly),
     reported("integer_datetimes", "on", Kind::ReadOnly),
     reported("IntervalStyle", "postgres", Kind::Only(&["postgres"])),

@@ -237,6 +237,14 @@ impl View {
         StatementNumber(self.statements.fetch_add(1, Relaxed) + 1)
     }
 
+    /// Where to send a statement that must not be lost to a planned switchover.
+    pub(crate) async fn route(&self, segment: SegmentId) -> Result<Route> {
+        match self.txn {
+            Some(txn) => self.leader.route_for(txn, segment).await,
+            None => self.leader.route(segment).await,
+        }
+    }
+
     pub(crate) fn stamp(&self, segment: SegmentId, route: &Route, current: StatementNumber) -> SegmentStamp {
         let earlier = self.work.statements.get(&segment).cloned().unwrap_or_default();
         self.snapshot.stamp(segment, route, self.txn.map(|txn| OwnWrites { txn, current, earlier }))

@@ -124,10 +124,6 @@ impl Store {
         stuck_for.max(self.files.disk().unfit_for())
     }
 
-    pub fn oldest_work(&self) -> Option<Duration> {
-        self.state.lock().work.values().map(|transaction| transaction.age()).max()
-    }
-
     /// Of the files that the manifest names.
     pub fn census(&self) -> Census {
         let state = &mut *self.state.lock();

@@ -8,7 +8,6 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use model::{Result, SqlError, StatementNumber, StorageId};
 use roaring::RoaringBitmap;
@@ -36,7 +35,6 @@ struct Bundle {
 }
 
 pub(crate) struct Transaction {
-    began: Instant,
     /// The latest statement to have begun.
     latest: u32,
     finished: RoaringBitmap,
@@ -48,11 +46,7 @@ pub(crate) struct Transaction {
 impl Transaction {
     pub fn new() -> Transaction {
         let (finished, unbundled, bundles, added_lately) = Default::default();
-        Transaction { began: Instant::now(), latest: 0, finished, unbundled, bundles, added_lately }
-    }
-
-    pub fn age(&self) -> Duration {
-        self.began.elapsed()
+        Transaction { latest: 0, finished, unbundled, bundles, added_lately }
     }
 
     pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {

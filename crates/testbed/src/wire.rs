@@ -52,12 +52,26 @@ impl Wire {
     pub async fn until_ready(&mut self) -> Vec<Reply> {
         let mut replies = Vec::new();
         while !matches!(replies.last(), Some(Reply::Other('Z' | 'G', _))) {
-            let kind = self.0.read_u8().await.unwrap_or_else(|_| panic!("the server hung up after {replies:?}"));
-            let mut body = vec![0; self.0.read_u32().await.expect("a length") as usize - 4];
-            self.0.read_exact(&mut body).await.expect("a whole message");
-            replies.extend(decode(kind.into(), &body));
+            let (kind, body) = self.receive().await.unwrap_or_else(|| panic!("the server hung up after {replies:?}"));
+            replies.extend(decode(kind, &body));
         }
         replies
+    }
+
+    /// Everything until the server hangs up.
+    pub async fn until_closed(&mut self) -> Vec<Reply> {
+        let mut replies = Vec::new();
+        while let Some((kind, body)) = self.receive().await {
+            replies.extend(decode(kind, &body));
+        }
+        replies
+    }
+
+    async fn receive(&mut self) -> Option<(char, Vec<u8>)> {
+        let kind = self.0.read_u8().await.ok()?;
+        let mut body = vec![0; self.0.read_u32().await.expect("a length") as usize - 4];
+        self.0.read_exact(&mut body).await.expect("a whole message");
+        Some((kind.into(), body))
     }
 }
 

@@ -57,13 +57,29 @@ async fn a_leader_whose_network_or_disk_limps_gives_up_its_office_and_its_roles(
     assert_promises_kept(2, &["--only", "limping_host leader (outgoing|disk)"]).await;
 }
 
-/// Each of its two clusters ends with one more fault, the loss of every primary.
-async fn assert_promises_kept(faults: usize, choice: &[&str]) {
+#[tokio::test]
+async fn nothing_waits_for_a_peer_that_has_vanished_and_no_write_is_lost_as_roles_go_home() {
+    if has_namespaces() {
+        let report = python("bench/faults", &["--ledgerline", LEDGERLINE, "--stalls", "."]).await;
+        assert!(report.contains("\n6 scenarios\n") && report.ends_with(" 0 problems\n"), "{report}");
+    }
+}
+
+fn has_namespaces() -> bool {
     let probe = std::process::Command::new("unshare").args(["--map-root-user", "--net", "--mount", "true"]).status();
-    if !probe.is_ok_and(|status| status.success()) {
+    let is_allowed = probe.is_ok_and(|status| status.success());
+    if !is_allowed {
         // The cluster tests' random faults need no namespaces, and still run.
         #[expect(clippy::explicit_write, reason = "the harness would swallow `eprintln!`")]
-        return writeln!(stderr(), "SKIPPED bench/faults: this machine does not allow user namespaces").unwrap();
+        writeln!(stderr(), "SKIPPED bench/faults: this machine does not allow user namespaces").unwrap();
+    }
+    is_allowed
+}
+
+/// Each of its two clusters ends with one more fault, the loss of every primary.
+async fn assert_promises_kept(faults: usize, choice: &[&str]) {
+    if !has_namespaces() {
+        return;
     }
     let options = ["--ledgerline", LEDGERLINE, "--faults", &faults.to_string(), "--clusters", "2"];
     let report = python("bench/faults", &[&options, choice].concat()).await;

@@ -1,5 +1,7 @@
 //! The wire protocol, message by message: the same bytes go to Ledgerline and to PostgreSQL.
 
+use std::time::Duration;
+
 use testbed::{Cluster, Postgres, Reply, Wire, difference};
 
 use crate::LEDGERLINE;
@@ -123,4 +125,29 @@ async fn a_client_that_vanishes_in_the_middle_of_a_copy_leaves_no_row_and_no_loc
     // This lock waits for the COPY's.
     session.run("SET lock_timeout = '60s'; ALTER TABLE t RENAME TO u").await;
     assert_eq!(session.value("SELECT count(*) FROM u").await, "0");
+}
+
+#[tokio::test]
+async fn a_session_that_idles_in_a_transaction_is_ended_as_postgresql_ends_it() {
+    let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
+    let transcript = async |port| {
+        let mut replies = Wire::connect(port, "").await.query("CREATE TABLE t AS SELECT 0 AS n").await;
+        for (opening, is_open) in [("BEGIN; UPDATE t SET n = 1", true), ("BEGIN; SELECT 1 / 0", true), ("", false)] {
+            let mut wire = Wire::connect(port, "").await;
+            replies.extend(wire.query("SET idle_in_transaction_session_timeout = '200ms'").await);
+            // Neither a wait outside a transaction counts, nor a long statement inside one.
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            replies.extend(wire.query("BEGIN; SELECT pg_sleep(0.5) IS NULL AS n; COMMIT").await);
+            replies.extend(wire.query(opening).await);
+            if is_open {
+                replies.extend(wire.until_closed().await);
+            } else {
+                replies.extend(wire.query("UPDATE t SET n = n + 10 RETURNING n").await);
+            }
+        }
+        replies
+    };
+    let ours = tokio::time::timeout(Duration::from_secs(120), transcript(cluster.port())).await.expect("an end");
+    assert_eq!(ours, transcript(postgres.port()).await);
+    assert_eq!(ours.iter().filter(|reply| matches!(reply, Reply::Error { code, .. } if code == "25P03")).count(), 2);
 }

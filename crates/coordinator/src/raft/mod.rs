@@ -88,7 +88,7 @@ impl Peers {
         self.config.coordinator_ids().filter(|id| *id != self.me)
     }
 
-    async fn call<C: Call>(&self, peer: CoordinatorId, call: &C, timeout: Duration) -> Result<C::Reply, CallError> {
+    pub async fn call<C: Call>(&self, peer: CoordinatorId, call: &C, timeout: Duration) -> Result<C::Reply, CallError> {
         let address = self.config.coordinator_address(peer);
         let reply = tokio::time::timeout(timeout, self.network.call(&address, call)).await;
         reply.unwrap_or_else(|_| Err(CallError::Lost(format!("coordinator {peer} did not answer"))))

@@ -23,10 +23,10 @@ use roaring::RoaringBitmap;
 use self::cuts::Cuts;
 use self::limps::Limps;
 pub use self::penalty::Penalty;
-use self::roles::{Roles, Trouble};
+use self::roles::{PRIMARY_SILENCE, Roles, Trouble};
 use self::sightings::Sightings;
 use self::spares::Spares;
-use crate::{ClusterState, Command, Member, Place, Report};
+use crate::{ClusterState, Command, Member, Outage, Place, Report, WriteGate};
 
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
 /// With a heartbeat to report it, this is no more than a mirror may stall. So a cut is known as such before the mirror
@@ -57,11 +57,13 @@ impl Watch {
     }
 
     /// The commands to propose now. `oldest_snapshot` is the oldest that is pinned, noted after `state` was read.
+    /// A switchover among them has closed its segment in `gate`, which the driver reopens when it has the result.
     pub fn decide(
         &mut self,
         now: Duration,
         state: &ClusterState,
         oldest_snapshot: Option<CommitNumber>,
+        gate: &mut WriteGate,
     ) -> Vec<Command> {
         let gap = now.saturating_sub(std::mem::replace(&mut self.last_decision, now));
         if gap > LONGEST_ATTENTIVE_GAP {
@@ -78,7 +80,7 @@ impl Watch {
         let mut spares = None;
         for segment in state.layout().segment_ids() {
             let trouble = self.troubles.entry(segment).or_default();
-            let mut roles = Roles { now, state, segment, sightings: &mut self.sightings, cuts, limps, trouble };
+            let mut roles = Roles { now, state, segment, sightings: &mut self.sightings, cuts, limps, trouble, gate };
             commands.extend(roles.next_step());
             if roles.wants_another_copy() {
                 let spares = spares.get_or_insert_with(|| Spares::survey(now, state, &self.sightings, limps));
@@ -93,6 +95,13 @@ impl Watch {
     /// Whether this host answers, but is far slower than the others. A leader on such a host should hand over.
     pub fn limps(&self, host: HostId) -> bool {
         self.limps.has(host)
+    }
+
+    /// What this leader cannot serve. A copy counts as answering for as long as a silent primary would keep its role.
+    pub fn outage(&self, now: Duration, state: &ClusterState) -> Outage {
+        Outage::given(state, |segment, place| {
+            self.last_report(segment, place).filter(|_| self.sightings.silence(now, segment, place) < PRIMARY_SILENCE)
+        })
     }
 
     /// Whether this member is answering, as the same process that was appointed.

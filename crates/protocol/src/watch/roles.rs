@@ -12,10 +12,10 @@ use model::{CommitNumber, SegmentId};
 use super::cuts::Cuts;
 use super::limps::Limps;
 use super::sightings::{Sightings, has_quick_disk, has_working_disk, is_caught_up};
-use crate::{ClusterState, Command, Member, Membership, Place, Report};
+use crate::{ClusterState, Command, Member, Membership, Place, Report, WriteGate};
 
 /// Replacing a primary interrupts statements, so it gets longer than a mirror, whose loss only costs copying.
-const PRIMARY_SILENCE: Duration = Duration::from_secs(4);
+pub(super) const PRIMARY_SILENCE: Duration = Duration::from_secs(4);
 /// With the time to start another, this keeps a paused or slow mirror from holding commits for five seconds.
 const MIRROR_SILENCE: Duration = Duration::from_secs(3);
 /// A stall is reported up to a heartbeat late, whereas a silence is counted from the heartbeat before it.
@@ -25,11 +25,6 @@ const DISK_STALL: Duration = Duration::from_secs(5);
 const SLOW_STREAK: Duration = Duration::from_secs(4);
 /// How long a copy must have answered before it is given back a role that another is filling.
 const PROBATION: Duration = Duration::from_secs(2);
-/// A primary hands over when no transaction would be lost. After this long, it settles for losing only young ones.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
-const YOUNG_WORK: Duration = Duration::from_secs(2);
-/// A report that no transaction is under way goes stale quickly.
-const JUST_NOW: Duration = Duration::from_millis(100);
 /// However badly a segment's mirrors behave, it does not spread over more live hosts than this.
 const MOST_ANSWERING_COPIES: usize = 4;
 
@@ -51,6 +46,7 @@ pub(super) struct Roles<'a> {
     pub cuts: &'a Cuts,
     pub limps: &'a Limps,
     pub trouble: &'a mut Trouble,
+    pub gate: &'a mut WriteGate,
 }
 
 impl<'a> Roles<'a> {
@@ -163,8 +159,7 @@ impl<'a> Roles<'a> {
             && !self.is_benched(mirror)
         {
             let waited = self.now - *self.trouble.handover_due_since.get_or_insert(self.now);
-            let is_harmless = report.oldest_work.is_none_or(|age| waited > HANDOVER_PATIENCE && age < YOUNG_WORK);
-            if is_harmless && self.silence(primary.place) <= JUST_NOW {
+            if self.gate.try_close(self.now, self.segment, waited) {
                 return Some(self.reconfigure(Some(mirror), Some(primary)));
             }
         } else {

@@ -210,7 +210,6 @@ impl Process {
             unreachable: out_of_reach.map(|(host, _)| *host).collect(),
             links: within_reach.map(|host| (*host, context.pace(here, *host))).collect(),
             is_network_busy: context.busy_networks.contains(&here),
-            oldest_work: (!self.store.work.is_empty()).then_some(Duration::ZERO),
             untidy: Vec::new(),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    ClusterState, Command, CommitRecord, HEARTBEAT, OpenTransactions, Place, Rejection, Vote, Watch,
+    ClusterState, Command, CommitRecord, HEARTBEAT, OpenTransactions, Place, Rejection, Vote, Watch, WriteGate,
 };
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, StatementNumber, Term, TxnId};
 use rand::Rng;
@@ -15,6 +15,7 @@ use crate::world::{Bug, Context};
 
 const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(8);
+const PROPOSAL_TIME: Duration = Duration::from_millis(100);
 const MOST_TRANSACTIONS: usize = 3;
 
 enum Phase {
@@ -49,6 +50,11 @@ pub struct Leader {
     pub state: ClusterState,
     pub elected_at: Duration,
     watch: Watch,
+    gate: WriteGate,
+    /// The real leader waits for the log's answer. Here a proposal may be lost, so it waits for a time instead.
+    reopen_gate_at: Duration,
+    /// The transactions that it gave up because a primary had lost their work.
+    pub writes_lost: u64,
     heartbeats: BTreeMap<(SegmentId, Place), Heartbeat>,
     transactions: BTreeMap<u64, Transaction>,
     next_sequence: u64,
@@ -66,6 +72,9 @@ impl Leader {
             state,
             elected_at,
             watch,
+            gate: WriteGate::default(),
+            reopen_gate_at: now,
+            writes_lost: 0,
             heartbeats,
             transactions,
             next_sequence: 0,
@@ -95,7 +104,11 @@ impl Leader {
         self.send_heartbeats(context);
         if context.now >= self.next_decision {
             self.next_decision = context.now + Duration::from_millis(60);
-            for command in self.watch.decide(context.now - self.elected_at, &self.state, None) {
+            if context.now >= self.reopen_gate_at {
+                self.gate.reopen();
+            }
+            for command in self.watch.decide(context.now - self.elected_at, &self.state, None, &mut self.gate) {
+                self.reopen_gate_at = context.now + PROPOSAL_TIME;
                 context.send(self.node(), Node::Log, Message::Propose(command));
             }
         }
@@ -103,8 +116,11 @@ impl Leader {
             self.begin_statement(context);
         }
         for (sequence, mut transaction) in std::mem::take(&mut self.transactions) {
-            if self.advance(context, TxnId { term: self.term, sequence }, &mut transaction) {
+            let txn = TxnId { term: self.term, sequence };
+            if self.advance(context, txn, &mut transaction) {
                 self.transactions.insert(sequence, transaction);
+            } else {
+                self.gate.leave(txn);
             }
         }
     }
@@ -123,7 +139,7 @@ impl Leader {
             }
             Message::Wrote(txn, has_written) => match self.phase_of(txn) {
                 Some(Phase::Writing(unanswered)) if has_written => drop(unanswered.remove(&segment)),
-                Some(Phase::Writing(_)) => drop(self.transactions.remove(&txn.sequence)),
+                Some(Phase::Writing(_)) => self.lose(txn),
                 _ => {}
             },
             Message::Voted(txn, epoch, vote) => {
@@ -133,7 +149,7 @@ impl Leader {
                     match vote {
                         Some(Vote::Prepared) => drop(unanswered.remove(&segment)),
                         Some(Vote::Superseded) => {}
-                        None => drop(self.transactions.remove(&txn.sequence)),
+                        None => self.lose(txn),
                     }
                 }
             }
@@ -144,9 +160,19 @@ impl Leader {
     pub fn applied(&mut self, record: &CommitRecord, result: &Result<CommitNumber, Rejection>) {
         match self.phase_of(record.txn) {
             Some(phase) if *result == Err(Rejection::Superseded) => *phase = Phase::NeedsPreparing,
-            Some(_) => drop(self.transactions.remove(&record.txn.sequence)),
+            Some(_) => self.end(record.txn),
             None => {}
         }
+    }
+
+    fn lose(&mut self, txn: TxnId) {
+        self.writes_lost += 1;
+        self.end(txn);
+    }
+
+    fn end(&mut self, txn: TxnId) {
+        self.transactions.remove(&txn.sequence);
+        self.gate.leave(txn);
     }
 
     fn phase_of(&mut self, txn: TxnId) -> Option<&mut Phase> {
@@ -180,12 +206,17 @@ impl Leader {
     fn begin_statement(&mut self, context: &mut Context) {
         let txn = TxnId { term: self.term, sequence: self.next_sequence };
         let running = self.transactions.values().filter(|open| !matches!(open.phase, Phase::Proposed)).count();
-        let writes = running < MOST_TRANSACTIONS && context.random.random_bool(0.5);
+        let now = context.now - self.elected_at;
+        let writes = running < MOST_TRANSACTIONS && context.random.random_bool(0.5) && !self.gate.is_draining(now);
         let own = writes.then(|| OwnWrites { txn, current: StatementNumber(0), earlier: RoaringBitmap::new() });
         let mut unanswered = BTreeMap::new();
         for segment in self.state.layout().segment_ids() {
             let membership = self.state.membership(segment);
             if let Some(primary) = membership.primary.filter(|_| context.random.random_bool(0.5)) {
+                // A real statement would wait at a closed gate. This one does without the segment.
+                if writes && context.bug != Some(Bug::WalkPastTheGate) && !self.gate.try_enter(now, txn, segment) {
+                    continue;
+                }
                 let stamp = self.state.stamp(segment, self.term, membership.tenure, own.clone());
                 context.send(self.node(), Node::Copy(segment, primary.place), Message::Run(stamp));
                 unanswered.insert(segment, membership.tenure);

@@ -7,7 +7,7 @@ use ledgerline_protocol::{Command, CommitRecord, Layout, Place};
 use model::{Epoch, HostId, SegmentId, StorageId, Term, TxnId};
 
 use crate::copy::Disk;
-use crate::world::World;
+use crate::world::{Bug, World};
 
 const SEGMENT: SegmentId = SegmentId(2);
 const SEEDS: std::ops::Range<u64> = 0..20;
@@ -62,6 +62,26 @@ fn any_one_host_is_replaced_within_ten_seconds_and_takes_its_roles_back() {
         world.dead_hosts.clear();
         within(&mut world, 60, World::is_balanced);
     }
+}
+
+/// The transactions that are lost between a dead host's return and the cluster's being balanced again.
+fn writes_lost_as_roles_go_home(seed: u64, bug: Option<Bug>) -> u64 {
+    let mut world = World::new(seed, Layout { hosts: 4, segments_per_host: 2, slots_per_host: 8 }, bug);
+    wait(&mut world, 20);
+    world.cut_power(HostId(1 + seed as u16 % 3));
+    wait(&mut world, 20);
+    let before = world.leader().writes_lost;
+    world.dead_hosts.clear();
+    within(&mut world, 60, World::is_balanced);
+    wait(&mut world, 2);
+    world.leader().writes_lost - before
+}
+
+#[test]
+fn no_write_is_lost_as_roles_go_home() {
+    let lost = |bug| SEEDS.map(|seed| writes_lost_as_roles_go_home(seed, bug)).sum::<u64>();
+    assert_eq!(lost(None), 0);
+    assert!(lost(Some(Bug::WalkPastTheGate)) > 0, "the scenario never reaches the race");
 }
 
 #[test]

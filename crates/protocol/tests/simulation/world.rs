@@ -24,6 +24,7 @@ pub enum Bug {
     PromoteAStaleCopy,
     SkipTheEpochCheck,
     TakeNoRecordForAbort,
+    WalkPastTheGate,
 }
 
 /// What a node can reach while it acts.

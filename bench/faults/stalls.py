@@ -1,0 +1,259 @@
+"""Staged failures in which something could wait for ever, or be rolled back for nothing. Each has a cluster of its own.
+
+The random faults judge only whether *some* client is served, and their clients give up by themselves. These follow one
+client, which has no time-out and no keepalive of its own.
+"""
+
+import json
+import os
+import threading
+import time
+from concurrent.futures import Future, wait
+
+import psycopg
+from promises.check import PROMISED_RECOVERY
+
+from .rig import HOSTS, PORT, Rig, Stuck, address, paused, wait_for
+
+# How soon a peer that has vanished must be found.
+DETECTION_SECONDS = 30
+# Long enough for the kernel's window probes, left to themselves, to be further apart than that.
+NOT_READING_SECONDS = 30
+LARGE_RESULT = "SELECT n, repeat('x', 1000) FROM generate_series(1, 100000) n"
+
+
+def require(holds, otherwise):
+    if not holds:
+        raise Stuck(otherwise)
+
+
+def connect(rig, host=None):
+    only = {"host": address(host), "port": PORT} if host else {}
+    return psycopg.connect(rig.dsn, autocommit=True, prepare_threshold=None, keepalives=0, connect_timeout=5, **only)
+
+
+def in_background(work, *arguments):
+    """Unlike an executor's thread, one that hangs does not keep the trial from ending."""
+    future = Future()
+
+    def run():
+        try:
+            future.set_result(work(*arguments))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return future
+
+
+def hosts_with(rig, role):
+    return [process["host"] for process in rig.await_health()["processes"] if process["role"] == role]
+
+
+def roles(rig):
+    return {(it["host"], it["segment"], it["role"]) for it in rig.status()["processes"] if it["segment"] is not None}
+
+
+def leader_loses_power_and_wins_again(rig):
+    for _ in range(8):
+        [leader], standbys = hosts_with(rig, "coordinator"), hosts_with(rig, "standby")
+        call = in_background(connect(rig, standbys[0]).execute, "SELECT pg_sleep(10)")
+        time.sleep(1)
+        rig.cut_power(leader)
+        rig.start(leader)
+        require(wait([call], DETECTION_SECONDS).done, "a session through a standby hangs after the leader lost power")
+        require(call.exception(), "a session outlived its leader")
+        if hosts_with(rig, "coordinator") == [leader]:
+            return
+    raise Stuck("the leader never won again, so nothing was tested")
+
+
+def standby_is_cut_from_the_leader(rig):
+    [leader], [standby, _] = hosts_with(rig, "coordinator"), hosts_with(rig, "standby")
+    writer = connect(rig, standby)
+    writer.execute("CREATE TABLE t AS SELECT 0 AS n")
+    writer.execute("BEGIN; UPDATE t SET n = 1")
+    calls = [in_background(session.execute, "SELECT pg_sleep(5)") for session in (writer, connect(rig, standby))]
+    time.sleep(1)
+    with rig.cut([(leader, standby), (standby, leader)]):
+        require(not wait(calls, DETECTION_SECONDS).not_done, "calls through a standby that is cut off hang")
+    rig.await_health()
+    require(connect(rig, standby).execute("UPDATE t SET n = n + 10 RETURNING n").fetchall() == [(10,)], "a lost write was kept")
+
+
+def leader_is_cut_from_a_segment(rig):
+    connect(rig).execute("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n DISTRIBUTED BY (n)")
+    [leader] = hosts_with(rig, "coordinator")
+    homes = [{host for host, its, _ in roles(rig) if its == segment} for segment in rig.segments]
+    far = next(hosts for hosts in homes if leader not in hosts and HOSTS[-1] in hosts)
+
+    def is_served():
+        try:
+            with connect(rig) as session:
+                return session.execute("SET statement_timeout = '3s'") and session.execute("UPDATE t SET n = n + 1").rowcount == 1000
+        except psycopg.OperationalError:
+            return False
+
+    def term():
+        return wait_for(lambda: rig.status().get("term"), 10)
+
+    # When the hosts are really gone, nobody is better placed.
+    first_term = term()
+    with paused(*(it["pid"] for it in rig.status()["processes"] if it["host"] in far and it["segment"] is not None)):
+        time.sleep(15)
+    require(rig.await_health()["term"] == first_term, "the leader changed, though no coordinator could reach the segment")
+    wait_for(lambda: len(roles(rig)) == 2 * len(rig.segments), PROMISED_RECOVERY, every=0.3)
+
+    with rig.cut([pair for host in far for pair in ((leader, host), (host, leader))]):
+        began = time.monotonic()
+        time.sleep(1)
+        require(wait_for(is_served, PROMISED_RECOVERY / 2, every=0.2), "a leader that is cut from a segment stays leader")
+        print(f"service resumed {time.monotonic() - began:.1f} s after the leader was cut from a segment", flush=True)
+        second_term = term()
+        time.sleep(15)
+        require(term() == second_term and is_served(), "the leadership moved again while the cut stayed as it was")
+
+
+def clients_vanish(rig):
+    """Each is in a transaction that has updated a table of its own. So are some that only stop reading, and must survive."""
+    vias = {"direct": hosts_with(rig, "coordinator")[0], "forwarded": hosts_with(rig, "standby")[0]}
+    blocker = connect(rig)
+    blocker.execute("CREATE TABLE contended AS SELECT 0 AS n")
+    blocker.execute("BEGIN; LOCK TABLE contended")
+
+    def begin(table, via):
+        session = connect(rig, vias[via])
+        session.execute(f"CREATE TABLE {table} AS SELECT 0 AS n")
+        session.execute(f"BEGIN; UPDATE {table} SET n = 1")
+        return session
+
+    def send_unread(session, *messages):
+        """Sends statements one after another, and reads no reply."""
+        session.pgconn.enter_pipeline_mode()
+        for message in messages:
+            session.pgconn.send_query_params(message.encode(), None)
+        session.pgconn.pipeline_sync()
+
+    def be_in_copy(session, table):
+        session.pgconn.exec_(f"COPY {table} FROM STDIN".encode())
+        session.pgconn.put_copy_data(b"1\n" * 100000)
+        session.pgconn.flush()
+
+    waits_for_lock = "UPDATE contended SET n = 1"
+    early = {"not_reading": lambda session, _: send_unread(session, LARGE_RESULT)}
+    late = {
+        "idle": lambda *_: None,
+        "unacknowledged": lambda session, _: send_unread(session, "SELECT pg_sleep(3)", LARGE_RESULT),
+        "copying": be_in_copy,
+        "waiting": lambda session, _: send_unread(session, waits_for_lock),
+        "waiting_with_more_sent": lambda session, _: send_unread(session, waits_for_lock, *[f"SELECT '{'x' * 10000}'"] * 50),
+    }
+    slow = {via: begin(f"slow_{via}", via) for via in vias}
+    thinking = {via: begin(f"thinking_{via}", via) for via in vias}
+    for session in slow.values():
+        session.pgconn.send_query(LARGE_RESULT.encode())
+    with rig.doomed_clients():
+        doomed = {(state, via): begin(f"{state}_{via}", via) for state in early | late for via in vias}
+        for states, pause in (early, NOT_READING_SECONDS), (late, 1):
+            for (state, via), session in doomed.items():
+                if state in states:
+                    states[state](session, f"{state}_{via}")
+            time.sleep(pause)
+    vanished = time.monotonic()
+
+    def update(table):
+        rows = connect(rig).execute(f"UPDATE {table} SET n = n + 10 RETURNING n").fetchall()
+        require(rows == [(10,)], f"the writes to {table} of a client that vanished were kept")
+        return time.monotonic() - vanished
+
+    # Before Linux 6.15 the kernel cannot be made to probe a closed window often.
+    can_cap_backoff = os.path.exists("/proc/sys/net/ipv4/tcp_rto_max_ms")
+    updates = {f"{state}_{via}": in_background(update, f"{state}_{via}") for state, via in doomed if can_cap_backoff or state not in early}
+    wait(updates.values(), DETECTION_SECONDS)
+    locked = [table for table, future in updates.items() if not future.done()]
+    require(not locked, f"clients that vanished still hold their locks: {', '.join(locked)}")
+    waits = [future.result() for future in updates.values()]
+    print(f"{len(waits)} clients that vanished were found after {min(waits):.1f} to {max(waits):.1f} s", flush=True)
+    for via, session in slow.items():
+        require(session.pgconn.get_result().ntuples == 100000, f"a {via} client that was slow to read was cut off")
+        session.pgconn.get_result()
+    for session in *slow.values(), *thinking.values():
+        require(session.execute("COMMIT").statusmessage == "COMMIT", "a live client lost its transaction")
+
+
+def roles_go_home_under_writers(rig):
+    """The writers overlap, so there is never a moment without an open transaction. Two of them also queue for a lock."""
+    home, done, committed = roles(rig), threading.Event(), []
+    connect(rig).execute("CREATE TABLE t (n int) DISTRIBUTED BY (n); CREATE TABLE counter AS SELECT 0 AS n")
+
+    def write(takes_lock):
+        session = connect(rig)
+        while not done.is_set():
+            with session.transaction():
+                session.execute("INSERT INTO t SELECT generate_series(1, 100)")
+                time.sleep(0.1)
+                if takes_lock:
+                    session.execute("UPDATE counter SET n = n + 1")
+                with session.cursor().copy("COPY t FROM STDIN") as copy:
+                    copy.write("".join(f"{n}\n" for n in range(100)))
+            committed.append(1)
+
+    for fail in rig.kill_hosts, rig.cut_power:
+        fail(HOSTS[-1])
+        is_replaced = lambda: (status := rig.status())["takes_writes"] and not any(it["host"] == HOSTS[-1] and it["role"] == "primary" for it in status["processes"])
+        require(wait_for(is_replaced, PROMISED_RECOVERY, every=0.3), "the host was never replaced")
+        done.clear()
+        writers = [in_background(write, number < 2) for number in range(6)]
+        rig.start(HOSTS[-1])
+        is_home = wait_for(lambda: roles(rig) == home, PROMISED_RECOVERY, every=0.3)
+        done.set()
+        errors = [f"{error.sqlstate} {error}" for error in map(Future.exception, writers) if error]
+        require(not errors, f"writes failed as roles went home: {errors}")
+        require(is_home, "the writers kept the roles from going home")
+    require(connect(rig).execute("SELECT count(*) FROM t").fetchone() == (200 * len(committed),), "rows are missing")
+
+
+def a_former_leader_gives_back_its_connections(rig):
+    """So does a former primary. The allowance is the soak's."""
+    query = "SELECT count(*) FROM t a JOIN t b ON a.n = b.n + 1"
+    connect(rig).execute("CREATE TABLE t AS SELECT n FROM generate_series(1, 100000) n DISTRIBUTED BY (n)")
+
+    def descriptors():
+        quiet = [it for it in rig.await_health()["processes"] if it["role"] in ("standby", "mirror")]
+        return {it["pid"]: len(os.listdir(f"/proc/{it['pid']}/fd")) for it in quiet}
+
+    def query_without(host):
+        others = [other for other in hosts_with(rig, "standby") if other != host]
+        with paused(*rig.pids(host)):
+            time.sleep(6)
+            require(wait_for(lambda: not in_background(lambda: connect(rig, others[0]).execute(query)).exception(), PROMISED_RECOVERY), "no service")
+
+    before, [first] = descriptors(), hosts_with(rig, "coordinator")
+    query_without(first)
+    query_without(hosts_with(rig, "coordinator")[0])
+    grown = lambda: {pid: (before[pid], count) for pid, count in descriptors().items() if count > 1.25 * before.get(pid, count) + 16}
+    require(grown(), "no process gained connections, so nothing was tested")
+    require(wait_for(lambda: not grown(), PROMISED_RECOVERY, every=1), f"descriptors were kept, as (before, after): {grown()}")
+
+
+SCENARIOS = {
+    scenario.__name__: scenario
+    for scenario in [
+        leader_loses_power_and_wins_again,
+        standby_is_cut_from_the_leader,
+        leader_is_cut_from_a_segment,
+        clients_vanish,
+        roles_go_home_under_writers,
+        a_former_leader_gives_back_its_connections,
+    ]
+}
+
+
+def run(args, folder, _seed, name):
+    rig, problems = Rig(args.ledgerline, folder), []
+    try:
+        SCENARIOS[name](rig)
+    except (Stuck, psycopg.Error) as problem:
+        problems.append(f"{name}: {problem}")
+    verdict = {"problems": problems + rig.stop(), "tally": {"scenarios": 1}, "outages": [], "peaks": rig.peaks}
+    (rig.folder / "verdict.json").write_text(json.dumps(verdict))

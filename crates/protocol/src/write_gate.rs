@@ -1,0 +1,125 @@
+//! Keeps a planned switchover, in which a healthy primary gives its role back to the copy at home, from costing a write.
+//!
+//! Unprepared work lives in one primary's memory. The leader both routes writes and proposes switchovers, so it can
+//! keep the two apart without asking anyone: a transaction enters a segment's gate before it looks up the primary, and
+//! stays inside until it ends. A switchover closes the gate, which it can do only while nobody is inside.
+//!
+//! Writers that always overlap would keep a gate open for ever. So a switchover that has waited starts a *drain*: for a
+//! moment, transactions that have yet to lock or write anything wait, while those under way finish. A drain that runs
+//! out of time costs only that wait, and is tried again later.
+//!
+//! Invariant: no transaction is inside a closed gate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use model::{SegmentId, TxnId};
+use roaring::RoaringBitmap;
+
+/// How long a switchover waits for a gap between writers before it makes one.
+const DRAIN_AFTER: Duration = Duration::from_secs(5);
+/// The longest that a drain holds up a new transaction.
+const LONGEST_DRAIN: Duration = Duration::from_secs(2);
+/// From the start of one drain to the start of the next.
+const DRAIN_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Default)]
+pub struct WriteGate {
+    writers: BTreeMap<TxnId, Writer>,
+    closed: BTreeSet<SegmentId>,
+    drain: Option<Drain>,
+}
+
+#[derive(Debug)]
+struct Writer {
+    entered_at: Duration,
+    segments: RoaringBitmap,
+}
+
+#[derive(Debug)]
+struct Drain {
+    began: Duration,
+    /// The segments whose gates it has yet to close.
+    segments: BTreeSet<SegmentId>,
+}
+
+impl WriteGate {
+    /// Whether a transaction that has yet to lock or write anything should wait before it does.
+    pub fn is_draining(&self, now: Duration) -> bool {
+        self.drain.as_ref().is_some_and(|drain| now < drain.began + LONGEST_DRAIN && !drain.segments.is_empty())
+    }
+
+    /// Returns false while the segment's switchover is in flight. After true, its primary stays unless it fails.
+    pub fn try_enter(&mut self, now: Duration, txn: TxnId, segment: SegmentId) -> bool {
+        if self.closed.contains(&segment) {
+            return false;
+        }
+        let writer = self.writers.entry(txn).or_insert(Writer { entered_at: now, segments: RoaringBitmap::new() });
+        writer.segments.insert(segment.0.into());
+        true
+    }
+
+    /// Called when a transaction has ended.
+    pub fn leave(&mut self, txn: TxnId) {
+        self.writers.remove(&txn);
+    }
+
+    /// Called once the log has applied or rejected every switchover that was proposed.
+    pub fn reopen(&mut self) {
+        self.closed.clear();
+    }
+
+    /// Returns whether a switchover, which has been due for `waited`, may be proposed now.
+    pub(crate) fn try_close(&mut self, now: Duration, segment: SegmentId, waited: Duration) -> bool {
+        let inside = self.writers.values().filter(|writer| writer.segments.contains(segment.0.into()));
+        let Some(oldest) = inside.map(|writer| writer.entered_at).min() else {
+            self.closed.insert(segment);
+            if let Some(drain) = &mut self.drain {
+                drain.segments.remove(&segment);
+            }
+            return true;
+        };
+        // A transaction that has already outlasted a drain is unlikely to end within the next.
+        if waited >= DRAIN_AFTER && now < oldest + LONGEST_DRAIN {
+            self.drain.take_if(|drain| now >= drain.began + DRAIN_INTERVAL);
+            let drain = self.drain.get_or_insert(Drain { began: now, segments: BTreeSet::new() });
+            drain.segments.insert(segment);
+        }
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::Term;
+
+    use super::*;
+
+    const SEGMENT: SegmentId = SegmentId(1);
+    const TXN: TxnId = TxnId { term: Term(1), sequence: 0 };
+    const START: Duration = Duration::ZERO;
+
+    #[test]
+    fn a_writer_and_a_switchover_exclude_each_other_on_their_segment_alone() {
+        let mut gate = WriteGate::default();
+        assert!(gate.try_enter(START, TXN, SEGMENT));
+        assert!(!gate.try_close(START, SEGMENT, Duration::ZERO));
+        assert!(gate.try_close(START, SegmentId(2), Duration::ZERO));
+        assert!(!gate.try_enter(START, TXN, SegmentId(2)));
+        gate.reopen();
+        assert!(gate.try_enter(START, TXN, SegmentId(2)));
+        gate.leave(TXN);
+        assert!(gate.try_close(START, SEGMENT, Duration::ZERO));
+    }
+
+    #[test]
+    fn a_drain_ends_in_time_and_is_not_repeated_for_a_long_transaction() {
+        let mut gate = WriteGate::default();
+        assert!(gate.try_enter(START, TXN, SEGMENT));
+        assert!(!gate.try_close(START, SEGMENT, DRAIN_AFTER));
+        assert!(gate.is_draining(START));
+        assert!(!gate.is_draining(LONGEST_DRAIN));
+        assert!(!gate.try_close(DRAIN_INTERVAL, SEGMENT, DRAIN_AFTER));
+        assert!(!gate.is_draining(DRAIN_INTERVAL));
+    }
+}
