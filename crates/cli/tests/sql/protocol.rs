@@ -132,7 +132,7 @@ async fn a_session_that_idles_in_a_transaction_is_ended_as_postgresql_ends_it() 
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
     let transcript = async |port| {
         let mut replies = Wire::connect(port, "").await.query("CREATE TABLE t AS SELECT 0 AS n").await;
-        for (opening, is_open) in [("BEGIN; UPDATE t SET n = 1", true), ("BEGIN; SELECT 1 / 0", true), ("", false)] {
+        for (opening, is_open) in [("BEGIN; UPDATE t SET n = 1", true), ("BEGIN; TABLE missing", true), ("", false)] {
             let mut wire = Wire::connect(port, "").await;
             replies.extend(wire.query("SET idle_in_transaction_session_timeout = '200ms'").await);
             // Neither a wait outside a transaction counts, nor a long statement inside one.

@@ -117,10 +117,13 @@ impl Leader {
         }
         for (sequence, mut transaction) in std::mem::take(&mut self.transactions) {
             let txn = TxnId { term: self.term, sequence };
-            if self.advance(context, txn, &mut transaction) {
-                self.transactions.insert(sequence, transaction);
-            } else {
+            let is_open = self.advance(context, txn, &mut transaction);
+            // One whose proposal was lost stays open here for good. Raft tells the real leader the fate of every record.
+            if !is_open || context.now >= transaction.began + TRANSACTION_TIMEOUT {
                 self.gate.leave(txn);
+            }
+            if is_open {
+                self.transactions.insert(sequence, transaction);
             }
         }
     }
