@@ -42,6 +42,12 @@ impl LockManager {
         HeldLocks(table.objects_of.get(&txn).into_iter().flatten().filter_map(with_mode).collect())
     }
 
+    pub fn blocks_others(&self, txn: TxnId) -> bool {
+        let table = self.table.lock();
+        let mut locks = table.objects_of.get(&txn).into_iter().flatten().filter_map(|object| table.locks.get(object));
+        locks.any(|lock| (0..lock.queue.len()).any(|position| lock.conflicting_holders(position).any(|it| it == txn)))
+    }
+
     pub fn release_all(&self, txn: TxnId) {
         self.release_since(txn, &HeldLocks::default());
     }

@@ -67,6 +67,11 @@ impl Leader {
         has_ended || self.heartbeats.gate.lock().try_enter(self.heartbeats.now(), txn, segment)
     }
 
+    /// Whether another transaction is waiting for a lock that this one holds.
+    pub fn blocks_others(&self, txn: TxnId) -> bool {
+        self.locks.blocks_others(txn)
+    }
+
     /// What became of a transaction of any term. `None` if no such transaction has begun yet.
     /// Even a deposed leader never calls a transaction ended that is not: it can only be slow to.
     pub fn status(&self, txn: TxnId) -> Option<TxnStatus> {

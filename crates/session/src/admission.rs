@@ -10,6 +10,7 @@
 //! locks, so loads go first, and room for one like the last is kept free. Long queries are sorted into classes by their
 //! work, each class four times the last, and a few of each class run at once: enough to keep the processors busy, and
 //! few enough to spill little. So a query waits only for others of its own size, and first come is first served.
+//! One that holds a lock for which others are waiting need not wait for its class, since they would all wait with it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,6 +36,8 @@ pub(crate) struct Demand {
     pub work: Duration,
     /// Whether it is a COPY FROM, which goes at the pace of its client or of the disks that hold its files.
     pub is_load: bool,
+    /// Whether another transaction is waiting for a lock that this query's transaction holds.
+    pub blocks_others: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,7 +111,7 @@ impl<T> Queue<T> {
                 let class_now = |(other, since): &(Demand, Instant)| class(other.work.max((now - *since) / OVERSTAY));
                 let peers = self.running_in(Lane::Long).filter(|running| class_now(running) == class(demand.work));
                 // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
-                peers.count() < RUNNING_IN_A_CLASS
+                (demand.blocks_others || peers.count() < RUNNING_IN_A_CLASS)
                     && self.held_by(Lane::Load) + demand.memory.minimum <= self.main_pool()
             }
         }
@@ -203,7 +206,12 @@ mod tests {
     use super::*;
 
     fn demand(minimum: usize, work_ms: u64) -> Demand {
-        Demand { memory: MemoryNeed { minimum, wanted: minimum }, work: Duration::from_millis(work_ms), is_load: false }
+        Demand {
+            memory: MemoryNeed { minimum, wanted: minimum },
+            work: Duration::from_millis(work_ms),
+            is_load: false,
+            blocks_others: false,
+        }
     }
 
     fn queue_of(demands: &[(Demand, &'static str)]) -> Queue<&'static str> {
@@ -251,6 +259,14 @@ mod tests {
         assert_eq!(started(&mut queue, Instant::now()), ["long", "long"]);
         queue.join(load, "next load");
         assert_eq!(started(&mut queue, Instant::now()), ["next load"]);
+    }
+
+    #[test]
+    fn a_query_that_blocks_others_waits_for_memory_but_not_for_its_class() {
+        let mut queue = queue_of(&[(demand(10, 1000), "report"); 10]);
+        queue.join(Demand { blocks_others: true, ..demand(20, 1000) }, "update");
+        queue.join(Demand { blocks_others: true, ..demand(20, 1000) }, "update that does not fit");
+        assert_eq!(started(&mut queue, Instant::now()), [&["report"; RUNNING_IN_A_CLASS][..], &["update"]].concat());
     }
 
     #[test]

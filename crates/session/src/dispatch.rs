@@ -189,7 +189,8 @@ impl Dispatch {
         }
         let work = Duration::from_nanos((planned.plan.cost / segments as f64) as u64);
         let is_load = crate::copy_files::load_of(&self.query).is_some();
-        self.warehouse.admission.admit(Demand { memory, work, is_load }).await.map(Some)
+        let blocks_others = self.view.blocks_others();
+        self.warehouse.admission.admit(Demand { memory, work, is_load, blocks_others }).await.map(Some)
     }
 
     async fn attempt(

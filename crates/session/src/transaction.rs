@@ -237,6 +237,11 @@ impl View {
         StatementNumber(self.statements.fetch_add(1, Relaxed) + 1)
     }
 
+    /// Whether another transaction is waiting for a lock that this one holds.
+    pub(crate) fn blocks_others(&self) -> bool {
+        self.txn.is_some_and(|txn| self.leader.blocks_others(txn))
+    }
+
     /// Where to send a statement that must not be lost to a planned switchover.
     pub(crate) async fn route(&self, segment: SegmentId) -> Result<Route> {
         match self.txn {
