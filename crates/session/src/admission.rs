@@ -10,7 +10,7 @@
 //! locks, so loads go first, and room for one like the last is kept free. Long queries are sorted into classes by their
 //! work, each class four times the last, and a few of each class run at once: enough to keep the processors busy, and
 //! few enough to spill little. So a query waits only for others of its own size, and first come is first served.
-//! One that holds a lock for which others are waiting need not wait for its class, since they would all wait with it.
+//! One that holds a lock for which others are waiting goes first in its lane, since they would all wait with it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +27,8 @@ const CLASS_RATIO: u128 = 4;
 const RUNNING_IN_A_CLASS: usize = 4;
 /// A query that has run this many times longer than its work was misjudged, and moves up out of its class.
 const OVERSTAY: u32 = 16;
+/// A query that blocks others does not pass one that came this many arrivals before it, which could otherwise starve.
+const MOST_PASSED: u64 = 1000;
 const RECHECK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
@@ -83,7 +85,11 @@ impl<T> Queue<T> {
     /// Starts the first query whose turn it is. If that lacks only memory, none may pass it, or a large one would starve.
     fn start_next(&mut self, now: Instant) -> Option<T> {
         let first_in = |lane: Lane| {
-            self.waiting.iter().find(|(_, (demand, _))| self.lane(demand) == lane && self.has_turn(demand, now))
+            let mut due =
+                self.waiting.iter().filter(|(_, (demand, _))| self.lane(demand) == lane && self.has_turn(demand, now));
+            let first = due.next()?;
+            let mut near = std::iter::once(first).chain(due).take_while(|(place, _)| *place - first.0 <= MOST_PASSED);
+            Some(near.find(|(_, (demand, _))| demand.blocks_others).unwrap_or(first))
         };
         let firsts = [first_in(Lane::Short), first_in(Lane::Load).or_else(|| first_in(Lane::Long))];
         let (&place, _) = firsts.into_iter().flatten().find(|(_, (demand, _))| self.has_memory(demand))?;
@@ -262,11 +268,23 @@ mod tests {
     }
 
     #[test]
-    fn a_query_that_blocks_others_waits_for_memory_but_not_for_its_class() {
-        let mut queue = queue_of(&[(demand(10, 1000), "report"); 10]);
-        queue.join(Demand { blocks_others: true, ..demand(20, 1000) }, "update");
-        queue.join(Demand { blocks_others: true, ..demand(20, 1000) }, "update that does not fit");
-        assert_eq!(started(&mut queue, Instant::now()), [&["report"; RUNNING_IN_A_CLASS][..], &["update"]].concat());
+    fn a_query_that_blocks_others_goes_first_but_cannot_starve_a_large_one() {
+        let update = Demand { blocks_others: true, ..demand(30, 1000) };
+        let mut queue = queue_of(&[(demand(70, 1000), "large")]);
+        for _ in 0..MOST_PASSED {
+            let place = queue.join(update, "update");
+            assert_eq!(started(&mut queue, Instant::now()), ["update"]);
+            queue.leave(place);
+        }
+        queue.join(update, "update");
+        assert_eq!(started(&mut queue, Instant::now()), ["large"]);
+    }
+
+    #[test]
+    fn a_short_query_that_blocks_others_passes_the_short_ones_that_wait() {
+        let mut queue = queue_of(&[(demand(10, 1), "lookup"); 10]);
+        queue.join(Demand { blocks_others: true, ..demand(10, 1) }, "update");
+        assert_eq!(started(&mut queue, Instant::now()), ["update", "lookup"]);
     }
 
     #[test]
