@@ -117,7 +117,7 @@ impl Transaction {
     pub async fn wait_out_drain(&self) {
         let heartbeats = &self.leader.heartbeats;
         if !self.has_started.swap(true, Ordering::Relaxed) {
-            while heartbeats.gate.lock().is_draining(heartbeats.now()) {
+            while heartbeats.gate.lock().holds_back(heartbeats.now(), self.id) {
                 tokio::time::sleep(RECHECK_INTERVAL).await;
             }
         }

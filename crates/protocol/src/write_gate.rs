@@ -44,9 +44,10 @@ struct Drain {
 }
 
 impl WriteGate {
-    /// Whether a transaction that has yet to lock or write anything should wait before it does.
-    pub fn is_draining(&self, now: Duration) -> bool {
-        self.drain.as_ref().is_some_and(|drain| now < drain.began + LONGEST_DRAIN && !drain.segments.is_empty())
+    /// Whether a transaction that has yet to lock anything should wait for a drain. One that is inside is waited for.
+    pub fn holds_back(&self, now: Duration, txn: TxnId) -> bool {
+        let is_under_way = |drain: &Drain| now < drain.began + LONGEST_DRAIN && !drain.segments.is_empty();
+        self.drain.as_ref().is_some_and(is_under_way) && !self.writers.contains_key(&txn)
     }
 
     /// Returns false while the segment's switchover is in flight. After true, its primary stays unless it fails.
@@ -97,6 +98,7 @@ mod tests {
 
     const SEGMENT: SegmentId = SegmentId(1);
     const TXN: TxnId = TxnId { term: Term(1), sequence: 0 };
+    const NEWCOMER: TxnId = TxnId { term: Term(1), sequence: 1 };
     const START: Duration = Duration::ZERO;
 
     #[test]
@@ -117,9 +119,10 @@ mod tests {
         let mut gate = WriteGate::default();
         assert!(gate.try_enter(START, TXN, SEGMENT));
         assert!(!gate.try_close(START, SEGMENT, DRAIN_AFTER));
-        assert!(gate.is_draining(START));
-        assert!(!gate.is_draining(LONGEST_DRAIN));
+        assert!(gate.holds_back(START, NEWCOMER));
+        assert!(!gate.holds_back(START, TXN));
+        assert!(!gate.holds_back(LONGEST_DRAIN, NEWCOMER));
         assert!(!gate.try_close(DRAIN_INTERVAL, SEGMENT, DRAIN_AFTER));
-        assert!(!gate.is_draining(DRAIN_INTERVAL));
+        assert!(!gate.holds_back(DRAIN_INTERVAL, NEWCOMER));
     }
 }

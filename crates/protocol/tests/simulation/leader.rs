@@ -210,7 +210,7 @@ impl Leader {
         let txn = TxnId { term: self.term, sequence: self.next_sequence };
         let running = self.transactions.values().filter(|open| !matches!(open.phase, Phase::Proposed)).count();
         let now = context.now - self.elected_at;
-        let writes = running < MOST_TRANSACTIONS && context.random.random_bool(0.5) && !self.gate.is_draining(now);
+        let writes = running < MOST_TRANSACTIONS && context.random.random_bool(0.5) && !self.gate.holds_back(now, txn);
         let own = writes.then(|| OwnWrites { txn, current: StatementNumber(0), earlier: RoaringBitmap::new() });
         let mut unanswered = BTreeMap::new();
         for segment in self.state.layout().segment_ids() {
