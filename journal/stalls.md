@@ -1,0 +1,70 @@
+# Stalls: peers that vanish, a leader that is cut off, and roles that go home
+
+An independent review on separate machines lost no data, but found clients waiting for minutes. Our own fault tests had missed that for two
+reasons. A killed process closes its sockets, and a machine that loses power does not. And our clients gave up by themselves after 40 s, while an
+outage was counted only if *no* client was served. `python bench/faults --stalls .` now follows single clients that never give up. Its power cut
+deletes the host's network namespace, so no reset is sent and the new kernel knows no old connection.
+
+All figures are from one busy 32-core machine with Linux 7.3 and a development build. None of this has been run on separate machines yet.
+
+| Scenario | 2ae11d2 | Now |
+| --- | --- | --- |
+| The leader loses power and wins again; a session goes through a standby | still hangs after 30 s | ends |
+| A standby is cut from the leader | its calls still hang after 30 s | they end |
+| The leader is cut from both hosts of a segment | no service after 30 s | service after 11.4 s, and no further election |
+| 12 clients vanish, in six states, direct and forwarded | all still hold their locks after 30 s | found after 16.8 to 19.9 s |
+| Roles go home under six writers that overlap | all six get `40001` | no error |
+| A standby and two mirrors have led, and no longer do | they keep 87 and 38 descriptors, from 34 and 17 | given back |
+
+## Finding a peer that has vanished
+
+The connection from a standby to the leader had no keepalive at all. A client's began after 60 s, and Linux sends none while data is unacknowledged, which explains the 940 s.
+
+| Option | Verdict |
+| --- | --- |
+| Shorter keepalives | Needed, but they cover only an idle connection, and only a reader or writer hears the result. A session that waits for a lock with its input queue full is neither. |
+| `TCP_USER_TIMEOUT`, as between our own processes | Tried: set to 5 s, it cut off a live reader with a closed window after 5.4 s. A person paging through a result would lose the transaction. |
+| Heartbeats in the protocol | A client need not answer anything, and a standby cannot add bytes to a client's TLS stream. |
+| Ending forwarded sessions at each new term | It covers a restart and not a cut, and it would end sessions that outlive a re-election today. |
+| **Reading `TCP_INFO` once a second** | Chosen. A peer is lost after three unanswered packets and 20 s of silence, whatever kind they were. |
+
+The kernel spaces its probes of a closed window up to two minutes apart. `TCP_RTO_MAX_MS` caps that, but only since Linux 6.15. On an older kernel a client that stopped reading
+long before it vanished takes up to three such gaps to find; that figure is reasoned and was not measured. The other price is that a break of 20 s in a client's network now ends its session.
+
+Every other call between processes was read for the same mistake, and [protocol.md](../docs/protocol.md#what-bounds-each-wait) lists what bounds each. None was unbounded, but a call that awaited its reply
+learned of a restart only after 30 s, and a dead connection could fail the next write that used it for as long. Those keepalives now begin after 5 s.
+
+## A leader that is cut from a segment
+
+Stepping down whenever a segment is unavailable would hold elections for as long as two hosts are really dead. Comparing how many hosts each coordinator reaches is cheaper than what we chose, but it
+cannot tell two neighbours from two unrelated hosts, nor a whole copy from a stale one. So a standby relays the leader's own directives, and the reports are judged by the rule that promotes a copy. Only this option was built.
+A leader that limps now makes the same comparison, or the two rules could pass the leadership back and forth.
+
+## A write as its role goes home
+
+The leader used to switch primaries on a report, up to 100 ms old, that no transaction was under way. After 30 s of overlapping writers it rolled the young ones back on purpose. Retrying cannot repair either, since a
+transaction's earlier statements and a COPY's data are gone. Moving unprepared work to the new primary would, and is far more machinery. But the leader routes every write itself, so it needs no report: see `protocol::WriteGate`.
+The price is that new writers may wait 2 s in every 10 while a switchover is due, and that a long transaction keeps a role away from home.
+
+The simulation now counts the writes that are lost as roles go home: none in 20 seeds, and some when writers are made to walk past the gate. At first four of its random seeds never came back into balance. Its network
+drops proposals, and such a transaction stayed inside the gate for good. Raft tells a real leader the fate of every record, so the simulated leader now leaves the gate after its time-out. Having the real one leave on proposing was
+rejected: a record that is superseded must be prepared again, and a mirror that was appointed meanwhile does not have it.
+
+## Conflicting writers under the close
+
+The review also saw such writers stall for 15 s with no fault. Four writers that update the same two tables beside 40 clients, on 10 million rows, showed why: the one that held the lock spent half of its
+time queueing for admission, and the other three waited with it. Each line is three to seven runs, at a load average of 120 to 260, so only the share means much.
+
+| A query whose locks others wait for | The holder's time in the queue | Slowest transaction |
+| --- | ---: | ---: |
+| queues like any other | 40 to 54% | 5.8 to 8.0 s |
+| skips the limit of its class (14ff6b4) | 46 to 54% | 3.9 to 7.8 s |
+| also goes before other long queries | 50 to 56% | 7.1 to 8.3 s |
+| **also goes before other short queries** | 7 to 10% | 3.1 to 5.2 s |
+
+The first two guesses were wrong because the updates were short queries. The rule is kept for long ones too, where only a unit test shows it. Writers of one table still take turns, so the wait grows with their number.
+
+## Not changed: a full disk
+
+One full disk fails small writes with `53100` until its roles have moved, which takes at least the 5 s for which a disk must have been unfit. That is by reading. The transaction is rolled back, as the code promises, but a
+client that retries only on `40001` gives up. A copy cannot tell by itself whether every disk is full, so the leader would have to choose the code.
