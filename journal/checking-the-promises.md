@@ -41,10 +41,10 @@ Three more mistakes were in the checks that came with relays, roles and the soak
 
 - **A journal entry of 64 lines missed some of 36 segments.** So a commit passed a paused mirror, which the fault then took for stale, and
   its rightful promotion was reported as a breach. The coordinator's log showed that it had the segment's last commit. An entry now has as many lines as it takes.
-- **The check of placement writes, but was judged as a reader**, and got `40001` as roles went home. That race is real, and
-  [protocol.md](../docs/protocol.md#what-is-not-promised) now admits it.
+- **The check of placement writes, but was judged as a reader**, and got `40001` as roles went home. That race was real, and
+  [has since been fixed](stalls.md#a-write-as-its-role-goes-home).
 - **A standby that has once led keeps some 75 more descriptors**, and a mirror that has been a primary some 30. That is a step and no leak. Letting each
-  process grow to its busiest peer's level would have hidden a quiet one's leak, so a process is now compared with itself, afresh from when it first led.
+  process grow to its busiest peer's level would have hidden a quiet one's leak, so for a time a process was compared with itself, afresh from when it first led.
 
 ## Does the close slow down?
 
@@ -76,13 +76,29 @@ A pause of over a second is now listed and judged like any other. The usual one,
 
 ## Checks that were changed after they were written
 
-Someone other than the author of each change read it. The first four accept something that the earlier form did not.
+Someone other than the author of each change read it. The first four accepted something that the earlier form did not, until [they were restored](#those-four-made-strict-again).
 
 | Check | Change | Why |
 | --- | --- | --- |
 | The pause in which a host's disk is backed up | One of over 1 s is now listed as a fault, and judged as a paused host is. | A run failed with 18 readers cut off. Holding the leader's pause for 3.4 s gave the same report. The first run's logs were lost, so that cause is not proven. |
-| The check of where rows lie | It is judged as the write that it is, and no longer as a reader. | It got `40001` as a role went home. That race is real, and is not fixed. |
+| The check of where rows lie | It is judged as the write that it is, and no longer as a reader. | It got `40001` as a role went home. That race was real. |
 | The soak's rule for creep | A process's baseline starts again once, when it first leads. | The original rule flags two processes in the hour that was run, each for a single step. |
 | Floods sent as a member, in `bench/attack.py` | They are a third as frequent. | Strangers and clients now flood too. `cluster/members.rs` tests members' floods by itself. |
 | Journal entries | They are longer. | On 36 segments they missed some, which gave a false breach. The same seed was then run again. |
 | Endless recursion, among the hogs | It was replaced by a finite one, and then restored. | A review found that nothing tested it any more. |
+
+## Those four, made strict again
+
+| Check | Now | Result |
+| --- | --- | --- |
+| The backup's pause | It excuses nothing, however long. It is taken before the clients begin, under a writer that is not judged, so an old disk has their tables but none of their commits. | 35 faults passed. |
+| The check of where rows lie | It is judged as a reader again, and must still get through. [The race is fixed](stalls.md#a-write-as-its-role-goes-home). | The same, and 12 times in the soak. |
+| Floods sent as a member | 0.25% of connections, against 0.2% at first. Strangers' floods come on top. | 4,000 statements passed. |
+| The soak's rule for creep | The original: each process against itself, for its whole life. | **It failed once in 23 minutes**, as below. |
+
+Connections between processes are now closed after 30 s without use. In the soak a coordinator went from 31 descriptors to 91 while it led, and back to 30. But the rule flagged another, which was a standby in the first third of its
+life and *the leader* in the last: 30 and then 79. Nothing was wrong or lost in that run's 48 faults. A former leader also stays larger, at 57 MiB against 30 in a development build, where the rule allows 53.5. About 12 MiB of
+that is pages of code that it has run, and the rest was not traced. That run did not flag it, since it came early.
+
+Neither is fixed, and the rule was not bent for them. A leader could pass only by closing its connections within the 8 s of rest, and queries would then often have to dial first. Moving the leadership back to one host
+before each measurement would compare like with like and still catch what a former leader keeps. That has not been tried.
