@@ -75,6 +75,21 @@ def paused(*pids):
         send(signal.SIGCONT, pids)
 
 
+def copy_changes(source, target, since):
+    """Makes one folder like another, trusting the files that it has unless their originals have changed since then."""
+    target.mkdir(exist_ok=True)
+    originals = {path.name: path for path in source.iterdir()}
+    for copy in target.iterdir():
+        if copy.name not in originals:
+            shutil.rmtree(copy) if copy.is_dir() else copy.unlink()
+    for name, original in originals.items():
+        with suppress(FileNotFoundError):
+            if original.is_dir():
+                copy_changes(original, target / name, since)
+            elif original.stat().st_ctime >= since or not (target / name).exists():
+                shutil.copy2(original, target / name)
+
+
 @contextmanager
 def traced(pids, calls, injection, path=None):
     """Tampers with the processes' system calls. Yields an event that is set when one of those calls is entered."""
@@ -210,8 +225,15 @@ class Rig:
         sh(f"find {self.disk(host)} -mindepth 1 -delete")
 
     def back_up(self, host):
+        """The disk as it was at one instant. Most is copied beforehand, so that the host is paused only for what has changed since."""
+        disk, backup = self.disk(host), Path("/run", host)
+        # A second early, because a file's clock is coarse.
+        began = time.time() - 1
+        copy_changes(disk, backup, since=0)
         with paused(*self.pids(host)):
-            sh(f"rm -rf /run/{host} && cp -a {self.disk(host)} /run/{host} && rm -f /run/{host}/logs/*")
+            copy_changes(disk, backup, since=began)
+        for log in backup.glob("logs/*"):
+            log.unlink()
 
     def restore(self, host):
         self.wipe(host)

@@ -1,7 +1,6 @@
 """One cluster, its clients, and a series of faults; then the verdict on what the clients saw and the copies hold."""
 
 import json
-import threading
 from contextlib import suppress
 from pathlib import Path
 from random import Random
@@ -23,31 +22,6 @@ def copies_are_equal(rig, segment):
         folders = [Path(it["dir"], "files") for it in rig.status()["processes"] if it["segment"] == segment]
         contents = [{path.name: path.read_bytes() for path in folder.iterdir()} for folder in folders]
         return len(contents) == 2 and contents[0] and contents[0] == contents[1]
-
-
-def back_up_all(rig):
-    """A host is paused while its disk is copied, which is a fault. So this is done before the clients begin, and excuses nothing.
-
-    A writer that is not judged works meanwhile, so that an old disk may hold a transaction that was under way.
-    """
-    done = threading.Event()
-
-    def write():
-        while not done.is_set():
-            with suppress(psycopg.OperationalError), psycopg.connect(rig.dsn, autocommit=True) as connection:
-                connection.execute("CREATE TABLE IF NOT EXISTS scratch (n int)")
-                while not done.is_set():
-                    connection.execute("INSERT INTO scratch SELECT generate_series(1, 100)")
-
-    writer = threading.Thread(target=write)
-    writer.start()
-    try:
-        for host in HOSTS:
-            rig.back_up(host)
-    finally:
-        done.set()
-        writer.join()
-    rig.await_health()
 
 
 def inflict_all(rig, recording, random, plan, faults, may_be_brief=True):
@@ -80,12 +54,13 @@ def run(args, folder, seed, plan):
     rig, faults, problems = Rig(args.ledgerline, folder, segments_per_host=args.segments_per_host), [], []
     with psycopg.connect(rig.dsn, autocommit=True) as connection:
         connection.execute(BALLAST)
-    recording = Recording(rig.dsn, rig.folder / "record.jsonl", seed, args.paged)
-    back_up_all(rig)
-    with recording:
+    with Recording(rig.dsn, rig.folder / "record.jsonl", seed, args.paged) as recording:
         Fault(rig, recording, Random(seed), rig.status()).await_service()
         if args.paged and not wait_for(lambda: any(map(is_paging, rig.status()["processes"])), 30, every=1):
             problems.append("no segment paged its manifest")
+        # So an old disk has some of the clients' commits, and lacks the rest. The pause is no excuse for any error.
+        for host in HOSTS:
+            rig.back_up(host)
         try:
             inflict_all(rig, recording, Random(seed), [*plan, ["lose_every_primary"]], faults)
         except Stuck as stuck:

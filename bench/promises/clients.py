@@ -263,7 +263,7 @@ class Client:
 
 
 class Recording:
-    """Makes the clients' tables, runs the clients for the length of a `with` block, and then reads everything once more."""
+    """Runs the clients for the length of a `with` block, and then reads everything once more."""
 
     def __init__(self, dsn, path, seed, is_paged=False):
         self.dsn, self.path, self.seed, self.options = dsn, path, seed, conninfo_to_dict(dsn)
@@ -273,10 +273,6 @@ class Recording:
         self.latest = Counter()  # the serial that a writer last began
         self.wishes = queue.SimpleQueue()  # kinds of transaction that somebody would like to see next
         self.ending, self.lock, self.threads = threading.Event(), threading.Lock(), []
-        with psycopg.connect(self.dsn, autocommit=True) as connection:
-            for schema in (books.SCHEMA, rights.SCHEMA, books.archive(self.is_paged)):
-                connection.execute(schema)
-            [self.journal_lines] = connection.execute(books.JOURNAL_LINES).fetchone()
 
     def write(self, line):
         with self.lock:
@@ -303,6 +299,10 @@ class Recording:
         self.threads[-1].start()
 
     def __enter__(self):
+        with psycopg.connect(self.dsn, autocommit=True) as connection:
+            for schema in (books.SCHEMA, rights.SCHEMA, books.archive(self.is_paged)):
+                connection.execute(schema)
+            [self.journal_lines] = connection.execute(books.JOURNAL_LINES).fetchone()
         self.file = open(self.path, "w")
         self.write({"op": "setup", "client": "setup", "began": now(), "ended": now(), "journal_lines": self.journal_lines})
         orders = itertools.cycle(self.addresses[first:] + self.addresses[:first] for first in range(len(self.addresses)))
