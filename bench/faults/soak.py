@@ -141,26 +141,38 @@ def measure(rig, office):
         resident, threads = map(int, re.findall(r"(?:VmRSS|Threads):\s*(\d+)", (folder / "status").read_text()))
         name = f"{process['host']}/{Path(process['dir']).name} ({process['pid']})"
         figures[name] = {"memory MiB": resident / 1024, "descriptors": len(os.listdir(folder / "fd")), "threads": threads}
+        figures[name]["office"] = process["role"] if process["segment"] is None else None
     return figures
 
 
 def creep(rounds):
-    """A process's first round is its warming up."""
-    series = defaultdict(list)
-    for figures in rounds:
-        for who, own in figures.items():
-            for what in own.keys() & CREEP.keys():
-                series[who, what].append(own[what])
-    for (who, what), (_, *values) in series.items():
-        if (third := len(values) // 3) >= 2:
-            first, last, (factor, amount) = statistics.median(values[:third]), statistics.median(values[-third:]), CREEP[what]
-            if last > first * factor + amount:
-                yield f"{what} of {who} crept from {first:.0f} to {last:.0f}"
+    """Holds the last third of each process's life against the first. Its first round is its warming up.
+
+    A leader has connections and memory that a standby does not need, so a coordinator is held against itself in the same
+    office. If it did not have that office in its first third, it is held against those that did. So a former leader
+    must be as small as it was before it led.
+    """
+    for who in dict.fromkeys(who for figures in rounds for who in figures):
+        _, *life = [figures for figures in rounds if who in figures]
+        if (third := len(life) // 3) < 2:
+            continue
+        early, late = life[:third], [figures[who] for figures in life[-third:]]
+        for what in sorted(late[0].keys() & CREEP.keys()):
+            factor, amount = CREEP[what]
+            firsts = [baseline(early, who, own.get("office"), what) for own in late]
+            if statistics.median(own[what] - (first * factor + amount) for own, first in zip(late, firsts)) > 0:
+                yield f"{what} of {who} crept from {statistics.median(firsts):.0f} to {statistics.median(own[what] for own in late):.0f}"
+
+
+def baseline(rounds, who, office, what):
+    own = [figures[who] for figures in rounds if figures[who].get("office") == office]
+    others = [other for figures in rounds for other in figures.values() if other.get("office") == office]
+    return statistics.median(sample[what] for sample in own or others)
 
 
 def summary(figures):
     whole, *processes = figures.values()
-    totals = whole | {what: sum(process[what] for process in processes) for what in processes[0]}
+    totals = whole | {what: sum(process[what] for process in processes) for what in processes[0] if what in CREEP}
     return ", ".join(f"{what} {value:.4g}" for what, value in totals.items())
 
 
