@@ -61,6 +61,8 @@ pub struct Network {
     pub cuts: BTreeSet<(HostId, HostId)>,
     /// All that goes between one of these hosts and another host is late.
     pub slow_hosts: BTreeSet<HostId>,
+    /// What every write to a mirror takes besides, as when all links are full. Heartbeats are not held up.
+    pub mirroring_delay: Duration,
 }
 
 impl Network {
@@ -79,6 +81,7 @@ impl Network {
         let repeats = envelope.to != Node::Log && random.random_bool(self.unreliability);
         let is_slow = envelope.from.host().zip(envelope.to.host()).is_some_and(|(from, to)| self.is_slow(from, to));
         let usual = if is_slow { 400 } else { 30 };
+        let now = if matches!(envelope.message, Message::Mirror(..)) { now + self.mirroring_delay } else { now };
         for envelope in std::iter::repeat_n(envelope, 1 + usize::from(repeats)) {
             let longest = if random.random_bool(self.unreliability) { 5000 } else { usual };
             self.hold(now + Duration::from_millis(random.random_range(0..longest)), envelope);

@@ -107,6 +107,17 @@ fn a_mirror_that_answers_but_cannot_flush_is_replaced() {
 }
 
 #[test]
+fn commits_go_on_after_a_failover_though_every_mirror_is_slow() {
+    for seed in SEEDS {
+        let (mut world, [_, mirror]) = busy_cluster(seed, 4, 1);
+        world.cut_power(mirror.host);
+        world.network.mirroring_delay = seconds(4);
+        wait(&mut world, 1);
+        commits_again(&mut world, 50);
+    }
+}
+
+#[test]
 fn a_primary_whose_disk_is_stuck_is_replaced_and_stays_out_until_it_works() {
     for seed in SEEDS {
         let (mut world, [primary, _]) = busy_cluster(seed, 4, 1);
