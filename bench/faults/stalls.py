@@ -6,9 +6,11 @@ client, which has no time-out and no keepalive of its own.
 
 import json
 import os
+import re
 import threading
 import time
 from concurrent.futures import Future, wait
+from pathlib import Path
 
 import psycopg
 from promises.check import PROMISED_RECOVERY
@@ -19,6 +21,8 @@ from .rig import HOSTS, PORT, Rig, Stuck, address, paused, wait_for
 DETECTION_SECONDS = 30
 # Long enough for the kernel's window probes, left to themselves, to be further apart than that.
 NOT_READING_SECONDS = 30
+# What a former leader may keep. With the code that it has run, this is about the soak's allowance.
+KEPT_MEBIBYTES = 8
 LARGE_RESULT = "SELECT n, repeat('x', 1000) FROM generate_series(1, 100000) n"
 
 
@@ -236,6 +240,29 @@ def a_former_leader_gives_back_its_connections(rig):
     require(wait_for(lambda: not grown(), PROMISED_RECOVERY, every=1), f"descriptors were kept, as (before, after): {grown()}")
 
 
+def a_former_leader_gives_back_its_memory(rig):
+    """Only its heap and stacks are counted, since the code that it has run is shared with the other processes."""
+    [leader] = [it["pid"] for it in rig.await_health()["processes"] if it["role"] == "coordinator"]
+    connect(rig).execute("CREATE TABLE t AS SELECT n, md5(n::text) AS hash FROM generate_series(1, 20000) n DISTRIBUTED BY (n)")
+
+    def mebibytes():
+        return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{leader}/status").read_text())[1]) / 1024
+
+    def ask(first):
+        with connect(rig) as session:
+            for rows in range(first, 20000, 1000):
+                session.execute(f"SELECT a.*, b.hash FROM t a JOIN t b ON a.n = b.n + 1 ORDER BY 2 LIMIT {rows}")
+
+    before = mebibytes()
+    for client in [in_background(ask, 50 * number) for number in range(20)]:
+        client.result()
+    require(mebibytes() > before + KEPT_MEBIBYTES, "the leader did not grow, so nothing was tested")
+    with paused(leader):
+        time.sleep(6)
+    require(wait_for(lambda: mebibytes() <= before + KEPT_MEBIBYTES, 30, every=1), f"it went from {before:.0f} MiB to {mebibytes():.0f}")
+    print(f"a former leader went from {before:.0f} MiB to {mebibytes():.0f}", flush=True)
+
+
 SCENARIOS = {
     scenario.__name__: scenario
     for scenario in [
@@ -245,6 +272,7 @@ SCENARIOS = {
         clients_vanish,
         roles_go_home_under_writers,
         a_former_leader_gives_back_its_connections,
+        a_former_leader_gives_back_its_memory,
     ]
 }
 

@@ -5,9 +5,11 @@
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use coordinator::Coordinator;
+use coordinator::{Coordinator, Leadership};
 use interconnect::Network;
 use memory::Broker;
 use model::config::ClusterConfig;
@@ -27,6 +29,9 @@ const SEGMENT_IO_THREADS: usize = 2;
 const MOST_SESSION_THREADS: usize = 8;
 /// Parsing, planning and decoding a plan recurse as deeply as the SQL nests. Only the pages that are touched are resident.
 const STACK_BYTES: usize = 64 << 20;
+const SHRINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const SHRINK_AFTER: Duration = Duration::from_secs(5);
+const GATHERING_PATIENCE: Duration = Duration::from_millis(200);
 const SQL_BACKLOG: u32 = 4096;
 
 /// The host process that started this one.
@@ -106,10 +111,48 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
             control.spawn(async move { Coordinator::start(shared, credentials, id, &dir).await }).await??;
         let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry);
         tokio::spawn(frontend::serve(listener, door, warehouse));
+        tokio::spawn(shrink_after_leading(coordinator.clone()));
         bail!("the coordinator cannot go on: {}", coordinator.failure().await)
     });
     [control, sessions, visitors].into_iter().for_each(abandon);
     outcome.inspect_err(|error| folder.record_error(process, &format!("{error:#}")))
+}
+
+/// A former leader's threads would keep what they cached for its sessions, and so pin the pages around that too.
+async fn shrink_after_leading(coordinator: Arc<Coordinator>) {
+    let mut has_led = false;
+    loop {
+        tokio::time::sleep(SHRINK_CHECK_INTERVAL).await;
+        match coordinator.leadership() {
+            Leadership::Here(_) => has_led = true,
+            Leadership::Elsewhere(_) if std::mem::take(&mut has_led) => {
+                // Its sessions and queries are ending meanwhile.
+                tokio::time::sleep(SHRINK_AFTER).await;
+                on_every_thread(memory::flush_thread_cache).await;
+                memory::give_back_freed_pages();
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Of the caller's runtime. Each task keeps its thread until all have begun, so a thread that stays busy may be missed.
+async fn on_every_thread(work: fn()) {
+    let threads = tokio::runtime::Handle::current().metrics().num_workers();
+    let begun = Arc::new(AtomicUsize::new(0));
+    let deadline = Instant::now() + GATHERING_PATIENCE;
+    let mut tasks = tokio::task::JoinSet::new();
+    for _ in 0..threads {
+        let begun = begun.clone();
+        tasks.spawn(async move {
+            work();
+            begun.fetch_add(1, Relaxed);
+            while begun.load(Relaxed) < threads && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        });
+    }
+    tasks.join_all().await;
 }
 
 /// With room for every client to reconnect at once after a failover.

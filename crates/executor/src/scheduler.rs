@@ -25,6 +25,8 @@ const HANDICAP_FACTOR: u32 = 4;
 const MAX_HANDICAP: Duration = Duration::from_millis(200);
 /// Plans and expressions are walked by recursion. Only the pages that are touched become resident.
 const STACK_BYTES: usize = 256 << 20;
+/// A worker that has had nothing to do for this long gives up the freed memory that it keeps for itself.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 thread_local! {
     static SLICE_END: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -114,7 +116,11 @@ impl Pool {
                 return None;
             }
             queue.sleeping += 1;
-            self.work.wait(&mut queue);
+            let is_idle = self.work.wait_for(&mut queue, IDLE_AFTER).timed_out();
+            if is_idle && queue.ready.is_empty() && !queue.closed {
+                memory::flush_thread_cache();
+                self.work.wait(&mut queue);
+            }
             queue.sleeping -= 1;
         }
     }

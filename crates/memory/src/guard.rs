@@ -89,6 +89,13 @@ pub fn share_thread_caches(threads: usize) {
     }
 }
 
+/// Gives every freed page back to the kernel, for a process that knows that its busy time is over.
+pub fn give_back_freed_pages() {
+    if let Some(watch) = WATCH.get() {
+        watch.purge(&watch.take_turn());
+    }
+}
+
 /// How far into its margin the process is. Zero almost always, and then as cheap as a load.
 pub(crate) fn excess() -> usize {
     if EXCESS.load(Relaxed) > 0 {

@@ -48,6 +48,12 @@ pub(crate) fn purge() {
     unsafe { mallctl(c"arena.0.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }
 
+/// Hands back the freed blocks that the calling thread keeps to itself. A thread that sleeps would keep them for ever.
+pub fn flush_thread_cache() {
+    // SAFETY: the name ends in NUL, and this control neither reads nor writes a value.
+    unsafe { mallctl(c"thread.tcache.flush".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
+}
+
 /// Starts the count, and stops jemalloc from purging by itself. Call it once, while the process is small and quiet.
 pub(crate) fn take_charge() {
     // SAFETY: the control gives a pointer to jemalloc's own hooks, which are static.

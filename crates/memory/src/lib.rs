@@ -25,7 +25,8 @@ mod step;
 mod weighing;
 
 pub use broker::{Account, Broker, Pace, Reservation, is_refusal, lendable_bytes};
-pub use guard::{has_room_for, share_thread_caches};
+pub use guard::{give_back_freed_pages, has_room_for, share_thread_caches};
+pub use heap::flush_thread_cache;
 pub use owners::on_the_house;
 pub use paging::{PageFile, Pageable};
 pub use spill::{SpillFile, SpillPages, SpillReader, SpillWriter};
