@@ -91,14 +91,19 @@ Someone other than the author of each change read it. The first four accepted so
 
 | Check | Now | Result |
 | --- | --- | --- |
-| The backup's pause | It excuses nothing, however long. It is taken before the clients begin, under a writer that is not judged, so an old disk has their tables but none of their commits. | 35 faults passed. |
-| The check of where rows lie | It is judged as a reader again, and must still get through. [The race is fixed](stalls.md#a-write-as-its-role-goes-home). | The same, and 12 times in the soak. |
+| The backup's pause | It excuses nothing, however long. As at first, it is taken while the clients work, so an old disk has some of their commits and lacks the rest. Most of the disk is copied beforehand, which keeps the pause short. | Taking it before the clients began was tried first, and a review found that weaker. |
+| The check of where rows lie | It is judged as a reader again, and must still get through. [The race is fixed](stalls.md#a-write-as-its-role-goes-home). | 35 faults passed, and it got through 12 times in the soak. |
 | Floods sent as a member | 0.25% of connections, against 0.2% at first. Strangers' floods come on top. | 4,000 statements passed. |
-| The soak's rule for creep | The original: each process against itself, for its whole life. | **It failed once in 23 minutes**, as below. |
+| The soak's rule for creep | Each process against itself, for its whole life, and a coordinator in the same office. | **The original failed once in 23 minutes**, as below. |
 
 Connections between processes are now closed after 30 s without use. In the soak a coordinator went from 31 descriptors to 91 while it led, and back to 30. But the rule flagged another, which was a standby in the first third of its
 life and *the leader* in the last: 30 and then 79. Nothing was wrong or lost in that run's 48 faults. A former leader also stays larger, at 57 MiB against 30 in a development build, where the rule allows 53.5. About 12 MiB of
 that is pages of code that it has run, and the rest was not traced. That run did not flag it, since it came early.
 
-Neither is fixed, and the rule was not bent for them. A leader could pass only by closing its connections within the 8 s of rest, and queries would then often have to dial first. Moving the leadership back to one host
-before each measurement would compare like with like and still catch what a former leader keeps. That has not been tried.
+The first is the rule's mistake: a leader needs its connections, and could pass only by closing them between queries. So each late sample of a coordinator is now held against its own early samples in the same
+office, or if it has none, against those of the coordinators that had that office then. The thirds and the allowances are the same, and so is the verdict on any process whose office never changed. It is stricter in one case:
+a process that led at first is now held to a standby's size afterwards. The failed run's figures pass it, with the offices read from the descriptors. Moving the leadership home before each measurement was not
+tried, since that takes further faults.
+
+The second was the system's. The rest was freed memory: blocks in the caches of threads that had gone to sleep, and pages too few for the idle purge. A coordinator now gives both back five seconds after it stops leading, and
+an idle worker of any process flushes its cache. After a small close, a former leader fell from 67 MiB to 44 where it had stayed at 66; a standby had 24, so the rule allows 46. What remains is mostly code.

@@ -38,7 +38,7 @@ learned of a restart only after 30 s, and a dead connection could fail the next 
 
 Stepping down whenever a segment is unavailable would hold elections for as long as two hosts are really dead. Comparing how many hosts each coordinator reaches is cheaper than what we chose, but it
 cannot tell two neighbours from two unrelated hosts, nor a whole copy from a stale one. So a standby relays the leader's own directives, and the reports are judged by the rule that promotes a copy. Only this option was built.
-A leader that limps now makes the same comparison, or the two rules could pass the leadership back and forth.
+A leader that limps now hands over only to a standby that can read as many segments. If that one can write fewer, it hands the leadership back, and only the doubling wait between handovers for a limp damps this.
 
 ## A write as its role goes home
 
@@ -63,6 +63,16 @@ time queueing for admission, and the other three waited with it. Each line is th
 | **also goes before other short queries** | 7 to 10% | 3.1 to 5.2 s |
 
 The first two guesses were wrong because the updates were short queries. The rule is kept for long ones too, where only a unit test shows it. Writers of one table still take turns, so the wait grows with their number.
+
+## Mirrors replaced in a circle
+
+One transaction of the soak took 95 s. Four failures in a row each rolled it back, but its fourth try alone took a minute, and the log showed worse. One host was dead and every link was throttled to 12 Mbit/s. A segment
+got five new mirrors in turn, dropped each after 2.5 s without progress, and spent the time between with none while they served their penalties. No commit of every segment was seen for 61 s. The checker missed it, because
+it times a staged double failure only from its end.
+
+The simulation shows the same when every write to a mirror takes 4 s. Waiting 10 s once two mirrors have stalled, but only until the next commit, still left one seed of 20 without a commit for 82 s, since each commit began the circle
+again. The longer wait now lasts until no mirror has been slow for 30 s, and all 20 commit within 50 s. The price is that a mirror that hangs in such a time, yet answers heartbeats, holds commits for 10 s. This has not
+been repeated on real processes under the close.
 
 ## Not changed: a full disk
 
