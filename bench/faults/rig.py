@@ -77,7 +77,7 @@ def paused(*pids):
 
 def copy_changes(source, target, since):
     """Makes one folder like another, trusting the files that it has unless their originals have changed since then."""
-    target.mkdir(exist_ok=True)
+    target.mkdir(mode=source.stat().st_mode & 0o777, exist_ok=True)
     originals = {path.name: path for path in source.iterdir()}
     for copy in target.iterdir():
         if copy.name not in originals:
