@@ -71,8 +71,10 @@ got five new mirrors in turn, dropped each after 2.5 s without progress, and spe
 it times a staged double failure only from its end.
 
 The simulation shows the same when every write to a mirror takes 4 s. Waiting 10 s once two mirrors have stalled, but only until the next commit, still left one seed of 20 without a commit for 82 s, since each commit began the circle
-again. The longer wait now lasts until no mirror has been slow for 30 s, and all 20 commit within 50 s. The price is that a mirror that hangs in such a time, yet answers heartbeats, holds commits for 10 s. This has not
-been repeated on real processes under the close.
+again. The longer wait now lasts until no mirror has been slow for 30 s, and all 20 commit within 50 s. The price is that a mirror that hangs in such a time, yet answers heartbeats, holds commits for 10 s.
+
+**That did not cure the real case.** In a short soak the same fault was dealt twice, and nothing committed for 64 and 65 s. A new mirror there made no progress even in 10 s. Its writes probably queue behind the
+close's rows and the backfill on the full link, which is not proven. To repeat it: `python bench/faults --soak 2 --only 'pause_process coordinator|second_failure_in_backfill source$'`, and read the record.
 
 ## Not changed: a full disk
 
