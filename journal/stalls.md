@@ -74,7 +74,7 @@ The simulation shows the same when every write to a mirror takes 4 s. Waiting 10
 again. The longer wait now lasts until no mirror has been slow for 30 s, and all 20 commit within 50 s. The price is that a mirror that hangs in such a time, yet answers heartbeats, holds commits for 10 s.
 
 **That did not cure the real case.** In a short soak the same fault was dealt twice, and nothing committed for 64 and 65 s. A new mirror there made no progress even in 10 s. Its writes probably queue behind the
-close's rows and the backfill on the full link, which is not proven. To repeat it: `python bench/faults --soak 2 --only 'pause_process coordinator|second_failure_in_backfill source$'`, and read the record.
+close's rows and the backfill on the full link, which is not proven. That soak failed: 7 of the close's queries gave up, though no answer was wrong. To repeat it: `python bench/faults --soak 2 --only 'pause_process coordinator|second_failure_in_backfill source$'`, and read the record.
 
 ## Not changed: a full disk
 
