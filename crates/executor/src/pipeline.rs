@@ -15,6 +15,7 @@ use plan::logical::SystemScan;
 use plan::physical::{Gang, Node, Operator, Scan};
 
 use crate::coalesce::coalesce;
+use crate::reencode::Reencoding;
 use crate::rowwise::{self, positions};
 use crate::run::{Prepared, Run};
 use crate::stream::{self, Rows};
@@ -47,7 +48,9 @@ impl Run {
         let meter = self.meter(node);
         let workers = self.open_operator(node, gang, width)?;
         let guard = |rows| if shares_state(&node.operator) { stream::sharing_state(rows) } else { rows };
-        Ok(workers.into_iter().map(|rows| meter.watch(guard(rows))).collect())
+        let reencoding = Reencoding::of(self, node);
+        let watch = |(worker, rows)| meter.watch(reencoding.apply(guard(rows), worker));
+        Ok(workers.into_iter().enumerate().map(watch).collect())
     }
 
     fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {

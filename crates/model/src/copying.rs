@@ -11,7 +11,8 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute;
 use arrow::datatypes::*;
 
-use crate::batch::{TextDictionary, flatten};
+use crate::batch::flatten;
+use crate::dictionary::TextDictionary;
 use crate::vocabulary::{Vocabulary, is_worth_keeping};
 use crate::{Result, SqlError, SqlState};
 
@@ -21,10 +22,12 @@ const STRIDE: usize = 64;
 pub type Run<'a> = (&'a ArrayRef, Range<usize>);
 
 /// The values at these positions; a NULL position gives NULL.
+#[expect(clippy::disallowed_methods, reason = "Arrow is given no dictionary")]
 pub fn take(array: &ArrayRef, positions: &UInt32Array) -> Result<ArrayRef> {
     match array.data_type() {
         DataType::Utf8 => take_strings(array.as_string::<i32>(), positions),
         DataType::Binary => take_strings(array.as_binary::<i32>(), positions),
+        _ if let Some(text) = TextDictionary::of(array) => take_keys(text, positions).map(TextDictionary::into_array),
         // The position under a NULL may be out of bounds.
         _ if positions.null_count() > 0 => Ok(compute::take(array, positions, None)?),
         DataType::Int16 => Ok(Arc::new(take_values::<Int16Type>(array.as_primitive(), positions))),
@@ -32,15 +35,18 @@ pub fn take(array: &ArrayRef, positions: &UInt32Array) -> Result<ArrayRef> {
         DataType::Int64 => Ok(Arc::new(take_values::<Int64Type>(array.as_primitive(), positions))),
         DataType::Float64 => Ok(Arc::new(take_values::<Float64Type>(array.as_primitive(), positions))),
         DataType::Decimal128(..) => Ok(Arc::new(take_values::<Decimal128Type>(array.as_primitive(), positions))),
-        DataType::Dictionary(..) => {
-            let text: &TextDictionary = array.as_dictionary();
-            // SAFETY: these were keys of the same values.
-            Ok(Arc::new(unsafe {
-                TextDictionary::new_unchecked(take_values(text.keys(), positions), text.values().clone())
-            }))
-        }
         _ => Ok(compute::take(array, positions, None)?),
     }
+}
+
+/// Arrow's own `take` would leave a dictionary of no rows without any values.
+fn take_keys(text: &TextDictionary, positions: &UInt32Array) -> Result<TextDictionary> {
+    if positions.null_count() > 0 {
+        let keys: ArrayRef = Arc::new(text.keys().clone());
+        return TextDictionary::new(take(&keys, positions)?.as_primitive().clone(), &text.share_values());
+    }
+    // SAFETY: these were keys of the same values.
+    Ok(unsafe { TextDictionary::new_unchecked(take_values(text.keys(), positions), &text.share_values()) })
 }
 
 /// What `convert` makes of the entry at each position. Checking the bounds once, and not in the loop, lets that be
@@ -151,9 +157,9 @@ fn take_strings<T: ByteArrayType<Offset = i32>>(
 /// Joins one or more runs. Text stays a dictionary if they share one, or all have small ones.
 pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
     let (first, rows) = (runs[0].0, runs.iter().map(|(_, run)| run.len()).sum());
-    if runs.iter().any(|(array, _)| array.as_dictionary_opt::<UInt32Type>().is_some()) {
+    if runs.iter().any(|(array, _)| TextDictionary::of(array).is_some()) {
         if let Some(joined) = join_coded(runs, rows) {
-            return Ok(Arc::new(joined));
+            return Ok(joined.into_array());
         }
         let flat = runs.iter().map(|(array, run)| flatten(&array.slice(run.start, run.len())));
         let flat = flat.collect::<Result<Vec<_>>>()?;
@@ -174,12 +180,12 @@ pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
 }
 
 fn join_coded(runs: &[Run], rows: usize) -> Option<TextDictionary> {
-    let parts: Vec<&TextDictionary> = runs.iter().map(|(array, _)| array.as_dictionary_opt()).collect::<Option<_>>()?;
+    let parts: Vec<&TextDictionary> = runs.iter().map(|(array, _)| TextDictionary::of(array)).collect::<Option<_>>()?;
     let stretches = parts.chunk_by(|a, b| Arc::ptr_eq(a.values(), b.values())).map(|same| same[0].values());
     if stretches.clone().count() == 1 {
-        let keys = join_values(runs, rows, |array| array.as_dictionary::<UInt32Type>().keys());
+        let keys = join_values(runs, rows, |array| TextDictionary::of(array).expect("all are dictionaries").keys());
         // SAFETY: these were keys of the same values.
-        return Some(unsafe { TextDictionary::new_unchecked(keys, parts[0].values().clone()) });
+        return Some(unsafe { TextDictionary::new_unchecked(keys, &parts[0].share_values()) });
     }
     let words: usize = stretches.clone().map(|values| values.len()).sum();
     if words * 4 > rows || !stretches.clone().all(|values| is_worth_keeping(values, rows)) {
@@ -189,10 +195,10 @@ fn join_coded(runs: &[Run], rows: usize) -> Option<TextDictionary> {
     for (part, (_, run)) in parts.iter().zip(runs) {
         let recoded = vocabulary.recode(&TextDictionary::slice(part, run.start, run.len()))?;
         keys.extend_from_slice(recoded.keys().values());
-        values = Some(recoded.values().clone());
+        values = Some(recoded.share_values());
     }
     // SAFETY: the vocabulary's invariant.
-    Some(unsafe { TextDictionary::new_unchecked(UInt32Array::new(keys.into(), join_nulls(runs, rows)), values?) })
+    Some(unsafe { TextDictionary::new_unchecked(UInt32Array::new(keys.into(), join_nulls(runs, rows)), &values?) })
 }
 
 fn join_values<T: ArrowPrimitiveType>(
@@ -262,6 +268,7 @@ unsafe fn whole_strings<T: ByteArrayType<Offset = i32>>(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::dictionary::DictionaryValues;
 
     /// Of every length around the strides, with NULLs, and not at the start of its buffers.
     fn strings(rows: usize) -> ArrayRef {
@@ -270,6 +277,17 @@ mod tests {
     }
 
     #[test]
+    fn a_dictionary_keeps_its_values_when_no_row_or_only_nulls_are_taken() {
+        let values = DictionaryValues::new(strings(3).as_string());
+        let text = TextDictionary::repeat(&values, 5).into_array();
+        for positions in [UInt32Array::new_null(0), UInt32Array::new(vec![99].into(), Some(vec![false].into()))] {
+            let taken = take(&text, &positions).unwrap();
+            assert!(Arc::ptr_eq(TextDictionary::of(&taken).unwrap().values(), values.array()));
+        }
+    }
+
+    #[test]
+    #[expect(clippy::disallowed_methods, reason = "Arrow is the reference")]
     fn strings_are_taken_as_arrow_takes_them() {
         for rows in [1, 9, 300] {
             let positions = (0..500).map(|n| (n % 11 != 0).then_some(n * 37 % rows as u32));
@@ -284,7 +302,8 @@ mod tests {
     #[test]
     fn runs_are_joined_as_arrow_joins_their_slices() {
         let numbers: ArrayRef = Arc::new(Int64Array::from_iter((0..99).map(|n| (n % 5 > 0).then_some(n))).slice(3, 90));
-        let coded: ArrayRef = Arc::new(TextDictionary::new((0..90).map(|n| Some(n % 3)).collect(), strings(3)));
+        let values = DictionaryValues::new(strings(3).as_string());
+        let coded = TextDictionary::new((0..90).map(|n| Some(n % 3)).collect(), &values).unwrap().into_array();
         for (first, second) in
             [(&strings(90), &strings(91)), (&numbers, &numbers), (&coded, &coded), (&strings(90), &coded)]
         {

@@ -9,6 +9,7 @@ use arrow::datatypes::*;
 use serde::{Deserialize, Serialize};
 
 use crate::Layout;
+use crate::dictionary::TextDictionary;
 
 /// `mantissa / 10^scale`, with at most 38 digits and a scale of at most 38. `1.0` and `1.00` differ here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -45,14 +46,16 @@ impl Numeric {
         i256::from_parts(self.mantissa as u128, self.header().into())
     }
 
+    /// The bits beneath a NULL give any scale and mantissa, so a kernel must skip those rows or test them.
     pub fn unpack(bits: i256) -> Self {
         let (low, high) = bits.to_parts();
         Self::with_header(low as i128, high as u8)
     }
 
-    /// The value at a scale of 38, which orders and equates as SQL does.
+    /// The value at a scale of 38, which orders and equates as SQL does. It also takes the bits beneath a NULL.
     pub fn comparable(self) -> i256 {
-        i256::from_i128(self.mantissa).wrapping_mul(i256::from_i128(10i128.pow(38 - u32::from(self.scale))))
+        let shift = 38_u32.saturating_sub(self.scale.into());
+        i256::from_i128(self.mantissa).wrapping_mul(i256::from_i128(10i128.pow(shift)))
     }
 
     /// The same value without trailing zeros after the point.
@@ -158,7 +161,7 @@ impl Value {
             Layout::Interval => {
                 Value::Interval(Interval::unpack(array.as_primitive::<IntervalMonthDayNanoType>().value(row)))
             }
-            Layout::Text => match array.as_dictionary_opt::<UInt32Type>() {
+            Layout::Text => match TextDictionary::of(array) {
                 Some(dictionary) => Value::from_array(dictionary.values(), dictionary.keys().value(row) as usize),
                 None => Value::Text(array.as_string::<i32>().value(row).to_owned()),
             },
