@@ -15,7 +15,6 @@ import threading
 import time
 from collections import Counter, defaultdict
 from contextlib import contextmanager
-from functools import partial
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -126,16 +125,8 @@ def processor_seconds(pids):
     return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
-def note_leaders(rig, have_led, done):
-    while not done.wait(1):
-        have_led.update(it["pid"] for it in rig.status()["processes"] if it["role"] in ("coordinator", "primary"))
-
-
-def measure(rig, office, have_led):
-    """Returns the figures of the whole cluster, and of each process.
-
-    One that has once been the leader, or a primary, keeps that role's connections. So from then on it has another name.
-    """
+def measure(rig, office):
+    """Returns the figures of the whole cluster, and of each process."""
     pids, waits = [it["pid"] for it in rig.await_health()["processes"]], []
     before = processor_seconds(pids)
     with meanwhile(*office.bookkeeping(waits)):
@@ -148,34 +139,46 @@ def measure(rig, office, have_led):
     for process in rig.await_health()["processes"]:
         folder = Path(f"/proc/{process['pid']}")
         resident, threads = map(int, re.findall(r"(?:VmRSS|Threads):\s*(\d+)", (folder / "status").read_text()))
-        name = f"{process['host']}/{Path(process['dir']).name} ({process['pid']}){' since it led' * (process['pid'] in have_led)}"
+        name = f"{process['host']}/{Path(process['dir']).name} ({process['pid']})"
         figures[name] = {"memory MiB": resident / 1024, "descriptors": len(os.listdir(folder / "fd")), "threads": threads}
+        figures[name]["office"] = process["role"] if process["segment"] is None else None
     return figures
 
 
 def creep(rounds):
-    """A process's first round is its warming up."""
-    series = defaultdict(list)
-    for figures in rounds:
-        for who, own in figures.items():
-            for what in own.keys() & CREEP.keys():
-                series[who, what].append(own[what])
-    for (who, what), (_, *values) in series.items():
-        if (third := len(values) // 3) >= 2:
-            first, last, (factor, amount) = statistics.median(values[:third]), statistics.median(values[-third:]), CREEP[what]
-            if last > first * factor + amount:
-                yield f"{what} of {who} crept from {first:.0f} to {last:.0f}"
+    """Holds the last third of each process's life against the first. Its first round is its warming up.
+
+    A leader has connections and memory that a standby does not need, so a coordinator is held against itself in the same
+    office. If it did not have that office in its first third, it is held against those that did. So a former leader
+    must be as small as it was before it led.
+    """
+    for who in dict.fromkeys(who for figures in rounds for who in figures):
+        _, *life = [figures for figures in rounds if who in figures]
+        if (third := len(life) // 3) < 2:
+            continue
+        early, late = life[:third], [figures[who] for figures in life[-third:]]
+        for what in sorted(late[0].keys() & CREEP.keys()):
+            factor, amount = CREEP[what]
+            firsts = [baseline(early, who, own.get("office"), what) for own in late]
+            if statistics.median(own[what] - (first * factor + amount) for own, first in zip(late, firsts)) > 0:
+                yield f"{what} of {who} crept from {statistics.median(firsts):.0f} to {statistics.median(own[what] for own in late):.0f}"
+
+
+def baseline(rounds, who, office, what):
+    own = [figures[who] for figures in rounds if figures[who].get("office") == office]
+    others = [other for figures in rounds for other in figures.values() if other.get("office") == office]
+    return statistics.median(sample[what] for sample in own or others)
 
 
 def summary(figures):
     whole, *processes = figures.values()
-    totals = whole | {what: sum(process[what] for process in processes) for what in processes[0]}
+    totals = whole | {what: sum(process[what] for process in processes) for what in processes[0] if what in CREEP}
     return ", ".join(f"{what} {value:.4g}" for what, value in totals.items())
 
 
 def run(args, folder, seed, plan):
     rig, random = Rig(args.ledgerline, folder, patience=TIMEOUT), Random(seed)
-    office, rounds, outages, have_led = Office(rig), [], [], set()
+    office, rounds, outages = Office(rig), [], []
     for host in HOSTS:
         rig.back_up(host)
     # The close's clients do not try again when a disk is full.
@@ -186,7 +189,7 @@ def run(args, folder, seed, plan):
         cards, faults = list(itertools.islice(gentle_card if minutes < args.soak / 2 else any_card, FAULTS_A_ROUND)), []
         try:
             with Recording(rig.dsn, rig.folder / f"record-{len(rounds)}.jsonl", f"{seed} {len(rounds)}") as recording:
-                with meanwhile(office.keep_analysing, *office.bookkeeping([]), *office.loading(), partial(note_leaders, rig, have_led)):
+                with meanwhile(office.keep_analysing, *office.bookkeeping([]), *office.loading()):
                     inflict_all(rig, recording, random, cards, faults)
             (rig.folder / f"faults-{len(rounds)}.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
             verdict = judge(recording.lines, faults)
@@ -195,7 +198,7 @@ def run(args, folder, seed, plan):
             outages += verdict.outages
             with psycopg.connect(rig.dsn, autocommit=True) as connection:
                 connection.execute("TRUNCATE audit_journal, audit_entries, audit_archive")
-            rounds.append(measure(rig, office, have_led))
+            rounds.append(measure(rig, office))
         except Stuck as stuck:
             office.problems.append(f"after {faults[-1]['what']}: {stuck}")
             break

@@ -189,7 +189,8 @@ impl Dispatch {
         }
         let work = Duration::from_nanos((planned.plan.cost / segments as f64) as u64);
         let is_load = crate::copy_files::load_of(&self.query).is_some();
-        self.warehouse.admission.admit(Demand { memory, work, is_load }).await.map(Some)
+        let blocks_others = self.view.blocks_others();
+        self.warehouse.admission.admit(Demand { memory, work, is_load, blocks_others }).await.map(Some)
     }
 
     async fn attempt(
@@ -208,7 +209,7 @@ impl Dispatch {
             need.minimum = need.minimum.max(warehouse.admission.generous_minimum());
             need.wanted = need.wanted.max(need.minimum);
         }
-        let find_routes = || try_join_all(segments.iter().map(|&segment| view.leader.route(segment)));
+        let find_routes = || try_join_all(segments.iter().map(|&segment| view.route(segment)));
         self.record.queue(&planned, segments.len());
         // A query waits out a failover before it queues, so as not to keep the others from the segments that are up.
         find_routes().await?;
