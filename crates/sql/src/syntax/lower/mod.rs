@@ -34,18 +34,34 @@ struct Lowering<'a> {
     depth: usize,
     /// The location of the table that `SELECT ... INTO` makes. No other INTO is allowed.
     into_location: Option<i32>,
+    /// How many of the queries so far have WITH TIES, once there has been any query.
+    ties_lowered: Option<usize>,
 }
 
 /// Fails only for an error of grammar. Any other error becomes [`Command::Refused`].
 pub(super) fn statement(tree: &Node, text: &Text, extensions: Extensions, long_lists: &[LongList]) -> Result<Command> {
-    let mut lowering =
-        Lowering { text, extensions, long_lists, is_in_piece: false, piece_error: None, depth: 0, into_location: None };
+    let mut lowering = Lowering {
+        text,
+        extensions,
+        long_lists,
+        is_in_piece: false,
+        piece_error: None,
+        depth: 0,
+        into_location: None,
+        ties_lowered: None,
+    };
     let command = lowering.command(tree).unwrap_or_else(Command::Refused);
     lowering.piece_error.map_or(Ok(command), Err)
 }
 
 impl Lowering<'_> {
     fn command(&mut self, node: &Node) -> Result<Command> {
+        let command = self.command_node(node)?;
+        self.check_no_ties_were_lost()?;
+        Ok(command)
+    }
+
+    fn command_node(&mut self, node: &Node) -> Result<Command> {
         let session = |statement| Command::Session(Box::new(statement));
         match kind(node)? {
             Kind::SelectStmt(select) => self.select_statement(select),
