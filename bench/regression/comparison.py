@@ -1,0 +1,277 @@
+"""Runs each statement on both servers, classifies the pair of answers, and keeps the two databases equal.
+
+A statement runs in a transaction or savepoint of its own on each side, and is kept only if both sides succeeded and
+agreed. A write's answer includes its table's contents afterwards. So a difference is never the echo of an earlier one.
+
+Whether SQL determines an answer is asked of PostgreSQL: the statement is run again with its tables' rows in other
+orders, with other plans, and with the ties of its ORDER BY broken both ways. Columns that never change must still agree.
+"""
+
+import re
+from collections import Counter
+from dataclasses import dataclass
+from decimal import Decimal
+
+from . import portable
+from .client import HANG, LOST, Answer
+from .psql import words
+
+SAME = "same answer"
+SAME_ERROR = "same error"
+REFUSED = "refused as unsupported, or beyond a documented limit"
+LACKING = "refused for a function, type, setting or catalog that Ledgerline lacks"
+OTHER_ROWS = "DIFFERENT rows"
+OTHER_SHAPE = "DIFFERENT names, types or tag"
+ACCEPTED = "DIFFERENT: answered where PostgreSQL fails"
+BLAMED = "DIFFERENT: blames a query that PostgreSQL answers"
+OTHER_ERROR = "DIFFERENT SQLSTATE"
+BROKEN = "DIFFERENT: internal error, crash or timeout"
+UNDETERMINED = "not comparable: PostgreSQL's own answer changes with the plan or the order of rows; the stable columns agree"
+QUOTIENT = "not comparable: a numeric quotient or root, equal to 16 digits or 16 places"
+FLOAT_SUM = "not comparable: an aggregate of floats, equal to 12 digits (5 for real)"
+WITHOUT_TABLE = "not comparable: both fail, PostgreSQL for lack of a table or view that was not made"
+TOO_SLOW = "not comparable: PostgreSQL timed out"
+PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
+# These apply only to a statement whose answers differ, and look also at the definitions of whatever it names.
+EXCUSES = [
+    ("not comparable: reads the clock or random numbers", r"\b(?:now|today|tomorrow|yesterday|random|gen_random_uuid|timeofday|\w+_timestamp(?<!to_timestamp)(?<!make_timestamp)|current_(?:date|time)|localtime\w*)\b"),
+    ("not comparable: describes the server, by its catalogs, oids or sizes", r"\b(?:pg_(?!typeof|catalog|temp|size_pretty|size_bytes)\w+|information_schema|version\s*\(|txid_\w+|current_database|current_catalog|ctid|xmin|xmax|cmin|cmax|tableoid)"),
+]
+INEXACT_NUMERIC = re.compile(r"[/^]|\b(?:avg|stddev\w*|var_\w+|variance|sqrt|ln|log\w*|exp|pow\w*)\b", re.IGNORECASE)
+FLOAT_AGGREGATE = re.compile(r"\b(?:sum|avg|stddev\w*|var_\w+|variance|corr|covar_\w+|regr_\w+)\b", re.IGNORECASE)
+NUMERIC, REAL, DOUBLE = 1700, 700, 701
+MOST_ROWS_CHECKED = 20_000
+MOST_ROWS_CHECKED_AFTER_VALUES = 200
+# Each is an order for the tables' rows, a direction in which to break ties, and plans to forbid.
+VARIATIONS = [
+    ("ctid DESC", None, []),
+    ("random()", "ASC", ["hashagg", "hashjoin"]),
+    ("random()", "DESC", ["sort", "mergejoin"]),
+    ("ctid DESC", None, ["hashagg", "hashjoin"]),
+    *[("random()", None, [])] * 4,
+]
+
+
+@dataclass
+class Outcome:
+    verdict: str
+    detail: str = ""
+
+
+class Pair:
+    """A session on each server."""
+
+    def __init__(self, ours, theirs):
+        self.ours = ours
+        self.theirs = theirs
+        self.definitions = {}
+        self.refused_names = set()
+        self.functions = {row[0].decode() for row in ours.require("SELECT DISTINCT proname FROM pg_proc").rows}
+
+    def run(self, statement):
+        if reason := portable.reason_not_to_run(statement.sql):
+            return Outcome(f"not run: {reason}")
+        our_sql, sql = portable.rewrite(statement.sql)
+        if portable.controls_transaction(sql):
+            return self.run_unguarded(sql)
+        if self.ours.is_idle():
+            begin, keep, undo = "BEGIN", "COMMIT", "ROLLBACK"
+        else:
+            begin, keep, undo = "SAVEPOINT compared", "RELEASE compared", "ROLLBACK TO compared; RELEASE compared"
+        self.on_both(begin)
+        self.theirs.require("SAVEPOINT unchanged")
+        outcome = self.compare(our_sql, sql, statement.data)
+        is_kept = outcome.verdict in (SAME, QUOTIENT, FLOAT_SUM)
+        try:
+            self.on_both(keep if is_kept else undo)
+        except ConnectionError as error:
+            raise ConnectionError(f"{outcome.detail} {error}") from None
+        name = portable.defined_name(sql)
+        if name and is_kept:
+            self.definitions[name] = sql
+        elif name:
+            self.refused_names.add(name)
+        return outcome
+
+    def on_both(self, sql):
+        self.ours.require(sql)
+        self.theirs.require(sql)
+
+    def run_unguarded(self, sql):
+        """For statements that cannot run inside a savepoint. If one fails, both transactions end."""
+        ours = self.ours.ask(sql)
+        outcome = self.refusal(ours) or self.judge(sql, ours, self.theirs.ask(sql))
+        if ours.error or self.ours.status() != self.theirs.status():
+            self.on_both("ROLLBACK")
+        return outcome
+
+    def compare(self, our_sql, sql, data):
+        ours = answer_of(self.ours, our_sql, data)
+        if refusal := self.refusal(ours):
+            return refusal
+        theirs = answer_of(self.theirs, sql, data)
+        outcome = self.judge(sql, ours, theirs)
+        if outcome.verdict in (OTHER_ROWS, OTHER_SHAPE, ACCEPTED):
+            text = self.with_definitions(sql)
+            if excuse := next((excuse for excuse, pattern in EXCUSES if re.search(pattern, text, re.IGNORECASE)), None):
+                return Outcome(excuse, outcome.detail)
+        if outcome.verdict == OTHER_ROWS and self.agree_where_determined(sql, data, ours, theirs):
+            return Outcome(UNDETERMINED, outcome.detail)
+        return outcome
+
+    def refusal(self, ours):
+        if ours.error in ("0A000", "53200") or ours.error.startswith("54") or ours.message == "value overflows numeric format":
+            return Outcome(REFUSED, str(ours))
+        return None
+
+    def is_lacking(self, ours):
+        if function := re.match(r'function (?:\w+\.)?"?(\w+)', ours.message):
+            return ours.error == "42883" and function[1] not in self.functions
+        return ours.error == "42704" or (ours.error == "42P01" and bool(re.search(r"pg_|information_schema", ours.message)))
+
+    def judge(self, sql, ours, theirs):
+        detail = f"Ledgerline: {ours}\nPostgreSQL: {theirs}"
+        if theirs.error in ("57014", "53400"):
+            return Outcome(TOO_SLOW)
+        if ours.error in (HANG, LOST) or ours.error[:2] in ("XX", "57", "58", "08", "40"):
+            return Outcome(BROKEN, detail)
+        if ours.error and ours.error == theirs.error:
+            return Outcome(SAME_ERROR, detail)
+        if ours.error and theirs.error == "42P01" and words(theirs.message) & self.refused_names:
+            return Outcome(WITHOUT_TABLE, detail)
+        if theirs.error == "42501":
+            return Outcome(PRIVILEGED, detail)
+        if self.is_lacking(ours):
+            return Outcome(LACKING, detail)
+        if ours.error or theirs.error:
+            return Outcome(ACCEPTED if not ours.error else OTHER_ERROR if theirs.error else BLAMED, detail)
+        if ours.columns != theirs.columns or ours.tag.rstrip("0123456789") != theirs.tag.rstrip("0123456789"):
+            return Outcome(OTHER_SHAPE, detail)
+        verdict = compare_rows(self.with_definitions(sql), ours, theirs, self.is_ordered(sql))
+        if verdict and ours.tag == theirs.tag:
+            return Outcome(verdict)
+        return Outcome(OTHER_ROWS, describe_rows(ours, theirs))
+
+    def query_behind(self, sql):
+        """The query of the cursor that a FETCH reads; otherwise the statement itself."""
+        if re.match(r"(?i)fetch\b", sql):
+            declaration = self.definitions.get(sql.split()[-1].lower(), "")
+            return re.split(r"(?i)\bfor\b", declaration, maxsplit=1)[-1].strip()
+        return sql
+
+    def is_ordered(self, sql):
+        return not portable.written_table(sql) and portable.is_ordered(self.query_behind(sql))
+
+    def with_definitions(self, sql):
+        """The statement, and those that made the tables, views, cursors and prepared statements that it uses."""
+        texts = [sql]
+        seen = set()
+        for text in texts:
+            names = (words(text) & self.definitions.keys()) - seen
+            seen |= names
+            texts += [self.definitions[name] for name in names]
+        return "\n".join(texts)
+
+    def agree_where_determined(self, sql, data, ours, theirs):
+        text = self.with_definitions(sql)
+        query = self.query_behind(sql)
+        variants = list(self.variants(query, data, text, len(theirs.columns)))
+        if query != sql:
+            return any(variant.rows != variants[0].rows for variant in variants)
+        if any(variant.tag != theirs.tag for variant in variants):
+            return True
+        if ours.tag != theirs.tag:
+            return False
+
+        def agree(columns, other, is_ordered):
+            return compare_rows(text, projection(other, columns), projection(theirs, columns), is_ordered)
+
+        def stable_columns(is_ordered):
+            stable = []
+            for column in range(len(theirs.columns)):
+                if all(agree(stable + [column], variant, is_ordered) for variant in variants):
+                    stable.append(column)
+            return stable
+
+        return all(agree(stable_columns(is_ordered), ours, is_ordered) for is_ordered in {False, self.is_ordered(sql)})
+
+    def variants(self, sql, data, text, columns):
+        """PostgreSQL's answers under each of VARIATIONS."""
+        theirs = self.theirs
+        theirs.require("ROLLBACK TO unchanged")
+        tables = theirs.require("SELECT oid::regclass, relname FROM pg_class WHERE relkind = 'r' AND relowner <> 10").rows
+        named = words(text)
+        tables = [table.decode() for table, name in tables if name.decode().lower() in named]
+        for seed, (order, direction, forbidden) in enumerate(VARIATIONS):
+            theirs.require(f"SELECT setseed(0.{seed})")
+            for table in tables:
+                theirs.require("SAVEPOINT shuffled")
+                gone = f"WITH gone AS (DELETE FROM {table} AS whole_row RETURNING ctid, whole_row)"
+                if theirs.ask(f"{gone} INSERT INTO {table} SELECT (whole_row).* FROM gone ORDER BY {order}").error:
+                    theirs.require("ROLLBACK TO shuffled")
+            for plan in forbidden:
+                theirs.require(f"SET LOCAL enable_{plan} = off")
+            is_query = re.match(r"(?i)\(|select|with|values|table", sql)
+            variant = answer_of(theirs, portable.with_ties_broken(sql, columns, direction) if direction and is_query else sql, data)
+            theirs.require("ROLLBACK TO unchanged")
+            if not variant.error:
+                yield variant
+
+
+def answer_of(client, sql, data):
+    """A write that returns no rows answers with those of its table, unless they are many."""
+    answer = client.ask(sql, data)
+    table = portable.written_table(sql)
+    if table and not answer.error and not answer.columns:
+        most = MOST_ROWS_CHECKED if data or words(sql) & {"select", "update", "delete"} else MOST_ROWS_CHECKED_AFTER_VALUES
+        contents = client.ask(f"SELECT * FROM {table} LIMIT {most + 1}")
+        if contents.error:
+            return contents
+        answer.columns = contents.columns
+        answer.rows = contents.rows if len(contents.rows) <= most else []
+    return answer
+
+
+def projection(answer, columns):
+    return Answer(columns=[answer.columns[each] for each in columns], rows=[tuple(row[each] for each in columns) for row in answer.rows])
+
+
+def compare_rows(sql, ours, theirs, is_ordered):
+    """SAME, or the rule by which the rows count as equal, or None."""
+    if ours.rows == theirs.rows if is_ordered else Counter(ours.rows) == Counter(theirs.rows):
+        return SAME
+    tolerances = {NUMERIC: Decimal("1e-15")} if INEXACT_NUMERIC.search(sql) else {}
+    if FLOAT_AGGREGATE.search(sql):
+        tolerances |= {REAL: Decimal("1e-5"), DOUBLE: Decimal("1e-12")}
+    types = [oid for _, oid in theirs.columns]
+    if len(ours.rows) != len(theirs.rows) or not tolerances.keys() & set(types):
+        return None
+
+    def rounded(row):
+        return [(value is None, f"{float(value) + 0:.5e}".encode() if value and oid in tolerances else value) for value, oid in zip(row, types)]
+
+    verdict = SAME
+    for our_row, their_row in zip(*(answer.rows if is_ordered else sorted(answer.rows, key=rounded) for answer in (ours, theirs))):
+        for our_value, their_value, oid in zip(our_row, their_row, types):
+            if our_value != their_value:
+                if oid not in tolerances or not is_close(our_value, their_value, tolerances[oid]):
+                    return None
+                verdict = QUOTIENT if oid == NUMERIC else FLOAT_SUM
+    return verdict
+
+
+def is_close(ours, theirs, tolerance):
+    if ours is None or theirs is None:
+        return False
+    ours = Decimal(ours.decode())
+    theirs = Decimal(theirs.decode())
+    return ours.is_finite() and theirs.is_finite() and abs(ours - theirs) <= max(abs(theirs) * tolerance, Decimal("1e-16"))
+
+
+def describe_rows(ours, theirs):
+    only_ours = list(Counter(ours.rows) - Counter(theirs.rows))
+    only_theirs = list(Counter(theirs.rows) - Counter(ours.rows))
+    if not only_ours and not only_theirs:
+        pairs = [pair for pair in zip(ours.rows, theirs.rows) if pair[0] != pair[1]]
+        return f"{ours.tag} against {theirs.tag}; the order differs first at {pairs[:1]}"
+    return f"Ledgerline: {ours.tag}, with {str(only_ours[:3])[:600]}\nPostgreSQL: {theirs.tag}, with {str(only_theirs[:3])[:600]}"

@@ -1,0 +1,88 @@
+"""Decides which statements are run, and rewrites them into what both servers can take."""
+
+import re
+
+from .psql import outline
+
+FLAGS = re.IGNORECASE | re.DOTALL
+NAME = r'(?:"[^"]+"|\w+)(?:\.(?:"[^"]+"|\w+))*'
+LIST = r"\((?:[^()]|\([^()]*\))*\)"
+CREATE = r"create\s+(?:or\s+replace\s+)?(?:(?:global|local|temp|temporary|unlogged|recursive)\s+)*"
+TRANSACTION_CONTROL = r"begin|start|commit|end|rollback|abort|savepoint|release|set\s+transaction"
+
+# Nothing else is sent to either server. That leaves out functions, DO, extensions, LOAD, ALTER SYSTEM and roles.
+RUN = re.compile(
+    rf"""\(|(?:select|with|values|table|insert|update|delete|merge|truncate|copy|analyze|vacuum|set|reset|show|discard|lock
+        |prepare(?!\s+transaction)|execute|deallocate|declare|fetch|move|close|{TRANSACTION_CONTROL}
+        |(?:{CREATE}|drop\s+|alter\s+|comment\s+on\s+)(?:table|view|schema|column))\b""",
+    FLAGS | re.VERBOSE,
+)
+NOT_RUN = [
+    ("plans", r"^explain\b"),
+    ("files, programs and other servers", r"^copy\b.*\b(?:from|to)\s+(?:program\b|e?'|:)|\b(?:dblink|lo_|pg_read_|pg_ls_)"),
+    ("sleeping, and stopping other sessions", r"\bpg_(?:sleep|terminate_backend|cancel_backend)"),
+    ("roles", r"^(?:re)?set\s+(?:session\s+|local\s+)*(?:role|authorization)\b|\bowner\s+to\b"),
+    ("planner settings and timeouts", r"^(?:(?:re)?set|show)\s+(?:session\s+|local\s+)?(?:enable_|optimizer|gp_|jit|\w*(?:_mem|_cost|_timeout|parallel))"),
+    ("Greenplum's segments", r"\bgp_\w+\s*\(|\bgp_(?:segment|dist|id\b|toolkit)|\bset\s+(?:with\s*\(.*\)\s*)?distributed\b"),
+]
+DISTRIBUTION = re.compile(r"\bdistributed\s+(?:by\s*\(~*\)|randomly|replicated)")
+# These are matched against the statement's outline, so only at its top level.
+STORAGE = re.compile(r"\bwith\s*\(~*\)|\bwithout\s+oids|\busing\s+\w+|\btablespace\s+\w+|\bpartition\s+by\b.*?(?=\bdistributed\b|$)")
+DEFERRAL = r"(?:\s+(?:not\s+)?deferrable|\s+initially\s+\w+)*"
+ACTIONS = r"(?:\s+match\s+\w+|\s+on\s+(?:delete|update)\s+(?:set\s+|no\s+)?\w+)*"
+KEY = rf"(?:constraint\s+\w+\s+)?(?:primary\s+key|unique|foreign\s+key\s*{LIST}\s*references\s+{NAME}|references\s+{NAME})"
+KEYS = re.compile(rf"(?:,\s*|\s){KEY}\b(?:\s*{LIST})?{ACTIONS}{DEFERRAL}|(?:,\s*(?:default\s+)?column\s+(?:\w+\s+)?|\s)encoding\s*{LIST}", FLAGS)
+WRITE = re.compile(
+    rf"(?:insert\s+into|update|delete\s+from|copy(?=.*\sfrom\s+stdin)|{CREATE}table(?:\s+if\s+not\s+exists)?)\s+(?:only\s+)?({NAME})", FLAGS
+)
+DEFINITION = re.compile(rf"(?:{CREATE}(?:table|view)(?:\s+if\s+not\s+exists)?|prepare|declare)\s+(?:\w+\.)?(\w+)", FLAGS)
+
+
+def reason_not_to_run(sql):
+    reason = next((reason for reason, pattern in NOT_RUN if re.search(pattern, sql, FLAGS)), None)
+    return reason or (None if RUN.match(sql) else "kinds of object that Ledgerline lacks, indexes and roles")
+
+
+def controls_transaction(sql):
+    return bool(re.match(rf"(?:{TRANSACTION_CONTROL}|vacuum|discard)\b", sql, FLAGS))
+
+
+def written_table(sql):
+    write = WRITE.match(sql)
+    return write and write[1]
+
+
+def defined_name(sql):
+    definition = DEFINITION.match(sql)
+    return definition and definition[1].lower()
+
+
+def rewrite(sql):
+    """Returns the statement for Ledgerline and for PostgreSQL. They differ only in the DISTRIBUTED clause."""
+    if written_table(sql):
+        sql = re.sub(r"(?i)\brandom\s*\(\s*\)", "(0.5::float8)", sql)
+    if not re.match(rf"{CREATE}table\b", sql, FLAGS):
+        return sql, sql
+    query = re.search(r"\bas\b", outline(sql))
+    split = query.start() if query else len(sql)
+    head = KEYS.sub("", remove(STORAGE, sql[:split]))
+    head = re.sub(r"(?i)(?<=\w\s)(\s*)(big|small)?serial\b", r"\1\2int", head)
+    sql = head + sql[split:]
+    return sql, remove(DISTRIBUTION, sql)
+
+
+def remove(pattern, sql):
+    for found in reversed(list(pattern.finditer(outline(sql)))):
+        sql = f"{sql[: found.start()]} {sql[found.end() :]}"
+    return sql
+
+
+def is_ordered(sql):
+    return bool(re.search(r"\border\s+by\b", outline(sql)))
+
+
+def with_ties_broken(sql, columns, direction):
+    """Adds every output column to the query's ORDER BY, which can change only what the query had left open."""
+    end = re.search(r"\b(?:limit|offset|fetch)\b|$", outline(sql)).start()
+    keys = ", ".join(f"{column + 1} {direction}" for column in range(columns))
+    return f"{sql[:end]}{',' if is_ordered(sql) else ' ORDER BY'} {keys} {sql[end:]}"
