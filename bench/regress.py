@@ -84,7 +84,7 @@ def work(args, index, files, results):
     try:
         with servers.ledgerline(args) as cluster, servers.postgres() as superuser_dsn:
             with closing(Client(superuser_dsn, 60)) as superuser:
-                superuser.require("CREATE ROLE ledgerline LOGIN; ALTER ROLE ledgerline SET temp_file_limit = '1GB'")
+                superuser.require("CREATE ROLE ledgerline LOGIN")
             for file in iter(files.get, None):
                 outcomes = run_file(file, cluster.dsn, superuser_dsn, args.timeout)
                 results.put([record(f"{file}:{statement.line}", statement.sql, outcome) for statement, outcome in outcomes])

@@ -19,7 +19,7 @@ from .psql import words
 SAME = "same answer"
 SAME_ERROR = "same error"
 REFUSED = "refused as unsupported, or beyond a documented limit"
-LACKING = "refused for a function, type, setting or catalog that Ledgerline lacks"
+LACKING = "refused for a function, type, setting, catalog or system column that Ledgerline lacks"
 OTHER_ROWS = "DIFFERENT rows"
 OTHER_SHAPE = "DIFFERENT names, types or tag"
 ACCEPTED = "DIFFERENT: answered where PostgreSQL fails"
@@ -29,16 +29,17 @@ BROKEN = "DIFFERENT: internal error, crash or timeout"
 UNDETERMINED = "not comparable: PostgreSQL's own answer changes with the plan or the order of rows; the stable columns agree"
 QUOTIENT = "not comparable: a numeric quotient or root, equal to 16 digits or 16 places"
 FLOAT_SUM = "not comparable: an aggregate of floats, equal to 12 digits (5 for real)"
-WITHOUT_TABLE = "not comparable: both fail, PostgreSQL for lack of a table or view that was not made"
+WITHOUT_TABLE = "not comparable: both fail, PostgreSQL for lack of something whose creation failed"
 TOO_SLOW = "not comparable: PostgreSQL timed out"
 PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
 # These apply only to a statement whose answers differ, and look also at the definitions of whatever it names.
 EXCUSES = [
     ("not comparable: reads the clock or random numbers", r"\b(?:now|today|tomorrow|yesterday|random|gen_random_uuid|timeofday|\w+_timestamp(?<!to_timestamp)(?<!make_timestamp)|current_(?:date|time)|localtime\w*)\b"),
-    ("not comparable: describes the server, by its catalogs, oids or sizes", r"\b(?:pg_(?!typeof|catalog|temp|size_pretty|size_bytes)\w+|information_schema|version\s*\(|txid_\w+|current_database|current_catalog|ctid|xmin|xmax|cmin|cmax|tableoid)"),
+    ("not comparable: describes the server, by its catalogs, oids or sizes", r"\b(?:pg_(?!typeof|catalog|temp|size_pretty|size_bytes)\w+|information_schema|version\s*\(|txid_\w+|reg(?:class|namespace))"),
 ]
 INEXACT_NUMERIC = re.compile(r"[/^]|\b(?:avg|stddev\w*|var_\w+|variance|sqrt|ln|log\w*|exp|pow\w*)\b", re.IGNORECASE)
 FLOAT_AGGREGATE = re.compile(r"\b(?:sum|avg|stddev\w*|var_\w+|variance|corr|covar_\w+|regr_\w+)\b", re.IGNORECASE)
+SYSTEM_COLUMNS = "ctid|xmin|xmax|cmin|cmax|tableoid"
 NUMERIC, REAL, DOUBLE = 1700, 700, 701
 MOST_ROWS_CHECKED = 20_000
 MOST_ROWS_CHECKED_AFTER_VALUES = 200
@@ -74,10 +75,7 @@ class Pair:
         our_sql, sql = portable.rewrite(statement.sql)
         if portable.controls_transaction(sql):
             return self.run_unguarded(sql)
-        if self.ours.is_idle():
-            begin, keep, undo = "BEGIN", "COMMIT", "ROLLBACK"
-        else:
-            begin, keep, undo = "SAVEPOINT compared", "RELEASE compared", "ROLLBACK TO compared; RELEASE compared"
+        begin, keep, undo = brackets(self.ours)
         self.on_both(begin)
         self.theirs.require("SAVEPOINT unchanged")
         outcome = self.compare(our_sql, sql, statement.data)
@@ -89,9 +87,29 @@ class Pair:
         name = portable.defined_name(sql)
         if name and is_kept:
             self.definitions[name] = sql
-        elif name:
+            self.refused_names.discard(name)
+        elif name and name not in self.definitions:
             self.refused_names.add(name)
+        if not is_kept and outcome.verdict != UNDETERMINED:
+            self.forget_untransactional(sql, name in self.refused_names)
         return outcome
+
+    def forget_untransactional(self, sql, is_new):
+        """A rollback undoes neither a PREPARE nor a FETCH, so one that went wrong ends its statement or cursor."""
+        if re.match(r"(?i)(?:fetch|move)\b", sql):
+            name = sql.split()[-1].lower()
+            command = f"CLOSE {name}"
+        elif re.match(r"(?i)prepare\b", sql) and is_new:
+            name = portable.defined_name(sql)
+            command = f"DEALLOCATE {name}"
+        else:
+            return
+        self.refused_names.add(name)
+        for client in self.ours, self.theirs:
+            begin, _, undo = brackets(client)
+            client.require(begin)
+            client.ask(command)
+            client.require(undo)
 
     def on_both(self, sql):
         self.ours.require(sql)
@@ -111,7 +129,7 @@ class Pair:
             return refusal
         theirs = answer_of(self.theirs, sql, data)
         outcome = self.judge(sql, ours, theirs)
-        if outcome.verdict in (OTHER_ROWS, OTHER_SHAPE, ACCEPTED):
+        if outcome.verdict == OTHER_ROWS:
             text = self.with_definitions(sql)
             if excuse := next((excuse for excuse, pattern in EXCUSES if re.search(pattern, text, re.IGNORECASE)), None):
                 return Outcome(excuse, outcome.detail)
@@ -127,17 +145,19 @@ class Pair:
     def is_lacking(self, ours):
         if function := re.match(r'function (?:\w+\.)?"?(\w+)', ours.message):
             return ours.error == "42883" and function[1] not in self.functions
+        if ours.error == "42703":
+            return bool(re.search(rf"\b(?:{SYSTEM_COLUMNS})\b", ours.message))
         return ours.error == "42704" or (ours.error == "42P01" and bool(re.search(r"pg_|information_schema", ours.message)))
 
     def judge(self, sql, ours, theirs):
         detail = f"Ledgerline: {ours}\nPostgreSQL: {theirs}"
-        if theirs.error in ("57014", "53400"):
+        if theirs.error == "57014":
             return Outcome(TOO_SLOW)
         if ours.error in (HANG, LOST) or ours.error[:2] in ("XX", "57", "58", "08", "40"):
             return Outcome(BROKEN, detail)
         if ours.error and ours.error == theirs.error:
             return Outcome(SAME_ERROR, detail)
-        if ours.error and theirs.error == "42P01" and words(theirs.message) & self.refused_names:
+        if ours.error and theirs.error in ("42P01", "3F000", "26000", "34000") and words(theirs.message) & self.refused_names:
             return Outcome(WITHOUT_TABLE, detail)
         if theirs.error == "42501":
             return Outcome(PRIVILEGED, detail)
@@ -212,10 +232,20 @@ class Pair:
             for plan in forbidden:
                 theirs.require(f"SET LOCAL enable_{plan} = off")
             is_query = re.match(r"(?i)\(|select|with|values|table", sql)
-            variant = answer_of(theirs, portable.with_ties_broken(sql, columns, direction) if direction and is_query else sql, data)
+            varied = portable.with_random_numbering(sql)
+            if direction and is_query:
+                varied = portable.with_ties_broken(varied, columns, direction)
+            variant = answer_of(theirs, varied, data)
             theirs.require("ROLLBACK TO unchanged")
             if not variant.error:
                 yield variant
+
+
+def brackets(client):
+    """The commands that begin, keep and undo one statement's work."""
+    if client.is_idle():
+        return "BEGIN", "COMMIT", "ROLLBACK"
+    return "SAVEPOINT compared", "RELEASE compared", "ROLLBACK TO compared; RELEASE compared"
 
 
 def answer_of(client, sql, data):

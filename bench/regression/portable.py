@@ -23,6 +23,8 @@ NOT_RUN = [
     ("sleeping, and stopping other sessions", r"\bpg_(?:sleep|terminate_backend|cancel_backend)"),
     ("roles", r"^(?:re)?set\s+(?:session\s+|local\s+)*(?:role|authorization)\b|\bowner\s+to\b"),
     ("planner settings and timeouts", r"^(?:(?:re)?set|show)\s+(?:session\s+|local\s+)?(?:enable_|optimizer|gp_|jit|\w*(?:_mem|_cost|_timeout|parallel))"),
+    ("variables that psql's \\gset would have set", r"[\s(,=<>]:['\"]?[a-z_]\w*(?![^\[]*\])"),
+    ("Greenplum's own options", r"\breject\s+limit\b|\bdefault_table_access_method\b|\b(?:fullscan|rootpartition)\b"),
     ("Greenplum's segments", r"\bgp_\w+\s*\(|\bgp_(?:segment|dist|id\b|toolkit)|\bset\s+(?:with\s*\(.*\)\s*)?distributed\b"),
 ]
 DISTRIBUTION = re.compile(r"\bdistributed\s+(?:by\s*\(~*\)|randomly|replicated)")
@@ -35,7 +37,7 @@ KEYS = re.compile(rf"(?:,\s*|\s){KEY}\b(?:\s*{LIST})?{ACTIONS}{DEFERRAL}|(?:,\s*
 WRITE = re.compile(
     rf"(?:insert\s+into|update|delete\s+from|copy(?=.*\sfrom\s+stdin)|{CREATE}table(?:\s+if\s+not\s+exists)?)\s+(?:only\s+)?({NAME})", FLAGS
 )
-DEFINITION = re.compile(rf"(?:{CREATE}(?:table|view)(?:\s+if\s+not\s+exists)?|prepare|declare)\s+(?:\w+\.)?(\w+)", FLAGS)
+DEFINITION = re.compile(rf"(?:{CREATE}(?:table|view|schema)(?:\s+if\s+not\s+exists)?|prepare|declare)\s+(?:\w+\.)?(\w+)", FLAGS)
 
 
 def reason_not_to_run(sql):
@@ -61,6 +63,8 @@ def rewrite(sql):
     """Returns the statement for Ledgerline and for PostgreSQL. They differ only in the DISTRIBUTED clause."""
     if written_table(sql):
         sql = re.sub(r"(?i)\brandom\s*\(\s*\)", "(0.5::float8)", sql)
+    if re.match(r"(?i)alter\s+table\b", sql):
+        sql = re.sub(rf"(?i)\sencoding\s*{LIST}", " ", sql)
     if not re.match(rf"{CREATE}table\b", sql, FLAGS):
         return sql, sql
     query = re.search(r"\bas\b", outline(sql))
@@ -79,6 +83,21 @@ def remove(pattern, sql):
 
 def is_ordered(sql):
     return bool(re.search(r"\border\s+by\b", outline(sql)))
+
+
+def with_random_numbering(sql):
+    """Breaks the ties of each `row_number()` at random. Otherwise it may always follow another window's order."""
+
+    def randomized(call):
+        window = call[1].strip("() \n") if re.fullmatch(r"\(?\s*\w+\s*\)?", call[1]) else None
+        named = window and re.search(rf"\b{window}\s+as\s*({LIST})", sql, FLAGS)
+        clauses = (named[1] if named else call[1])[1:-1]
+        if window and not named:
+            return call[0]
+        clauses = clauses[: re.search(r"\b(?:rows|range|groups)\b|$", outline(clauses)).start()]
+        return f"row_number() OVER ({clauses}{',' if is_ordered(clauses) else ' ORDER BY'} random())"
+
+    return re.sub(rf"(?i)\brow_number\s*\(\)\s*over\s*({LIST}|\w+)", randomized, sql)
 
 
 def with_ties_broken(sql, columns, direction):

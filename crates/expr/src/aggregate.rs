@@ -72,10 +72,18 @@ impl Aggregate {
     pub fn is_decomposable(&self) -> bool {
         use AggregateFunction::*;
         match self.function {
-            Min | Max | AnyValue | BitAnd | BitOr | Moments => true,
+            Min | Max | AnyValue | BitAnd | BitOr => true,
+            _ if self.is_ordered_float_sum() => false,
+            Moments => true,
             Count | Sum => !self.distinct,
             StringAgg | ArrayAgg | PercentileCont | PercentileDisc | Mode => false,
         }
+    }
+
+    /// Floats are rounded at each step, so a sum that has an ORDER BY must take its terms in that order.
+    pub fn is_ordered_float_sum(&self) -> bool {
+        let is_float_sum = self.function == AggregateFunction::Sum && self.ty == Type::Float8;
+        (is_float_sum || self.function == AggregateFunction::Moments) && !self.order_by.is_empty()
     }
 
     /// Whether its result shows the order in which the rows happened to come.

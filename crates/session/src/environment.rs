@@ -64,16 +64,17 @@ impl sql::Environment for Environment<'_> {
 
     fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
         let text = |text: Option<String>| (text.map_or(Value::Null, Value::Text), Type::Text);
+        let identifier = |name: Option<String>| (name.map_or(Value::Null, Value::Text), Type::Name);
         let session = self.session;
         Some(Ok(match (name, args) {
             ("version", []) => {
                 text(Some(format!("PostgreSQL {SERVER_VERSION} (Ledgerline {})", env!("CARGO_PKG_VERSION"))))
             }
-            ("current_user", []) => text(Some(self.catalog().roles().name_of(self.current_role()))),
-            ("session_user", []) => text(Some(self.catalog().roles().name_of(self.session_role()))),
-            ("current_database" | "current_catalog", []) => text(Some(session.database.clone())),
+            ("current_user", []) => identifier(Some(self.catalog().roles().name_of(self.current_role()))),
+            ("session_user", []) => identifier(Some(self.catalog().roles().name_of(self.session_role()))),
+            ("current_database" | "current_catalog", []) => identifier(Some(session.database.clone())),
             ("current_schema", []) => {
-                text(self.search_path().into_iter().find(|schema| self.catalog().has_schema(schema)))
+                identifier(self.search_path().into_iter().find(|schema| self.catalog().has_schema(schema)))
             }
             ("pg_backend_pid", []) => (Value::Int(session.handle().pid.into()), Type::Int4),
             ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),

@@ -5,9 +5,12 @@
 
 use std::sync::Arc;
 
+use expr::Expr;
 use model::Type::{Bool, Text};
 use model::{Result, SqlError, SqlState, Type, Value};
 use parking_lot::Mutex;
+use plan::logical::Logical;
+use sql::Statement;
 use system::{Args, IntoValue, Module, NULL, array, function, relation};
 
 use crate::Session;
@@ -102,6 +105,51 @@ fn set_config(live: &Live, args: Args) -> Result<Value> {
     let shown = settings.get(&name)?.into_value();
     assignments.push(Assignment { name, value: value.map(str::to_owned), is_local });
     Ok(shown)
+}
+
+/// Makes `current_setting` see a `set_config` of the same statement.
+///
+/// Expressions are computed a column at a time, and PostgreSQL's a row at a time. The two agree when there is only
+/// one row, provided that `current_setting` is not computed while planning. Other statements are refused.
+pub(crate) fn order_reads(statement: &mut Statement) -> Result<()> {
+    let root = match statement {
+        Statement::Query(query) | Statement::CopyOut { query, .. } | Statement::Declare { query, .. } => &mut query.root,
+        Statement::Write(write) => &mut write.query.root,
+        _ => return Ok(()),
+    };
+    let written = names_passed_to("set_config", root);
+    let may_be_written = |read: &Option<String>| written.iter().any(|name| name.is_none() || read.is_none() || name == read);
+    if written.is_empty() || !names_passed_to("current_setting", root).iter().any(may_be_written) {
+        return Ok(());
+    }
+    match root {
+        Logical::Project { input, exprs } if **input == Logical::unit() => {
+            exprs.iter_mut().for_each(|(_, expr)| keep_from_folding(expr));
+            Ok(())
+        }
+        _ => Err(SqlError::unsupported("current_setting of what set_config sets, in a statement with more than a SELECT list,")),
+    }
+}
+
+/// The setting that each call names, if that is a constant.
+fn names_passed_to(function_name: &str, root: &Logical) -> Vec<Option<String>> {
+    let mut names = Vec::new();
+    let mut note = |part: &Expr| match part {
+        Expr::Inquiry { function, args, .. } if function.name == function_name => names.push(match &args[0] {
+            Expr::Literal(Value::Text(name), _) => Some(name.to_lowercase()),
+            _ => None,
+        }),
+        _ => {}
+    };
+    root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+    names
+}
+
+fn keep_from_folding(expr: &mut Expr) {
+    if let Expr::Inquiry { function, .. } = expr {
+        function.is_volatile |= function.name == "current_setting";
+    }
+    expr.children_mut().into_iter().for_each(keep_from_folding);
 }
 
 impl Session {

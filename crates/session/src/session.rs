@@ -256,6 +256,10 @@ impl Session {
             let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
             let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
             (statement, view) = self.resolve(parsed, &arguments).await?;
+            let shape = |fields: &Fields| fields.iter().map(|field| (field.name.clone(), field.ty.oid())).collect::<Vec<_>>();
+            if prepared.fields.as_ref().map(shape) != self.fields_of(&statement).as_ref().map(shape) {
+                return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
+            }
         }
         match view {
             Some(view) => self.run_on_tables(statement, view, client).await,
@@ -320,8 +324,9 @@ impl Session {
         }
         let mut view = self.view_for(parsed).await?;
         loop {
-            let (bound, memory) = self.bind(parsed, &view, Parameters::Values(parameters))?;
-            if self.check_writable(&bound.statement)? || !bound.locks.is_empty() {
+            let (mut bound, memory) = self.bind(parsed, &view, Parameters::Values(parameters))?;
+            crate::pg_settings::order_reads(&mut bound.statement)?;
+            if self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty() {
                 self.handle.activity().waits_for_lock = true;
                 self.lock(&bound.locks, &view).await?;
                 self.handle.activity().waits_for_lock = false;
@@ -338,11 +343,14 @@ impl Session {
     }
 
     /// Whether the statement writes, having checked that it may.
-    fn check_writable(&mut self, statement: &Statement) -> Result<bool> {
+    fn check_writable(&mut self, statement: &Statement, view: &View) -> Result<bool> {
+        let is_own = |table: ObjectId| view.catalog.get(table).is_some_and(|it| it.name().schema == self.temp_schema);
         let verb = match statement {
+            // A read-only transaction may change the rows of its session's temporary tables.
+            Statement::Write(write) if write.changes.is_empty() && is_own(write.table.id) => return Ok(true),
             Statement::Write(write) => crate::statements::verb_name(&write.verb),
             Statement::Define { tag, .. } => tag,
-            Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement),
+            Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),
         };
         if self.open_transaction().read_only {

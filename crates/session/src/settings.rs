@@ -294,6 +294,9 @@ pub(crate) fn check_allowed(name: &str, is_superuser: bool) -> Result<()> {
 pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
     let Some(definition) = definition(name) else {
         let is_users_own = name.contains('.') && !name.starts_with("ledgerline.");
+        if is_users_own && !name.split('.').all(is_identifier) {
+            return Err(SqlError::new(SqlState::INVALID_NAME, format!("invalid configuration parameter name \"{name}\"")));
+        }
         return if is_users_own || is_ignored_hint(name) { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
     };
     let invalid = || {
@@ -327,6 +330,11 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
             _ => Err(invalid()),
         },
     }
+}
+
+fn is_identifier(word: &str) -> bool {
+    let may_start = |c: char| c.is_ascii_alphabetic() || c == '_' || !c.is_ascii();
+    word.starts_with(may_start) && word.chars().all(|c| may_start(c) || c.is_ascii_digit() || c == '$')
 }
 
 const TIME_UNITS: [(&str, u64); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];

@@ -266,12 +266,14 @@ impl Session {
                     self.memory.require(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
                 self.savepoints_made += 1;
                 let (number, settings) = (self.savepoints_made, self.settings.clone());
-                self.open_transaction().savepoints.push(Savepoint { name, number, work, locks, settings, _memory });
+                let transaction = self.open_transaction();
+                let read_only = transaction.read_only;
+                transaction.savepoints.push(Savepoint { name, number, work, locks, settings, read_only, _memory });
                 done("SAVEPOINT")
             }
             Statement::Release(name) => {
                 let position = self.find_savepoint("RELEASE SAVEPOINT", &name)?;
-                self.open_transaction().savepoints.truncate(position);
+                self.open_transaction().release(position);
                 done("RELEASE")
             }
             Statement::RollbackTo(name) => {

@@ -44,6 +44,7 @@ pub(crate) struct Savepoint {
     pub work: Arc<Work>,
     pub locks: HeldLocks,
     pub settings: Settings,
+    pub read_only: bool,
     pub _memory: Reservation,
 }
 
@@ -92,9 +93,21 @@ impl Transaction {
     }
 
     pub(crate) fn set_mode(&mut self, mode: TransactionMode) -> Result<()> {
-        if self.has_read && mode.isolation.is_some_and(|isolation| isolation != self.isolation) {
-            let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
-            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        let too_late = |message: &str| Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+        let changes_isolation = mode.isolation.is_some_and(|isolation| isolation != self.isolation);
+        let allows_writes = self.read_only && mode.read_only == Some(false);
+        let is_nested = !self.savepoints.is_empty();
+        if changes_isolation && self.has_read {
+            return too_late("SET TRANSACTION ISOLATION LEVEL must be called before any query");
+        }
+        if changes_isolation && is_nested {
+            return too_late("SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction");
+        }
+        if allows_writes && is_nested {
+            return too_late("cannot set transaction read-write mode inside a read-only transaction");
+        }
+        if allows_writes && self.has_read {
+            return too_late("transaction read-write mode must be set before any query");
         }
         self.isolation = mode.isolation.unwrap_or(self.isolation);
         self.read_only = mode.read_only.unwrap_or(self.read_only);
@@ -178,8 +191,15 @@ impl Transaction {
         self.savepoints.truncate(position + 1);
         let savepoint = &self.savepoints[position];
         (self.work, self.has_failed) = (savepoint.work.clone(), false);
+        self.read_only = savepoint.read_only;
         self.writer.get().inspect(|writer| writer.release_locks_since(&savepoint.locks));
         savepoint
+    }
+
+    /// Keeps what was done after the savepoint at this position, except that READ ONLY ends with it.
+    pub(crate) fn release(&mut self, position: usize) {
+        self.read_only = self.savepoints[position].read_only;
+        self.savepoints.truncate(position);
     }
 
     /// Nothing since a failed transaction's last savepoint can commit, so those locks need not wait for ROLLBACK.

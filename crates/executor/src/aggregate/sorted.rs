@@ -80,8 +80,10 @@ impl Stream {
 
 /// The order in which an aggregate that is not decomposable needs its rows.
 fn order_of_values(aggregate: &Aggregate) -> Vec<SortKey> {
-    let mut keys = if Signature::of(aggregate).is_fold() { Vec::new() } else { aggregate.order_by.clone() };
-    if !matches!(aggregate.function, AggregateFunction::StringAgg | AggregateFunction::ArrayAgg) {
+    use AggregateFunction::{Mode, PercentileCont, PercentileDisc};
+    let ignores_order = Signature::of(aggregate).is_fold() && !aggregate.is_ordered_float_sum();
+    let mut keys = if ignores_order { Vec::new() } else { aggregate.order_by.clone() };
+    if matches!(aggregate.function, PercentileCont | PercentileDisc | Mode) {
         keys.iter_mut().for_each(|key| key.nulls_first = false);
     }
     let sorts_arguments = aggregate.distinct && aggregate.function != AggregateFunction::ArrayAgg;

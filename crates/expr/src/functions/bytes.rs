@@ -30,6 +30,10 @@ pub const FUNCTIONS: &[Overload] = &[
     function("position", &[Bytea, Bytea], Int4, |r| {
         ok(memchr::memmem::find(r.bytes(0), r.bytes(1)).map_or(0, |at| at + 1))
     }),
+    function("overlay", &[Bytea, Bytea, Int4, Int4], Bytea, overlay).optional(1),
+    function("btrim", &[Bytea, Bytea], Bytea, |r| ok(trim_end(trim_start(r.bytes(0), r.bytes(1)), r.bytes(1)))),
+    function("ltrim", &[Bytea, Bytea], Bytea, |r| ok(trim_start(r.bytes(0), r.bytes(1)))),
+    function("rtrim", &[Bytea, Bytea], Bytea, |r| ok(trim_end(r.bytes(0), r.bytes(1)))),
     function("get_byte", &[Bytea, Int4], Int4, |r| ok(u32::from(r.bytes(0)[index(r)?]))),
     function("set_byte", &[Bytea, Int4, Int4], Bytea, |r| {
         let mut bytes = r.bytes(0).to_vec();
@@ -59,6 +63,31 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .volatile(),
 ];
+
+fn overlay(r: Row) -> Result<Cell> {
+    let old = r.bytes(0);
+    let new = r.bytes(1);
+    let (_, before) = span(1, Some(r.int(2) - 1))?;
+    let (after, _) = span(r.int(2) + r.int_or(3, new.len() as i64), None)?;
+    check_size(old.len() + new.len())?;
+    ok([&old[..before.min(old.len())], new, &old[after.min(old.len())..]].concat())
+}
+
+fn members(set: &[u8]) -> [bool; 256] {
+    let mut members = [false; 256];
+    set.iter().for_each(|&byte| members[usize::from(byte)] = true);
+    members
+}
+
+fn trim_start<'a>(bytes: &'a [u8], set: &[u8]) -> &'a [u8] {
+    let members = members(set);
+    &bytes[bytes.iter().take_while(|&&byte| members[usize::from(byte)]).count()..]
+}
+
+fn trim_end<'a>(bytes: &'a [u8], set: &[u8]) -> &'a [u8] {
+    let members = members(set);
+    &bytes[..bytes.len() - bytes.iter().rev().take_while(|&&byte| members[usize::from(byte)]).count()]
+}
 
 fn index(r: Row) -> Result<usize> {
     match (r.int(1), r.bytes(0).len() as i64) {

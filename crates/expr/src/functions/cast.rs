@@ -1,7 +1,7 @@
 //! What casts compute. Which of them are allowed where is the business of `typing`.
 
 use arrow::array::ArrayRef;
-use model::{Interval, Layout, Numeric, Result, Type};
+use model::{Interval, Layout, Numeric, Result, SqlError, Type};
 
 use super::decimal::by_numerics;
 use super::string::build_text;
@@ -14,7 +14,7 @@ use crate::eval::call::Call;
 use crate::eval::vector::map;
 use crate::numeric::digits::{self, EXACT_FLOAT_INTEGER, EXACT_FLOAT_SCALE};
 use crate::numeric::{self, Rounding, divide_rounding, pow10, product};
-use crate::spelling::{fit_text, text, without_padding};
+use crate::spelling::{fit_text, internal_char, text, without_padding};
 use crate::time::{self, DAY};
 use crate::{is_lossless_cast, reg};
 
@@ -51,11 +51,7 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
     };
     match (value, to) {
         (Cell::Null, _) => Ok(Cell::Null),
-        (Cell::Int(code), InternalChar) => match u8::try_from(code) {
-            Ok(0) => ok(""),
-            Ok(code @ 1..128) => ok(char::from(code).to_string()),
-            _ => Err(out_of_range(to)),
-        },
+        (Cell::Int(code), InternalChar) => ok(internal_char(i8::try_from(code).map_err(|_| out_of_range(to))? as u8)?),
         (Cell::Text(text), Int4) if from == InternalChar => {
             ok(text.bytes().next().map_or(0, |code| i32::from(code as i8)))
         }
@@ -74,6 +70,9 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
             Ok(convert(texts, from, to, explicit, clock)?.into_owned())
         }
         (Cell::Text(spelled), _) => Ok(text::read(&spelled, to, clock)?.into_owned()),
+        (Cell::Bytes(bytes), Array(_)) if explicit && matches!(from, Int2Vector | OidVector) && !bytes.is_empty() => {
+            Err(SqlError::unsupported(format_args!("casting {from} to an array, which would start at subscript 0,")))
+        }
         (Cell::Bytes(bytes), _) if let Some(element) = to.element() => {
             let elements = Elements::of(&bytes, from);
             let from = elements.ty;
@@ -97,12 +96,14 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
             _ => Err(out_of_range(to)),
         },
         (Cell::Float(value), Decimal { .. } | Numeric) => {
-            ok(digits::from_float(value, if from == Float4 { 6 } else { 15 })?)
+            ok(digits::from_float(value, if from == Float4 { 6 } else { 15 }, fixed_scale_of(to))?)
         }
         (Cell::Numeric(value), Int2 | Int4 | Int8) => {
             ok(i64::try_from(numeric::round(value, 0, Rounding::Nearest)?.mantissa).map_err(|_| out_of_range(to))?)
         }
-        (Cell::Numeric(value), Float4 | Float8) => ok(digits::to_float(value)),
+        // Rounding first to a double and then to a real could miss the nearest real.
+        (Cell::Numeric(value), Float4) => Ok(text::read(&digits::to_string(value), to, clock)?.into_owned()),
+        (Cell::Numeric(value), Float8) => ok(digits::to_float(value)),
         (Cell::Interval(interval), Time) => ok(interval.micros.rem_euclid(model::Interval::MICROS_PER_DAY)),
         (value, _) => Ok(value),
     }

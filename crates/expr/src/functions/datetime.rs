@@ -86,6 +86,11 @@ pub const FUNCTIONS: &[Overload] = &[
     function("timezone", &[Interval, Timestamp], TimestampTz, |r| {
         ok(add_to(r.int(1), negate(offset(r)?)?, &Zone::Utc)?)
     }),
+    function("(nullif_instant)", &[Timestamp, TimestampTz], Timestamp, |r| match (r.cell(0), r.cell(1)) {
+        (Cell::Int(local), Cell::Int(instant)) if r.zone().to_instant(local)? == instant => Ok(Cell::Null),
+        (first, _) => Ok(first),
+    })
+    .sees_nulls(),
     function("make_date", &[Int4, Int4, Int4], Date, |r| ok(checked_date(make_date(r)?)?)),
     function("make_time", &[Int4, Int4, Float8], Time, |r| ok(make_time(r, 0)?)),
     function("make_timestamp", &[Int4, Int4, Int4, Int4, Int4, Float8], Timestamp, |r| {
@@ -228,6 +233,9 @@ fn date_bin(r: Row) -> Result<Cell> {
     if stride.comparable() <= 0 || !is_finite(origin) {
         return fail!(DATETIME_FIELD_OVERFLOW, "stride must be greater than zero, and origin finite");
     }
+    if i64::try_from(stride.comparable()).is_err() || at.checked_sub(origin).is_none() {
+        return Err(out_of_range("interval"));
+    }
     let start = i128::from(at) - (i128::from(at) - i128::from(origin)).rem_euclid(stride.comparable());
     ok(timestamp_at(0, start.try_into().unwrap_or(i64::MIN))?)
 }
@@ -251,24 +259,26 @@ fn make_time(r: Row, first: usize) -> Result<i64> {
 }
 
 fn make_timestamptz(r: Row) -> Result<Cell> {
-    let zone = match zone::parse_offset(r.text_or(6, "")) {
-        Some(east) => Zone::Fixed(east),
-        None if r.count() == 7 => zone_at(r, 6)?,
-        None => r.zone().clone(),
+    let name = r.text_or(6, "");
+    let offset = name.strip_prefix(['+', '-']).map(|digits| tokens::utc_offset(name.starts_with('-'), digits));
+    let zone = match offset {
+        _ if r.count() < 7 => r.zone().clone(),
+        Some(Ok(east)) => Zone::Fixed(east),
+        Some(Err(tokens::Flaw::Offset)) => {
+            return fail!(INVALID_PARAMETER_VALUE, "numeric time zone \"{name}\" out of range");
+        }
+        _ if name.starts_with(|c: char| c.is_ascii_digit()) => {
+            return fail!(INVALID_PARAMETER_VALUE, "invalid input syntax for type numeric time zone: \"{name}\"");
+        }
+        _ => zone_at(r, 6)?,
     };
-    ok(zone.to_instant(timestamp_at(make_date(r)?, make_time(r, 3)?)?)?)
+    ok(zone.instant_on(make_date(r)?, make_time(r, 3)?)?)
 }
 
-/// For `time(p)` and `timestamp(p)`. As in PostgreSQL, a timestamp's halves go away from the year 2000.
+/// For `time(p)` and `timestamp(p)`.
 fn round_seconds(r: Row) -> Result<Cell> {
-    let (micros, unit) = (r.int(0), 10_i64.pow(6 - r.int(1).clamp(0, 6) as u32));
-    let origin = if r.ty(0) == Time { 0 } else { calendar::days_from_civil(2000, 1, 1) * DAY };
-    let excess = micros.rem_euclid(unit);
-    match is_finite(micros) {
-        true if excess * 2 > unit || excess * 2 == unit && micros > origin => ok(micros - excess + unit),
-        true => ok(micros - excess),
-        false => ok(micros),
-    }
+    let origin = if r.ty(0) == Time { 0 } else { POSTGRES_EPOCH };
+    ok(round_to_places(r.int(0), r.int(1).clamp(0, 6) as u32, origin))
 }
 
 fn make_interval(r: Row) -> Result<Cell> {

@@ -11,7 +11,7 @@ use crate::numeric::{Rounding, divide_rounding, round};
 use crate::template::moment::{Fields, Template};
 use crate::template::{number, read_moment};
 use crate::time::zone::Zone;
-use crate::time::{self, checked_date, timestamp_at};
+use crate::time::{self, checked_date};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("to_char", &[Timestamp, Text], Text, |r| timestamp_to_char(r, None)),
@@ -24,7 +24,7 @@ pub const FUNCTIONS: &[Overload] = &[
     function("to_timestamp", &[Text, Text], TimestampTz, |r| {
         let moment = read_moment::read(r.text(0), &*template(r)?)?;
         let zone = moment.offset.map_or_else(|| r.zone().clone(), Zone::Fixed);
-        ok(zone.to_instant(timestamp_at(moment.days, moment.time)?)?)
+        ok(time::round_to_places(zone.instant_on(moment.days, moment.time)?, moment.places, time::POSTGRES_EPOCH))
     }),
     function("to_char", &[Int4, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int4)?)),
     function("to_char", &[Int8, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int8)?)),

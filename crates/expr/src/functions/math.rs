@@ -31,7 +31,7 @@ pub const FUNCTIONS: &[Overload] = &[
         x => ok(x.sqrt()),
     })
     .kernel(|_, args| finite(args, f64::sqrt)),
-    function("cbrt ||/", &[Float8], Float8, |r| ok(r.float(0).cbrt())),
+    function("cbrt ||/", &[Float8], Float8, |r| ok(c_library::cbrt(r.float(0)))),
     function("exp", &[Float8], Float8, |r| {
         checked_float(r.float(0).exp(), r.float(0).is_infinite(), r.float(0).is_infinite())
     }),
@@ -53,6 +53,8 @@ pub const FUNCTIONS: &[Overload] = &[
     function("gcd", &[Int8, Int8], Int8, |r| checked(gcd(r).try_into().ok())),
     function("lcm", &[Int4, Int4], Int4, lcm),
     function("lcm", &[Int8, Int8], Int8, lcm),
+    function("gcd", &[Numeric, Numeric], Numeric, |r| ok(numeric_gcd(r)?)),
+    function("lcm", &[Numeric, Numeric], Numeric, numeric_lcm),
     function("width_bucket", &[Float8, Float8, Float8, Int4], Int4, float_bucket),
     function("width_bucket", &[Numeric, Numeric, Numeric, Int4], Int4, numeric_bucket),
     function("random", &[], Float8, |_| ok(rand::random::<f64>())).volatile().infallible(),
@@ -72,10 +74,23 @@ pub const FUNCTIONS: &[Overload] = &[
     function("sinh", &[Float8], Float8, |r| ok(r.float(0).sinh())),
     function("cosh", &[Float8], Float8, |r| ok(r.float(0).cosh())),
     function("tanh", &[Float8], Float8, |r| ok(r.float(0).tanh())),
-    function("asinh", &[Float8], Float8, |r| ok(r.float(0).asinh())),
-    function("acosh", &[Float8], Float8, |r| within_domain(r, f64::acosh)),
-    function("atanh", &[Float8], Float8, |r| within_domain(r, f64::atanh)),
+    function("asinh", &[Float8], Float8, |r| ok(c_library::asinh(r.float(0)))),
+    function("acosh", &[Float8], Float8, |r| within_domain(r, |x| c_library::acosh(x))),
+    function("atanh", &[Float8], Float8, |r| within_domain(r, |x| c_library::atanh(x))),
 ];
+
+/// PostgreSQL calls the C library. Rust computes these by formulas of its own, which differ in the last digits.
+mod c_library {
+    // SAFETY: each takes any double and touches no memory.
+    unsafe extern "C" {
+        // Rust's runtime has a `cbrt` of its own, which would be linked in place of glibc's.
+        #[cfg_attr(all(target_os = "linux", target_env = "gnu"), link_name = "cbrtf64")]
+        pub safe fn cbrt(x: f64) -> f64;
+        pub safe fn asinh(x: f64) -> f64;
+        pub safe fn acosh(x: f64) -> f64;
+        pub safe fn atanh(x: f64) -> f64;
+    }
+}
 
 /// Leaves any result that is not finite to the definition, which knows whether that is an error.
 fn finite(args: &[Datum], apply: impl Fn(f64) -> f64) -> Option<ArrayRef> {
@@ -126,6 +141,28 @@ fn gcd(r: Row) -> u64 {
 fn lcm(r: Row) -> Result<Cell> {
     let multiple = (r.int(0).unsigned_abs() / gcd(r).max(1)).checked_mul(r.int(1).unsigned_abs());
     checked(multiple.and_then(|multiple| multiple.try_into().ok()))
+}
+
+fn numeric_gcd(r: Row) -> Result<model::Numeric> {
+    let mut divisor = r.numeric(0);
+    let mut remainder = r.numeric(1);
+    while remainder.mantissa != 0 {
+        (divisor, remainder) = (remainder, numeric::remainder(divisor, remainder)?);
+    }
+    magnitude_at_larger_scale(divisor, r)
+}
+
+fn numeric_lcm(r: Row) -> Result<Cell> {
+    let multiple = match numeric_gcd(r)? {
+        zero if zero.mantissa == 0 => zero,
+        divisor => numeric::multiply(numeric::divide_truncating(r.numeric(0), divisor)?, r.numeric(1))?,
+    };
+    ok(magnitude_at_larger_scale(multiple, r)?)
+}
+
+fn magnitude_at_larger_scale(value: model::Numeric, r: Row) -> Result<model::Numeric> {
+    let scale = r.numeric(0).scale.max(r.numeric(1).scale);
+    numeric::round(model::Numeric { mantissa: value.mantissa.abs(), ..value }, scale.into(), numeric::Rounding::Nearest)
 }
 
 fn bucket_count(r: Row, has_equal_bounds: bool) -> Result<i64> {

@@ -182,12 +182,29 @@ pub fn has_function(name: &str) -> bool {
 }
 
 /// Whether PostgreSQL has such a function, so that a call is no mistake of the client's. The list is not complete.
-pub(crate) fn is_known_but_absent(name: &str) -> bool {
+pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
     const PREFIXES: &str =
         "array_fill array_to_ json to_jsonb row_to_json xml to_ts ts_ txid_ pg_advisory pg_sleep_ regexp_matches";
     const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time currval get_bit hashtext lastval \
         nextval normalize parse_ident set_bit setseed setval sind tand timeofday to_ascii unistr";
-    PREFIXES.split(' ').any(|prefix| name.starts_with(prefix)) || NAMES.split(' ').any(|absent| absent == name)
+    match (name, types) {
+        ("->" | "->>" | "#>" | "#>>", [Type::Json, _]) => true,
+        ("~~" | "!~~" | "like_escape", [Type::Bytea | Type::Unknown, Type::Bytea | Type::Unknown]) => true,
+        ("~<~" | "~<=~" | "~>=~" | "~>~" | "width_bucket", [_, _]) => true,
+        _ => {
+            PREFIXES.split(' ').any(|prefix| name.starts_with(prefix))
+                || NAMES.split(' ').any(|absent| absent == name)
+                || is_type_conversion(name)
+        }
+    }
+}
+
+/// The functions through which PostgreSQL reads and writes a type's values, such as `float8out` and `date_send`.
+fn is_type_conversion(name: &str) -> bool {
+    const TYPES: &str = "array_ bool bpchar bytea char date_ float4 float8 int2 int4 int8 interval_ name numeric_ oid \
+        text time_ timestamp_ timestamptz_ uuid_ varchar";
+    let mut directions = TYPES.split(' ').filter_map(|ty| name.strip_prefix(ty));
+    directions.any(|direction| ["in", "out", "send", "recv"].contains(&direction))
 }
 
 /// The type by which an argument is matched with a parameter.

@@ -90,9 +90,10 @@ pub fn to_float(value: Numeric) -> f64 {
 }
 
 /// Keeps this many significant digits: PostgreSQL trusts 15 of a double's and 6 of a real's.
-pub fn from_float(value: f64, significant: usize) -> Result<Numeric> {
+/// Places beyond `max_scale` are rounded off, as in [`parse`].
+pub fn from_float(value: f64, significant: usize, max_scale: Option<u8>) -> Result<Numeric> {
     let spelled = format!("{value:.*e}", significant - 1);
-    Ok(parse(&spelled, Some(Type::MAX_PRECISION))?.trimmed())
+    Ok(parse(&spelled, max_scale)?.trimmed())
 }
 
 #[cfg(test)]

@@ -252,15 +252,14 @@ pub(crate) enum Rounding {
 /// To this many places after the point, or before it if negative.
 #[inline]
 pub(crate) fn round(value: Numeric, places: i64, rounding: Rounding) -> Result<Numeric> {
-    let places = places.clamp(-i64::from(MAX_DIGITS) - 1, MAX_DIGITS.into());
+    if places > MAX_DIGITS.into() {
+        return Err(overflow());
+    }
+    let places = places.max(-i64::from(MAX_DIGITS) - 1);
     let scale = places.max(0) as u8;
     let dropped = i64::from(value.scale) - places;
     if dropped <= 0 {
-        return match product(value.mantissa, pow10(-dropped as u32)) {
-            Some(mantissa) => Ok(Numeric::new(mantissa, scale)),
-            // Only zeros would have been added.
-            None => Ok(value),
-        };
+        return Ok(Numeric::new(product(value.mantissa, pow10(-dropped as u32)).ok_or_else(overflow)?, scale));
     }
     let Some(&unit) = POWERS_OF_TEN.get(dropped as usize) else { return Ok(Numeric::new(0, scale)) };
     let kept = match rounding {

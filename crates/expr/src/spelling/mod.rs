@@ -2,6 +2,7 @@
 
 pub mod array;
 pub mod binary;
+mod float;
 mod plain;
 pub mod text;
 
@@ -113,7 +114,14 @@ impl ValueReader {
 pub(crate) fn fit_text(text: Cow<str>, ty: Type, explicit: bool) -> Result<Cow<str>> {
     let mut kept = match ty {
         Type::Name => &text[..text.floor_char_boundary(MAX_NAME_BYTES)],
-        Type::InternalChar => &text[..text.ceil_char_boundary(1)],
+        Type::InternalChar => {
+            let byte = match *text.as_bytes() {
+                [b'\\', a @ b'0'..=b'7', b @ b'0'..=b'7', c @ b'0'..=b'7'] => (a & 3) << 6 | (b & 7) << 3 | c & 7,
+                [first, ..] => first,
+                [] => 0,
+            };
+            return internal_char(byte).map(Cow::Owned);
+        }
         Type::Void => "",
         Type::Json => check_json(&text)?,
         _ => &text,
@@ -129,6 +137,15 @@ pub(crate) fn fit_text(text: Cow<str>, ty: Type, explicit: bool) -> Result<Cow<s
     }
     let length = if let Type::Char(Some(_)) = ty { kept.trim_end_matches(' ').len() } else { kept.len() };
     Ok(prefix(text, length))
+}
+
+/// The text that holds a `"char"`.
+pub(crate) fn internal_char(byte: u8) -> Result<String> {
+    match byte {
+        0 => Ok(String::new()),
+        1..128 => Ok(char::from(byte).to_string()),
+        _ => Err(SqlError::unsupported("a \"char\" that is not ASCII")),
+    }
 }
 
 fn check_json(text: &str) -> Result<&str> {

@@ -4,7 +4,7 @@ use std::num::IntErrorKind;
 
 use model::{Interval, Result, SqlError, SqlState, Type};
 
-use super::{array, fit_text};
+use super::{array, fit_text, float};
 use crate::cell::Cell;
 use crate::context::Clock;
 use crate::numeric::digits;
@@ -82,7 +82,10 @@ fn read_oid(text: &str) -> Result<u32> {
 fn read_float(text: &str, ty: Type) -> Result<f64> {
     let trimmed = text.trim_ascii();
     let parsed = if ty == Type::Float4 { trimmed.parse::<f32>().map(f64::from) } else { trimmed.parse() };
-    let value = parsed.map_err(|_| invalid_syntax(ty, text))?;
+    let value = parsed.map_err(|_| match trimmed.trim_start_matches(['+', '-']).as_bytes() {
+        [b'0', b'x' | b'X', digit, ..] if digit.is_ascii_hexdigit() => SqlError::unsupported("a hexadecimal float"),
+        _ => invalid_syntax(ty, text),
+    })?;
     let has_digits =
         || trimmed.bytes().take_while(|byte| !b"eE".contains(byte)).any(|byte| matches!(byte, b'1'..=b'9'));
     if (value == 0.0 || value.is_infinite()) && has_digits() {
@@ -181,13 +184,16 @@ fn write_float(value: f64, ty: Type, out: &mut Vec<u8>) {
         return out.extend_from_slice(word.as_bytes());
     }
     let is_real = ty == Type::Float4;
-    let scientific = if is_real { format!("{:e}", value as f32) } else { format!("{value:e}") };
-    let (mantissa, exponent) = scientific.split_once('e').expect("the format has an exponent");
-    let exponent: i32 = exponent.parse().expect("an exponent is an integer");
+    let (digits, exponent) = float::shortest_digits(value.abs(), is_real);
+    out.extend(value.is_sign_negative().then_some(b'-'));
+    let (first, rest) = digits.split_at(1);
     let spelled = match exponent {
-        -4..6 if is_real => (value as f32).to_string(),
-        -4..15 if !is_real => value.to_string(),
-        _ => format!("{mantissa}e{exponent:+03}"),
+        -4..0 => format!("0.{}{digits}", "0".repeat((-exponent - 1) as usize)),
+        0.. if exponent < if is_real { 6 } else { 15 } => match rest.split_at_checked(exponent as usize) {
+            Some((whole, fraction)) if !fraction.is_empty() => format!("{first}{whole}.{fraction}"),
+            _ => format!("{first}{rest:0<width$}", width = exponent as usize),
+        },
+        _ => format!("{first}{}{rest}e{exponent:+03}", if rest.is_empty() { "" } else { "." }),
     };
     out.extend_from_slice(spelled.as_bytes());
 }

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use model::{Interval, Result};
+use model::{Interval, Result, SqlError};
 
 use super::{check_length, ordinal_suffix, roman, take_keyword, take_literal};
 use crate::time::calendar::{self, Civil, DAY_NAMES, MONTH_NAMES, historical_year};
@@ -35,6 +35,7 @@ pub enum Field {
     Minute,
     Second,
     SecondOfDay,
+    Millisecond,
     Fraction,
     Meridiem,
     Era,
@@ -57,7 +58,7 @@ const KEYWORDS: &[(&str, Field, usize)] = {
         ("FF5", Fraction, 5), ("FF6", Fraction, 6), ("FX", Exact, 0), ("HH24", Hour, 2), ("HH12", Hour12, 2),
         ("HH", Hour12, 2), ("IDDD", IsoDayOfYear, 3), ("ID", IsoDayOfWeek, 1), ("IW", IsoWeek, 2),
         ("IYYY", IsoYear, 4), ("IYY", IsoYear, 3), ("IY", IsoYear, 2), ("I", IsoYear, 1), ("J", Julian, 0),
-        ("MI", Minute, 2), ("MM", Month, 2), ("MONTH", MonthName, 9), ("MON", MonthName, 3), ("MS", Fraction, 3),
+        ("MI", Minute, 2), ("MM", Month, 2), ("MONTH", MonthName, 9), ("MON", MonthName, 3), ("MS", Millisecond, 3),
         ("OF", Offset, 0), ("P.M.", Meridiem, 4), ("PM", Meridiem, 2), ("Q", Quarter, 1), ("RM", RomanMonth, 4),
         ("SSSSS", SecondOfDay, 0), ("SSSS", SecondOfDay, 0), ("SS", Second, 2), ("TZH", ZoneHour, 2),
         ("TZM", ZoneMinute, 2), ("TZ", ZoneName, 0), ("US", Fraction, 6), ("WW", Week, 2), ("W", WeekOfMonth, 1),
@@ -136,6 +137,9 @@ impl<'a> Fields<'a> {
         let day_of_year = || self.days.map_or((year * 12 + month) * DAYS_PER_MONTH + day, calendar::day_of_year);
         Ok(match slot.field {
             Field::Year | Field::YearWithComma => last_digits(shown(year)),
+            Field::IsoYear | Field::IsoWeek | Field::IsoDayOfYear | Field::Julian if self.days.is_none() => {
+                return Err(SqlError::unsupported(format_args!("the field \"{}\" of an interval", slot.keyword)));
+            }
             Field::IsoYear => last_digits(shown(calendar::iso_week(self.days()?).0)),
             Field::Century if self.days.is_none() => year / 100,
             Field::Century => historical_year(year).signum() * ((shown(year) + 99) / 100),
@@ -155,7 +159,7 @@ impl<'a> Fields<'a> {
             Field::Minute => self.time / MINUTE % 60,
             Field::Second => self.time / SECOND % 60,
             Field::SecondOfDay => self.time / SECOND,
-            Field::Fraction => self.time % SECOND / 10_i64.pow(6 - slot.width as u32),
+            Field::Millisecond | Field::Fraction => self.time % SECOND / 10_i64.pow(6 - slot.width as u32),
             _ => self.offset().abs() / MINUTE % 60,
         })
     }
@@ -167,7 +171,12 @@ impl<'a> Fields<'a> {
         Ok(Some(match slot.field {
             Field::MonthName => self.days().map(|_| abbreviated(MONTH_NAMES[self.date.month as usize - 1]))?,
             Field::DayName => abbreviated(DAY_NAMES[calendar::weekday(self.days()?) as usize]),
-            Field::RomanMonth => roman(self.date.month.rem_euclid(13)),
+            // An interval of whole years ends in December, or in January if it is negative.
+            Field::RomanMonth => match (self.date.month, self.date.year) {
+                (0, 1..) => roman(12),
+                (0, ..=-1) => roman(1),
+                (month, _) => roman(month.rem_euclid(13)),
+            },
             Field::Meridiem => dotted(if self.time / HOUR % 24 >= 12 { "P.M." } else { "A.M." }),
             Field::Era => self.days().map(|_| dotted(if self.date.year <= 0 { "B.C." } else { "A.D." }))?,
             Field::ZoneName | Field::ZoneHour | Field::ZoneMinute | Field::Offset if self.days.is_none() => {
@@ -226,13 +235,17 @@ impl Template {
                     continue;
                 }
             };
-            let width = if slot.is_padded || slot.field == Field::Fraction { slot.width } else { 0 };
+            let is_fraction = matches!(slot.field, Field::Millisecond | Field::Fraction);
+            let is_zone = matches!(slot.field, Field::ZoneName | Field::ZoneHour | Field::ZoneMinute | Field::Offset);
+            let width = if slot.is_padded || is_fraction || is_zone { slot.width } else { 0 };
             let start = out.len();
             _ = match fields.word(slot)? {
+                Some(word) if word.is_empty() => continue,
+                None if slot.field == Field::Quarter && fields.date.month == 0 => continue,
                 Some(word) => write!(out, "{word:width$}"),
                 None => {
                     let number = fields.number(slot)?;
-                    let sign_width = usize::from(number < 0 && !matches!(slot.field, Field::Day | Field::Fraction));
+                    let sign_width = usize::from(number < 0 && !is_fraction && slot.field != Field::Day);
                     write!(out, "{number:0width$}", width = width + sign_width)
                 }
             };
@@ -241,7 +254,7 @@ impl Template {
                 Case::Lower => out[start..].make_ascii_lowercase(),
                 Case::Title => {}
             }
-            if let Some(is_upper) = slot.ordinal.filter(|_| out.ends_with(|c: char| c.is_ascii_digit())) {
+            if let Some(is_upper) = slot.ordinal.filter(|_| !is_zone && out.ends_with(|c: char| c.is_ascii_digit())) {
                 out += &ordinal_suffix(&out[start..], is_upper);
             }
         }

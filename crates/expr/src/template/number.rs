@@ -1,5 +1,8 @@
 //! Pictures such as `FM9,999.00`, and writing and reading numbers by them.
 
+use std::iter::Peekable;
+use std::str::Chars;
+
 use model::{Numeric, Result, SqlError, Type};
 
 use super::{check_length, ordinal_suffix, roman, take_keyword, take_literal};
@@ -30,6 +33,8 @@ enum Mark {
     /// `V`: an implied point.
     Shift,
     Exponent,
+    /// `B`, `C` and `SP`, which PostgreSQL accepts for Oracle's sake.
+    Ignored,
     Literal(char),
 }
 
@@ -45,8 +50,8 @@ fn take_mark(rest: &mut &str) -> Option<Mark> {
     #[rustfmt::skip]
     const KEYWORDS: &[(&str, Mark)] = &[
         ("9", Nine), ("0", Zero), (".", Point), ("D", Point), (",", Comma), ("G", Comma), ("L", Currency),
-        ("SG", FixedSign), ("S", Sign), ("MI", Minus), ("PL", Plus), ("PR", Brackets), ("FM", FillMode), ("V", Shift),
-        ("EEEE", Exponent),
+        ("SG", FixedSign), ("SP", Ignored), ("S", Sign), ("MI", Minus), ("PL", Plus), ("PR", Brackets),
+        ("FM", FillMode), ("V", Shift), ("EEEE", Exponent), ("B", Ignored), ("C", Ignored),
     ];
     let plain = KEYWORDS.iter().find_map(|&(keyword, mark)| take_keyword(rest, keyword).map(|_| mark));
     plain
@@ -80,6 +85,9 @@ impl Picture {
         }
         let digits_after =
             |start| marks.iter().skip_while(|&&mark| mark != start).filter(|mark| mark.is_digit()).count();
+        if digits_after(Mark::Brackets) > 0 {
+            return fail!(SYNTAX_ERROR, "digits must be ahead of \"PR\"");
+        }
         let (places, shift) = (digits_after(Mark::Point), digits_after(Mark::Shift) as u32);
         if shift >= MAX_DIGITS {
             return Err(numeric::overflow());
@@ -91,18 +99,43 @@ impl Picture {
         self.marks.contains(&mark)
     }
 
+    fn has_fixed_sign(&self) -> bool {
+        [Mark::Minus, Mark::Plus, Mark::FixedSign].into_iter().any(|mark| self.has(mark))
+    }
+
+    /// Refuses the cases in which PostgreSQL's text ends early, by accident, at a place that it does not write.
+    fn check_writable(&self, places: usize) -> Result<()> {
+        let is_silent = |mark: &Mark| mark.is_digit() || matches!(mark, Mark::FillMode | Mark::Ordinal { .. });
+        let after_point = self.marks.iter().skip_while(|&&mark| mark != Mark::Point).skip(1);
+        let mut after_point = after_point.filter(|mark| !is_silent(mark));
+        let is_cut_short = match places {
+            0 => after_point.next().is_some(),
+            _ if places < self.places => after_point.any(|mark| !matches!(mark, Mark::Sign | Mark::Brackets)),
+            _ => self.has(Mark::FillMode) && after_point.any(|&mark| mark == Mark::Comma),
+        };
+        let has_ordinal = self.marks.iter().any(|mark| matches!(mark, Mark::Ordinal { .. }));
+        if is_cut_short && !self.has(Mark::Exponent) || has_ordinal && self.whole_digits == 0 {
+            return Err(SqlError::unsupported("to_char of this number by such a picture"));
+        }
+        Ok(())
+    }
+
     pub fn write_exact(&self, value: Numeric) -> Result<String> {
+        self.check_writable(self.places)?;
         if self.has(Mark::Exponent) {
             let exponent = |value: Numeric| match value.mantissa {
                 0 => 0,
                 mantissa => i64::from(numeric::digit_count(mantissa)) - 1 - i64::from(value.scale),
             };
-            let rounded = numeric::round(value, self.places as i64 - exponent(value), Rounding::Nearest)?;
+            let places = (self.places as i64 - exponent(value)).min(value.scale.into());
+            let rounded = numeric::round(value, places, Rounding::Nearest)?;
+            // As in PostgreSQL, a carry gives `10.0e+04` and not `1.0e+05`.
+            let whole_digits = 1 + usize::from(exponent(rounded) > exponent(value));
             let figures = rounded.mantissa.unsigned_abs().to_string();
-            return Ok(self.scientific(value.mantissa < 0, &figures, exponent(rounded)));
+            return Ok(self.scientific(value.mantissa < 0, figures.split_at(whole_digits), exponent(value)));
         }
         let shifted = numeric::multiply(value, Numeric::new(pow10(self.shift), 0))?;
-        let rounded = numeric::round(shifted, self.places as i64, Rounding::Nearest)?;
+        let rounded = numeric::round(shifted, self.places.min(shifted.scale.into()) as i64, Rounding::Nearest)?;
         if self.marks.iter().any(|mark| matches!(mark, Mark::Roman { .. })) && i32::try_from(rounded.mantissa).is_err()
         {
             return Err(out_of_range(Type::Int4));
@@ -125,10 +158,11 @@ impl Picture {
         if self.has(Mark::Exponent) {
             let spelled = format!("{:.*e}", self.places, value.abs()).replace('.', "");
             let (figures, exponent) = spelled.split_once('e').expect("the format has an exponent");
-            return Ok(self.scientific(value < 0.0, figures, exponent.parse().expect("an exponent is an integer")));
+            return Ok(self.scientific(value < 0.0, figures.split_at(1), exponent.parse().expect("an exponent is an integer")));
         }
         let value = (value * 10_f64.powi(self.shift as i32)).clamp(f64::MIN, f64::MAX);
         let places = self.places.min(significant.saturating_sub(format!("{:.0}", value.abs()).len()));
+        self.check_writable(places)?;
         let text = self.lay_out(&format!("{value:.places$}"), places);
         // PostgreSQL's text ends, by accident, at the first place that it left out.
         if places < self.places && text.contains('#') && self.marks.last().is_some_and(|mark| !mark.is_digit()) {
@@ -137,10 +171,10 @@ impl Picture {
         Ok(text)
     }
 
-    fn scientific(&self, is_negative: bool, figures: &str, exponent: i64) -> String {
-        let fraction: String = figures[1..].chars().chain(std::iter::repeat('0')).take(self.places).collect();
+    fn scientific(&self, is_negative: bool, (whole, fraction): (&str, &str), exponent: i64) -> String {
+        let fraction: String = fraction.chars().chain(std::iter::repeat('0')).take(self.places).collect();
         let (sign, point) = (if is_negative { '-' } else { ' ' }, if self.places > 0 { "." } else { "" });
-        format!("{sign}{}{point}{fraction}e{exponent:+03}", &figures[..1])
+        format!("{sign}{whole}{point}{fraction}e{exponent:+03}")
     }
 
     /// Lays out a number that has been rounded to these places.
@@ -153,8 +187,10 @@ impl Picture {
         let plus_or_minus = Some(if is_negative { '-' } else { '+' });
         let is_figure = |mark: &Mark| mark.is_digit() || *mark == Mark::Point;
         let last_figure = self.marks.iter().rposition(is_figure);
-        let sign_trails =
-            self.marks.iter().position(|&mark| mark == Mark::Sign) > self.marks.iter().position(is_figure);
+        let from_sign = self.marks.iter().skip_while(|&&mark| mark != Mark::Sign);
+        let mut before_sign = self.marks.iter().take_while(|&&mark| mark != Mark::Sign);
+        let sign_trails = before_sign.any(|&mark| mark == Mark::Point)
+            || !from_sign.take_while(|&&mark| mark != Mark::Point).any(|mark| mark.is_digit());
         let (mut opening, closing) = match is_negative {
             _ if self.has(Mark::Sign) && sign_trails => (None, plus_or_minus),
             _ if self.has(Mark::Sign) => (plus_or_minus, None),
@@ -212,7 +248,7 @@ impl Picture {
         let Some(missing) = whole_slots.len().checked_sub(whole.len()) else {
             return whole_slots.iter().map(|_| '#').chain(point).chain(std::iter::repeat_n('#', places)).collect();
         };
-        let point = point.filter(|_| places > 0 || self.places == 0);
+        let point = point.filter(|_| places > 0);
         let first_zero = whole_slots.iter().position(|&slot| slot == Mark::Zero).unwrap_or(missing);
         let padding = (0..missing).map(|position| if position < first_zero { ' ' } else { '0' });
         padding.chain(whole.chars()).chain(point).chain(fraction).collect()
@@ -223,37 +259,9 @@ impl Picture {
         if self.marks.iter().any(|mark| matches!(mark, Mark::Exponent | Mark::Roman { .. })) {
             return Err(SqlError::unsupported("reading \"EEEE\" or \"RN\""));
         }
-        let (mut chars, mut number, mut is_negative) = (text.chars().peekable(), String::new(), false);
-        let is_data = |c: &char| c.is_ascii_digit() || "+-.,".contains(*c);
-        for &mark in &self.marks {
-            match mark {
-                Mark::Nine | Mark::Zero | Mark::Point => {
-                    chars.next_if_eq(&' ');
-                    if number.is_empty() {
-                        is_negative |= chars
-                            .next_if(|&c| "+-".contains(c) || c == '<' && self.has(Mark::Brackets))
-                            .is_some_and(|c| c != '+');
-                    }
-                    let places = number.split_once('.').map(|(_, fraction)| fraction.len());
-                    match chars.next() {
-                        Some(digit @ '0'..='9') if places != Some(self.places) => number.push(digit),
-                        Some('.') if places.is_none() && self.has(Mark::Point) => number.push('.'),
-                        Some('-') if self.has(Mark::Sign) || self.has(Mark::Minus) => is_negative = true,
-                        _ => {}
-                    }
-                }
-                Mark::Comma => _ = chars.next_if_eq(&','),
-                Mark::Sign if number.is_empty() => {}
-                Mark::Sign | Mark::Minus | Mark::Plus | Mark::FixedSign => {
-                    is_negative |= chars.next_if(|c| !c.is_ascii_digit()) == Some('-');
-                }
-                Mark::Literal(_) => _ = chars.next(),
-                Mark::Currency => _ = chars.next_if(|c| !is_data(c)),
-                Mark::Ordinal { .. } => (0..2).for_each(|_| _ = chars.next_if(|c| !is_data(c))),
-                _ => {}
-            }
-        }
-        let value = digits::parse(&format!("{}{number}", if is_negative { "-" } else { "" }), None)?;
+        let mut reader = Reader { picture: self, chars: text.chars().peekable(), number: String::new(), sign: None };
+        self.marks.iter().for_each(|&mark| reader.read(mark));
+        let value = digits::parse(&format!("{}{}", reader.sign.unwrap_or(' '), reader.number), None)?;
         // The integer part must fit the picture's.
         numeric::to_units(
             value,
@@ -264,5 +272,65 @@ impl Picture {
             return Ok(value);
         }
         numeric::multiply(value, power(numeric::from_int(10), numeric::from_int(-i64::from(self.shift)))?)
+    }
+}
+
+struct Reader<'a> {
+    picture: &'a Picture,
+    chars: Peekable<Chars<'a>>,
+    /// The digits and the point so far.
+    number: String,
+    sign: Option<char>,
+}
+
+impl Reader<'_> {
+    fn read(&mut self, mark: Mark) {
+        match mark {
+            Mark::Nine | Mark::Zero | Mark::Point => self.read_figure(mark),
+            Mark::Comma if !self.picture.has(Mark::FillMode) => _ = self.chars.next_if_eq(&','),
+            Mark::Literal(_) => _ = self.chars.next(),
+            Mark::Ordinal { .. } if !self.picture.has(Mark::Point) => (0..2).for_each(|_| self.skip_filler()),
+            Mark::Currency => self.skip_filler(),
+            Mark::Minus => self.read_fixed_sign("-"),
+            Mark::Plus => self.read_fixed_sign("+"),
+            Mark::FixedSign => self.read_fixed_sign("+-"),
+            _ => {}
+        }
+    }
+
+    fn read_fixed_sign(&mut self, signs: &str) {
+        match self.chars.next_if(|&c| signs.contains(c)) {
+            Some(sign) => self.sign = Some(sign),
+            None => self.skip_filler(),
+        }
+    }
+
+    /// Skips a character that cannot be a part of a number.
+    fn skip_filler(&mut self) {
+        self.chars.next_if(|c| !c.is_ascii_digit() && !"+-.,".contains(*c));
+    }
+
+    /// Takes one character, with a blank or a sign before it. An `S` takes the sign that follows any figure at once.
+    fn read_figure(&mut self, mark: Mark) {
+        let picture = self.picture;
+        let has_digits = |number: &str| number.contains(|c: char| c.is_ascii_digit());
+        self.chars.next_if_eq(&' ');
+        if self.sign.is_none() && mark.is_digit() && !has_digits(&self.number) {
+            let sign = self.chars.next_if(|&c| "+-".contains(c) || c == '<' && picture.has(Mark::Brackets));
+            self.sign = sign.map(|sign| if sign == '+' { '+' } else { '-' });
+        }
+        let places = self.number.split_once('.').map(|(_, fraction)| fraction.len());
+        match self.chars.next() {
+            Some(digit @ '0'..='9') if places != Some(picture.places) => self.number.push(digit),
+            Some('.') if places.is_none() && picture.has(Mark::Point) => self.number.push('.'),
+            Some(sign @ ('+' | '-')) if picture.has_fixed_sign() && has_digits(&self.number) => {
+                self.sign.get_or_insert(sign);
+                return;
+            }
+            _ => return,
+        }
+        if self.sign.is_none() && picture.has(Mark::Sign) && has_digits(&self.number) {
+            self.sign = self.chars.next_if(|&c| "+-".contains(c));
+        }
     }
 }

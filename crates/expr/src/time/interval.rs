@@ -1,6 +1,6 @@
 //! Arithmetic with intervals. Months, days and time are kept apart, since neither months nor days have one length.
 
-use model::{Interval, Result};
+use model::{Interval, Result, SqlError};
 
 use super::calendar::{Civil, days_in_month};
 use super::zone::Zone;
@@ -81,7 +81,7 @@ pub fn add_to(mut instant: i64, interval: Interval, zone: &Zone) -> Result<i64> 
     if interval.days != 0 {
         instant = zone.to_instant(timestamp_at(interval.days.into(), zone.to_local(instant))?)?;
     }
-    timestamp_at(0, instant.saturating_add(interval.micros))
+    timestamp_at(instant / DAY + interval.micros / DAY, instant % DAY + interval.micros % DAY)
 }
 
 /// The elapsed time, in days of 24 hours.
@@ -96,7 +96,7 @@ pub fn between(later: i64, earlier: i64) -> Result<Interval> {
 /// The difference as people count it, field by field, borrowing the length of the earlier month.
 pub fn age(later: i64, earlier: i64) -> Result<Interval> {
     if !is_finite(later) || !is_finite(earlier) {
-        return Err(out_of_range("timestamp"));
+        return Err(SqlError::unsupported("the age of an infinity"));
     }
     if later < earlier {
         return negate(age(earlier, later)?);

@@ -7,6 +7,7 @@ pub mod calendar;
 pub mod interval;
 pub mod parse_interval;
 pub mod parse_moment;
+pub mod tokens;
 pub mod unit;
 pub mod zone;
 
@@ -24,6 +25,7 @@ pub const DAY: i64 = Interval::MICROS_PER_DAY;
 pub const JULIAN_1970: i64 = 2_440_588;
 pub const DATES: Range<i64> = -JULIAN_1970..calendar::days_from_civil(5_874_898, 1, 1);
 pub const TIMESTAMPS: Range<i64> = DATES.start * DAY..calendar::days_from_civil(294_247, 1, 1) * DAY;
+pub const POSTGRES_EPOCH: i64 = calendar::days_from_civil(2000, 1, 1) * DAY;
 pub const DATE_INFINITY: i64 = i32::MAX as i64;
 pub const DATE_MINUS_INFINITY: i64 = i32::MIN as i64;
 
@@ -46,8 +48,23 @@ pub fn checked_date(days: i64) -> Result<i64> {
 
 /// The timestamp that is `micros` after the start of a day.
 pub fn timestamp_at(days: i64, micros: i64) -> Result<i64> {
-    let timestamp = days.checked_mul(DAY).and_then(|midnight| midnight.checked_add(micros));
-    timestamp.filter(|timestamp| TIMESTAMPS.contains(timestamp)).ok_or_else(|| out_of_range("timestamp"))
+    const POSTGRES_END: i128 = calendar::days_from_civil(294_277, 1, 1) as i128 * DAY as i128;
+    match i128::from(days) * i128::from(DAY) + i128::from(micros) {
+        timestamp if timestamp < TIMESTAMPS.start.into() || timestamp >= POSTGRES_END => Err(out_of_range("timestamp")),
+        timestamp if timestamp < TIMESTAMPS.end.into() => Ok(timestamp as i64),
+        _ => Err(SqlError::unsupported("a timestamp after the year 294246")),
+    }
+}
+
+/// Keeps so many places of a second. Halves go away from `origin`, which for a timestamp is [`POSTGRES_EPOCH`].
+pub fn round_to_places(micros: i64, places: u32, origin: i64) -> i64 {
+    let unit = 10_i64.pow(6 - places);
+    let excess = micros.rem_euclid(unit);
+    match is_finite(micros) {
+        true if excess * 2 > unit || excess * 2 == unit && micros > origin => micros - excess + unit,
+        true => micros - excess,
+        false => micros,
+    }
 }
 
 pub fn date_to_timestamp(date: i64) -> Result<i64> {

@@ -1,52 +1,37 @@
 //! Reads dates, times and timestamps in the spellings that PostgreSQL accepts with `DateStyle` at `ISO, MDY`.
 //!
-//! The text is cut into fields, each of which shows by its shape what it is. Only the date's numbers depend on their
-//! order, so those are collected and assigned last.
+//! Tokens are read from left to right. What a bare number means depends on which fields are known by then, and no
+//! field may be given twice. Ranges are checked last, when it is known whether the year is BC.
 
-use model::{Result, Type};
+use model::{Result, SqlError, Type};
 
 use super::calendar::{Civil, DAY_NAMES, MONTH_NAMES, days_from_civil};
-use super::zone::{Zone, parse_offset};
+use super::tokens::{self, Flaw, Token, fraction_micros, take, tokens};
+use super::zone::Zone;
 use super::*;
 use crate::context::Clock;
 
-pub enum Flaw {
-    Syntax,
-    Range,
-    Offset,
-    Zone(String),
-}
+/// As in `y2001m02d04`, which PostgreSQL 16 no longer reads either.
+const FIELD_LABELS: [&str; 10] = ["y", "m", "d", "h", "mm", "s", "dow", "doy", "isodow", "isoyear"];
+const OTHER_KEYWORDS: &str =
+    "ad allballs am at bc dst epoch infinity -infinity j jd julian now on pm t today tomorrow yesterday";
 
 /// Reads a value of one of the four types.
 pub fn parse(text: &str, ty: Type, clock: &Clock) -> Result<i64> {
-    let lower = text.trim_ascii().to_ascii_lowercase();
-    match (lower.as_str(), ty) {
-        ("infinity", Type::Date) => return Ok(DATE_INFINITY),
-        ("-infinity", Type::Date) => return Ok(DATE_MINUS_INFINITY),
-        ("infinity", Type::Timestamp | Type::TimestampTz) => return Ok(i64::MAX),
-        ("-infinity", Type::Timestamp | Type::TimestampTz) => return Ok(i64::MIN),
-        _ => {}
-    }
-    let mut fields = Fields { wants_time: ty == Type::Time, ..Fields::default() };
-    let (days, time) = match fields.read(&lower, clock).and_then(|()| Ok((fields.date()?, fields.time()?))) {
-        Ok(parts) => parts,
+    let lower = text.to_ascii_lowercase();
+    let fields = Fields { is_time_only: ty == Type::Time, ..Fields::default() };
+    match tokens(&lower).and_then(|tokens| fields.read(&tokens, clock)?.value(ty, clock)) {
+        Ok(value) => Ok(value),
         Err(Flaw::Syntax) => {
             let name = ty.to_string().replace(" without time zone", "");
-            return fail!(INVALID_DATETIME_FORMAT, "invalid input syntax for type {name}: \"{text}\"");
+            fail!(INVALID_DATETIME_FORMAT, "invalid input syntax for type {name}: \"{text}\"")
         }
-        Err(Flaw::Range) => return fail!(DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"{text}\""),
+        Err(Flaw::Range) => fail!(DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"{text}\""),
         Err(Flaw::Offset) => {
-            return fail!(INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement out of range: \"{text}\"");
+            fail!(INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement out of range: \"{text}\"")
         }
-        Err(Flaw::Zone(name)) => return fail!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"),
-    };
-    let value = match ty {
-        Type::Time => Ok(time),
-        Type::Date => checked_date(days),
-        Type::Timestamp => timestamp_at(days, time),
-        _ => timestamp_at(days, time).and_then(|local| fields.zone.as_ref().unwrap_or(&clock.zone).to_instant(local)),
-    };
-    value.map_err(|error| error!(DATETIME_FIELD_OVERFLOW, "{}: \"{text}\"", error.message))
+        Err(Flaw::Other(error)) => Err(SqlError::new(error.state, format!("{}: \"{text}\"", error.message))),
+    }
 }
 
 /// Whether the text's meaning may depend on when it is read.
@@ -55,38 +40,9 @@ pub fn mentions_present(text: &str) -> bool {
     ["now", "today", "tomorrow", "yesterday"].iter().any(|word| lower.contains(word))
 }
 
-/// The digits after a second's point, rounded to microseconds.
-pub fn fraction_micros(digits: &str) -> Result<i64, Flaw> {
-    if !digits.bytes().all(|byte| byte.is_ascii_digit()) {
-        return Err(Flaw::Syntax);
-    }
-    let fraction: f64 = format!("0.{digits}").parse().map_err(|_| Flaw::Syntax)?;
-    Ok((fraction * SECOND as f64).round_ties_even() as i64)
-}
-
-#[derive(Default)]
-struct Fields<'a> {
-    wants_time: bool,
-    /// The date's numbers as they were written, since the length of one tells whether it is the year.
-    numbers: Vec<&'a str>,
-    named_month: Option<i64>,
-    /// A date that was given whole, such as `today`.
-    days: Option<i64>,
-    time: Option<i64>,
-    is_afternoon: Option<bool>,
-    is_before_christ: bool,
-    zone: Option<Zone>,
-}
-
-fn set<T>(field: &mut Option<T>, value: T) -> Result<(), Flaw> {
-    if field.replace(value).is_some() { Err(Flaw::Syntax) } else { Ok(()) }
-}
-
-fn number(digits: &str) -> Result<i64, Flaw> {
-    if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
-        return Err(Flaw::Syntax);
-    }
-    digits.parse::<i32>().map(i64::from).map_err(|_| Flaw::Range)
+pub(super) fn is_keyword(word: &str) -> bool {
+    FIELD_LABELS.into_iter().chain(OTHER_KEYWORDS.split(' ')).any(|keyword| keyword == word)
+        || position_of(word, &MONTH_NAMES).or(position_of(word, &DAY_NAMES)).is_some()
 }
 
 fn position_of(word: &str, names: &[&str]) -> Option<i64> {
@@ -96,155 +52,349 @@ fn position_of(word: &str, names: &[&str]) -> Option<i64> {
     names.iter().position(matches).map(|position| position as i64)
 }
 
-fn span(text: &str, belongs: impl Fn(char) -> bool) -> usize {
-    text.find(|c| !belongs(c)).unwrap_or(text.len())
+/// A word that says what the next number is.
+#[derive(Clone, Copy, PartialEq)]
+enum Label {
+    JulianDay,
+    Time,
 }
 
-impl<'a> Fields<'a> {
-    fn read(&mut self, mut rest: &'a str, clock: &Clock) -> Result<(), Flaw> {
-        if !rest.is_ascii() || rest.len() > 256 {
-            return Err(Flaw::Syntax);
-        }
-        while let Some(first) = rest.chars().next() {
-            let length = match first {
-                '0'..='9' => self.read_digits(rest)?,
-                'a'..='z' => self.read_word(rest, clock)?,
-                '+' | '-' if self.time.is_some() || self.has_date() => {
-                    let length = 1 + span(&rest[1..], |c| c.is_ascii_digit() || c == ':');
-                    let offset = parse_offset(&rest[..length]).filter(|offset| offset.abs() < 16 * HOUR);
-                    let flaw = if length == 1 { Flaw::Syntax } else { Flaw::Offset };
-                    set(&mut self.zone, Zone::Fixed(offset.ok_or(flaw)?))?;
-                    length
+/// A word that stands for the whole value, whatever else the text says.
+#[derive(Clone, Copy)]
+enum Special {
+    Epoch,
+    Infinity,
+    MinusInfinity,
+}
+
+#[derive(Default)]
+struct Fields {
+    is_time_only: bool,
+    year: Option<i64>,
+    month: Option<i64>,
+    day: Option<i64>,
+    /// Whether the year had at most two digits, and so means one between 1970 and 2069.
+    is_year_short: bool,
+    /// Whether the year came from a Julian day, and so counts 1 BC as 0.
+    is_year_astronomical: bool,
+    is_month_named: bool,
+    /// Whether `day` counts from the start of the year.
+    is_day_of_year: bool,
+    weekday: Option<i64>,
+    is_before_christ: Option<bool>,
+    /// The hours, and the microseconds beyond them.
+    time: Option<(i64, i64)>,
+    is_afternoon: Option<bool>,
+    zone: Option<Zone>,
+    /// Whether the zone was given by its full name.
+    is_zone_named: bool,
+    label: Option<Label>,
+    special: Option<Special>,
+}
+
+fn set<T>(field: &mut Option<T>, value: T) -> Result<(), Flaw> {
+    if field.replace(value).is_some() { Err(Flaw::Syntax) } else { Ok(()) }
+}
+
+fn integer(digits: &str) -> Result<i64, Flaw> {
+    if digits.is_empty() || !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Err(Flaw::Syntax);
+    }
+    digits.parse::<i32>().map(i64::from).map_err(|_| Flaw::Range)
+}
+
+fn split_fraction(number: &str) -> (&str, &str) {
+    number.split_at(number.find('.').unwrap_or(number.len()))
+}
+
+fn unsupported(what: &str) -> Flaw {
+    Flaw::Other(SqlError::unsupported(what))
+}
+
+impl Fields {
+    fn read(mut self, tokens: &[Token], clock: &Clock) -> Result<Self, Flaw> {
+        let ends_with_compound = matches!(tokens, [_, .., Token::Compound(_)]);
+        for (position, &token) in tokens.iter().enumerate() {
+            let next = tokens.get(position + 1);
+            // A time may have a date before it, to settle its zone's offset.
+            let may_be_date = self.is_time_only && position == 0;
+            match token {
+                Token::Compound(text) if may_be_date && (ends_with_compound || matches!(next, Some(Token::Clock(_)))) => {
+                    self.read_date(text)?;
                 }
-                '-' if self.numbers.is_empty() && self.named_month.is_none() => return Err(Flaw::Syntax),
-                _ => 1,
-            };
-            rest = &rest[length..];
+                Token::Number(text) if may_be_date && ends_with_compound && text.contains('.') => self.read_date(text)?,
+                Token::Compound(text) => self.read_compound(text)?,
+                Token::Number(text) => self.read_number(text)?,
+                Token::Clock(text) => self.read_clock(text)?,
+                Token::Signed { is_negative, digits } => self.read_offset(is_negative, digits)?,
+                Token::Word("t") => {
+                    let is_before_time = matches!(next, Some(Token::Number(_) | Token::Clock(_) | Token::Compound(_)));
+                    if !is_before_time || !self.is_past_date() {
+                        return Err(Flaw::Syntax);
+                    }
+                    self.label = Some(Label::Time);
+                }
+                Token::Word(word) => self.read_word(word, clock)?,
+            }
         }
-        Ok(())
+        Ok(self)
     }
 
     fn has_date(&self) -> bool {
-        self.days.is_some() || self.numbers.len() + usize::from(self.named_month.is_some()) >= 3
+        self.year.is_some() && self.month.is_some() && self.day.is_some()
     }
 
-    fn read_digits(&mut self, rest: &'a str) -> Result<usize, Flaw> {
-        let (digits, after) = rest.split_at(span(rest, |c| c.is_ascii_digit()));
-        let is_packed_time =
-            (self.has_date() || self.wants_time && self.numbers.is_empty()) && matches!(digits.len(), 4 | 6);
-        if after.starts_with(':') || is_packed_time && (self.has_date() || !after.starts_with(['-', '/'])) {
-            let length = span(rest, |c| c.is_ascii_digit() || c == ':' || c == '.');
-            self.read_time(&rest[..length])?;
-            return Ok(length);
-        }
-        if self.numbers.is_empty() && self.named_month.is_none() && digits.len() >= 6 && !after.starts_with('-') {
-            let (year, month_and_day) = digits.split_at(digits.len() - 4);
-            let (month, day) = month_and_day.split_at(2);
-            self.numbers = vec![year, month, day];
-            // A two-digit year would otherwise be taken for the month.
-            self.days = Some(self.assemble(year, number(month)?, day)?).filter(|_| year.len() == 2);
-            return Ok(digits.len());
-        }
-        self.numbers.push(digits);
-        // Within a date a hyphen is a separator, even if the time came first.
-        Ok(digits.len() + usize::from(!self.has_date() && after.starts_with('-')))
+    /// Whether a number can no longer be a part of the date.
+    fn is_past_date(&self) -> bool {
+        self.is_time_only || self.has_date()
     }
 
-    fn read_time(&mut self, text: &str) -> Result<(), Flaw> {
-        let (clock, fraction) = text.split_once('.').unwrap_or((text, ""));
-        let parts: Vec<&str> = match clock.len() {
-            _ if clock.contains(':') => clock.split(':').collect(),
-            4 => vec![&clock[..2], &clock[2..], "0"],
-            _ => vec![&clock[..2], &clock[2..4], &clock[4..]],
-        };
-        let (hours, minutes, seconds) = match parts[..] {
-            [minutes, seconds] if text.contains('.') => (0, number(minutes)?, number(seconds)?),
-            [hours, minutes] => (number(hours)?, number(minutes)?, 0),
-            [hours, minutes, seconds] => (number(hours)?, number(minutes)?, number(seconds)?),
-            _ => return Err(Flaw::Syntax),
-        };
-        if hours > 24 || minutes > 59 || seconds > 60 {
+    fn set_date(&mut self, days: i64) -> Result<(), Flaw> {
+        let Civil { year, month, day } = Civil::of(days);
+        set(&mut self.year, year)?;
+        set(&mut self.month, month)?;
+        set(&mut self.day, day)
+    }
+
+    fn set_time(&mut self, micros: i64) -> Result<(), Flaw> {
+        set(&mut self.time, (micros / HOUR, micros % HOUR))
+    }
+
+    fn read_offset(&mut self, is_negative: bool, digits: &str) -> Result<(), Flaw> {
+        set(&mut self.zone, Zone::Fixed(tokens::utc_offset(is_negative, digits)?))
+    }
+
+    fn read_clock(&mut self, text: &str) -> Result<(), Flaw> {
+        if self.label.take() == Some(Label::JulianDay) {
+            return Err(Flaw::Syntax);
+        }
+        let (hours, micros) = tokens::clock(text)?;
+        if hours > 24 || hours * HOUR + micros > DAY {
             return Err(Flaw::Range);
         }
-        set(&mut self.time, hours * HOUR + minutes * MINUTE + seconds * SECOND + fraction_micros(fraction)?)
+        set(&mut self.time, (hours, micros))
     }
 
-    fn read_word(&mut self, rest: &'a str, clock: &Clock) -> Result<usize, Flaw> {
-        let (word, after) = rest.split_at(span(rest, |c| c.is_ascii_lowercase()));
-        let today = || clock.local_now().div_euclid(DAY);
-        if let Some(month) = position_of(word, &MONTH_NAMES) {
-            set(&mut self.named_month, month + 1)?;
-            return Ok(word.len());
+    /// A date; or once that is known a zone's name, or a number with a negative offset, such as `040506-08`.
+    fn read_compound(&mut self, text: &str) -> Result<(), Flaw> {
+        let label = self.label.take();
+        if label.is_none() && !self.is_time_only && (self.month.is_none() || self.day.is_none()) {
+            return self.read_date(text);
         }
+        if label.is_none() && !text.starts_with(|c: char| c.is_ascii_digit()) {
+            self.is_zone_named = true;
+            return set(&mut self.zone, Zone::named(text).map_err(Flaw::Other)?);
+        }
+        let (number, offset) = text.split_once('-').filter(|_| self.time.is_none()).ok_or(Flaw::Syntax)?;
+        self.read_offset(true, offset)?;
+        if label == Some(Label::JulianDay) {
+            self.read_julian_day(number)?;
+            return self.set_time(0);
+        }
+        self.read_packed(number)
+    }
+
+    /// A month's name is read first, since it decides what the numbers mean. Nothing but a zone may come before.
+    fn read_date(&mut self, mut text: &str) -> Result<(), Flaw> {
+        let mut numbers = Vec::new();
+        let mut is_month_named = false;
+        while !text.is_empty() {
+            take(&mut text, 0, |byte| !byte.is_ascii_alphanumeric());
+            if text.starts_with(|c: char| c.is_ascii_digit()) {
+                numbers.push(take(&mut text, 0, |byte| byte.is_ascii_digit()));
+            } else {
+                let name = take(&mut text, 0, |byte| byte.is_ascii_lowercase());
+                set(&mut self.month, position_of(name, &MONTH_NAMES).ok_or(Flaw::Syntax)? + 1)?;
+                is_month_named = true;
+            }
+            text = text.get(1..).unwrap_or_default();
+        }
+        numbers.into_iter().try_for_each(|digits| self.read_date_part(digits, is_month_named))?;
+        let has_more = self.time.is_some() || self.weekday.is_some() || self.special.is_some();
+        let has_suffix = self.is_afternoon.is_some() || self.is_before_christ.is_some();
+        if self.has_date() && !has_more && !has_suffix { Ok(()) } else { Err(Flaw::Syntax) }
+    }
+
+    fn read_number(&mut self, text: &str) -> Result<(), Flaw> {
+        let (digits, fraction) = split_fraction(text);
+        let has_begun_date = self.year.or(self.month).or(self.day).is_some();
+        match self.label.take() {
+            Some(Label::JulianDay) => {
+                self.read_julian_day(digits)?;
+                let time = tokens::fraction(fraction)? * DAY as f64;
+                if fraction.is_empty() { Ok(()) } else { self.set_time(time as i64) }
+            }
+            Some(Label::Time) => integer(digits).and_then(|_| self.read_packed(text)),
+            None if self.is_past_date() => self.read_packed(text),
+            None if !fraction.is_empty() && !has_begun_date => self.read_date(text),
+            None if !fraction.is_empty() => self.read_packed(text),
+            None if digits.len() >= 6 && (!has_begun_date || self.time.is_none()) => self.read_packed(text),
+            None => self.read_date_part(digits, self.is_month_named),
+        }
+    }
+
+    fn read_julian_day(&mut self, digits: &str) -> Result<(), Flaw> {
+        self.is_year_astronomical = true;
+        self.special = None;
+        self.set_date(integer(digits)? - JULIAN_1970)
+    }
+
+    fn read_date_part(&mut self, digits: &str, is_month_named: bool) -> Result<(), Flaw> {
+        let value = integer(digits)?;
+        let is_long = digits.len() > 2;
+        let is_year = match (self.year, self.month, self.day) {
+            (Some(_), None, None) if digits.len() == 3 && (1..=366).contains(&value) => {
+                self.is_day_of_year = true;
+                self.month = Some(1);
+                false
+            }
+            (None, None, None) => is_long,
+            (None, Some(_), None) => is_long && is_month_named,
+            (None, Some(_), Some(_)) => true,
+            (Some(_), Some(_), Some(_)) => return self.read_packed(digits),
+            (Some(_), _, _) | (_, None, Some(_)) => false,
+        };
+        if is_year {
+            self.is_year_short = !is_long;
+            set(&mut self.year, value)
+        } else if self.month.is_none() {
+            set(&mut self.month, value)
+        } else {
+            set(&mut self.day, value)
+        }
+    }
+
+    /// Digits that run together: `20250102`, `250102`, `0405` or `040506.789`.
+    fn read_packed(&mut self, text: &str) -> Result<(), Flaw> {
+        let (digits, fraction) = split_fraction(text);
+        if fraction.is_empty() && digits.len() >= 6 && !self.is_past_date() {
+            let (year, month_and_day) = digits.split_at(digits.len() - 4);
+            self.is_year_short = year.len() == 2;
+            set(&mut self.year, integer(year)?)?;
+            set(&mut self.month, integer(&month_and_day[..2])?)?;
+            return set(&mut self.day, integer(&month_and_day[2..])?);
+        }
+        let seconds = match digits.len() {
+            4 => 0,
+            6 => integer(&digits[4..])?,
+            _ => return Err(Flaw::Syntax),
+        };
+        let minutes = integer(&digits[2..4])?;
+        let micros = minutes * MINUTE + seconds * SECOND + fraction_micros(fraction)?;
+        set(&mut self.time, (integer(&digits[..2])?, micros))?;
+        // In a timestamp, PostgreSQL lets such fields overflow into the next.
+        if self.is_time_only && (minutes > 59 || seconds > 60) { Err(Flaw::Range) } else { Ok(()) }
+    }
+
+    fn read_word(&mut self, word: &str, clock: &Clock) -> Result<(), Flaw> {
         match word {
-            "t" if self.wants_time && self.has_date() => return Err(Flaw::Syntax),
-            "t" | "at" | "on" | "ad" => {}
-            "am" | "pm" => set(&mut self.is_afternoon, word == "pm")?,
-            "bc" => self.is_before_christ = true,
-            "allballs" => set(&mut self.time, 0)?,
-            "today" => set(&mut self.days, today())?,
-            "tomorrow" => set(&mut self.days, today() + 1)?,
-            "yesterday" => set(&mut self.days, today() - 1)?,
-            "epoch" => {
-                set(&mut self.days, 0)?;
-                set(&mut self.zone, Zone::Utc)?;
+            "at" | "on" => Ok(()),
+            "am" | "pm" => set(&mut self.is_afternoon, word == "pm"),
+            "ad" | "bc" => set(&mut self.is_before_christ, word == "bc"),
+            "j" | "jd" | "julian" => {
+                self.label = Some(Label::JulianDay);
+                Ok(())
             }
-            "now" => {
-                set(&mut self.days, today())?;
-                set(&mut self.time, clock.local_now().rem_euclid(DAY))?;
-                set(&mut self.zone, Zone::Fixed(clock.zone.offset_at(clock.transaction_start)))?;
+            "allballs" => {
+                self.special = None;
+                self.set_time(0)?;
+                set(&mut self.zone, Zone::Utc)
             }
-            "j" => {
-                let digits = &after[..span(after, |c| c.is_ascii_digit())];
-                set(&mut self.days, number(digits)? - JULIAN_1970)?;
-                return Ok(1 + digits.len());
-            }
-            _ if !self.wants_time && position_of(word, &DAY_NAMES).is_some() => {}
+            "now" if self.is_time_only => self.set_time(clock.local_now().rem_euclid(DAY)),
+            "dst" => Err(unsupported("the word DST in a time")),
+            _ if FIELD_LABELS.contains(&word) => Err(unsupported("labelling the fields of a date")),
+            _ if is_keyword(word) && self.is_time_only => Err(Flaw::Syntax),
+            _ if is_keyword(word) => self.read_date_word(word, clock),
             _ => {
-                let name = &rest[..span(rest, |c| c.is_ascii_alphanumeric() || "/_+-:".contains(c))];
-                let flaw = || if name.contains('/') { Flaw::Zone(name.to_owned()) } else { Flaw::Syntax };
-                set(&mut self.zone, Zone::named_or_abbreviated(name).map_err(|_| flaw())?)?;
-                return Ok(name.len());
+                let abbreviated = Zone::abbreviated(word);
+                self.is_zone_named = abbreviated.is_none();
+                set(&mut self.zone, abbreviated.or_else(|| Zone::named(word).ok()).ok_or(Flaw::Syntax)?)
             }
         }
-        Ok(word.len())
     }
 
-    fn year(&self, digits: &str) -> Result<i64, Flaw> {
-        match number(digits)? {
-            year if digits.len() <= 2 && !self.is_before_christ => Ok(year + if year < 70 { 2000 } else { 1900 }),
-            0 => Err(Flaw::Range),
-            year => Ok(if self.is_before_christ { 1 - year } else { year }),
-        }
-    }
-
-    fn assemble(&self, year: &str, month: i64, day: &str) -> Result<i64, Flaw> {
-        let date = Civil { year: self.year(year)?, month, day: number(day)? };
-        if date.is_valid() { Ok(date.days()) } else { Err(Flaw::Range) }
-    }
-
-    fn date(&self) -> Result<i64, Flaw> {
-        match (self.days, self.named_month, &self.numbers[..]) {
-            (Some(days), None, [] | [_, _, _]) => Ok(days),
-            (None, None, []) if self.wants_time => Ok(0),
-            (None, Some(month), [year, day]) if year.len() > 2 => self.assemble(year, month, day),
-            (None, Some(month), [day, year]) => self.assemble(year, month, day),
-            (None, None, [year, month, day]) if year.len() > 2 => self.assemble(year, number(month)?, day),
-            (None, None, [month, day, year]) => self.assemble(year, number(month)?, day),
-            (None, None, [year, day]) if year.len() > 2 && day.len() == 3 && (1..=366).contains(&number(day)?) => {
-                Ok(days_from_civil(self.year(year)?, 1, number(day)?))
+    fn read_date_word(&mut self, word: &str, clock: &Clock) -> Result<(), Flaw> {
+        if let Some(position) = position_of(word, &MONTH_NAMES) {
+            // In `8 jan 1999`, the 8 had been taken for the month.
+            if !self.is_month_named && self.day.is_none() {
+                self.day = self.month.take_if(|month| (1..=31).contains(month));
             }
-            _ => Err(Flaw::Syntax),
+            self.is_month_named = true;
+            return set(&mut self.month, position + 1);
+        }
+        if let Some(weekday) = position_of(word, &DAY_NAMES) {
+            return set(&mut self.weekday, weekday);
+        }
+        let days_ahead = match word {
+            "epoch" => return set(&mut self.special, Special::Epoch),
+            "infinity" => return set(&mut self.special, Special::Infinity),
+            "-infinity" => return set(&mut self.special, Special::MinusInfinity),
+            "yesterday" => -1,
+            "tomorrow" => 1,
+            _ => 0,
+        };
+        self.special = None;
+        if word == "now" {
+            self.set_time(clock.local_now().rem_euclid(DAY))?;
+            set(&mut self.zone, Zone::Fixed(clock.zone.offset_at(clock.transaction_start)))?;
+        }
+        self.set_date(clock.local_now().div_euclid(DAY) + days_ahead)
+    }
+
+    /// `None` if a part is missing. Those that were given are checked all the same.
+    fn days(&self) -> Result<Option<i64>, Flaw> {
+        let year = match self.year {
+            Some(year) if self.is_year_astronomical => Some(year),
+            Some(year @ 1..) if self.is_before_christ == Some(true) => Some(1 - year),
+            Some(year) if self.is_year_short && self.is_before_christ != Some(true) => {
+                Some(year + if year < 70 { 2000 } else { 1900 })
+            }
+            Some(..=0) => return Err(Flaw::Range),
+            year => year,
+        };
+        if let (true, Some(year), Some(day)) = (self.is_day_of_year, year, self.day) {
+            return Ok(Some(days_from_civil(year, 1, day)));
+        }
+        let has_all = self.has_date();
+        let date = Civil { year: year.unwrap_or(0), month: self.month.unwrap_or(1), day: self.day.unwrap_or(1) };
+        let is_plausible = (1..=12).contains(&date.month) && (1..=31).contains(&date.day);
+        if !is_plausible || has_all && !date.is_valid() {
+            return Err(Flaw::Range);
+        }
+        Ok(has_all.then(|| date.days()))
+    }
+
+    fn micros(&self) -> Result<i64, Flaw> {
+        let (hours, micros) = self.time.unwrap_or_default();
+        match self.is_afternoon {
+            Some(_) if hours > 12 => Err(Flaw::Range),
+            Some(is_afternoon) => Ok((hours % 12 + 12 * i64::from(is_afternoon)) * HOUR + micros),
+            None => Ok(hours * HOUR + micros),
         }
     }
 
-    fn time(&self) -> Result<i64, Flaw> {
-        match (self.time, self.is_afternoon) {
-            (None, _) if self.wants_time => Err(Flaw::Syntax),
-            (None, _) => Ok(0),
-            (Some(time), None) if time <= DAY => Ok(time),
-            (Some(time), Some(pm)) if time < 13 * HOUR => Ok(time % (12 * HOUR) + i64::from(pm) * 12 * HOUR),
-            _ => Err(Flaw::Range),
+    fn value(&self, ty: Type, clock: &Clock) -> Result<i64, Flaw> {
+        let days = self.days()?;
+        let micros = self.micros()?;
+        if self.is_time_only {
+            let needs_date = self.is_zone_named && self.zone.as_ref().is_some_and(Zone::has_ever_changed);
+            return match self.time {
+                _ if micros > DAY => Err(Flaw::Range),
+                Some(_) if days.is_some() || !needs_date => Ok(micros),
+                _ => Err(Flaw::Syntax),
+            };
         }
+        let value = match (self.special, days, ty) {
+            (Some(Special::Epoch), ..) => Ok(0),
+            (Some(Special::Infinity), _, Type::Date) => Ok(DATE_INFINITY),
+            (Some(Special::MinusInfinity), _, Type::Date) => Ok(DATE_MINUS_INFINITY),
+            (Some(Special::Infinity), ..) => Ok(i64::MAX),
+            (Some(Special::MinusInfinity), ..) => Ok(i64::MIN),
+            (None, None, _) => return Err(Flaw::Syntax),
+            (None, Some(days), Type::Date) => checked_date(days),
+            (None, Some(days), Type::Timestamp) => timestamp_at(days, micros),
+            (None, Some(days), _) => self.zone.as_ref().unwrap_or(&clock.zone).instant_on(days, micros),
+        };
+        value.map_err(Flaw::Other)
     }
 }

@@ -28,9 +28,12 @@ pub enum Unit {
 
 impl Unit {
     pub fn named(word: &str) -> Option<Self> {
-        Some(match word.to_ascii_lowercase().as_str() {
-            "microsecond" | "microseconds" | "us" | "usec" | "usecs" | "usecond" | "useconds" => Unit::Microsecond,
-            "millisecond" | "milliseconds" | "ms" | "msec" | "msecs" | "msecond" | "mseconds" => Unit::Millisecond,
+        let word = word.to_ascii_lowercase();
+        // PostgreSQL reads only ten letters of a unit.
+        let significant = if word.starts_with("mi") { &word[..word.floor_char_boundary(10)] } else { &word };
+        Some(match significant {
+            "microsecon" | "us" | "usec" | "usecs" | "usecond" | "useconds" => Unit::Microsecond,
+            "millisecon" | "ms" | "msec" | "msecs" | "msecond" | "mseconds" => Unit::Millisecond,
             "second" | "seconds" | "s" | "sec" | "secs" => Unit::Second,
             "minute" | "minutes" | "m" | "min" | "mins" => Unit::Minute,
             "hour" | "hours" | "h" | "hr" | "hrs" => Unit::Hour,
@@ -41,7 +44,7 @@ impl Unit {
             "year" | "years" | "y" | "yr" | "yrs" => Unit::Year,
             "decade" | "decades" | "dec" | "decs" => Unit::Decade,
             "century" | "centuries" | "c" | "cent" => Unit::Century,
-            "millennium" | "millennia" | "millenniums" | "mil" | "mils" => Unit::Millennium,
+            "millennium" | "millennia" | "mil" | "mils" => Unit::Millennium,
             "dow" => Unit::DayOfWeek,
             "isodow" => Unit::IsoDayOfWeek,
             "doy" => Unit::DayOfYear,

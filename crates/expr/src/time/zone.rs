@@ -7,7 +7,7 @@ use jiff::tz::{TimeZone, TimeZoneDatabase};
 use model::Result;
 
 use super::calendar::{DAYS_IN_400_YEARS, days_from_civil};
-use super::{DAY, HOUR, MINUTE, SECOND, is_finite, timestamp_at};
+use super::{DAY, HOUR, MINUTE, SECOND, TIMESTAMPS, is_finite, timestamp_at};
 
 static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
 
@@ -15,12 +15,17 @@ static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bu
 #[rustfmt::skip]
 const ABBREVIATIONS: &[(&str, i64)] = &[
     ("z", 0), ("zulu", 0), ("ut", 0), ("utc", 0), ("gmt", 0), ("wet", 0), ("bst", 60), ("cet", 60), ("met", 60),
-    ("cest", 120), ("mest", 120), ("eet", 120), ("ist", 120), ("sast", 120), ("eest", 180), ("msk", 180),
-    ("hkt", 480), ("sgt", 480), ("awst", 480), ("jst", 540), ("kst", 540), ("acst", 570), ("aest", 600),
+    ("cest", 120), ("mest", 120), ("eet", 120), ("ist", 120), ("sast", 120), ("eest", 180),
+    ("hkt", 480), ("awst", 480), ("jst", 540), ("kst", 540), ("acst", 570), ("aest", 600),
     ("acdt", 630), ("aedt", 660), ("nzst", 720), ("nzdt", 780), ("ndt", -150), ("adt", -180), ("brt", -180),
     ("nst", -210), ("ast", -240), ("edt", -240), ("est", -300), ("cdt", -300), ("cst", -360), ("mdt", -360),
     ("mst", -420), ("pdt", -420), ("pst", -480), ("akdt", -480), ("akst", -540), ("hst", -600),
 ];
+
+/// Abbreviations whose offset has changed, with the zone whose history says when.
+const CHANGING_ABBREVIATIONS: &[(&str, &str)] = &[("MSK", "Europe/Moscow"), ("SGT", "Asia/Singapore")];
+/// When summer time begins and ends, for a POSIX rule that does not say.
+const DEFAULT_SUMMER: &str = ",M3.2.0,M11.1.0";
 
 #[derive(Clone, Debug, Default)]
 pub enum Zone {
@@ -29,6 +34,8 @@ pub enum Zone {
     /// Microseconds east of Greenwich.
     Fixed(i64),
     Ruled(TimeZone),
+    /// Whatever the abbreviation last meant in the zone.
+    Abbreviation(&'static str, TimeZone),
 }
 
 impl Zone {
@@ -37,34 +44,50 @@ impl Zone {
         if name.eq_ignore_ascii_case("utc") {
             return Ok(Zone::Utc);
         }
-        if let Some(west) = parse_offset(name) {
-            return Ok(Zone::Fixed(-west));
-        }
-        match DATABASE.get(name).or_else(|_| TimeZone::posix(name)) {
+        let rules = DATABASE.get(name).or_else(|_| TimeZone::posix(name));
+        match rules.or_else(|_| TimeZone::posix(&[name, DEFAULT_SUMMER].concat())) {
             Ok(rules) if !rules.is_unknown() => Ok(Zone::Ruled(rules)),
-            _ => fail!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"),
+            _ => match posix_offset(name) {
+                Some(west) => Ok(Zone::Fixed(-west)),
+                None => fail!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"),
+            },
         }
     }
 
-    /// As [`Zone::named`], but an abbreviation such as `PST` will do too.
-    pub fn named_or_abbreviated(name: &str) -> Result<Self> {
-        match ABBREVIATIONS.iter().find(|(abbreviation, _)| abbreviation.eq_ignore_ascii_case(name)) {
-            Some((_, minutes)) => Ok(Zone::Fixed(minutes * MINUTE)),
-            None => Self::named(name),
+    /// An abbreviation such as `PST`.
+    pub fn abbreviated(name: &str) -> Option<Self> {
+        if let Some((_, minutes)) = ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)) {
+            return Some(Zone::Fixed(minutes * MINUTE));
         }
+        let (abbreviation, zone) = CHANGING_ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name))?;
+        Some(Zone::Abbreviation(abbreviation, DATABASE.get(zone).ok()?))
+    }
+
+    pub fn named_or_abbreviated(name: &str) -> Result<Self> {
+        Self::abbreviated(name).map_or_else(|| Self::named(name), Ok)
+    }
+
+    pub fn has_ever_changed(&self) -> bool {
+        matches!(self, Zone::Ruled(rules) if rules.following(Timestamp::MIN).next().is_some())
     }
 
     pub fn fixed_offset(&self) -> Option<i64> {
         match self {
             Zone::Utc => Some(0),
             Zone::Fixed(offset) => Some(*offset),
-            Zone::Ruled(_) => None,
+            Zone::Ruled(_) | Zone::Abbreviation(..) => None,
         }
     }
 
     pub fn offset_at(&self, instant: i64) -> i64 {
         match self {
             Zone::Ruled(rules) => i64::from(rules.to_offset(within_rules(instant)).seconds()) * SECOND,
+            Zone::Abbreviation(abbreviation, rules) => {
+                let at = within_rules(instant.saturating_add(SECOND));
+                let uses = rules.preceding(at).chain(rules.following(at));
+                let offset = uses.filter(|change| change.abbreviation() == *abbreviation).map(|change| change.offset()).next();
+                i64::from(offset.unwrap_or_else(|| rules.to_offset(within_rules(instant))).seconds()) * SECOND
+            }
             _ => self.fixed_offset().unwrap_or(0),
         }
     }
@@ -73,6 +96,7 @@ impl Zone {
         match self {
             Zone::Utc => "UTC".to_owned(),
             Zone::Fixed(_) => String::new(),
+            Zone::Abbreviation(abbreviation, _) => (*abbreviation).to_owned(),
             Zone::Ruled(rules) => rules.to_offset_info(within_rules(instant)).abbreviation().to_owned(),
         }
     }
@@ -83,12 +107,22 @@ impl Zone {
 
     /// A time that the clocks skipped or repeated is taken as the later of its two possible instants.
     pub fn to_instant(&self, local: i64) -> Result<i64> {
-        if !is_finite(local) {
-            return Ok(local);
+        if is_finite(local) { self.instant_on(local.div_euclid(DAY), local.rem_euclid(DAY)) } else { Ok(local) }
+    }
+
+    /// The instant at which the clocks show `micros` on a day. Only the instant has to be in range.
+    pub fn instant_on(&self, days: i64, micros: i64) -> Result<i64> {
+        let local = days.saturating_mul(DAY).saturating_add(micros).clamp(TIMESTAMPS.start, TIMESTAMPS.end);
+        timestamp_at(days, micros - self.offset_of_local(local))
+    }
+
+    fn offset_of_local(&self, local: i64) -> i64 {
+        if let Zone::Abbreviation(_, rules) = self {
+            return self.offset_at(local - Zone::Ruled(rules.clone()).offset_of_local(local));
         }
-        let (before, after) = (self.offset_at(local - DAY), self.offset_at(local + DAY));
-        let is_after = before == after || self.offset_at(local - after) == after;
-        timestamp_at(0, local - if is_after { after } else { before })
+        let before = self.offset_at(local - DAY);
+        let after = self.offset_at(local + DAY);
+        if before == after || self.offset_at(local - after) == after { after } else { before }
     }
 }
 
@@ -100,18 +134,19 @@ fn within_rules(instant: i64) -> Timestamp {
     Timestamp::from_second(instant.div_euclid(SECOND)).unwrap_or(Timestamp::MIN)
 }
 
-/// Reads `+5`, `-05:30`, `+0530` or `5:30:15`.
-pub fn parse_offset(text: &str) -> Option<i64> {
-    let digits = text.strip_prefix(['+', '-']).unwrap_or(text);
-    let mut parts = digits.split(':').map(|part| part.parse::<u16>().ok().map(i64::from));
-    let (hours, minutes) = match parts.next()?? {
-        packed if digits.len() > 2 && !digits.contains(':') => (packed / 100, packed % 100),
-        hours => (hours, parts.next().unwrap_or(Some(0))?),
+/// The offset of a POSIX rule without summer time, such as `+5`, `X-05:30` or `<+3>-3`. It counts westwards.
+fn posix_offset(rule: &str) -> Option<i64> {
+    let signed = match rule.strip_prefix('<') {
+        Some(quoted) => quoted.split_once('>')?.1,
+        None => rule.trim_start_matches(|c: char| c.is_ascii_alphabetic()),
     };
-    let seconds = parts.next().unwrap_or(Some(0))?;
-    let offset = hours * HOUR + minutes * MINUTE + seconds * SECOND;
-    let is_valid = hours <= 24 && minutes < 60 && seconds < 60 && parts.next().is_none();
-    is_valid.then_some(if text.starts_with('-') { -offset } else { offset })
+    let mut parts = signed.strip_prefix(['+', '-']).unwrap_or(signed).split(':');
+    let mut offset = 0;
+    for ((most, unit), part) in [(167, HOUR), (59, MINUTE), (60, SECOND)].into_iter().zip(&mut parts) {
+        let count = part.parse::<u8>().ok().filter(|&count| count <= most && !part.starts_with('+'))?;
+        offset += i64::from(count) * unit;
+    }
+    parts.next().is_none().then_some(if signed.starts_with('-') { -offset } else { offset })
 }
 
 /// `+05`, `-03:30`, or with seconds if it has any.

@@ -52,6 +52,10 @@ pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<E
     if elements == [Type::Unknown] {
         return fail!(DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
     }
+    let is_containment = matches!(name, "@>" | "<@" | "&&");
+    if let (true, [a, b]) = (is_containment, &types[..]) {
+        comparison_type(*a, *b).ok_or_else(mismatch)?;
+    }
     let element = common_type(name, &elements).map_err(|_| mismatch())?;
     let convert = |(position, arg): (usize, Expr)| match overload.parameter(position) {
         ANY_ARRAY if arg.ty().element() != Some(element) => coerce(arg, array_type(element)?, Coercion::Implicit),

@@ -34,6 +34,7 @@ pub(super) fn comparison_type(a: Type, b: Type) -> Option<Type> {
         (Json | Void, _) | (_, Json | Void) => None,
         _ if [a, b].iter().any(|ty| ty.element() == Some(Json)) => None,
         _ if a == b => Some(a),
+        _ if a.element().zip(b.element()).is_some_and(|(a, b)| a.unconstrained() != b.unconstrained()) => None,
         (Unknown, known) | (known, Unknown) => Some(known.unconstrained()),
         (Char(_), Char(_) | Varchar(_)) | (Varchar(_), Char(_)) => Some(Char(None)),
         (Time, Interval) | (Interval, Time) => Some(Interval),

@@ -16,6 +16,13 @@ const SEE_PADDING: [&str; 11] =
 /// `timezone`, `like_escape`). `nullif`, `greatest`, `least`, `now` and `current_date` are functions too.
 pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
     let args = match (name, &args[..]) {
+        // Converting the result back from an instant would move a time that the clocks skip.
+        ("nullif", [a, b]) if (a.ty(), b.ty()) == (Type::Timestamp, Type::TimestampTz) => {
+            return call("(nullif_instant)", args);
+        }
+        ("to_json", [arg]) if arg.ty() == Type::Unknown => {
+            return fail!(DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
+        }
         ("nullif", [_, _]) => return null_if(args),
         ("array", _) => array::as_elements(args)?,
         ("||", [a, b]) if let Some(function) = array::concatenation(a.ty(), b.ty()) => return call(function, args),
@@ -131,7 +138,10 @@ fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
     }
     match candidates[..] {
         [overload] => Ok(overload),
-        [] if is_known_but_absent(name) => Err(SqlError::unsupported(format_args!("function {name}"))),
+        [] if is_known_but_absent(name, types) => {
+            let kind = if is_operator(name) { "operator" } else { "function" };
+            Err(SqlError::unsupported(format_args!("{kind} {}", signature(name, types))))
+        }
         [] => Err(no_such_function(name, types)),
         _ => {
             let message = match is_operator(name) {

@@ -52,7 +52,8 @@ pub fn combine(aggregates: &[(Column, Aggregate)], may_be_empty: bool, columns: 
 /// The value that a DISTINCT count or sum takes once, with its FILTER folded in.
 fn distinct_argument(aggregate: &Aggregate) -> Option<Expr> {
     let [argument] = aggregate.args.as_slice() else { return None };
-    if !aggregate.distinct || !matches!(aggregate.function, AggregateFunction::Count | AggregateFunction::Sum) {
+    let is_count_or_sum = matches!(aggregate.function, AggregateFunction::Count | AggregateFunction::Sum);
+    if !aggregate.distinct || !is_count_or_sum || aggregate.is_ordered_float_sum() {
         return None;
     }
     Some(match &aggregate.filter {

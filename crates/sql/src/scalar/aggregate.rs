@@ -3,8 +3,8 @@
 //! `avg(x)` becomes `sum(x) / count(x)`. Each of those is requested through a [`Request`], which adds it to the
 //! query's grouping or window unless an equal one is there already, and answers with the column that will hold it.
 
-use expr::{Aggregate, AggregateFunction, Coercion, Expr, SortKey};
-use model::{Result, SqlError, SqlState, Type};
+use expr::{Aggregate, AggregateFunction, Coercion, CompareOp, Expr, SortKey};
+use model::{Result, SqlError, SqlState, Type, Value};
 use plan::WindowFunction;
 
 use super::array::array_agg;
@@ -32,6 +32,7 @@ const ORDERED_SET: [&str; 3] = ["percentile_cont", "percentile_disc", "mode"];
 const MISSING: [&str; 7] =
     ["json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg", "xmlagg", "bit_xor", "range_agg"];
 const MAX_GROUPING_ARGUMENTS: usize = 31;
+const MAX_FRACTIONS: usize = 1001;
 
 pub(super) fn is_aggregate(name: &str) -> bool {
     [&PLAIN[..], &ORDERED_SET, &MISSING, &statistics::OF_ONE, &statistics::OF_TWO]
@@ -44,6 +45,8 @@ pub(super) struct Request<'b, 'a> {
     pub binder: &'b mut Binder<'a>,
     pub distinct: bool,
     pub filter: Option<Expr>,
+    /// The call's ORDER BY, which decides how a sum of floats is rounded.
+    float_order: Vec<SortKey>,
     place: Place,
 }
 
@@ -83,12 +86,14 @@ impl Request<'_, '_> {
             Type::Decimal { scale, .. } => Type::Decimal { precision: Type::MAX_PRECISION, scale },
             other => other,
         };
-        self.add(AggregateFunction::Sum, vec![value], Vec::new(), ty)
+        let order_by = if ty == Type::Float8 { self.float_order.clone() } else { Vec::new() };
+        self.add(AggregateFunction::Sum, vec![value], order_by, ty)
     }
 
     /// The [`expr::Moments`] of pairs of floats.
     pub fn moments(&mut self, x: Expr, y: Expr) -> Result<Expr> {
-        Ok(self.add(AggregateFunction::Moments, vec![expr::call("(moments)", vec![x, y])?], Vec::new(), Type::Bytea))
+        let pair = expr::call("(moments)", vec![x, y])?;
+        Ok(self.add(AggregateFunction::Moments, vec![pair], self.float_order.clone(), Type::Bytea))
     }
 
     fn plain(&mut self, name: &str, args: Vec<Expr>, order_by: Vec<SortKey>) -> Result<Expr> {
@@ -106,6 +111,7 @@ impl Request<'_, '_> {
                 ));
             }
             ("sum", [arg]) if is_summable(arg.ty()) => {
+                refuse(arg.ty() == Type::Float4 && !order_by.is_empty(), "ORDER BY in a sum of real")?;
                 let quicker = if matches!(self.place, Place::Group(_)) { self.sum_without_zeros(arg)? } else { None };
                 return Ok(quicker.unwrap_or_else(|| self.sum(arg.clone())));
             }
@@ -174,6 +180,9 @@ impl Request<'_, '_> {
             ("percentile_cont", 1) => AggregateFunction::PercentileCont,
             _ => return Err(missing),
         };
+        if let Some(fractions) = args.first().filter(|fractions| fractions.ty().element().is_some()) {
+            return self.percentiles(name, to(fractions.clone(), expr::array_type(Type::Float8)?)?, key);
+        }
         if function == AggregateFunction::PercentileCont && key.expr.ty() != Type::Interval {
             key.expr = to(key.expr, Type::Float8)?;
         }
@@ -184,6 +193,25 @@ impl Request<'_, '_> {
             let ty = expr.ty();
             self.add(function, args, vec![SortKey { expr, ..key }], ty)
         })
+    }
+
+    /// An array of percentiles, one for each fraction. They share one sort.
+    fn percentiles(&mut self, name: &str, fractions: Expr, mut key: SortKey) -> Result<Expr> {
+        let constant = if fractions.is_volatile() { None } else { self.binder.constant(&fractions)? };
+        let Some(Value::Bytes(bytes)) = constant else {
+            return Err(SqlError::unsupported("an array of fractions that is NULL or not constant"));
+        };
+        let count = expr::array_elements(&bytes, fractions.ty()).count();
+        refuse(!(1..=MAX_FRACTIONS).contains(&count), "an array of no fractions, or of more than 1,001,")?;
+        key.expr = self.binder.evaluated_once(key.expr);
+        let mut percentiles = Vec::new();
+        for fraction in expr::array_elements(&bytes, fractions.ty()) {
+            let key = SortKey { expr: self.binder.copy_of(&key.expr)?, ..key };
+            percentiles.push(self.ordered_set(name, vec![Expr::Literal(fraction, Type::Float8)], key)?);
+        }
+        let array = expr::call("array", percentiles)?;
+        let has_values = expr::compare(CompareOp::Gt, self.count(vec![key.expr]), Expr::bigint(0))?;
+        Ok(Expr::Case { otherwise: Box::new(Expr::null(array.ty())), branches: vec![(has_values, array)] })
     }
 }
 
@@ -221,7 +249,8 @@ impl Binder<'_> {
             Some(over) => Place::Window(self.over(over)?),
             None => Place::Group(self.aggregate_level(first_reference, "aggregate functions")?),
         };
-        let mut request = Request { binder: self, distinct: call.distinct, filter, place };
+        let float_order = order_by.iter().cloned().map(SortKey::by_key).collect();
+        let mut request = Request { binder: self, distinct: call.distinct, filter, float_order, place };
         match call.within_group {
             [] => request.plain(&call.name, args, order_by),
             [_] => request.ordered_set(&call.name, args, order_by.remove(0)),

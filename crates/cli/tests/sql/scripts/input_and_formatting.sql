@@ -1,0 +1,67 @@
+-- Corners of reading and writing values. Results are cast to text so that every digit is compared.
+SET timezone = 'Asia/Tokyo';
+
+-- An abbreviation means what it meant at the time.
+SELECT timestamptz '2013-02-03 09:00 MSK', timestamptz '2016-02-03 09:00 MSK', timestamptz '1975-02-03 09:00 SGT';
+SELECT timestamptz '2013-02-03 09:00+00' AT TIME ZONE 'MSK', timestamp '2013-02-03 09:00' AT TIME ZONE 'msk';
+SELECT make_timestamptz(2021, 7, 1, 0, 0, 0, 'ABC5DEF');
+SELECT make_timestamptz(2021, 7, 1, 0, 0, 0, '+17');
+SET timezone = '-2.5';
+SELECT timestamptz '2021-07-01 00:00+00';
+SET timezone = 'America/New_York';
+SELECT nullif(timestamp '2025-03-09 02:30', timestamptz '2020-01-01');
+
+-- Dates and times.
+SELECT timestamptz '2021-05-06 allballs', timestamp 'epoch 03:00';
+SELECT timestamp 'J2459000.25', timestamptz 'J2459000-03', timestamptz '20210506 070809-03';
+SELECT timestamp 'Mar 4 05:06:07 123456';
+SELECT date '2021-06-May';
+SELECT time '10:00 Europe/Paris';
+SELECT time '2021-05-06 10:00 Europe/Paris';
+-- expect: 0A000
+SELECT timestamp '294250-01-01';
+
+-- Intervals.
+SELECT interval '2.5 microseconds', interval '-1.5 us';
+SELECT interval 'P0003-04-05T06:07:08', interval 'P00030405T060708', interval 'P2e1D';
+SELECT interval '-9223372036854775808 us';
+SELECT interval '2:00 3 ms';
+SELECT interval '2000000000 years';
+
+-- Templates.
+SELECT n, to_timestamp('2021-05-06 07:08:59.995551', 'YYYY-MM-DD HH24:MI:SS.FF' || n) FROM generate_series(1, 6) n;
+SELECT to_timestamp('07.080.000900', 'SS.MS.US')::time;
+SELECT to_timestamp('2021-05-06 07:08 45', 'YYYY-MM-DD HH24:MI TZM');
+SELECT to_timestamp('2021 -05', 'YYYY TZH'), to_timestamp('2021-05', 'YYYY TZH');
+SELECT to_char(n * interval '1 year', 'RM|Q') FROM generate_series(-1, 2) n;
+SELECT to_char(42, 'FM99.'), to_char(42, 'B999'), to_char(-0.5, 'S.99'), to_char(9.999, '9.9EEEE');
+SELECT to_char(42, 'PR99');
+-- expect: 0A000
+SELECT to_char(42, '99.MI');
+SELECT to_number('3 4-', '9 9 S'), to_number('6 -', '9 S'), to_number('+6-', '9S');
+
+-- "char" reads an octal escape.
+SELECT '\103'::"char", '\000'::"char", '\104'::text::"char";
+-- expect: 0A000
+SELECT 'é'::"char";
+
+-- Floats are shown by digits that are nearer to them than to a neighbour.
+SELECT 1e23::float8::text, 3.355445e7::real::text, 2097152.25::real::text, 1e-4::float8::text, (-0.0::float8)::text;
+SELECT cbrt(27::float8)::text, asinh(0.3::float8)::text, acosh(1.1::float8)::text, atanh(0.7::float8)::text;
+SELECT 1.0000000596046447753906251::numeric::real::text;
+
+-- Places that a numeric cannot hold are an error, and are never dropped silently.
+-- expect: 22003
+SELECT length(round(2.5, 45)::text);
+-- expect: 22003
+SELECT 1e-45::float8::numeric;
+SELECT 1e-45::float8::numeric(10,2), round(2.5, 30)::text, to_char(1e30, repeat('9', 31) || '.' || repeat('9', 20));
+
+-- Functions that exist for one type exist for its kin, or are refused as unsupported.
+SELECT gcd(4.50, 6), lcm(4.50, 6), btrim('\x000100'::bytea, '\x00'), overlay('abc'::bytea placing 'Z' from 2);
+-- expect: 0A000
+SELECT '[1]'::json -> 0;
+-- expect: 0A000
+SELECT '1 2'::int2vector::int2[];
+SELECT ARRAY[1] = ARRAY[1::bigint];
+SELECT ARRAY[1] @> ARRAY[1::bigint];
