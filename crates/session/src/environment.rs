@@ -74,7 +74,9 @@ impl sql::Environment for Environment<'_> {
             ("session_user", []) => identifier(Some(self.catalog().roles().name_of(self.session_role()))),
             ("current_database" | "current_catalog", []) => identifier(Some(session.database.clone())),
             ("current_schema", []) => {
-                identifier(self.search_path().into_iter().find(|schema| self.catalog().has_schema(schema)))
+                let is_system = |schema: &str| matches!(schema, "pg_catalog" | "information_schema");
+                let exists = |schema: &String| is_system(schema) || self.catalog().has_schema(schema);
+                identifier(self.search_path().into_iter().find(exists))
             }
             ("pg_backend_pid", []) => (Value::Int(session.handle().pid.into()), Type::Int4),
             ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),

@@ -113,22 +113,27 @@ fn set_config(live: &Live, args: Args) -> Result<Value> {
 /// one row, provided that `current_setting` is not computed while planning. Other statements are refused.
 pub(crate) fn order_reads(statement: &mut Statement) -> Result<()> {
     let root = match statement {
-        Statement::Query(query) | Statement::CopyOut { query, .. } | Statement::Declare { query, .. } => &mut query.root,
+        Statement::Query(query) | Statement::CopyOut { query, .. } | Statement::Declare { query, .. } => {
+            &mut query.root
+        }
         Statement::Write(write) => &mut write.query.root,
         _ => return Ok(()),
     };
     let written = names_passed_to("set_config", root);
-    let may_be_written = |read: &Option<String>| written.iter().any(|name| name.is_none() || read.is_none() || name == read);
+    let may_be_written =
+        |read: &Option<String>| written.iter().any(|name| name.is_none() || read.is_none() || name == read);
     if written.is_empty() || !names_passed_to("current_setting", root).iter().any(may_be_written) {
         return Ok(());
     }
-    match root {
-        Logical::Project { input, exprs } if **input == Logical::unit() => {
-            exprs.iter_mut().for_each(|(_, expr)| keep_from_folding(expr));
-            Ok(())
-        }
-        _ => Err(SqlError::unsupported("current_setting of what set_config sets, in a statement with more than a SELECT list,")),
+    let mut node = root;
+    while let Logical::Project { input, exprs } = node {
+        exprs.iter_mut().for_each(|(_, expr)| keep_from_folding(expr));
+        node = input;
     }
+    if *node != Logical::unit() {
+        return Err(SqlError::unsupported("calling set_config and current_setting for the rows of a relation"));
+    }
+    Ok(())
 }
 
 /// The setting that each call names, if that is a constant.

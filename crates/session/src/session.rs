@@ -256,7 +256,8 @@ impl Session {
             let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
             let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
             (statement, view) = self.resolve(parsed, &arguments).await?;
-            let shape = |fields: &Fields| fields.iter().map(|field| (field.name.clone(), field.ty.oid())).collect::<Vec<_>>();
+            let shape =
+                |fields: &Fields| fields.iter().map(|field| (field.name.clone(), field.ty.oid())).collect::<Vec<_>>();
             if prepared.fields.as_ref().map(shape) != self.fields_of(&statement).as_ref().map(shape) {
                 return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
             }

@@ -295,7 +295,10 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
     let Some(definition) = definition(name) else {
         let is_users_own = name.contains('.') && !name.starts_with("ledgerline.");
         if is_users_own && !name.split('.').all(is_identifier) {
-            return Err(SqlError::new(SqlState::INVALID_NAME, format!("invalid configuration parameter name \"{name}\"")));
+            return Err(SqlError::new(
+                SqlState::INVALID_NAME,
+                format!("invalid configuration parameter name \"{name}\""),
+            ));
         }
         return if is_users_own || is_ignored_hint(name) { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
     };

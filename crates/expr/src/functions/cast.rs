@@ -33,6 +33,9 @@ pub fn fixed_scale_of(ty: Type) -> Option<u8> {
 
 /// Whether the cast leaves every value held as it was.
 pub fn keeps_bits(from: Type, to: Type) -> bool {
+    if matches!(from, Type::Int2Vector | Type::OidVector) {
+        return from == to;
+    }
     if let (Some(from), Some(to)) = (from.element(), to.element()) {
         return keeps_bits(from, to) && (from == to || !matches!(from, Type::Char(_)));
     }

@@ -158,7 +158,11 @@ impl Picture {
         if self.has(Mark::Exponent) {
             let spelled = format!("{:.*e}", self.places, value.abs()).replace('.', "");
             let (figures, exponent) = spelled.split_once('e').expect("the format has an exponent");
-            return Ok(self.scientific(value < 0.0, figures.split_at(1), exponent.parse().expect("an exponent is an integer")));
+            return Ok(self.scientific(
+                value < 0.0,
+                figures.split_at(1),
+                exponent.parse().expect("an exponent is an integer"),
+            ));
         }
         let value = (value * 10_f64.powi(self.shift as i32)).clamp(f64::MIN, f64::MAX);
         let places = self.places.min(significant.saturating_sub(format!("{:.0}", value.abs()).len()));

@@ -149,11 +149,9 @@ impl Reader<'_> {
             self.skip(2);
         }
         match self.get(field) {
-            Some(earlier) if earlier != value && field != Field::Quarter => fail!(
-                INVALID_DATETIME_FORMAT,
-                "conflicting values for \"{}\" field in formatting string",
-                slot.keyword
-            ),
+            Some(earlier) if earlier != value && field != Field::Quarter => {
+                fail!(INVALID_DATETIME_FORMAT, "conflicting values for \"{}\" field in formatting string", slot.keyword)
+            }
             _ => {
                 self.values.extend((value != 0).then_some((field, value)));
                 Ok(())
@@ -175,7 +173,8 @@ impl Reader<'_> {
             }
             Field::ZoneHour => {
                 // A minus may have been taken for a separator that stood for a blank.
-                let follows_minus = self.spare_blanks > 0 && self.text[..self.text.len() - self.rest.len()].ends_with('-');
+                let follows_minus =
+                    self.spare_blanks > 0 && self.text[..self.text.len() - self.rest.len()].ends_with('-');
                 let has_sign = self.rest.starts_with(['+', '-', ' ']);
                 let is_west = if has_sign { self.rest.starts_with('-') } else { follows_minus };
                 self.zone_sign = Some(if is_west { -1 } else { 1 });
@@ -302,7 +301,11 @@ impl Reader<'_> {
         };
         let Some(time) = sum(&clock) else { return self.out_of_range() };
         let Some(offset) = sum(&[(or_zero(ZoneHour), 16, HOUR), (or_zero(ZoneMinute), 60, MINUTE)]) else {
-            return fail!(INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement out of range: \"{}\"", self.text);
+            return fail!(
+                INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
+                "time zone displacement out of range: \"{}\"",
+                self.text
+            );
         };
         Ok(Moment { days, time, offset: self.zone_sign.map(|sign| sign * offset), places: self.places })
     }

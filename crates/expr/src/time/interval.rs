@@ -1,6 +1,6 @@
 //! Arithmetic with intervals. Months, days and time are kept apart, since neither months nor days have one length.
 
-use model::{Interval, Result, SqlError};
+use model::{Interval, Result};
 
 use super::calendar::{Civil, days_in_month};
 use super::zone::Zone;
@@ -96,7 +96,7 @@ pub fn between(later: i64, earlier: i64) -> Result<Interval> {
 /// The difference as people count it, field by field, borrowing the length of the earlier month.
 pub fn age(later: i64, earlier: i64) -> Result<Interval> {
     if !is_finite(later) || !is_finite(earlier) {
-        return Err(SqlError::unsupported("the age of an infinity"));
+        return Err(out_of_range("timestamp"));
     }
     if later < earlier {
         return negate(age(earlier, later)?);

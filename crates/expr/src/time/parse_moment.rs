@@ -119,10 +119,14 @@ impl Fields {
             // A time may have a date before it, to settle its zone's offset.
             let may_be_date = self.is_time_only && position == 0;
             match token {
-                Token::Compound(text) if may_be_date && (ends_with_compound || matches!(next, Some(Token::Clock(_)))) => {
+                Token::Compound(text)
+                    if may_be_date && (ends_with_compound || matches!(next, Some(Token::Clock(_)))) =>
+                {
                     self.read_date(text)?;
                 }
-                Token::Number(text) if may_be_date && ends_with_compound && text.contains('.') => self.read_date(text)?,
+                Token::Number(text) if may_be_date && ends_with_compound && text.contains('.') => {
+                    self.read_date(text)?
+                }
                 Token::Compound(text) => self.read_compound(text)?,
                 Token::Number(text) => self.read_number(text)?,
                 Token::Clock(text) => self.read_clock(text)?,

@@ -25,7 +25,10 @@ pub enum Token<'a> {
     /// Parts joined by punctuation: a date, or a zone's name.
     Compound(&'a str),
     /// What follows a sign and starts with a digit: an offset from UTC, or a field of an interval.
-    Signed { is_negative: bool, digits: &'a str },
+    Signed {
+        is_negative: bool,
+        digits: &'a str,
+    },
     Word(&'a str),
 }
 

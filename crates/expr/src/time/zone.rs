@@ -1,6 +1,6 @@
 //! Time zones. The rules are compiled in, so every host of a cluster agrees on them whatever its system has.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use jiff::Timestamp;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
@@ -33,6 +33,8 @@ pub enum Zone {
     Utc,
     /// Microseconds east of Greenwich.
     Fixed(i64),
+    /// The same, with the name that a POSIX rule gave it.
+    FixedWithName(i64, Arc<str>),
     Ruled(TimeZone),
     /// Whatever the abbreviation last meant in the zone.
     Abbreviation(&'static str, TimeZone),
@@ -48,7 +50,7 @@ impl Zone {
         match rules.or_else(|_| TimeZone::posix(&[name, DEFAULT_SUMMER].concat())) {
             Ok(rules) if !rules.is_unknown() => Ok(Zone::Ruled(rules)),
             _ => match posix_offset(name) {
-                Some(west) => Ok(Zone::Fixed(-west)),
+                Some((label, west)) => Ok(Zone::FixedWithName(-west, label.to_ascii_uppercase().into())),
                 None => fail!(INVALID_PARAMETER_VALUE, "time zone \"{name}\" not recognized"),
             },
         }
@@ -74,7 +76,7 @@ impl Zone {
     pub fn fixed_offset(&self) -> Option<i64> {
         match self {
             Zone::Utc => Some(0),
-            Zone::Fixed(offset) => Some(*offset),
+            Zone::Fixed(offset) | Zone::FixedWithName(offset, _) => Some(*offset),
             Zone::Ruled(_) | Zone::Abbreviation(..) => None,
         }
     }
@@ -85,7 +87,8 @@ impl Zone {
             Zone::Abbreviation(abbreviation, rules) => {
                 let at = within_rules(instant.saturating_add(SECOND));
                 let uses = rules.preceding(at).chain(rules.following(at));
-                let offset = uses.filter(|change| change.abbreviation() == *abbreviation).map(|change| change.offset()).next();
+                let offset =
+                    uses.filter(|change| change.abbreviation() == *abbreviation).map(|change| change.offset()).next();
                 i64::from(offset.unwrap_or_else(|| rules.to_offset(within_rules(instant))).seconds()) * SECOND
             }
             _ => self.fixed_offset().unwrap_or(0),
@@ -96,6 +99,7 @@ impl Zone {
         match self {
             Zone::Utc => "UTC".to_owned(),
             Zone::Fixed(_) => String::new(),
+            Zone::FixedWithName(_, name) => name.to_string(),
             Zone::Abbreviation(abbreviation, _) => (*abbreviation).to_owned(),
             Zone::Ruled(rules) => rules.to_offset_info(within_rules(instant)).abbreviation().to_owned(),
         }
@@ -134,11 +138,11 @@ fn within_rules(instant: i64) -> Timestamp {
     Timestamp::from_second(instant.div_euclid(SECOND)).unwrap_or(Timestamp::MIN)
 }
 
-/// The offset of a POSIX rule without summer time, such as `+5`, `X-05:30` or `<+3>-3`. It counts westwards.
-fn posix_offset(rule: &str) -> Option<i64> {
-    let signed = match rule.strip_prefix('<') {
-        Some(quoted) => quoted.split_once('>')?.1,
-        None => rule.trim_start_matches(|c: char| c.is_ascii_alphabetic()),
+/// The name and offset of a POSIX rule without summer time, such as `+5`, `X-05:30` or `<+3>-3`. The offset counts westwards.
+fn posix_offset(rule: &str) -> Option<(&str, i64)> {
+    let (name, signed) = match rule.strip_prefix('<') {
+        Some(quoted) => quoted.split_once('>')?,
+        None => rule.split_at(rule.find(|c: char| !c.is_ascii_alphabetic())?),
     };
     let mut parts = signed.strip_prefix(['+', '-']).unwrap_or(signed).split(':');
     let mut offset = 0;
@@ -146,7 +150,7 @@ fn posix_offset(rule: &str) -> Option<i64> {
         let count = part.parse::<u8>().ok().filter(|&count| count <= most && !part.starts_with('+'))?;
         offset += i64::from(count) * unit;
     }
-    parts.next().is_none().then_some(if signed.starts_with('-') { -offset } else { offset })
+    parts.next().is_none().then_some((name, if signed.starts_with('-') { -offset } else { offset }))
 }
 
 /// `+05`, `-03:30`, or with seconds if it has any.

@@ -7,7 +7,7 @@ SELECT timestamptz '2013-02-03 09:00+00' AT TIME ZONE 'MSK', timestamp '2013-02-
 SELECT make_timestamptz(2021, 7, 1, 0, 0, 0, 'ABC5DEF');
 SELECT make_timestamptz(2021, 7, 1, 0, 0, 0, '+17');
 SET timezone = '-2.5';
-SELECT timestamptz '2021-07-01 00:00+00';
+SELECT timestamptz '2021-07-01 00:00+00', to_char(timestamptz '2021-07-01 00:00+00', 'TZ');
 SET timezone = 'America/New_York';
 SELECT nullif(timestamp '2025-03-09 02:30', timestamptz '2020-01-01');
 

@@ -58,6 +58,10 @@ SET app."not a name" = 1;
 
 -- Names have the type name.
 SELECT pg_typeof(current_user), pg_typeof(session_user), pg_typeof(current_database()), current_schema;
+BEGIN;
+SET LOCAL search_path = nowhere, pg_catalog;
+SELECT current_schema;
+ROLLBACK;
 
 -- A prepared statement keeps its columns.
 PREPARE everything AS SELECT * FROM kept;
