@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use expr::Expr;
+use expr::{Column, Expr};
 use model::Type::{Bool, Text};
 use model::{Result, SqlError, SqlState, Type, Value};
 use parking_lot::Mutex;
@@ -125,15 +125,35 @@ pub(crate) fn order_reads(statement: &mut Statement) -> Result<()> {
     if written.is_empty() || !names_passed_to("current_setting", root).iter().any(may_be_written) {
         return Ok(());
     }
+    let unsupported = || SqlError::unsupported("calling set_config and current_setting for the rows of a relation");
     let mut node = root;
     while let Logical::Project { input, exprs } = node {
+        while merge_projection(exprs, input) {}
+        // Whatever is left beneath is computed first, though it may have been written later.
+        if exprs.iter().any(|(_, expr)| expr.has_effect()) && !names_passed_to("current_setting", input).is_empty() {
+            return Err(unsupported());
+        }
         exprs.iter_mut().for_each(|(_, expr)| keep_from_folding(expr));
         node = input;
     }
-    if *node != Logical::unit() {
-        return Err(SqlError::unsupported("calling set_config and current_setting for the rows of a relation"));
+    if *node == Logical::unit() { Ok(()) } else { Err(unsupported()) }
+}
+
+/// The binder computes a SELECT list's effects after its other outputs. This puts them back in one list, in the order
+/// in which they were written. Returns whether it removed a projection.
+fn merge_projection(outputs: &mut [(Column, Expr)], input: &mut Logical) -> bool {
+    let Logical::Project { input: lower_input, exprs: lower } = input else { return false };
+    let only_passes = outputs.iter().all(|(_, expr)| expr.as_column().is_some() || expr.columns().is_empty());
+    if !only_passes || lower.iter().any(|(_, expr)| expr.is_volatile()) {
+        return false;
     }
-    Ok(())
+    for (_, output) in outputs {
+        if let Some((_, expr)) = lower.iter().find(|(column, _)| output.as_column() == Some(*column)) {
+            *output = expr.clone();
+        }
+    }
+    *input = std::mem::replace(&mut **lower_input, Logical::unit());
+    true
 }
 
 /// The setting that each call names, if that is a constant.

@@ -51,6 +51,7 @@ SET app.step = 'a';
 SELECT current_setting('app.step') AS before, set_config('app.step', 'b', false), current_setting('app.step') AS after;
 SELECT set_config('app.step', current_setting('app.step') || 'c', false) || current_setting('app.step');
 SELECT set_config('app.fresh', 'x', true), current_setting('app.fresh');
+SELECT current_setting('app.step'), x FROM (SELECT set_config('app.step', 'd', false) AS x) s;
 SELECT set_config('app.other', n::text, false), current_setting('app.step') FROM kept;
 -- expect: 0A000
 SELECT set_config('app.step', n::text, false), current_setting('app.step') FROM kept;
