@@ -80,3 +80,55 @@ records only rounded values, so every query goes to both, and names, types and t
 
 The first run gave one wrong answer in 5.46 million. Integer division took a divisor of *one row* for a constant, and divided by
 the value that lay beneath its NULL (a82c1d1). A sample of 100,000 queries had not met it, so run the whole after changing a kernel.
+
+## PostgreSQL's and Cloudberry's regression SQL
+
+An independent review ran other projects' SQL and found wrong answers that five million of our own queries had missed. `bench/regress.py`
+makes that repeatable. None of that SQL is in this repository; the cases in our scripts are our own.
+
+The suites' expected files are of no use to us: they hold plans, messages and another DateStyle, and after the first refusal every later line differs.
+So each statement goes to a live PostgreSQL 15 too. Three problems had to be solved.
+
+**Keeping the databases equal.** One statement in seven is refused. A list of statements to skip would go stale, and would hide what it listed.
+Instead each statement runs in a transaction or savepoint of its own on both sides, and is kept only if both succeeded and agreed. A write's answer includes its
+table's rows afterwards (up to 20,000, or 200 after plain VALUES), so a wrong write is reported where it happens. The price is that an error never aborts a
+transaction block, so that behaviour is left to `transactions.sql`. PREPARE and FETCH survive a rollback, which we had forgotten; the first run reported their echoes.
+
+**Telling a wrong answer from one that SQL leaves open.** Excusing every query with LIMIT, a window or `array_agg` would excuse the queries that are most likely to be wrong.
+Instead, when rows differ, PostgreSQL is asked eight more times: with its tables shuffled, with other plans, and with the ties of ORDER BY and `row_number()` broken.
+Columns that never change must still agree with ours. That excuses 176 statements. It cannot shuffle a VALUES list, so three ties are still reported, and one more in some runs.
+The rules that go by words, for the clock and for the catalogs, at first excused types as well as rows, and hid that `current_database()` was `text`. Now they excuse only rows.
+They still excuse the text of `pg_get_viewdef`.
+
+**Safety.** The suites run shell commands and load C functions. Backslash commands are only read, only listed kinds of statement are sent, and PostgreSQL's role has no privileges.
+That last costs 485 statements. Roles and grants are not run at all, nor the 261 statements that need a variable from `\gset`.
+
+| Of 150,335 statements | 2ae11d2 | After the fixes to types, functions and sessions |
+| --- | ---: | ---: |
+| different rows | 105 | 18 |
+| different names, types or tag | 116 | 81 |
+| answered where PostgreSQL fails | 173 | 139 |
+| blames a query that PostgreSQL answers | 1,002 | 629 |
+| another SQLSTATE | 1,672 | 1,600 |
+| internal error | 6 | 6 |
+
+Most of the fall in the fourth row is honesty and not function: JSON's operators, for one, now give 0A000. Most of what remains lies in the parser and binder.
+
+### Mending the class
+
+Most of the wrong rows came from reading dates. Our readers had been written from PostgreSQL's manual, and collected a date's numbers in order to assign them last. PostgreSQL decides
+each token as it comes, so patching each case would have left the next suite's cases. The readers of timestamps, intervals and `to_timestamp` now go by the same order
+of decisions, and `bench/expressions.txt` puts their inputs together at random. With `--per-template 2000 --zone America/New_York`, of some 125,000 expressions 1,248 had
+another value and 858 were wrongly accepted before. Afterwards 19 were wrongly accepted, and 38 had another value, in two corners of `to_char` that were then mended too.
+
+That found what neither suite has:
+
+- `1e23` and some large `real`s were shown by digits that lie exactly halfway to the next float.
+- `nullif` of a timestamp and a timestamptz moved a time that the clocks skip.
+- By reading, `1e-45::float8::numeric` was 0.
+
+Where PostgreSQL's `to_char` ends its text early by accident, we refuse rather than copy the accident. `cbrt(27)` is 3.0000000000000004 in glibc and 3 in Rust, which is right;
+we call glibc, since the reference is PostgreSQL's answer. `round(1.5, 50)` now fails, because a `numeric` has no room for the zeros, and `length` of its text showed that.
+
+`current_setting` was first made merely volatile, so that it is not folded while planning. That was not enough: the binder computes effects after the other outputs, and columns are computed
+one at a time. It is right for a plain SELECT list, and other statements that set and read one setting are refused.

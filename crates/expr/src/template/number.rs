@@ -187,6 +187,7 @@ impl Picture {
         let unsigned = number.trim_start_matches('-');
         let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
         let mut figures = self.figures(whole, fraction, places).into_iter();
+        let overflows = whole.len() > self.whole_digits;
         let blank = is_filled.then_some(' ');
         let plus_or_minus = Some(if is_negative { '-' } else { '+' });
         let is_figure = |mark: &Mark| mark.is_digit() || *mark == Mark::Point;
@@ -194,7 +195,7 @@ impl Picture {
         let from_sign = self.marks.iter().skip_while(|&&mark| mark != Mark::Sign);
         let mut before_sign = self.marks.iter().take_while(|&&mark| mark != Mark::Sign);
         let sign_trails = before_sign.any(|&mark| mark == Mark::Point)
-            || !from_sign.take_while(|&&mark| mark != Mark::Point).any(|mark| mark.is_digit());
+            || self.shift == 0 && !from_sign.take_while(|&&mark| mark != Mark::Point).any(|mark| mark.is_digit());
         let (mut opening, closing) = match is_negative {
             _ if self.has(Mark::Sign) && sign_trails => (None, plus_or_minus),
             _ if self.has(Mark::Sign) => (plus_or_minus, None),
@@ -220,7 +221,7 @@ impl Picture {
                 Mark::Minus => out.extend(if is_negative { Some('-') } else { blank }),
                 Mark::Plus => out.extend(if is_negative { blank } else { Some('+') }),
                 Mark::FixedSign => out.extend(plus_or_minus),
-                Mark::Ordinal { is_upper } if !is_negative && !self.has(Mark::Point) && !out.ends_with('#') => {
+                Mark::Ordinal { is_upper } if !is_negative && !self.has(Mark::Point) && !overflows => {
                     out += &ordinal_suffix(whole, is_upper);
                 }
                 Mark::Roman { is_upper } => {
