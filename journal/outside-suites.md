@@ -96,7 +96,7 @@ transaction block, so that behaviour is left to `transactions.sql`. PREPARE and 
 
 **Telling a wrong answer from one that SQL leaves open.** Excusing every query with LIMIT, a window or `array_agg` would excuse the queries that are most likely to be wrong.
 Instead, when rows differ, PostgreSQL is asked eight more times: with its tables shuffled, with other plans, and with the ties of ORDER BY and `row_number()` broken.
-Columns that never change must still agree with ours. That excuses 176 statements. It cannot shuffle a VALUES list, so three ties are still reported, and one more in some runs.
+Columns that never change must still agree with ours. That excuses 176 statements. It cannot shuffle a VALUES list, so four ties are still reported, and one more in some runs.
 The rules that go by words, for the clock and for the catalogs, at first excused types as well as rows, and hid that `current_database()` was `text`. Now they excuse only rows.
 They still excuse the text of `pg_get_viewdef`.
 
@@ -120,6 +120,7 @@ Most of the wrong rows came from reading dates. Our readers had been written fro
 each token as it comes, so patching each case would have left the next suite's cases. The readers of timestamps, intervals and `to_timestamp` now go by the same order
 of decisions, and `bench/expressions.txt` puts their inputs together at random. With `--per-template 2000 --zone America/New_York`, of some 125,000 expressions 1,248 had
 another value and 858 were wrongly accepted before. Afterwards 19 were wrongly accepted, and 38 had another value, in two corners of `to_char` that were then mended too.
+A fresh seed then gave one other value, for a Julian day beside an ISO week, which is mended as well.
 
 That found what neither suite has:
 

@@ -253,6 +253,7 @@ impl Reader<'_> {
         let mut whole = self.get(Field::Julian).map(|julian| julian - JULIAN_1970);
         if let Some(monday) = first_day_of(Field::Week).filter(|_| is_iso) {
             let since_monday = self.get(Field::DayOfWeek).map_or(0, |day| if day > 1 { day - 2 } else { 6 });
+            let year = whole.map(|days| Civil::of(days).year).or(year);
             whole = Some(iso_year_start(year.unwrap_or(0)) + monday - 1 + since_monday);
         }
         let mut date = whole.map_or(Civil { year: year.unwrap_or(0), month: 1, day: 1 }, Civil::of);

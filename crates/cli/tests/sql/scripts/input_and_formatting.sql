@@ -33,6 +33,7 @@ SELECT n, to_timestamp('2021-05-06 07:08:59.995551', 'YYYY-MM-DD HH24:MI:SS.FF' 
 SELECT to_timestamp('07.080.000900', 'SS.MS.US')::time;
 SELECT to_timestamp('2021-05-06 07:08 45', 'YYYY-MM-DD HH24:MI TZM');
 SELECT to_timestamp('2021 -05', 'YYYY TZH'), to_timestamp('2021-05', 'YYYY TZH');
+SELECT to_date('2459000 3', 'J IW');
 SELECT to_char(n * interval '1 year', 'RM|Q') FROM generate_series(-1, 2) n;
 SELECT to_char(42, 'FM99.'), to_char(42, 'B999'), to_char(-0.5, 'S.99'), to_char(9.999, '9.9EEEE');
 SELECT to_char(4.2, '99V9S'), to_char(420, '99 th');
