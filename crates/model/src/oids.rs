@@ -97,7 +97,7 @@ impl Type {
 
     pub fn oid(self) -> u32 {
         match self {
-            Type::Array(element) => element.ty().known().map_or(0, |known| known.array_oid),
+            Type::Array(element) | Type::ZeroBasedArray(element) => element.ty().known().map_or(0, |known| known.array_oid),
             _ => self.known().map_or(0, |known| known.oid),
         }
     }
@@ -114,7 +114,7 @@ impl Type {
         match self {
             Type::Decimal { precision, scale } => (i32::from(precision) << 16 | i32::from(scale)) + MODIFIER_BASE,
             Type::Char(Some(length)) | Type::Varchar(Some(length)) => length as i32 + MODIFIER_BASE,
-            Type::Array(element) => element.modifier,
+            Type::Array(element) | Type::ZeroBasedArray(element) => element.modifier,
             _ => NO_MODIFIER,
         }
     }
@@ -129,7 +129,7 @@ impl Type {
             (Type::Decimal { .. }, None) => Type::Numeric,
             (Type::Varchar(_), length) => Type::Varchar(length),
             (Type::Char(_), length) => Type::Char(length),
-            (Type::Array(element), _) => element.ty().with_modifier(modifier).array().unwrap_or(self),
+            (Type::Array(element) | Type::ZeroBasedArray(element), _) => element.ty().with_modifier(modifier).array().unwrap_or(self),
             _ => self,
         }
     }

@@ -63,6 +63,8 @@ pub enum Type {
     OidVector,
     /// The only record: an array's element `x` and its place `n`, as `information_schema._pg_expandarray` gives them.
     Numbered(Element),
+    /// What a cast to an array makes of an `int2vector` or `oidvector`: to a client an array, but with subscripts from 0.
+    ZeroBasedArray(Element),
 }
 
 /// What an oid may stand for.
@@ -117,6 +119,7 @@ impl Type {
             Type::Name | Type::InternalChar | Type::Json | Type::Void => Layout::Text,
             Type::Uuid | Type::Bytea | Type::Reg(_) => Layout::Bytes,
             Type::Array(_) | Type::Int2Vector | Type::OidVector | Type::Numbered(_) => Layout::Bytes,
+            Type::ZeroBasedArray(_) => Layout::Bytes,
         }
     }
 
@@ -127,7 +130,7 @@ impl Type {
     /// The type of the elements, if this is any kind of array.
     pub fn element(self) -> Option<Type> {
         match self {
-            Type::Array(element) => Some(element.ty()),
+            Type::Array(element) | Type::ZeroBasedArray(element) => Some(element.ty()),
             Type::Int2Vector => Some(Type::Int2),
             Type::OidVector => Some(Type::Oid),
             _ => None,
@@ -136,7 +139,7 @@ impl Type {
 
     /// The subscript of an array's first element.
     pub fn lower_bound(self) -> i64 {
-        if matches!(self, Type::Int2Vector | Type::OidVector) { 0 } else { 1 }
+        if matches!(self, Type::Int2Vector | Type::OidVector | Type::ZeroBasedArray(_)) { 0 } else { 1 }
     }
 
     pub fn is_integer(self) -> bool {
@@ -222,7 +225,7 @@ impl fmt::Display for Type {
             Type::Reg(Registry::Procedure) => "regprocedure",
             Type::Reg(Registry::Namespace) => "regnamespace",
             Type::Reg(Registry::Role) => "regrole",
-            Type::Array(element) => return write!(f, "{}[]", element.ty()),
+            Type::Array(element) | Type::ZeroBasedArray(element) => return write!(f, "{}[]", element.ty()),
             Type::Int2Vector => "int2vector",
             Type::OidVector => "oidvector",
             Type::Numbered(_) => "record",

@@ -1,7 +1,7 @@
 //! What casts compute. Which of them are allowed where is the business of `typing`.
 
 use arrow::array::ArrayRef;
-use model::{Interval, Layout, Numeric, Result, SqlError, Type};
+use model::{Interval, Layout, Numeric, Result, Type};
 
 use super::decimal::by_numerics;
 use super::string::build_text;
@@ -31,10 +31,16 @@ pub fn fixed_scale_of(ty: Type) -> Option<u8> {
     }
 }
 
+/// Whether the cast is between an array that starts at 0 and one that starts at 1. Neither can stand for the other.
+fn moves_subscripts(from: Type, to: Type) -> bool {
+    use Type::{Array, ZeroBasedArray};
+    matches!((from, to), (ZeroBasedArray(_), Array(_)) | (Array(_), ZeroBasedArray(_)))
+}
+
 /// Whether the cast leaves every value held as it was.
 pub fn keeps_bits(from: Type, to: Type) -> bool {
-    if matches!(from, Type::Int2Vector | Type::OidVector) {
-        return from == to;
+    if moves_subscripts(from, to) {
+        return false;
     }
     if let (Some(from), Some(to)) = (from.element(), to.element()) {
         return keeps_bits(from, to) && (from == to || !matches!(from, Type::Char(_)));
@@ -73,9 +79,7 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
             Ok(convert(texts, from, to, explicit, clock)?.into_owned())
         }
         (Cell::Text(spelled), _) => Ok(text::read(&spelled, to, clock)?.into_owned()),
-        (Cell::Bytes(bytes), Array(_)) if explicit && matches!(from, Int2Vector | OidVector) && !bytes.is_empty() => {
-            Err(SqlError::unsupported(format_args!("casting {from} to an array, which would start at subscript 0,")))
-        }
+        (Cell::Bytes(bytes), _) if moves_subscripts(from, to) && !bytes.is_empty() => Err(crate::array::other_lower_bound()),
         (Cell::Bytes(bytes), _) if let Some(element) = to.element() => {
             let elements = Elements::of(&bytes, from);
             let from = elements.ty;

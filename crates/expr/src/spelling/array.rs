@@ -17,9 +17,16 @@ fn is_space(c: char) -> bool {
     matches!(c, ' ' | '\t'..='\r')
 }
 
+fn is_vector(ty: Type) -> bool {
+    matches!(ty, Type::Int2Vector | Type::OidVector)
+}
+
 pub fn read_text(text: &str, ty: Type, clock: &Clock) -> Result<Cell<'static>> {
     let element = element_of(ty);
-    if ty.lower_bound() == 0 {
+    if let Type::ZeroBasedArray(_) = ty {
+        return Err(other_lower_bound());
+    }
+    if is_vector(ty) {
         return array::collect(text.split_ascii_whitespace().map(|item| text::read(item, element, clock)), element);
     }
     let malformed =
@@ -88,8 +95,11 @@ fn read_item(characters: &mut Peekable<Chars>) -> Option<Option<String>> {
 }
 
 pub fn write_text(array: &[u8], ty: Type, zone: &Zone, out: &mut Vec<u8>) {
-    let (elements, is_vector) = (Elements::of(array, ty), ty.lower_bound() == 0);
+    let (elements, is_vector) = (Elements::of(array, ty), is_vector(ty));
     let (element, mut item) = (elements.ty, Vec::new());
+    if matches!(ty, Type::ZeroBasedArray(_)) && !array.is_empty() {
+        out.extend(format!("[0:{}]=", elements.clone().count() - 1).bytes());
+    }
     out.extend((!is_vector).then_some(b'{'));
     for (position, cell) in elements.cells().enumerate() {
         out.extend((position > 0).then_some(if is_vector { b' ' } else { b',' }));

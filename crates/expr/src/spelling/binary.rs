@@ -34,7 +34,7 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
         Type::Void => "".into(),
         Type::Oid => u32::from_be_bytes(exactly(bytes, ty)?).into(),
         Type::Reg(_) => reg::nameless(u32::from_be_bytes(exactly(bytes, ty)?)).into(),
-        Type::Array(_) | Type::Int2Vector | Type::OidVector => array::read_binary(bytes, ty)?,
+        Type::Array(_) | Type::ZeroBasedArray(_) | Type::Int2Vector | Type::OidVector => array::read_binary(bytes, ty)?,
         Type::Numbered(_) => return Err(SqlError::unsupported("input of a record")),
         Type::Bool => (exactly(bytes, ty)? != [0]).into(),
         Type::Int2 => Cell::Int(i16::from_be_bytes(exactly(bytes, ty)?).into()),

@@ -34,6 +34,9 @@ pub(super) fn concatenation(left: Type, right: Type) -> Option<&'static str> {
     }
 }
 
+/// The functions whose result starts at the same subscript as their argument.
+const KEEP_LOWER_BOUND: [&str; 5] = ["array_cat", "array_append", "array_prepend", "array_remove", "array_replace"];
+
 /// Leaves the arguments of any other function as they are.
 pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<Expr>> {
     let Some(overload) = overloads(name).first().filter(|each| each.takes_arrays() && each.takes(args.len())) else {
@@ -59,6 +62,10 @@ pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<E
     let element = common_type(name, &elements).map_err(|_| mismatch())?;
     let convert = |(position, arg): (usize, Expr)| match overload.parameter(position) {
         ANY_ARRAY if arg.ty().element() != Some(element) => coerce(arg, array_type(element)?, Coercion::Implicit),
+        // The result would have to start at 0 too, so this cast refuses all but an empty array.
+        ANY_ARRAY if matches!(arg.ty(), Type::ZeroBasedArray(_)) && KEEP_LOWER_BOUND.contains(&name) => {
+            coerce(arg, array_type(element)?, Coercion::Implicit)
+        }
         ANY => array_type(element).and_then(|_| coerce(arg, element, Coercion::Implicit)),
         _ => Ok(arg),
     };
@@ -70,8 +77,9 @@ pub fn compare_any(op: CompareOp, value: Expr, array: Expr) -> Result<Expr> {
     let (ty, element) = (value.ty(), array.ty().element().unwrap_or(Type::Unknown));
     let shared = comparison_type(ty, element).ok_or_else(|| no_such_operator(op.symbol(), &[ty, element]))?;
     let shared = if shared == Type::Unknown { Type::Text } else { shared };
-    let args =
-        vec![coerce(value, shared, Coercion::Implicit)?, coerce(array, array_type(shared)?, Coercion::Implicit)?];
+    // An explicit cast leaves subscripts that start at 0 as they are.
+    let coercion = if array.ty().lower_bound() == 0 { Coercion::Explicit } else { Coercion::Implicit };
+    let args = vec![coerce(value, shared, Coercion::Implicit)?, coerce(array, array_type(shared)?, coercion)?];
     call(&format!("{}any", op.symbol()), args)
 }
 

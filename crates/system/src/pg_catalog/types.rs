@@ -49,7 +49,7 @@ pub fn spell_type_with_oid(oid: u32, modifier: Option<i32>) -> Option<String> {
 /// Its `typname`.
 pub fn type_name(ty: Type) -> String {
     match ty {
-        Type::Array(element) => format!("_{}", type_name(element.ty())),
+        Type::Array(element) | Type::ZeroBasedArray(element) => format!("_{}", type_name(element.ty())),
         _ => TYPES.iter().find(|known| known.oid == ty.oid()).map_or("unknown", |known| known.name).to_owned(),
     }
 }
@@ -57,7 +57,7 @@ pub fn type_name(ty: Type) -> String {
 /// As SQL spells it. A modifier of -1 says that there is no limit, whereas `None` says nothing.
 pub fn spell_type(ty: Type, modifier: Option<i32>) -> String {
     match (ty.with_modifier(modifier.unwrap_or(-1)), modifier) {
-        (Type::Array(element), _) => format!("{}[]", spell_type(element.ty(), modifier)),
+        (Type::Array(element) | Type::ZeroBasedArray(element), _) => format!("{}[]", spell_type(element.ty(), modifier)),
         (Type::Decimal { precision, scale }, _) => format!("{ty}({precision},{scale})"),
         (Type::Varchar(Some(length)) | Type::Char(Some(length)), _) => format!("{ty}({length})"),
         // `character` would be read back as `character(1)`.

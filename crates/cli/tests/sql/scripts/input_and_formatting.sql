@@ -63,7 +63,16 @@ SELECT 1e-45::float8::numeric(10,2), round(2.5, 30)::text, to_char(1e30, repeat(
 SELECT gcd(4.50, 6), lcm(4.50, 6), btrim('\x000100'::bytea, '\x00'), overlay('abc'::bytea placing 'Z' from 2);
 -- expect: 0A000
 SELECT '[1]'::json -> 0;
--- expect: 0A000
-SELECT '1 2'::int2vector::int2[];
 SELECT ARRAY[1] = ARRAY[1::bigint];
 SELECT ARRAY[1] @> ARRAY[1::bigint];
+
+-- A vector that is cast to an array still starts at subscript 0.
+SELECT '4 7'::int2vector::int2[], '4 7'::int2vector::int[]::text, '4 7'::oidvector::oid[], ''::int2vector::int2[];
+SELECT a, a[0], a[0:0], array_lower(a, 1), array_position(a, 7::int2), 7 = ANY (a), a @> '{4}', array_to_string(a, ','), pg_typeof(a) FROM (SELECT v::int2[] AS a FROM (VALUES ('4 7'::int2vector), ('9'), (NULL)) t (v)) s;
+SELECT unnest(v::int2[]), generate_subscripts(v::int2[], 1) FROM (VALUES ('4 7'::int2vector), ('9')) t (v);
+SELECT v::int2[] = '4 7'::int2vector::int2[], CASE WHEN v[0] = 4 THEN v::int2[] END, to_json(v::int2[]) FROM (VALUES ('4 7'::int2vector), ('9')) t (v);
+SELECT indkey::int2[] = '{1}', indkey::int2[] || 1::int2 FROM pg_index WHERE indrelid = 0;
+-- expect: 0A000
+SELECT v::int2[] = '{4,7}' FROM (VALUES ('4 7'::int2vector), ('9')) t (v);
+-- expect: 0A000
+SELECT '4 7'::int2vector::int2[] || 1::int2;
