@@ -82,7 +82,7 @@ impl Aggregate {
 
     /// Floats are rounded at each step, so a sum that has an ORDER BY must take its terms in that order.
     pub fn is_ordered_float_sum(&self) -> bool {
-        let is_float_sum = self.function == AggregateFunction::Sum && self.ty == Type::Float8;
+        let is_float_sum = self.function == AggregateFunction::Sum && matches!(self.ty, Type::Float4 | Type::Float8);
         (is_float_sum || self.function == AggregateFunction::Moments) && !self.order_by.is_empty()
     }
 

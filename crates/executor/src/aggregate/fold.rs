@@ -14,7 +14,7 @@ use arrow::datatypes::*;
 use expr::{Aggregate, AggregateFunction};
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState};
 
-use super::sum::{DecimalSum, FloatSum, IntegerSum, IntervalSum, MomentsSum, NumericSum};
+use super::sum::{DecimalSum, FloatSum, IntegerSum, IntervalSum, MomentsSum, NumericSum, OrderedRealSum};
 use crate::rowset::key::as_bytes;
 
 pub trait Fold: Send + 'static {
@@ -51,22 +51,24 @@ pub struct Signature {
     pub function: AggregateFunction,
     pub argument: Option<Layout>,
     pub result: Layout,
+    /// Whether the query says in which order the values come.
+    pub is_ordered: bool,
 }
 
 impl Signature {
     pub fn of(aggregate: &Aggregate) -> Self {
         let argument = aggregate.args.first().map(|argument| argument.ty().layout());
-        Self { function: aggregate.function, argument, result: aggregate.ty.layout() }
+        Self { function: aggregate.function, argument, result: aggregate.ty.layout(), is_ordered: !aggregate.order_by.is_empty() }
     }
 
     pub fn any_value(layout: Layout) -> Self {
-        Self { function: AggregateFunction::AnyValue, argument: Some(layout), result: layout }
+        Self { function: AggregateFunction::AnyValue, argument: Some(layout), result: layout, is_ordered: false }
     }
 
     /// The fold of this one's results over the parts of a group.
     pub fn combining(self) -> Self {
         let function = if self.function == AggregateFunction::Count { AggregateFunction::Sum } else { self.function };
-        Self { function, argument: Some(self.result), result: self.result }
+        Self { function, argument: Some(self.result), ..self }
     }
 
     pub fn is_fold(self) -> bool {
@@ -76,7 +78,7 @@ impl Signature {
 
     pub fn build<U: FoldUser>(self, user: U) -> Result<U::Output> {
         use AggregateFunction::*;
-        let Self { function, argument, result } = self;
+        let Self { function, argument, result, is_ordered } = self;
         macro_rules! extreme {
             ($type:ty, $least:expr, $greatest:expr, $is_less:expr) => {
                 match function {
@@ -101,6 +103,7 @@ impl Signature {
             (Sum, Some(Layout::I32)) => user.build(IntegerSum::<Int32Type>::into(result)),
             (Sum, Some(Layout::I64)) => user.build(IntegerSum::<Int64Type>::into(result)),
             (Sum, Some(Layout::I128)) => user.build(DecimalSum(result)),
+            (Sum, Some(Layout::F32)) if is_ordered && result == Layout::F32 => user.build(OrderedRealSum),
             (Sum, Some(Layout::F32)) => user.build(FloatSum::<Float32Type>::into(result)),
             (Sum, Some(Layout::F64)) => user.build(FloatSum::<Float64Type>::into(result)),
             (Sum, Some(Layout::Numeric)) => user.build(NumericSum),

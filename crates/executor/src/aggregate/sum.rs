@@ -213,6 +213,40 @@ impl<T: ArrowPrimitiveType<Native: Into<f64>>> Fold for FloatSum<T> {
     }
 }
 
+/// Rounds to a `real` after each term, as PostgreSQL does. Where the order is open, [`FloatSum`] is more accurate.
+pub struct OrderedRealSum;
+
+impl Fold for OrderedRealSum {
+    /// The sum, and whether it has overflowed.
+    type State = (f32, bool);
+    type Values = ScalarBuffer<f32>;
+
+    fn values(&self, array: Option<&ArrayRef>) -> Self::Values {
+        primitives::<arrow::datatypes::Float32Type>(array)
+    }
+
+    fn empty(&self) -> Self::State {
+        (-0.0, false)
+    }
+
+    fn add(&self, state: &mut Self::State, values: &Self::Values, row: usize) {
+        self.merge(state, &(values[row], false));
+    }
+
+    fn merge(&self, state: &mut Self::State, later: &Self::State) {
+        let sum = state.0 + later.0;
+        let overflows = sum.is_infinite() && state.0.is_finite() && later.0.is_finite();
+        *state = (sum, state.1 || later.1 || overflows);
+    }
+
+    fn finish(&self, states: Vec<Self::State>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        if states.iter().any(|state| state.1) {
+            return Err(out_of_range("value out of range: overflow"));
+        }
+        Ok(Arc::new(Float32Array::new(states.iter().map(|state| state.0).collect(), nulls)))
+    }
+}
+
 pub struct MomentsSum;
 
 impl Fold for MomentsSum {

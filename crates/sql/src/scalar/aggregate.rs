@@ -86,7 +86,7 @@ impl Request<'_, '_> {
             Type::Decimal { scale, .. } => Type::Decimal { precision: Type::MAX_PRECISION, scale },
             other => other,
         };
-        let order_by = if ty == Type::Float8 { self.float_order.clone() } else { Vec::new() };
+        let order_by = if matches!(ty, Type::Float4 | Type::Float8) { self.float_order.clone() } else { Vec::new() };
         self.add(AggregateFunction::Sum, vec![value], order_by, ty)
     }
 

@@ -4,8 +4,12 @@ INSERT INTO term SELECT g * 4 + i, g, (ARRAY[1e16, 1, 1, -1e16])[i] FROM generat
 SELECT grp, sum(x ORDER BY abs(x), x), sum(x ORDER BY x), avg(x ORDER BY abs(x), x), count(*) FROM term GROUP BY grp;
 SELECT sum(x ORDER BY abs(x), x), sum(x ORDER BY id) FILTER (WHERE grp < 3), count(DISTINCT grp) FROM term;
 SELECT grp, sum(x ORDER BY nullif(abs(x), 1) NULLS FIRST, x), sum(DISTINCT x ORDER BY x DESC) FROM term GROUP BY ROLLUP (grp);
--- expect: 0A000
-SELECT sum(x::real ORDER BY id) FROM term;
+-- A sum of real is rounded to a real after each term.
+SELECT sum((x / 1e8 + 1)::real ORDER BY id), avg((x / 1e8 + 1)::real ORDER BY id) FROM term;
+SELECT grp, sum((x / 1e8 + 1)::real ORDER BY id) FROM term GROUP BY grp;
+SELECT id, sum((x / 1e8 + 1)::real) OVER (PARTITION BY grp ORDER BY id) FROM term;
+SELECT id, sum((x / 1e8 + 1)::real) OVER (ORDER BY id) FROM term;
+SELECT sum(x::real ORDER BY x DESC) FROM (VALUES (3e38), (2e38), (-3e38)) t (x);
 
 -- Several percentiles at once.
 SELECT grp, percentile_cont(ARRAY[0.1, NULL, 0.9]) WITHIN GROUP (ORDER BY id) FROM term GROUP BY grp;
