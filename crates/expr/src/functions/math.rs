@@ -4,7 +4,7 @@ use std::f64::consts::PI;
 
 use arrow::array::ArrayRef;
 use model::Result;
-use model::Type::{Float8, Int4, Int8, Numeric};
+use model::Type::{Float4, Float8, Int4, Int8, Numeric};
 
 use super::arithmetic::{checked, checked_float};
 use super::{Overload, function, ok};
@@ -18,6 +18,8 @@ pub const FUNCTIONS: &[Overload] = &[
     function("round", &[Float8], Float8, |r| ok(r.float(0).round_ties_even()))
         .kernel(|_, args| finite(args, f64::round_ties_even))
         .infallible(),
+    function("(zero_if_tiny)", &[Float4], Float4, zero_if_tiny).infallible(),
+    function("(zero_if_tiny)", &[Float8], Float8, zero_if_tiny).infallible(),
     function("trunc", &[Float8], Float8, |r| ok(r.float(0).trunc())).infallible(),
     function("floor", &[Float8], Float8, |r| ok(r.float(0).floor()))
         .kernel(|_, args| finite(args, f64::floor))
@@ -90,6 +92,11 @@ mod c_library {
         pub safe fn acosh(x: f64) -> f64;
         pub safe fn atanh(x: f64) -> f64;
     }
+}
+
+/// The 15 digits of any other float fit in a numeric's 38 places.
+fn zero_if_tiny(r: Row) -> Result<Cell> {
+    ok(if r.float(0).abs() < 1e-23 { 0.0 } else { r.float(0) })
 }
 
 /// Leaves any result that is not finite to the definition, which knows whether that is an error.

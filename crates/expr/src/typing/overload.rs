@@ -1,12 +1,14 @@
 //! Chooses among the overloads of a function or operator.
 
-use model::{Result, SqlError, SqlState, Type};
+use model::{Result, SqlError, SqlState, Type, Value};
 
 use super::coercion::{Category, classify, required};
 use super::{Coercion, array, coerce, comparison, fixed_scale, key_of, scale, unify};
 use crate::functions::{ANY, Overload, family, is_known_but_absent, overloads};
 use crate::{CompareOp, Expr};
 
+/// Rounding to this many places makes zero of whatever `(zero_if_tiny)` does.
+const MOST_PLACES_KEPT: i128 = 22;
 /// The functions for which the blanks that pad their first argument count.
 const SEE_PADDING: [&str; 11] =
     ["~~", "like", "!~~", "~~*", "!~~*", "~", "!~", "~*", "!~*", "octet_length", "(hide_padding)"];
@@ -23,6 +25,7 @@ pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
         ("to_json", [arg]) if arg.ty() == Type::Unknown => {
             return fail!(DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
         }
+        ("round" | "trunc", [_, ..]) => without_hidden_places(args)?,
         ("nullif", [_, _]) => return null_if(args),
         ("array", _) => array::as_elements(args)?,
         ("||", [a, b]) if let Some(function) = array::concatenation(a.ty(), b.ty()) => return call(function, args),
@@ -43,6 +46,20 @@ pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
         args = args.into_iter().zip(others).map(|(term, other)| scale::beside(term, other)).collect();
     }
     Ok(Expr::Call { name: name.to_owned(), ty: overload.result_type(&args), args })
+}
+
+/// For `round(x::numeric, 2)`. A float may need more places than a numeric has, but only if it is so small that the
+/// result is zero anyway.
+fn without_hidden_places(mut args: Vec<Expr>) -> Result<Vec<Expr>> {
+    let keeps_few = matches!(args[1..], [] | [Expr::Literal(Value::Int(..=MOST_PLACES_KEPT), _)]);
+    if let Expr::Cast { input, to: Type::Numeric, .. } = &mut args[0]
+        && matches!(input.ty(), Type::Float4 | Type::Float8)
+        && keeps_few
+    {
+        let float = std::mem::replace(&mut **input, Expr::null(Type::Float8));
+        **input = call("(zero_if_tiny)", vec![float])?;
+    }
+    Ok(args)
 }
 
 fn is_text_with_other(text: Type, other: Type) -> bool {

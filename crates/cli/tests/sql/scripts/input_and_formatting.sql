@@ -57,6 +57,8 @@ SELECT 1.0000000596046447753906251::numeric::real::text;
 SELECT length(round(2.5, 45)::text);
 -- expect: 22003
 SELECT 1e-45::float8::numeric;
+SELECT round(x::numeric, 2), trunc(x::numeric), round(x::numeric, 22), round(x::real::numeric, 3) FROM (VALUES (exp(-80::float8)), (-6e-23), (1.005), (NULL)) t (x);
+SELECT round(1e-45::float8::numeric, 4);
 SELECT 1e-45::float8::numeric(10,2), round(2.5, 30)::text, to_char(1e30, repeat('9', 31) || '.' || repeat('9', 20));
 
 -- Functions that exist for one type exist for its kin, or are refused as unsupported.
