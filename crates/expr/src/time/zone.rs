@@ -11,19 +11,51 @@ use super::{DAY, HOUR, MINUTE, SECOND, TIMESTAMPS, is_finite, timestamp_at};
 
 static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
 
-/// The commoner of PostgreSQL's default abbreviations, in minutes east of Greenwich.
+/// The abbreviations that PostgreSQL knows by default, in minutes east of Greenwich.
 #[rustfmt::skip]
 const ABBREVIATIONS: &[(&str, i64)] = &[
-    ("z", 0), ("zulu", 0), ("ut", 0), ("utc", 0), ("gmt", 0), ("wet", 0), ("bst", 60), ("cet", 60), ("met", 60),
-    ("cest", 120), ("mest", 120), ("eet", 120), ("ist", 120), ("sast", 120), ("eest", 180),
-    ("hkt", 480), ("awst", 480), ("jst", 540), ("kst", 540), ("acst", 570), ("aest", 600),
-    ("acdt", 630), ("aedt", 660), ("nzst", 720), ("nzdt", 780), ("ndt", -150), ("adt", -180), ("brt", -180),
-    ("nst", -210), ("ast", -240), ("edt", -240), ("est", -300), ("cdt", -300), ("cst", -360), ("mdt", -360),
-    ("mst", -420), ("pdt", -420), ("pst", -480), ("akdt", -480), ("akst", -540), ("hst", -600),
+    ("azost", 0), ("egst", 0), ("gmt", 0), ("uct", 0), ("ut", 0), ("utc", 0), ("wet", 0), ("z", 0), ("zulu", 0),
+    ("azot", -60), ("egt", -60), ("fnst", -60), ("bst", 60), ("cet", 60), ("met", 60), ("mez", 60), ("wat", 60),
+    ("wetdst", 60), ("brst", -120), ("fnt", -120), ("pmdt", -120), ("uyst", -120), ("wgst", -120), ("bdst", 120),
+    ("cest", 120), ("cetdst", 120), ("eet", 120), ("ist", 120), ("mest", 120), ("mesz", 120), ("metdst", 120),
+    ("sast", 120), ("ndt", -150), ("adt", -180), ("bra", -180), ("brt", -180), ("clst", -180), ("gft", -180),
+    ("pmst", -180), ("pyst", -180), ("uyt", -180), ("wgt", -180), ("eat", 180), ("eest", 180), ("eetdst", 180),
+    ("fet", 180), ("idt", 180), ("nft", -210), ("nst", -210), ("irt", 210), ("amt", -240), ("ast", -240),
+    ("bot", -240), ("edt", -240), ("msd", 240), ("mut", 240), ("ret", 240), ("sct", 240), ("aft", 270), ("act", -300),
+    ("cdt", -300), ("cot", -300), ("est", -300), ("pet", -300), ("must", 300), ("mvt", 300), ("pkt", 300),
+    ("tft", 300), ("tjt", 300), ("uzt", 300), ("npt", 345), ("cst", -360), ("galt", -360), ("mdt", -360),
+    ("almt", 360), ("bdt", 360), ("btt", 360), ("kgst", 360), ("pkst", 360), ("uzst", 360), ("xjt", 360),
+    ("yekst", 360), ("mmt", 390), ("mst", -420), ("pdt", -420), ("almst", 420), ("cxt", 420), ("ict", 420),
+    ("wast", 420), ("akdt", -480), ("pst", -480), ("awst", 480), ("bnt", 480), ("bort", 480), ("cct", 480),
+    ("hkt", 480), ("myt", 480), ("pht", 480), ("wadt", 480), ("acwst", 525), ("akst", -540), ("gamt", -540),
+    ("awsst", 540), ("jayt", 540), ("jst", 540), ("kst", 540), ("pwt", 540), ("ulast", 540), ("wdt", 540),
+    ("mart", -570), ("acst", 570), ("cast", 570), ("hst", -600), ("taht", -600), ("aest", 600), ("chut", 600),
+    ("ddut", 600), ("kdt", 600), ("ligt", 600), ("mpt", 600), ("pgt", 600), ("trut", 600), ("yapt", 600),
+    ("acdt", 630), ("acsst", 630), ("cadt", 630), ("lhst", 630), ("sadt", 630), ("aedt", 660), ("aesst", 660),
+    ("pont", 660), ("vut", 660), ("fjt", 720), ("gilt", 720), ("mht", 720), ("nzst", 720), ("nzt", 720), ("tvt", 720),
+    ("wakt", 720), ("wft", 720), ("chast", 765), ("fjst", 780), ("nzdt", 780), ("tot", 780), ("chadt", 825),
 ];
 
-/// Abbreviations whose offset has changed, with the zone whose history says when.
-const CHANGING_ABBREVIATIONS: &[(&str, &str)] = &[("MSK", "Europe/Moscow"), ("SGT", "Asia/Singapore")];
+/// Those whose offset has changed, with the zone whose history says when.
+#[rustfmt::skip]
+const CHANGING_ABBREVIATIONS: &[(&str, &str)] = &[
+    ("AMST", "Asia/Yerevan"), ("ANAST", "Asia/Anadyr"), ("ANAT", "Asia/Anadyr"),
+    ("ARST", "America/Argentina/Buenos_Aires"), ("ART", "America/Argentina/Buenos_Aires"), ("AZST", "Asia/Baku"),
+    ("AZT", "Asia/Baku"), ("CKT", "Pacific/Rarotonga"), ("CLT", "America/Santiago"), ("DAVT", "Antarctica/Davis"),
+    ("EASST", "Pacific/Easter"), ("EAST", "Pacific/Easter"), ("FKST", "Atlantic/Stanley"),
+    ("FKT", "Atlantic/Stanley"), ("GEST", "Asia/Tbilisi"), ("GET", "Asia/Tbilisi"), ("GYT", "America/Guyana"),
+    ("IOT", "Indian/Chagos"), ("IRKST", "Asia/Irkutsk"), ("IRKT", "Asia/Irkutsk"), ("KGT", "Asia/Bishkek"),
+    ("KOST", "Pacific/Kosrae"), ("KRAST", "Asia/Krasnoyarsk"), ("KRAT", "Asia/Krasnoyarsk"),
+    ("LHDT", "Australia/Lord_Howe"), ("LINT", "Pacific/Kiritimati"), ("LKT", "Asia/Colombo"),
+    ("MAGST", "Asia/Magadan"), ("MAGT", "Asia/Magadan"), ("MAWT", "Antarctica/Mawson"), ("MSK", "Europe/Moscow"),
+    ("NOVST", "Asia/Novosibirsk"), ("NOVT", "Asia/Novosibirsk"), ("NUT", "Pacific/Niue"), ("OMSST", "Asia/Omsk"),
+    ("OMST", "Asia/Omsk"), ("PETST", "Asia/Kamchatka"), ("PETT", "Asia/Kamchatka"), ("PYT", "America/Asuncion"),
+    ("SGT", "Asia/Singapore"), ("TKT", "Pacific/Fakaofo"), ("TMT", "Asia/Ashgabat"), ("ULAT", "Asia/Ulaanbaatar"),
+    ("VET", "America/Caracas"), ("VLAST", "Asia/Vladivostok"), ("VLAT", "Asia/Vladivostok"),
+    ("VOLT", "Europe/Volgograd"), ("YAKST", "Asia/Yakutsk"), ("YAKT", "Asia/Yakutsk"), ("YEKT", "Asia/Yekaterinburg"),
+];
+/// Summer time goes on changing for ever, but no abbreviation first appears after this many changes.
+const MOST_CHANGES_SEARCHED: usize = 400;
 /// When summer time begins and ends, for a POSIX rule that does not say.
 const DEFAULT_SUMMER: &str = ",M3.2.0,M11.1.0";
 
@@ -86,7 +118,7 @@ impl Zone {
             Zone::Ruled(rules) => i64::from(rules.to_offset(within_rules(instant)).seconds()) * SECOND,
             Zone::Abbreviation(abbreviation, rules) => {
                 let at = within_rules(instant.saturating_add(SECOND));
-                let uses = rules.preceding(at).chain(rules.following(at));
+                let uses = rules.preceding(at).chain(rules.following(at).take(MOST_CHANGES_SEARCHED));
                 let offset =
                     uses.filter(|change| change.abbreviation() == *abbreviation).map(|change| change.offset()).next();
                 i64::from(offset.unwrap_or_else(|| rules.to_offset(within_rules(instant))).seconds()) * SECOND
