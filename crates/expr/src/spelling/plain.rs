@@ -20,6 +20,7 @@ pub fn read(text: &[u8], ty: Type) -> Option<i64> {
         }
         Type::Date => date(text),
         Type::Timestamp => timestamp(text),
+        Type::TimestampTz => timestamp_with_offset(text),
         _ => None,
     }
 }
@@ -58,6 +59,19 @@ fn date(text: &[u8]) -> Option<i64> {
     let [_, _, _, _, b'-', _, _, b'-', _, _] = text else { return None };
     let date = Civil { year: digits(&text[..4])?, month: digits(&text[5..7])?, day: digits(&text[8..])? };
     (date.year > 0 && date.is_valid()).then(|| date.days())
+}
+
+/// A timestamp that ends in `Z`, `+05` or `-03:30`.
+#[inline]
+fn timestamp_with_offset(text: &[u8]) -> Option<i64> {
+    let (local, sign, hours, minutes) = match *text {
+        [ref local @ .., b'Z'] => return timestamp(local),
+        [ref local @ .., sign @ (b'+' | b'-'), a, b] => (local, sign, digits(&[a, b])?, 0),
+        [ref local @ .., sign @ (b'+' | b'-'), a, b, b':', c, d] => (local, sign, digits(&[a, b])?, digits(&[c, d])?),
+        _ => return None,
+    };
+    let offset = (hours < 16 && minutes < 60).then_some(hours * HOUR + minutes * MINUTE)?;
+    Some(timestamp(local)? + if sign == b'-' { offset } else { -offset })
 }
 
 #[inline]
