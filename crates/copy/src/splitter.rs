@@ -27,6 +27,8 @@ pub struct Splitter {
     line: i64,
     awaits_header: bool,
     has_ended: bool,
+    /// Whether the first line ended in CRLF rather than LF.
+    uses_crlf: Option<bool>,
 }
 
 /// How far something extends from the start of the bytes.
@@ -48,6 +50,7 @@ impl Splitter {
             line: 1,
             awaits_header,
             has_ended: false,
+            uses_crlf: None,
         }
     }
 
@@ -118,9 +121,37 @@ impl Splitter {
         rest.extend_from_slice(&self.pending[end..]);
         let mut piece = std::mem::replace(&mut self.pending, rest);
         piece.truncate(end);
+        self.check_line_ends(&piece)?;
         let first_line = self.line;
         self.line += if self.options.format == CopyFormat::Binary { lines } else { count_of(b'\n', &piece) as i64 };
         Ok(Some(Piece::pack(self.file.as_deref(), first_line, piece)))
+    }
+
+    /// Every row must end as the first line did. The rows are walked only if counting leaves a doubt.
+    fn check_line_ends(&mut self, bytes: &[u8]) -> Result<()> {
+        if self.options.format == CopyFormat::Binary || self.options.may_mix_line_ends {
+            return Ok(());
+        }
+        let is_uniform = match self.uses_crlf {
+            Some(true) => memchr::memchr_iter(b'\n', bytes).all(|at| ends_in_crlf(&bytes[..=at], &self.options)),
+            Some(false) => memchr::memchr(b'\r', bytes).is_none(),
+            None => false,
+        };
+        if is_uniform {
+            return Ok(());
+        }
+        let piece = Piece { file: self.file.as_deref(), first_line: self.line, bytes };
+        for (row, _) in rows_of(piece, &self.options).filter(|&(_, is_ended)| is_ended) {
+            let is_crlf = ends_in_crlf(row.bytes, &self.options);
+            if *self.uses_crlf.get_or_insert(is_crlf) != is_crlf {
+                let kind = if self.options.format == CopyFormat::Csv { "unquoted" } else { "literal" };
+                let found = if is_crlf { "carriage return" } else { "newline" };
+                return Err(bad_format(format!("{kind} {found} found in data"))
+                    .hint("Every line must end as the first does, in LF or in CRLF.")
+                    .context(format!("{}, line {}", place(None, row.file), row.first_line)));
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether all of it had arrived.
@@ -142,6 +173,7 @@ impl Splitter {
             if count_of(b'\r', header) > count_of(b'\n', header) {
                 return Err(bad_format("lines of COPY data must end with a line feed"));
             }
+            self.uses_crlf = header.ends_with(b"\n").then(|| ends_in_crlf(header, &self.options));
             self.line += count_of(b'\n', header) as i64;
             length
         };
@@ -222,6 +254,13 @@ pub(crate) fn rows_of<'a>(mut rest: Piece<'a>, options: &CopyOptions) -> impl It
         let row = Piece { bytes, ..rest };
         rest = Piece { bytes: after, first_line: row.first_line + count_of(b'\n', bytes) as i64, ..rest };
         (!bytes.is_empty()).then_some((row, length.is_some()))
+    })
+}
+
+/// In the text format, a carriage return after a backslash is data.
+fn ends_in_crlf(row: &[u8], options: &CopyOptions) -> bool {
+    row.strip_suffix(b"\r\n").is_some_and(|before| {
+        options.format == CopyFormat::Csv || before.iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 0
     })
 }
 

@@ -101,6 +101,24 @@ fn an_error_names_its_line_and_column_even_in_a_later_piece() {
 }
 
 #[test]
+fn every_line_must_end_as_the_first_does() {
+    for (options, row) in [(csv(), "1,\"a\r\nb\nc\""), (text(), "1\ta")] {
+        for (usual, other) in [("\n", "\r\n"), ("\r\n", "\n")] {
+            for rows in [1, 100_000] {
+                let uniform = [row, usual].concat().repeat(rows);
+                assert_eq!(load(&options, [&uniform, row].concat().as_bytes(), 8192).unwrap().len(), rows + 1);
+                let mixed = [&uniform, row, other].concat();
+                for header in [false, true] {
+                    let error = load(&CopyOptions { header, ..options.clone() }, mixed.as_bytes(), 8192).unwrap_err();
+                    assert_eq!(error.state, SqlState::BAD_COPY_FILE_FORMAT);
+                }
+            }
+        }
+    }
+    assert_eq!(notes(&text(), "1\ta\n2\tb\\\r\n").len(), 2);
+}
+
+#[test]
 fn a_row_that_never_ends_is_refused_before_it_fills_memory() {
     let mut splitter = Splitter::new(&csv());
     splitter.push(b"1,\"").unwrap();

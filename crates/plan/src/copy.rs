@@ -20,6 +20,8 @@ pub struct CopyOptions {
     pub header: bool,
     pub quote: u8,
     pub escape: u8,
+    /// Whether some rows may end in LF and others in CRLF, as they may in a load that tolerates bad rows.
+    pub may_mix_line_ends: bool,
     /// Positions among the copied columns.
     pub force_quote: Vec<usize>,
     pub force_not_null: Vec<usize>,
@@ -36,6 +38,7 @@ impl CopyOptions {
             header: false,
             quote: b'"',
             escape: b'"',
+            may_mix_line_ends: false,
             force_quote: Vec::new(),
             force_not_null: Vec::new(),
             force_null: Vec::new(),

@@ -45,6 +45,7 @@ impl Binder<'_> {
             CopyOrigin::Files { is_parquet: true, .. } => CopyOptions::new(CopyFormat::Text),
             _ => options(&copy.options, &columns.iter().map(|(_, name)| name.clone()).collect_vec(), true)?,
         };
+        let options = CopyOptions { may_mix_line_ends: copy.rejects.is_some(), ..options };
         let rejects = match &copy.rejects {
             Some(_) if options.format == CopyFormat::Binary => {
                 return Err(not_available("COPY single row error handling is not available in BINARY mode"));
