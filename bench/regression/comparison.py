@@ -3,8 +3,9 @@
 A statement runs in a transaction or savepoint of its own on each side, and is kept only if both sides succeeded and
 agreed. A write's answer includes its table's contents afterwards. So a difference is never the echo of an earlier one.
 
-Whether SQL determines an answer is asked of PostgreSQL: the statement is run again with its tables' rows in other
-orders, with other plans, and with the ties of its ORDER BY broken both ways. Columns that never change must still agree.
+Whether SQL determines an answer is asked of PostgreSQL: the statement is run again with the rows of its tables and
+subqueries in other orders, with other plans, and with the ties of its ORDER BY broken both ways.
+Columns that never change must still agree.
 """
 
 import re
@@ -21,6 +22,7 @@ SAME_ERROR = "same error"
 REFUSED = "refused as unsupported, or beyond a documented limit"
 LACKING = "refused for a function, type, setting, catalog or system column that Ledgerline lacks"
 OTHER_ROWS = "DIFFERENT rows"
+OTHER_CATALOG = "DIFFERENT rows, in a statement that reads the catalogs"
 OTHER_SHAPE = "DIFFERENT names, types or tag"
 ACCEPTED = "DIFFERENT: answered where PostgreSQL fails"
 BLAMED = "DIFFERENT: blames a query that PostgreSQL answers"
@@ -33,10 +35,13 @@ WITHOUT_TABLE = "not comparable: both fail, PostgreSQL for lack of something who
 TOO_SLOW = "not comparable: PostgreSQL timed out"
 PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
 # These apply only to a statement whose answers differ, and look also at the definitions of whatever it names.
+CLOCK = r"'[^']*\b(?:now|today|tomorrow|yesterday)\b|\b(?:now|random|gen_random_uuid|timeofday|(?:clock|statement|transaction)_timestamp)\s*\(|\b(?:current_date|current_time|localtime)(?:stamp)?\b"
+INSTALLATION = r"\b(?:pg_stat\w+|pg_locks|pg_settings|pg_(?:\w+_size|backend_pid|relation_file\w+)|relpages|reltuples|relallvisible|relfilenode|version\s*\(|txid_\w+)"
 EXCUSES = [
-    ("not comparable: reads the clock or random numbers", r"\b(?:now|today|tomorrow|yesterday|random|gen_random_uuid|timeofday|\w+_timestamp(?<!to_timestamp)(?<!make_timestamp)|current_(?:date|time)|localtime\w*)\b"),
-    ("not comparable: describes the server, by its catalogs, oids or sizes", r"\b(?:pg_(?!typeof|catalog|temp|size_pretty|size_bytes)\w+|information_schema|version\s*\(|txid_\w+|reg(?:class|namespace))"),
+    ("not comparable: reads the clock or random numbers", CLOCK),
+    ("not comparable: reads the server's sizes, statistics, locks, settings or version", INSTALLATION),
 ]
+CATALOG = re.compile(r"\b(?:pg_(?!typeof|catalog|temp|size_pretty|size_bytes)\w+|information_schema|reg(?:class|namespace))", re.IGNORECASE)
 INEXACT_NUMERIC = re.compile(r"[/^]|\b(?:avg|stddev\w*|var_\w+|variance|sqrt|ln|log\w*|exp|pow\w*)\b", re.IGNORECASE)
 FLOAT_AGGREGATE = re.compile(r"\b(?:sum|avg|stddev\w*|var_\w+|variance|corr|covar_\w+|regr_\w+)\b", re.IGNORECASE)
 SYSTEM_COLUMNS = "ctid|xmin|xmax|cmin|cmax|tableoid"
@@ -129,11 +134,14 @@ class Pair:
             return refusal
         theirs = answer_of(self.theirs, sql, data)
         outcome = self.judge(sql, ours, theirs)
-        if outcome.verdict == OTHER_ROWS:
-            text = self.with_definitions(sql)
-            if excuse := next((excuse for excuse, pattern in EXCUSES if re.search(pattern, text, re.IGNORECASE)), None):
-                return Outcome(excuse, outcome.detail)
-        if outcome.verdict == OTHER_ROWS and self.agree_where_determined(sql, data, ours, theirs):
+        if outcome.verdict != OTHER_ROWS:
+            return outcome
+        text = self.with_definitions(sql)
+        if excuse := next((excuse for excuse, pattern in EXCUSES if re.search(pattern, text, re.IGNORECASE)), None):
+            return Outcome(excuse, outcome.detail)
+        if CATALOG.search(text):
+            return Outcome(OTHER_CATALOG, outcome.detail)
+        if self.agree_where_determined(sql, data, ours, theirs):
             return Outcome(UNDETERMINED, outcome.detail)
         return outcome
 
@@ -197,7 +205,7 @@ class Pair:
         query = self.query_behind(sql)
         variants = list(self.variants(query, data, text, len(theirs.columns)))
         if query != sql:
-            return any(variant.rows != variants[0].rows for variant in variants)
+            return ours.tag == theirs.tag and could_be_fetched(ours.rows, [variant.rows for variant in variants])
         if any(variant.tag != theirs.tag for variant in variants):
             return True
         if ours.tag != theirs.tag:
@@ -232,13 +240,18 @@ class Pair:
             for plan in forbidden:
                 theirs.require(f"SET LOCAL enable_{plan} = off")
             is_query = re.match(r"(?i)\(|select|with|values|table", sql)
-            varied = portable.with_random_numbering(sql)
+            varied = portable.with_subqueries_shuffled(portable.with_random_numbering(sql))
             if direction and is_query:
                 varied = portable.with_ties_broken(varied, columns, direction)
             variant = answer_of(theirs, varied, data)
             theirs.require("ROLLBACK TO unchanged")
             if not variant.error:
                 yield variant
+
+
+def could_be_fetched(rows, results):
+    """Whether a cursor's results vary, and these rows are among them."""
+    return any(result != results[0] for result in results) and any(Counter(rows) <= Counter(result) for result in results)
 
 
 def brackets(client):
@@ -285,6 +298,9 @@ def compare_rows(sql, ours, theirs, is_ordered):
         for our_value, their_value, oid in zip(our_row, their_row, types):
             if our_value != their_value:
                 if oid not in tolerances or not is_close(our_value, their_value, tolerances[oid]):
+                    return None
+                # A short numeric was not rounded for lack of room, so it must be the same to its last zero.
+                if oid == NUMERIC and len(their_value) <= 16:
                     return None
                 verdict = QUOTIENT if oid == NUMERIC else FLOAT_SUM
     return verdict

@@ -1,6 +1,7 @@
 """Decides which statements are run, and rewrites them into what both servers can take."""
 
 import re
+from itertools import accumulate
 
 from .psql import outline
 
@@ -98,6 +99,17 @@ def with_random_numbering(sql):
         return f"row_number() OVER ({clauses}{',' if is_ordered(clauses) else ' ORDER BY'} random())"
 
     return re.sub(rf"(?i)\brow_number\s*\(\)\s*over\s*({LIST}|\w+)", randomized, sql)
+
+
+def with_subqueries_shuffled(sql):
+    """Shuffles each subquery or VALUES list in FROM. One with an ORDER BY is left, since queries rely on that order."""
+    for found in reversed(list(re.finditer(r"(?i)\b(?:from|join)\s*(?=\(\s*(?:select|values)\b)", sql))):
+        start = found.end()
+        depths = accumulate((character == "(") - (character == ")") for character in sql[start:])
+        end = start + next((length for length, depth in enumerate(depths, 1) if depth == 0), 0)
+        if not re.search(r"(?i)\border\s+by\b", sql[start:end]):
+            sql = f"{sql[:start]}(SELECT * FROM {sql[start:end]} AS shuffled ORDER BY random()){sql[end:]}"
+    return sql
 
 
 def with_ties_broken(sql, columns, direction):
