@@ -1,9 +1,10 @@
 //! A file's index of blocks, and the process's cache of those that were used lately.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, StringArray};
 use foldhash::HashMap;
+use memory::Global;
 use model::{Result, SqlError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -58,7 +59,7 @@ impl Footer {
     }
 
     pub fn cached(file: &VisibleFile) -> Option<Arc<Footer>> {
-        CACHE.lock().get(cache_key(file))
+        memory::on_the_house(|| CACHE.lock().get(cache_key(file)))
     }
 
     pub fn load(file: &VisibleFile) -> Result<Arc<Footer>> {
@@ -66,7 +67,7 @@ impl Footer {
             return Ok(footer);
         }
         let footer = Arc::new(memory::on_the_house(|| Footer::read(file))?);
-        CACHE.lock().insert(cache_key(file), footer.clone());
+        memory::on_the_house(|| CACHE.lock().insert(cache_key(file), footer.clone()));
         Ok(footer)
     }
 
@@ -96,7 +97,7 @@ fn cache_key(file: &VisibleFile) -> CacheKey {
     (file.bytes.cache_key(), file.summary.footer)
 }
 
-static CACHE: LazyLock<Mutex<Cache>> = LazyLock::new(Mutex::default);
+static CACHE: Global<Mutex<Cache>> = Global::new(Mutex::default);
 
 /// Two generations, each of half the budget. When the young one fills, whatever was not used during its time is dropped.
 #[derive(Default)]

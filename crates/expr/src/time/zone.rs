@@ -1,15 +1,16 @@
 //! Time zones. The rules are compiled in, so every host of a cluster agrees on them whatever its system has.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use jiff::Timestamp;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
+use memory::Global;
 use model::Result;
 
 use super::calendar::{DAYS_IN_400_YEARS, days_from_civil};
 use super::{DAY, HOUR, MINUTE, SECOND, TIMESTAMPS, is_finite, timestamp_at};
 
-static DATABASE: LazyLock<TimeZoneDatabase> = LazyLock::new(TimeZoneDatabase::bundled);
+static DATABASE: Global<TimeZoneDatabase> = Global::new(TimeZoneDatabase::bundled);
 
 /// The abbreviations that PostgreSQL knows by default, in minutes east of Greenwich.
 #[rustfmt::skip]
@@ -78,7 +79,7 @@ impl Zone {
         if name.eq_ignore_ascii_case("utc") {
             return Ok(Zone::Utc);
         }
-        let rules = DATABASE.get(name).or_else(|_| TimeZone::posix(name));
+        let rules = memory::on_the_house(|| DATABASE.get(name)).or_else(|_| TimeZone::posix(name));
         match rules.or_else(|_| TimeZone::posix(&[name, DEFAULT_SUMMER].concat())) {
             Ok(rules) if !rules.is_unknown() => Ok(Zone::Ruled(rules)),
             _ => match posix_offset(name) {
@@ -94,7 +95,7 @@ impl Zone {
             return Some(Zone::Fixed(minutes * MINUTE));
         }
         let (abbreviation, zone) = CHANGING_ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name))?;
-        Some(Zone::Abbreviation(abbreviation, DATABASE.get(zone).ok()?))
+        Some(Zone::Abbreviation(abbreviation, memory::on_the_house(|| DATABASE.get(zone)).ok()?))
     }
 
     pub fn named_or_abbreviated(name: &str) -> Result<Self> {
