@@ -96,16 +96,18 @@ transaction block, so that behaviour is left to `transactions.sql`. PREPARE and 
 
 **Telling a wrong answer from one that SQL leaves open.** Excusing every query with LIMIT, a window or `array_agg` would excuse the queries that are most likely to be wrong.
 Instead, when rows differ, PostgreSQL is asked eight more times: with its tables shuffled, with other plans, and with the ties of ORDER BY and `row_number()` broken.
-Columns that never change must still agree with ours. That excuses 176 statements. It cannot shuffle a VALUES list, so four ties are still reported, and one more in some runs.
+Columns that never change must still agree with ours. That excuses about 180 statements. At first it shuffled only tables, and reported four ties; now it also shuffles each subquery and VALUES list in FROM that has no ORDER BY.
+Where no column is stable, as under a LIMIT without ORDER BY, only the number of rows is checked.
 The rules that go by words, for the clock and for the catalogs, at first excused types as well as rows, and hid that `current_database()` was `text`. Now they excuse only rows.
-They still excuse the text of `pg_get_viewdef`.
+An independent review found them still too wide: any name that ended in `_timestamp` passed for the clock, and any mention of a catalog excused 503 statements. Only the 86 that read
+sizes, statistics, locks, settings or the version are excused now. The other 417 are reported under a verdict of their own, which the table below leaves out.
 
 **Safety.** The suites run shell commands and load C functions. Backslash commands are only read, only listed kinds of statement are sent, and PostgreSQL's role has no privileges.
 That last costs 485 statements. Roles and grants are not run at all, nor the 261 statements that need a variable from `\gset`.
 
 | Of 150,335 statements | 2ae11d2 | After the fixes to types, functions and sessions |
 | --- | ---: | ---: |
-| different rows | 105 | 18 |
+| different rows, with the four ties | 105 | 18 |
 | different names, types or tag | 116 | 81 |
 | answered where PostgreSQL fails | 173 | 139 |
 | blames a query that PostgreSQL answers | 1,002 | 629 |
@@ -133,3 +135,7 @@ we call glibc, since the reference is PostgreSQL's answer. `round(1.5, 50)` now 
 
 `current_setting` was first made merely volatile, so that it is not folded while planning. That was not enough: the binder computes effects after the other outputs, and columns are computed
 one at a time. It is right for a plain SELECT list, and other statements that set and read one setting are refused.
+
+Three of our first fixes were refusals of things that people use, and the review turned them into answers. `distkey::int2[]` has a type of its own, which shows to clients as
+an array but starts at 0; dropping the cast inside calls would have been less code, but would not have survived a subquery. A sum of `real` is rounded after each term if the query
+orders the terms, and otherwise keeps the more accurate double. `round(x::numeric, 2)` answers for a tiny float, since the digits that do not fit cannot change the result.
