@@ -41,10 +41,10 @@ Three more mistakes were in the checks that came with relays, roles and the soak
 
 - **A journal entry of 64 lines missed some of 36 segments.** So a commit passed a paused mirror, which the fault then took for stale, and
   its rightful promotion was reported as a breach. The coordinator's log showed that it had the segment's last commit. An entry now has as many lines as it takes.
-- **The check of placement writes, but was judged as a reader**, and got `40001` as roles went home. That race is real, and
-  [protocol.md](../docs/protocol.md#what-is-not-promised) now admits it.
+- **The check of placement writes, but was judged as a reader**, and got `40001` as roles went home. That race was real, and
+  [has since been fixed](stalls.md#a-write-as-its-role-goes-home).
 - **A standby that has once led keeps some 75 more descriptors**, and a mirror that has been a primary some 30. That is a step and no leak. Letting each
-  process grow to its busiest peer's level would have hidden a quiet one's leak, so a process is now compared with itself, afresh from when it first led.
+  process grow to its busiest peer's level would have hidden a quiet one's leak, so for a time a process was compared with itself, afresh from when it first led.
 
 ## Does the close slow down?
 
@@ -76,13 +76,34 @@ A pause of over a second is now listed and judged like any other. The usual one,
 
 ## Checks that were changed after they were written
 
-Someone other than the author of each change read it. The first four accept something that the earlier form did not.
+Someone other than the author of each change read it. The first four accepted something that the earlier form did not, until [they were restored](#those-four-made-strict-again).
 
 | Check | Change | Why |
 | --- | --- | --- |
 | The pause in which a host's disk is backed up | One of over 1 s is now listed as a fault, and judged as a paused host is. | A run failed with 18 readers cut off. Holding the leader's pause for 3.4 s gave the same report. The first run's logs were lost, so that cause is not proven. |
-| The check of where rows lie | It is judged as the write that it is, and no longer as a reader. | It got `40001` as a role went home. That race is real, and is not fixed. |
+| The check of where rows lie | It is judged as the write that it is, and no longer as a reader. | It got `40001` as a role went home. That race was real. |
 | The soak's rule for creep | A process's baseline starts again once, when it first leads. | The original rule flags two processes in the hour that was run, each for a single step. |
 | Floods sent as a member, in `bench/attack.py` | They are a third as frequent. | Strangers and clients now flood too. `cluster/members.rs` tests members' floods by itself. |
 | Journal entries | They are longer. | On 36 segments they missed some, which gave a false breach. The same seed was then run again. |
 | Endless recursion, among the hogs | It was replaced by a finite one, and then restored. | A review found that nothing tested it any more. |
+
+## Those four, made strict again
+
+| Check | Now | Result |
+| --- | --- | --- |
+| The backup's pause | It excuses nothing, however long. As at first, it is taken while the clients work, so an old disk has some of their commits and lacks the rest. Most of the disk is copied beforehand, which keeps the pause short. | Taking it before the clients began was tried first, and a review found that weaker. |
+| The check of where rows lie | It is judged as a reader again, and must still get through. [The race is fixed](stalls.md#a-write-as-its-role-goes-home). | 35 faults passed, and it got through 12 times in the soak. |
+| Floods sent as a member | 0.25% of connections, against 0.2% at first. Strangers' floods come on top. | 4,000 statements passed. |
+| The soak's rule for creep | Each process against itself, for its whole life, and a coordinator in the same office. | **The original failed once in 23 minutes**, as below. |
+
+Connections between processes are now closed after 30 s without use. In the soak a coordinator went from 31 descriptors to 91 while it led, and back to 30. But the rule flagged another, which was a standby in the first third of its
+life and *the leader* in the last: 30 and then 79. Nothing was wrong or lost in that run's 48 faults. A former leader also stays larger, at 57 MiB against 30 in a development build, where the rule allows 53.5. About 12 MiB of
+that is pages of code that it has run, and the rest was not traced. That run did not flag it, since it came early.
+
+The first is the rule's mistake: a leader needs its connections, and could pass only by closing them between queries. So each late sample of a coordinator is now held against its own early samples in the same
+office, or if it has none, against those of the coordinators that had that office then. The thirds and the allowances are the same, and so is the verdict on any process whose office never changed. It is stricter in one case:
+a process that led at first is now held to a standby's size afterwards. The failed run's figures pass it, with the offices read from the descriptors. Moving the leadership home before each measurement was not
+tried, since that takes further faults.
+
+The second was the system's. The rest was freed memory: blocks in the caches of threads that had gone to sleep, and pages too few for the idle purge. A coordinator now gives both back five seconds after it stops leading, and
+an idle worker of any process flushes its cache. After a small close, a former leader fell from 67 MiB to 44 where it had stayed at 66; a standby had 24, so the rule allows 46. What remains is mostly code.

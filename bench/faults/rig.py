@@ -22,6 +22,7 @@ from promises.rights import WATCHWORD
 PRIVATE_NAMESPACES = "unshare --map-root-user --net --mount --pid --fork --mount-proc --kill-child".split()
 HOSTS = ["h0", "h1", "h2", "h3"]
 PORT = 5432
+DOOMED_ADDRESS = "10.9.0.101"
 DISK_SIZE = "4g"
 HEALTH_PATIENCE = 120
 CAPS = {"coordinator": 1 << 30, "segment": 256 << 20, "host": 256 << 20}
@@ -74,6 +75,21 @@ def paused(*pids):
         send(signal.SIGCONT, pids)
 
 
+def copy_changes(source, target, since):
+    """Makes one folder like another, trusting the files that it has unless their originals have changed since then."""
+    target.mkdir(mode=source.stat().st_mode & 0o777, exist_ok=True)
+    originals = {path.name: path for path in source.iterdir()}
+    for copy in target.iterdir():
+        if copy.name not in originals:
+            shutil.rmtree(copy) if copy.is_dir() else copy.unlink()
+    for name, original in originals.items():
+        with suppress(FileNotFoundError):
+            if original.is_dir():
+                copy_changes(original, target / name, since)
+            elif original.stat().st_ctime >= since or not (target / name).exists():
+                shutil.copy2(original, target / name)
+
+
 @contextmanager
 def traced(pids, calls, injection, path=None):
     """Tampers with the processes' system calls. Yields an event that is set when one of those calls is entered."""
@@ -100,12 +116,10 @@ class Rig:
         self.peaks, self.panics, self.patience = Counter(), set(), patience
         self.segments, self.leaks = range(len(HOSTS) * segments_per_host), set()
         sh("mount -t tmpfs tmpfs /run && ip link set lo up")
-        sh("ip link add name switch type bridge && ip addr add 10.9.0.100/24 dev switch && ip link set switch up")
+        sh("ip link add name switch address 02:00:00:00:02:00 type bridge && ip addr add 10.9.0.100/24 dev switch && ip link set switch up")
         config = f'cluster_id = 1\nsegments_per_host = {segments_per_host}\nthreads_per_segment = {threads}\ncoordinators = ["h0", "h1", "h2"]\n'
         for host in HOSTS:
-            sh(f"ip netns add {host} && ip link add name port{host} type veth peer name eth0 netns {host}")
-            sh(f"ip link set port{host} master switch up && ip -n {host} addr add {address(host)}/24 dev eth0")
-            sh(f"ip -n {host} link set eth0 up && ip -n {host} link set lo up")
+            self.plug_in(host)
             self.disk(host).mkdir(parents=True, exist_ok=True)
             if disks_in_memory:
                 sh(f"mount -t tmpfs -o size={DISK_SIZE} tmpfs {self.disk(host)}")
@@ -116,6 +130,12 @@ class Rig:
         threading.Thread(target=self.watch_memory, daemon=True).start()
         self.start(*HOSTS)
         self.dsn = self.await_health()["dsn"].replace("@", f":{self.password}@")
+
+    def plug_in(self, host):
+        hardware = f"02:00:00:00:01:{HOSTS.index(host):02}"
+        sh(f"ip netns add {host} && ip link add name port{host} type veth peer name eth0 address {hardware} netns {host}")
+        sh(f"ip link set port{host} master switch up && ip -n {host} addr add {address(host)}/24 dev eth0")
+        sh(f"ip -n {host} link set eth0 up && ip -n {host} link set lo up")
 
     def disk(self, host):
         return self.folder / "disks" / host
@@ -138,6 +158,24 @@ class Rig:
         kill(*self.pids(*hosts))
         for host in hosts:
             self.supervisors[host].wait()
+
+    def cut_power(self, host):
+        """Its connections vanish without a word, and it is left with a kernel that knows none of them. Its disk loses nothing."""
+        sh(f"ip link del port{host}")
+        self.kill_hosts(host)
+        sh(f"ip netns del {host}")
+        self.plug_in(host)
+
+    @contextmanager
+    def doomed_clients(self):
+        """Connections that are made in the block come from an address that vanishes at its end."""
+        sh(f"ip addr add {DOOMED_ADDRESS}/32 dev switch && ip route add 10.9.0.0/28 dev switch src {DOOMED_ADDRESS}")
+        for host in HOSTS:
+            sh(f"ip -n {host} neigh replace {DOOMED_ADDRESS} lladdr 02:00:00:00:02:00 dev eth0")
+        yield
+        sh(f"ip route del 10.9.0.0/28 && ip addr del {DOOMED_ADDRESS}/32 dev switch")
+        for host in HOSTS:
+            sh(f"ip -n {host} neigh replace {DOOMED_ADDRESS} lladdr 02:00:00:00:00:00 dev eth0")
 
     @contextmanager
     def held_down(self, *processes):
@@ -187,8 +225,15 @@ class Rig:
         sh(f"find {self.disk(host)} -mindepth 1 -delete")
 
     def back_up(self, host):
+        """The disk as it was at one instant. Most is copied beforehand, so that the host is paused only for what has changed since."""
+        disk, backup = self.disk(host), Path("/run", host)
+        # A second early, because a file's clock is coarse.
+        began = time.time() - 1
+        copy_changes(disk, backup, since=0)
         with paused(*self.pids(host)):
-            sh(f"rm -rf /run/{host} && cp -a {self.disk(host)} /run/{host} && rm -f /run/{host}/logs/*")
+            copy_changes(disk, backup, since=began)
+        for log in backup.glob("logs/*"):
+            log.unlink()
 
     def restore(self, host):
         self.wipe(host)

@@ -12,24 +12,24 @@ use model::{CommitNumber, SegmentId};
 use super::cuts::Cuts;
 use super::limps::Limps;
 use super::sightings::{Sightings, has_quick_disk, has_working_disk, is_caught_up};
-use crate::{ClusterState, Command, Member, Membership, Place, Report};
+use crate::{ClusterState, Command, Member, Membership, Place, Report, WriteGate};
 
 /// Replacing a primary interrupts statements, so it gets longer than a mirror, whose loss only costs copying.
-const PRIMARY_SILENCE: Duration = Duration::from_secs(4);
+pub(super) const PRIMARY_SILENCE: Duration = Duration::from_secs(4);
 /// With the time to start another, this keeps a paused or slow mirror from holding commits for five seconds.
 const MIRROR_SILENCE: Duration = Duration::from_secs(3);
 /// A stall is reported up to a heartbeat late, whereas a silence is counted from the heartbeat before it.
 const MIRROR_STALL: Duration = MIRROR_SILENCE.saturating_sub(super::HEARTBEAT);
+/// When two mirrors in a row stall with no commit between, any mirror may be slow, as on a full network. Each new one
+/// has to start afresh, so from then on a mirror is given this long ...
+const CONGESTED_MIRROR_STALL: Duration = Duration::from_secs(10);
+/// ... until none has been slow for this long.
+const CONGESTION_MEMORY: Duration = Duration::from_secs(30);
 const DISK_STALL: Duration = Duration::from_secs(5);
 /// A commit takes several flushes in a row, so a disk need not be stuck to hold it for long.
 const SLOW_STREAK: Duration = Duration::from_secs(4);
 /// How long a copy must have answered before it is given back a role that another is filling.
 const PROBATION: Duration = Duration::from_secs(2);
-/// A primary hands over when no transaction would be lost. After this long, it settles for losing only young ones.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
-const YOUNG_WORK: Duration = Duration::from_secs(2);
-/// A report that no transaction is under way goes stale quickly.
-const JUST_NOW: Duration = Duration::from_millis(100);
 /// However badly a segment's mirrors behave, it does not spread over more live hosts than this.
 const MOST_ANSWERING_COPIES: usize = 4;
 
@@ -40,6 +40,7 @@ pub(super) struct Trouble {
     stalled_mirror: Option<(Place, CommitNumber)>,
     /// The mirrors that have been shunned for stalling.
     blamed: BTreeSet<Place>,
+    congested_until: Duration,
     handover_due_since: Option<Duration>,
 }
 
@@ -51,6 +52,7 @@ pub(super) struct Roles<'a> {
     pub cuts: &'a Cuts,
     pub limps: &'a Limps,
     pub trouble: &'a mut Trouble,
+    pub gate: &'a mut WriteGate,
 }
 
 impl<'a> Roles<'a> {
@@ -72,7 +74,7 @@ impl<'a> Roles<'a> {
             std::mem::take(&mut self.trouble.blamed).into_iter().for_each(|it| self.sightings.pardon(self.segment, it));
         }
         let mirror_is_stalled =
-            report.epoch == self.membership().epoch && report.mirror_stall > MIRROR_STALL && !self.limps(primary);
+            report.epoch == self.membership().epoch && !self.limps(primary) && self.judge_stall(report.mirror_stall);
         let mirrors = mirror.and_then(|mirror| self.answer_of(mirror));
         let mirror_has_bad_disk = mirrors.is_some_and(|mirrors| has_worse_disk(mirrors, &report));
         let is_at_fault = self.limps(primary)
@@ -163,8 +165,7 @@ impl<'a> Roles<'a> {
             && !self.is_benched(mirror)
         {
             let waited = self.now - *self.trouble.handover_due_since.get_or_insert(self.now);
-            let is_harmless = report.oldest_work.is_none_or(|age| waited > HANDOVER_PATIENCE && age < YOUNG_WORK);
-            if is_harmless && self.silence(primary.place) <= JUST_NOW {
+            if self.gate.try_close(self.now, self.segment, waited) {
                 return Some(self.reconfigure(Some(mirror), Some(primary)));
             }
         } else {
@@ -172,6 +173,18 @@ impl<'a> Roles<'a> {
         }
         let place = *membership.copies[2..].iter().find(|place| ![primary.place, mirror.place].contains(place))?;
         Some(Command::DropCopy { segment: self.segment, epoch: membership.epoch, place })
+    }
+
+    /// Returns whether commits have waited too long for the mirror, and notes any sign of congestion.
+    fn judge_stall(&mut self, stall: Duration) -> bool {
+        if stall <= MIRROR_STALL {
+            return false;
+        }
+        let was_congested = self.now < self.trouble.congested_until;
+        if was_congested || self.has_stalled_another_mirror() {
+            self.trouble.congested_until = self.now + CONGESTION_MEMORY;
+        }
+        !was_congested || stall > CONGESTED_MIRROR_STALL
     }
 
     /// When two mirrors in a row stall with no commit between, the fault is more likely the primary's.
