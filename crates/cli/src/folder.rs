@@ -4,7 +4,6 @@
 //! DIR/cluster.toml                 made by `up`; `ledgerline host` is given one of the folders below instead
 //! DIR/secrets/                     made by `up` too
 //! DIR/h0/host-h0-of-cluster-42     whose folder this is; the name says it all, so damaged contents cannot lie
-//!        founded-1798804800000000  which log of the coordinators its segments belong to
 //!        cluster.toml              the configuration with which the host last started
 //!        secrets/member.toml       and the secrets
 //!        coordinator-0/  segment-3/
@@ -21,11 +20,10 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::SystemTime;
 use std::{fmt, io};
 
 use anyhow::{Context, Result, bail};
-use coordinator::Founding;
 use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{CoordinatorId, HostId, SegmentId};
@@ -35,7 +33,6 @@ use serde::{Deserialize, Serialize};
 use trust::{Secrets, SecretsFolder};
 
 pub const CONFIG_FILE: &str = "cluster.toml";
-const FOUNDING_PREFIX: &str = "founded-";
 const TRASH: &str = "trash";
 /// A log of this size is set aside, in place of the one before.
 const LOG_BYTES: u64 = 16 << 20;
@@ -155,35 +152,6 @@ impl HostFolder {
         File::create(self.0.join(marker(config, host)))?;
         ["run", "logs"].iter().try_for_each(|name| fs::create_dir_all(self.0.join(name)))?;
         Ok(File::open(&self.0)?.sync_all()?)
-    }
-
-    /// Refuses a log other than the one under which the segments here were written, and otherwise notes which it is.
-    ///
-    /// A new log gives out the old commit numbers and file names again, so its leader would overwrite those segments.
-    pub fn bind_to(&self, founding: Founding) -> Result<()> {
-        let offered = match founding {
-            Founding::Pending => None,
-            Founding::At(time) => Some(format!("{FOUNDING_PREFIX}{}", time.duration_since(UNIX_EPOCH)?.as_micros())),
-            Founding::LongAgo => Some(format!("{FOUNDING_PREFIX}long-ago")),
-        };
-        if let Some(noted) = names_in(&self.0)?.into_iter().find(|name| name.starts_with(FOUNDING_PREFIX)) {
-            if offered.as_ref() == Some(&noted) || founding == Founding::LongAgo {
-                return Ok(());
-            }
-            if !self.stored_segments()?.is_empty() {
-                bail!(
-                    "the coordinators have begun a new log, and the segments in {} belong to an earlier one; \
-                     see \"Damage\" in docs/operating.md",
-                    self.0.display()
-                );
-            }
-            fs::remove_file(self.0.join(noted))?;
-        }
-        // A full disk must not stop the host. The next start tries again.
-        if let Some(Err(error)) = offered.map(|name| File::create(self.0.join(name))) {
-            tracing::warn!("cannot note when the cluster was founded: {error}");
-        }
-        Ok(())
     }
 
     pub fn dir_of(&self, process: Process) -> PathBuf {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
-use protocol::{ClusterState, Command, HEARTBEAT, Member, Place, Watch};
+use protocol::{ClusterState, Command, HEARTBEAT, Link, Member, Place, UnknownCommit, Watch};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -64,6 +64,14 @@ impl Heartbeats {
 
     pub fn has_two_whole_copies(&self, state: &ClusterState, segment: SegmentId) -> bool {
         self.watch.lock().has_two_whole_copies(self.now(), state, segment)
+    }
+
+    pub fn check_link(&self, state: &ClusterState, segment: SegmentId, host: HostId, link: Link) {
+        self.watch.lock().check_link(state, segment, host, link);
+    }
+
+    pub fn unknown_commit(&self) -> Option<UnknownCommit> {
+        self.watch.lock().unknown_commit()
     }
 
     pub fn limps(&self, host: HostId) -> bool {
@@ -135,14 +143,19 @@ impl Leader {
             // In this order, a transaction that commits in between is in both, never in neither.
             let open = self.open.note(self.term());
             let applied = self.applied();
-            let directive = applied.state.directive(segment, open, heartbeats.watch.lock().last_report(segment, place));
+            let directive = heartbeats.watch.lock().directive(&applied.state, segment, place, open);
             drop(applied);
 
             let report = timeout(CALL_TIMEOUT, self.log.peers.network.call(&address, &directive)).await;
             let report = report.ok().and_then(Result::ok);
-            let answered = report.is_some();
-            if let Some(report) = report {
-                heartbeats.watch.lock().heard(heartbeats.now(), segment, place, report);
+            let answered = matches!(report, Some(Ok(_)));
+            match report {
+                Some(Ok(report)) => heartbeats.watch.lock().heard(heartbeats.now(), segment, place, report),
+                Some(Err(declined)) => {
+                    let applied = self.applied();
+                    heartbeats.watch.lock().declined(&applied.state, segment, place, declined);
+                }
+                None => {}
             }
             if let Some(contact) = heartbeats.contacts.lock().get_mut(&(segment, place)) {
                 (contact.asked_at, contact.answered) = (Some(asked_at), answered);

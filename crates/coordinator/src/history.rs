@@ -1,8 +1,7 @@
 //! The record of failovers: who led, and how each segment's copies changed.
 //!
 //! It is worked out from the log as each entry is applied, and kept in the log's snapshots, so every coordinator has
-//! the same. The times are those of the leader that proposed each entry. Only its first event decides anything:
-//! see [`Founding`].
+//! the same. The times are those of the leader that proposed each entry. Nothing is decided by it.
 //!
 //! Invariant: it holds the latest [`MOST_EVENTS`] and no more.
 
@@ -24,17 +23,6 @@ pub struct History {
     forgotten: u64,
     /// The last term whose leader was noted.
     term: Term,
-}
-
-/// When the log began. It tells a cluster's log from one that was begun after every coordinator had lost its folder.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Founding {
-    /// Nothing has been proposed yet.
-    Pending,
-    /// The time of the first event, which is only ever compared for equality.
-    At(SystemTime),
-    /// The first event has been forgotten, so the log is certainly not a new one.
-    LongAgo,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -100,14 +88,6 @@ impl History {
     /// Oldest first, each with its number among all that there have been.
     pub fn events(&self) -> impl DoubleEndedIterator<Item = (u64, Event)> {
         self.events.iter().enumerate().map(|(position, event)| (self.forgotten + position as u64 + 1, *event))
-    }
-
-    pub(crate) fn founding(&self) -> Founding {
-        match self.events.front() {
-            None => Founding::Pending,
-            Some(first) if self.forgotten == 0 => Founding::At(first.at),
-            Some(_) => Founding::LongAgo,
-        }
     }
 
     /// Is told of every entry, before its commands.

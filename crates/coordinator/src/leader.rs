@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use model::catalog::Numbering;
-use model::{CoordinatorId, Epoch, Site, SqlError, Term};
+use model::{CoordinatorId, Epoch, Site, SqlError, SqlState, Term};
+use protocol::UnknownCommit;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -68,7 +69,7 @@ impl Leader {
             runtime: Handle::current(),
             heartbeats: Heartbeats::new(),
             pins: Pins::default(),
-            open: OpenSet::default(),
+            open: OpenSet::new(),
             locks: LockManager::default(),
             compactions: LockManager::default(),
             epoch,
@@ -143,6 +144,23 @@ impl Leader {
         let _ = self.confirmations.send(confirmed);
         self.while_in_office(async { confirmation.await.map_err(|_| SqlError::interrupted("the term has ended")) })
             .await
+    }
+
+    /// Does what [`Leader::confirm`] does, and returns an error to give clients if the log is known to have lost commits.
+    pub(crate) async fn confirm_and_check_log(&self) -> model::Result<Option<SqlError>> {
+        // A deposed leader also meets commits that it does not know, so this counts only if the term outlasts it.
+        let unknown = self.heartbeats.unknown_commit();
+        self.confirm().await?;
+        Ok(unknown.map(|UnknownCommit { segment, host, link }| {
+            let host = &self.log.peers.config.host(host).name;
+            let problem = format!(
+                "the coordinators' log has lost commits: it does not know commit {}, which segment {segment} holds on {host}",
+                link.commit
+            );
+            SqlError::new(SqlState::CANNOT_CONNECT_NOW, problem).hint(
+                "Stop all the hosts and put the latest raft.redb files back; see \"Damage\" in docs/operating.md.",
+            )
+        }))
     }
 
     /// One round trip confirms everyone who asked before it began. Returns when the term is over.

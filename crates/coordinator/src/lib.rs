@@ -30,12 +30,12 @@ mod snapshot;
 mod survey;
 mod transaction;
 
-pub use history::{Change, Event, Fate, Founding, History};
+pub use history::{Change, Event, Fate, History};
 pub use leader::Leader;
 pub use locks::HeldLocks;
 pub use office::{Coordinator, Leadership};
 pub use raft::DeclareLost;
 pub use routes::Route;
 pub use snapshot::Snapshot;
-pub use survey::{Assignment, AwaitAssignment, CopyStatus, Roster, Survey, TakeSurvey};
+pub use survey::{AwaitAssignment, CheckLink, CopyStatus, Roster, Survey, TakeSurvey};
 pub use transaction::{Changes, Transaction};

@@ -45,7 +45,9 @@ impl Drop for Pinned {
 impl Leader {
     /// Confirms with a majority that it still leads, then pins every commit acknowledged before the call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
-        self.confirm().await?;
+        if let Some(lost_commits) = self.confirm_and_check_log().await? {
+            return Err(lost_commits);
+        }
         let mut pins = self.pins.0.lock();
         let applied = self.applied();
         *pins.entry(applied.state.commit()).or_default() += 1;

@@ -13,36 +13,45 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::{ClusterConfig, Shape};
-use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot};
-use protocol::{ClusterState, Member, Place};
+use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError};
+use protocol::{ClusterState, Link, Member, Place};
 use serde::{Deserialize, Serialize};
 
 use crate::raft::ReplicatedLog;
-use crate::{Coordinator, Founding, Leader};
+use crate::{Coordinator, Leader};
 
 const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
 const ROSTER_FILE: &str = "roster";
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The copies that a host should run, and which log says so.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Assignment {
-    pub founding: Founding,
-    pub copies: Vec<(SegmentId, Slot)>,
-}
-
-/// Waits until a host's assignment is other than `known`.
+/// Waits until the copies that a host should run are other than `known`.
 #[derive(Serialize, Deserialize)]
 pub struct AwaitAssignment {
     pub host: HostId,
     pub shape: Shape,
-    pub known: Option<Assignment>,
+    pub known: Option<Vec<(SegmentId, Slot)>>,
 }
 
 impl Call for AwaitAssignment {
     /// `None` if the host's configuration is of another shape than the cluster's.
-    type Reply = Option<Assignment>;
+    type Reply = Option<Vec<(SegmentId, Slot)>>;
     const NAME: &'static str = "await_assignment";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}
+
+/// Shows the leader the last link of a copy that is not assigned to its host, and so gets no directives.
+#[derive(Serialize, Deserialize)]
+pub struct CheckLink {
+    pub segment: SegmentId,
+    pub host: HostId,
+    pub link: Link,
+}
+
+impl Call for CheckLink {
+    /// Whether the log knows this link, and every other that its leader has met.
+    type Reply = bool;
+    const NAME: &'static str = "check_link";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
 }
@@ -65,6 +74,8 @@ pub struct Survey {
     /// The others that are taking part in Raft.
     pub standbys: Vec<CoordinatorId>,
     pub roster: Roster,
+    /// Why the leader refuses every statement, if it does.
+    pub error: Option<SqlError>,
 }
 
 /// Every copy of every segment, in the order of the segments.
@@ -148,9 +159,18 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
             if shape != coordinator.config().shape() {
                 return Ok(None);
             }
-            leader.while_in_office(leader.membership_where(|_| Some(leader.assignment_of(host)) != known)).await?;
+            leader.while_in_office(leader.membership_where(|state| Some(state.copies_on(host)) != known)).await?;
             leader.confirm().await?;
-            Ok(Some(leader.assignment_of(host)))
+            Ok(Some(leader.applied().state.copies_on(host)))
+        }
+    });
+    let asked = coordinator.clone();
+    network.handle(move |CheckLink { segment, host, link }| {
+        let coordinator = asked.clone();
+        async move {
+            let leader = coordinator.leader_here().await;
+            leader.heartbeats.check_link(&leader.applied().state, segment, host, link);
+            Ok(leader.confirm_and_check_log().await?.is_none())
         }
     });
     let asked = coordinator.clone();
@@ -161,11 +181,6 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
 }
 
 impl Leader {
-    fn assignment_of(&self, host: HostId) -> Assignment {
-        let applied = self.applied();
-        Assignment { founding: applied.history.founding(), copies: applied.state.copies_on(host) }
-    }
-
     /// The copies as the latest heartbeats found them.
     pub fn roster(&self) -> Roster {
         let (applied, heartbeats) = (self.applied(), &self.heartbeats);
@@ -181,7 +196,7 @@ impl Leader {
     }
 
     async fn survey(&self) -> Result<Survey> {
-        self.confirm().await?;
+        let error = self.confirm_and_check_log().await?;
         let peers = &self.log.peers;
         let standbys = join_all(peers.others().map(async |peer| self.log.term_of(peer).await.map(|_| peer)));
         let (standbys, asked) = tokio::join!(standbys, self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE));
@@ -189,7 +204,8 @@ impl Leader {
         for copy in &mut roster.copies {
             copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
         }
-        Ok(Survey { leader: peers.me, term: self.term(), standbys: standbys.into_iter().flatten().collect(), roster })
+        let standbys = standbys.into_iter().flatten().collect();
+        Ok(Survey { leader: peers.me, term: self.term(), standbys, roster, error })
     }
 }
 

@@ -25,19 +25,24 @@ use crate::raft::check_size;
 use crate::routes::{FAILOVER_PATIENCE, no_whole_copy};
 use crate::{HeldLocks, Leader};
 
+/// Clients see 40 bits of a sequence number, so this leaves a term at least half of them.
+const FIRST_SEQUENCE_BELOW: u64 = 1 << 39;
 const REPREPARE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The transactions of this term that may yet commit.
-#[derive(Default)]
 pub struct OpenSet(Mutex<Sequences>);
 
-#[derive(Default)]
 struct Sequences {
     next: u64,
     open: BTreeSet<u64>,
 }
 
 impl OpenSet {
+    /// The sequence starts at random, so that a log that has gone back in time and repeats a term does not repeat its ids.
+    pub fn new() -> OpenSet {
+        OpenSet(Mutex::new(Sequences { next: rand::random_range(0..FIRST_SEQUENCE_BELOW), open: BTreeSet::new() }))
+    }
+
     pub fn note(&self, term: Term) -> OpenTransactions {
         let sequences = self.0.lock();
         OpenTransactions { term, next: sequences.next, sequences: sequences.open.iter().copied().collect() }

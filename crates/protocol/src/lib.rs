@@ -12,6 +12,7 @@
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod lineage;
 mod membership;
 mod messages;
 mod outcomes;
@@ -20,8 +21,9 @@ mod replica;
 mod state;
 mod watch;
 
+pub use lineage::{Link, TermCommits, UnknownCommit};
 pub use membership::{Incarnation, Member, Membership, Place};
-pub use messages::{Compact, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
+pub use messages::{Compact, Declined, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
 pub use outcomes::TxnStatus;
 pub use placement::Layout;
 pub use replica::{Ledger, Preparation, Readiness, Replica};

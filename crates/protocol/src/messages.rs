@@ -9,7 +9,7 @@ use model::{CommitNumber, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Ter
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Membership};
+use crate::{Incarnation, Link, Membership, TermCommits};
 
 /// The heartbeat: everything that the log says about one segment.
 ///
@@ -22,6 +22,8 @@ pub struct Directive {
     pub after: CommitNumber,
     /// The rest of the chain, to its end.
     pub commits: Vec<(CommitNumber, TxnId)>,
+    /// The terms from where the copy was last known to be to the end of the chain. Its last link must be in one.
+    pub terms: Vec<TermCommits>,
     /// Noted before the chain was read, so a transaction that is in neither will never commit here.
     pub open: OpenTransactions,
     /// No snapshot is older than this.
@@ -37,10 +39,14 @@ impl Directive {
 }
 
 impl Call for Directive {
-    type Reply = Report;
+    type Reply = Result<Report, Declined>;
     const NAME: &'static str = "directive";
     const LANE: Lane = Lane::Control;
 }
+
+/// The copy changed nothing, because the [`Directive`] did not show that its log knows this, the copy's last link.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Declined(pub Link);
 
 /// The transactions that may yet commit, according to a leader that has applied an entry of its own term.
 ///

@@ -8,12 +8,15 @@
 
 use model::{CommitNumber, Epoch, SegmentStamp, Term, TxnId};
 
-use crate::{Directive, Member, Membership, OpenTransactions, Place, Prepare, Vote};
+use crate::{Declined, Directive, Link, Member, Membership, OpenTransactions, Place, Prepare, Vote};
 
 /// A copy's data, as far as the protocol cares.
 pub trait Ledger {
     /// The last link of the chain that it holds.
-    fn applied(&self) -> CommitNumber;
+    fn last_link(&self) -> Option<Link>;
+    fn applied(&self) -> CommitNumber {
+        self.last_link().map_or(CommitNumber(0), |link| link.commit)
+    }
     /// Makes a prepared transaction the next link. Returns false, and does nothing, if it is not prepared here.
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool;
     /// Throws away whatever ended transactions have left that is not part of the chain.
@@ -76,7 +79,15 @@ impl Replica {
     }
 
     /// Follows a directive as far as it can. Returns whether the ledger now stands exactly at the directive's end.
-    pub fn follow(&mut self, directive: &Directive, ledger: &mut impl Ledger) -> bool {
+    ///
+    /// It declines one that does not know the ledger's last link. That is usually just late, but it may come from a log
+    /// that has gone back in time, and only a leader can tell which.
+    pub fn follow(&mut self, directive: &Directive, ledger: &mut impl Ledger) -> Result<bool, Declined> {
+        if let Some(link) = ledger.last_link()
+            && !directive.terms.iter().any(|term| term.covers(link))
+        {
+            return Err(Declined(link));
+        }
         let is_outdated = directive.open.term < self.term || directive.membership.epoch < self.membership.epoch;
         self.outdated_in_a_row = if is_outdated { self.outdated_in_a_row.saturating_add(1) } else { 0 };
         self.term = self.term.max(directive.open.term);
@@ -94,7 +105,7 @@ impl Replica {
         if ledger.applied() >= directive.last_commit() {
             ledger.discard_ended(&directive.open);
         }
-        ledger.applied() == directive.last_commit()
+        Ok(ledger.applied() == directive.last_commit())
     }
 
     /// Whether the copy has missed commits and must take its manifest from another. Any that is at the epoch's base or

@@ -14,8 +14,11 @@ use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slo
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
-use crate::{Directive, Layout, LiveStorages, Member, Membership, OpenTransactions, Place, Prepare, Report, TxnStatus};
+use crate::{
+    Directive, Layout, Link, LiveStorages, Member, Membership, OpenTransactions, Place, Prepare, Report, TxnStatus,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -87,6 +90,7 @@ pub struct ClusterState {
     catalog: Catalog,
     segments: Vector<Segment>,
     outcomes: Outcomes,
+    lineage: Lineage,
     /// Storages that have left the catalog but that an old snapshot can see, each with the commit that dropped it.
     dropped: Vector<(CommitNumber, StorageId)>,
     sweep: u64,
@@ -108,6 +112,7 @@ impl ClusterState {
             catalog: Catalog::default(),
             segments: layout.segment_ids().map(segment).collect(),
             outcomes: Outcomes::default(),
+            lineage: Lineage::default(),
             dropped: Vector::new(),
             sweep: 0,
         }
@@ -168,14 +173,28 @@ impl ClusterState {
         self.outcomes.status(txn, open)
     }
 
+    /// Whether this log made a commit, however long ago.
+    pub fn knows(&self, link: Link) -> bool {
+        self.lineage.terms_of(link.commit, link.commit).any(|term| term.covers(link))
+    }
+
     /// This state as a snapshot, for the primary of `tenure`.
     pub fn stamp(&self, segment: SegmentId, term: Term, tenure: Epoch, own: Option<OwnWrites>) -> SegmentStamp {
         SegmentStamp { term, epoch: tenure, snapshot: self.commit, last_commit: self.last_commit(segment), own }
     }
 
     /// `open` must have been noted before this state was read. `last` is the copy's last report, to save repeating.
-    pub fn directive(&self, segment: SegmentId, open: OpenTransactions, last: Option<&Report>) -> Directive {
-        let Segment { membership, chain, .. } = self.segment(segment);
+    /// `declined` is the link with which it has declined a directive since then, if it has.
+    pub fn directive(
+        &self,
+        segment: SegmentId,
+        open: OpenTransactions,
+        last: Option<&Report>,
+        declined: Option<Link>,
+    ) -> Directive {
+        let Segment { membership, settled, chain } = self.segment(segment);
+        let position = declined.map(|link| link.commit).or(last.map(|report| report.applied)).unwrap_or(*settled);
+        let terms = self.lineage.terms_of(position, self.last_commit(segment)).cloned().collect();
         let after = self.last_commit_through(segment, last.map_or(CommitNumber(0), |report| report.durable));
         let mut commits: Vec<_> = chain.iter().rev().take_while(|link| link.0 > after).copied().collect();
         commits.reverse();
@@ -191,6 +210,7 @@ impl ClusterState {
             membership: membership.clone(),
             after,
             commits,
+            terms,
             open,
             horizon: self.horizon,
             live_storages,
@@ -246,6 +266,7 @@ impl ClusterState {
         self.catalog = catalog;
         self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
         self.outcomes.record_commit(record.txn);
+        self.lineage.record(Link { commit, txn: record.txn });
         segments().for_each(|segment| self.segment_mut(segment).chain.push_back((commit, record.txn)));
         Ok(())
     }

@@ -10,7 +10,7 @@ use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{ByteSize, Result, SegmentId, SqlError, StorageId};
 use parking_lot::Mutex;
-use protocol::{Directive, Incarnation, Layout, Member, Place, Readiness, Replica, Report};
+use protocol::{Declined, Directive, Incarnation, Layout, Member, Place, Readiness, Replica, Report};
 use storage::{Identity, Recovered, Store};
 use tokio::sync::watch;
 
@@ -74,11 +74,13 @@ impl Server {
         }))
     }
 
-    pub fn follow(&self, directive: &Directive) -> Result<Report> {
+    pub fn follow(&self, directive: &Directive) -> Result<std::result::Result<Report, Declined>> {
         check_segment(self.segment, directive.segment)?;
-        self.replica.send_modify(|replica| {
+        let mut followed = Ok(false);
+        self.replica.send_if_modified(|replica| {
             let before = replica.membership().epoch;
-            let is_at_end = replica.follow(directive, &mut &*self.store);
+            followed = replica.follow(directive, &mut &*self.store);
+            let Ok(is_at_end) = followed else { return false };
             if replica.is_astray() {
                 tracing::warn!(epoch = %before, "starting over, since no leader knows of this copy's term or epoch");
                 *replica = nobody_at(replica.me().place);
@@ -88,7 +90,11 @@ impl Server {
             if replica.membership().epoch != before {
                 tracing::info!(epoch = %replica.membership().epoch, role = role_of(replica), "a new epoch");
             }
+            true
         });
+        if let Err(declined) = followed {
+            return Ok(Err(declined));
+        }
         // Held so that no manifest is adopted between reading how far it goes and what it lacks.
         let replica = self.replica.borrow();
         if replica.is_ahead_of_its_leader() {
@@ -99,7 +105,7 @@ impl Server {
         let awaits_scrub = files.unverified > 0 && !self.sample_is_sound.load(Ordering::Relaxed);
         let disk = self.store.files().disk();
         let slowest_flush = disk.slowest_flush_lately();
-        Ok(Report {
+        Ok(Ok(Report {
             incarnation: replica.me().incarnation,
             epoch,
             applied: self.store.applied(),
@@ -116,7 +122,7 @@ impl Server {
             is_network_busy: self.traffic.is_heavy(),
             oldest_work: self.store.oldest_work(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
-        })
+        }))
     }
 
     pub fn adopt(&self, manifest: Recovered) {

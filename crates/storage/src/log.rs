@@ -19,7 +19,7 @@ use crate::WriteSet;
 use crate::manifest::Entry;
 use crate::write_set::LARGEST_WRITE_SET_BYTES;
 
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 const FRAME_HEADER_BYTES: u64 = 12;
 /// No record that is appended is longer. Those of a checkpoint may be.
 const LONGEST_APPENDED_BYTES: u64 = 2 * LARGEST_WRITE_SET_BYTES as u64;
@@ -42,6 +42,7 @@ pub(crate) enum Record {
     Entry(StorageId, Entry),
     CheckpointEnd {
         applied: CommitNumber,
+        last_txn: Option<TxnId>,
         horizon: CommitNumber,
     },
     Prepared(Arc<WriteSet>),

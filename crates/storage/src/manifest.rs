@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use columnar::{Deleted, SettledDeletes, VisibleFile};
-use model::{CommitNumber, StorageId};
+use model::{CommitNumber, StorageId, TxnId};
 use roaring::{MultiOps, RoaringBitmap};
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,8 @@ struct Table {
 #[derive(Default)]
 pub(crate) struct Manifest {
     pub applied: CommitNumber,
+    /// The transaction that committed as `applied`.
+    pub last_txn: Option<TxnId>,
     pub horizon: CommitNumber,
     tables: BTreeMap<StorageId, Table>,
 }
@@ -150,6 +152,7 @@ impl Manifest {
     pub fn apply(&mut self, commit: CommitNumber, writes: &WriteSet) {
         assert!(commit > self.applied, "commit {commit} came after {}", self.applied);
         self.applied = commit;
+        self.last_txn = Some(writes.txn);
         for (storage, writes) in &writes.tables {
             self.tables.entry(*storage).or_default().apply(commit, writes);
         }

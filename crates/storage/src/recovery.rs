@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use memory::PageFile;
 use model::{CommitNumber, Result, SqlError, SqlState, TxnId};
+use protocol::Link;
 
 use crate::log::{End, FORMAT_VERSION, Reader, Record, Tail};
 use crate::manifest::Manifest;
@@ -64,11 +65,7 @@ impl Recovered {
     /// Fails if the log cannot be read, or is intact but not what this build and this copy would have written.
     pub(crate) fn read(path: &Path, identity: Identity, pages: &Arc<PageFile>) -> Result<Found> {
         let failed = |error| unreadable(path, error);
-        let mut reader = match File::open(path) {
-            // A link to a disk that is not mounted is also "not found".
-            Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => return Ok(Found::Nothing),
-            file => file.and_then(Reader::new).map_err(failed)?,
-        };
+        let Some(mut reader) = open(path)? else { return Ok(Found::Nothing) };
         match reader.next_record().map_err(failed)? {
             Some(Record::Header { version, identity: found }) => check_header(path, version, found, identity)?,
             Some(_) => return Err(unreadable(path, "it does not begin with a header")),
@@ -80,7 +77,8 @@ impl Recovered {
             match record {
                 Record::Header { .. } => return Err(unreadable(path, "it has two headers")),
                 Record::Entry(storage, entry) => recovered.manifest.restore(storage, entry),
-                Record::CheckpointEnd { applied, horizon } => {
+                Record::CheckpointEnd { applied, last_txn, horizon } => {
+                    recovered.manifest.last_txn = last_txn;
                     (recovered.manifest.applied, recovered.manifest.horizon) = (applied, horizon);
                     checkpoint_bytes = Some(reader.end.offset);
                 }
@@ -129,9 +127,35 @@ impl Recovered {
         for storage in manifest.storages() {
             records.extend(manifest.entries_of(storage).iter().map(|entry| Record::Entry(storage, entry.clone())));
         }
-        records.push(Record::CheckpointEnd { applied: manifest.applied, horizon: manifest.horizon });
+        let Manifest { applied, last_txn, horizon, .. } = *manifest;
+        records.push(Record::CheckpointEnd { applied, last_txn, horizon });
         records.extend(prepared.values().cloned().map(Record::Prepared));
         records
+    }
+}
+
+/// The last link in the log of a copy that is not running, as far as that log is sound. It builds no manifest.
+pub fn last_link_in(folder: &Path, identity: Identity) -> Result<Option<Link>> {
+    let path = folder.join("log");
+    let Some(mut reader) = open(&path)? else { return Ok(None) };
+    let mut last = None;
+    while let Some(record) = reader.next_record().map_err(|error| unreadable(&path, error))? {
+        match record {
+            Record::Header { version, identity: found } => check_header(&path, version, found, identity)?,
+            Record::CheckpointEnd { applied: commit, last_txn: Some(txn), .. }
+            | Record::Committed { commit, txn, .. } => last = Some(Link { commit, txn }),
+            _ => {}
+        }
+    }
+    Ok(last)
+}
+
+/// `None` if there is no log.
+fn open(path: &Path) -> Result<Option<Reader>> {
+    match File::open(path) {
+        // A link to a disk that is not mounted is also "not found".
+        Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => Ok(None),
+        file => file.and_then(Reader::new).map(Some).map_err(|error| unreadable(path, error)),
     }
 }
 

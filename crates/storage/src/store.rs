@@ -20,7 +20,7 @@ use memory::PageFile;
 use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
-use protocol::{Ledger, LiveStorages, OpenTransactions};
+use protocol::{Ledger, Link, LiveStorages, OpenTransactions};
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
@@ -459,8 +459,9 @@ impl Store {
 }
 
 impl Ledger for &Store {
-    fn applied(&self) -> CommitNumber {
-        Store::applied(self)
+    fn last_link(&self) -> Option<Link> {
+        let manifest = &self.state.lock().logged.manifest;
+        manifest.last_txn.map(|txn| Link { commit: manifest.applied, txn })
     }
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {

@@ -4,8 +4,8 @@
 //! has. While there is no leader, it keeps running what it was last told to.
 //!
 //! Invariant: a segment's folder is deleted only when a leader, asked after everything else that this host has acted
-//! on, leaves it out, and then also finds two whole copies of the segment elsewhere. The first alone would not do, since
-//! coordinators that were restored from a backup have never heard of a copy that was made later.
+//! on, leaves it out, and then also finds two whole copies of the segment elsewhere and knows the folder's last commit.
+//! The first alone would not do, since coordinators that were restored from a backup have never heard of a later copy.
 
 mod child;
 pub mod machine;
@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::{AwaitAssignment, TakeSurvey};
+use coordinator::{AwaitAssignment, CheckLink, TakeSurvey};
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
@@ -151,10 +151,7 @@ impl Copies {
             if let Some(answer) = answer {
                 let assigned =
                     answer.context("the cluster has other hosts, coordinators or segments_per_host than this file")?;
-                if question.known.as_ref().is_none_or(|known| known.founding != assigned.founding) {
-                    self.folder.bind_to(assigned.founding)?;
-                }
-                self.conform_to(&assigned.copies).await;
+                self.conform_to(&assigned).await;
                 question.known = Some(assigned);
             }
         }
@@ -183,7 +180,11 @@ impl Copies {
             let copies = survey.map(|survey| survey.roster.copies).unwrap_or_default();
             for segment in unassigned {
                 let elsewhere = copies.iter().filter(|copy| copy.segment == segment && copy.place.host != host);
-                if elsewhere.filter(|copy| copy.is_up && copy.is_in_sync).count() == 2 {
+                let is_known = self.log_knows(network, config, host, segment).await.unwrap_or_else(|error| {
+                    tracing::error!("keeping segment {segment}, which is not assigned here: {error}");
+                    false
+                });
+                if is_known && elsewhere.filter(|copy| copy.is_up && copy.is_in_sync).count() == 2 {
                     tracing::info!("deleting segment {segment}, which has two whole copies elsewhere");
                     if let Err(error) = self.folder.discard(Process::Segment(segment)) {
                         tracing::error!("cannot delete segment {segment}: {error}");
@@ -193,6 +194,21 @@ impl Copies {
             }
             tokio::time::sleep(RETRY_DELETION_AFTER).await;
         }
+    }
+
+    /// Whether the leader confirms that its log has every commit in a segment's folder.
+    async fn log_knows(
+        &self,
+        network: &Arc<Network>,
+        config: &ClusterConfig,
+        host: HostId,
+        segment: SegmentId,
+    ) -> Result<bool> {
+        let dir = self.folder.dir_of(Process::Segment(segment));
+        let identity = segment::Identity { cluster: config.cluster_id, segment };
+        let last_link = tokio::task::spawn_blocking(move || segment::last_link_in(&dir, identity)).await??;
+        let Some(link) = last_link else { return Ok(true) };
+        Ok(leader::ask(network, config, &CheckLink { segment, host, link }, ASSIGNMENT_PATIENCE).await == Some(true))
     }
 
     fn empty_trash(&self) {

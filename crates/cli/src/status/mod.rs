@@ -35,6 +35,9 @@ pub struct Status {
     /// still standing in.
     pub healthy: bool,
     pub takes_writes: bool,
+    /// Why the leader refuses every statement, and what to do about it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
     /// Rises with each election. `None` if there is no leader.
     pub term: Option<u64>,
     /// Rises with each change to a segment's copies.
@@ -125,12 +128,15 @@ impl Status {
         let is_running =
             |id: &_| processes.iter().any(|it| it.process == Process::Coordinator(*id) && it.pid.is_some());
         let leader = survey.as_ref().map(|survey| survey.leader);
+        let error = survey.as_ref().and_then(|survey| survey.error.as_ref());
+        let error = error.map(|error| format!("{}. {}", error.message, error.hint.as_deref().unwrap_or_default()));
         Status {
             dsn: config.dsn(),
             console: config
                 .console_url(leader.or_else(|| config.coordinator_ids().find(is_running)).unwrap_or_default()),
-            healthy: processes.iter().all(|process| process.state == State::Up),
-            takes_writes: roster.takes_writes(),
+            healthy: error.is_none() && processes.iter().all(|process| process.state == State::Up),
+            takes_writes: error.is_none() && roster.takes_writes(),
+            error,
             term: survey.map(|survey| survey.term.0),
             epoch: roster.epoch.0,
             processes,
@@ -138,8 +144,11 @@ impl Status {
         }
     }
 
-    /// The error of a process without which the cluster cannot start: a coordinator, or every copy of some segment.
+    /// Why the cluster cannot start: the leader's refusal, or the error of a coordinator or of every copy of some segment.
     pub fn blocking_error(&self) -> Option<&str> {
+        if let Some(error) = &self.error {
+            return Some(error);
+        }
         let has_no_substitute = |failed: &&ProcessStatus| match failed.segment {
             None => self.leader.is_none(),
             segment => self.processes.iter().all(|copy| copy.segment != segment || copy.error.is_some()),

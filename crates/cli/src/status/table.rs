@@ -33,6 +33,7 @@ pub(super) fn describe(config: &ClusterConfig, status: &Status, glance: Option<&
         paragraphs.push(list("The latest changes of role:", events));
         paragraphs.push(format!("Sessions: {sessions}. Queries: {running} running, {queued} queued."));
     }
+    paragraphs.extend(status.error.iter().map(|error| format!("Error: {error}")));
     let Status { dsn, console, .. } = status;
     paragraphs.push(format!("The cluster is {}.\nConsole: {console}\nConnect with: psql \"{dsn}\"\n", verdict(status)));
     paragraphs.join("\n\n")
@@ -44,6 +45,7 @@ fn list(heading: &str, mut items: impl Iterator<Item = String>) -> String {
 
 fn verdict(status: &Status) -> &'static str {
     match status {
+        Status { error: Some(_), .. } => "refusing every statement",
         Status { healthy: true, .. } => "healthy",
         Status { takes_writes: true, .. } => "degraded, but taking reads and writes",
         Status { term: Some(_), .. } => "degraded: some segments cannot take writes",

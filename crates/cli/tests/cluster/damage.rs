@@ -6,10 +6,12 @@ use std::path::{Path, PathBuf};
 
 use redb::{Database, TableDefinition};
 use serde_json::Value;
-use testbed::{Cluster, Process, Role, eventually};
+use testbed::{Cluster, Process, Role, Session, eventually};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::copies::{CHECK, after_loads, copy, data_files, loaded_cluster, scribble_on};
+
+const LOST_COMMITS: &str = "the coordinators' log has lost commits";
 
 /// Adds a record that is rightly hashed but has an unknown tag, as another build might write.
 fn with_unknown_record(mut log: &[u8]) -> Vec<u8> {
@@ -228,11 +230,83 @@ async fn a_host_with_data_does_not_follow_a_cluster_that_was_founded_anew() {
     let before = stored();
 
     let complaint = cluster.try_up(&[]).await.unwrap_err();
-    assert!(complaint.contains("the coordinators have begun a new log"), "{complaint}");
+    assert!(complaint.contains(LOST_COMMITS), "{complaint}");
     cluster.down().await;
     assert!(stored() == before, "the last copy was changed");
 
     put_back(&logs);
+    cluster.up().await;
+    assert_all_rows_return(&cluster).await;
+}
+
+/// Stops a cluster that made the table `later` after all its folders were copied to the backup `old`. Returns its copies.
+async fn cluster_with_an_old_backup() -> (Cluster, Vec<Process>) {
+    let (cluster, _) = loaded_cluster(3).await;
+    let copies = cluster.await_health().await.select(|process| process.segment.is_some()).0;
+    cluster.down().await;
+    cluster.back_up(&cluster.dir(), "old");
+    cluster.up().await;
+    cluster.await_health().await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE later AS SELECT * FROM t DISTRIBUTED BY (n)").await;
+    assert_eq!(session.value(COUNT_LATER).await, "100000");
+    cluster.await_health().await;
+    cluster.down().await;
+    (cluster, copies)
+}
+
+const COUNT_LATER: &str = "SELECT count(*) FROM later WHERE hash = md5(n::text)";
+
+fn restore_from_old(cluster: &Cluster, dir: &Path) {
+    cluster.back_up(&cluster.scratch("old").join(dir.strip_prefix(cluster.dir()).unwrap()), "part");
+    cluster.restore(dir, "part");
+}
+
+/// Starts the cluster on the old log, which must refuse and leave `witnesses` as they are. Puts the right log back.
+async fn assert_old_log_is_refused(cluster: &Cluster, witnesses: &[PathBuf]) {
+    let logs = contents((0..3).map(|id| raft_file(cluster, id)));
+    logs.keys().for_each(|log| restore_from_old(cluster, log.parent().unwrap()));
+    let files = |dir: &PathBuf| fs::read_dir(dir.join("files")).unwrap().map(|file| file.unwrap().path());
+    let stored = || contents(witnesses.iter().flat_map(|dir| files(dir).chain([dir.join("log")])));
+    let before = stored();
+
+    start_hosts(cluster).await;
+    await_report(cluster, LOST_COMMITS).await;
+    assert!(!cluster.status().await.healthy);
+    let refusal = Session::open(&cluster.dsn()).await.err().expect("a client was let in");
+    assert!(refusal.contains(LOST_COMMITS), "{refusal}");
+    // This waits for ten seconds, which is time enough for any harm to be done.
+    let complaint = cluster.try_up(&[]).await.unwrap_err();
+    assert!(complaint.contains(LOST_COMMITS), "{complaint}");
+    cluster.down().await;
+    assert!(stored() == before, "a copy was changed");
+    put_back(&logs);
+}
+
+#[tokio::test]
+async fn a_log_from_an_old_backup_neither_answers_nor_touches_the_copies_that_are_ahead_of_it() {
+    let (cluster, copies) = cluster_with_an_old_backup().await;
+    // Each segment has one copy that is whole by the old log, and one that alone holds the later table.
+    let (restored, ahead): (Vec<_>, Vec<_>) = copies.iter().partition(|copy| copy.role == Role::Primary);
+    restored.iter().for_each(|copy| restore_from_old(&cluster, &copy.dir));
+    assert_old_log_is_refused(&cluster, &ahead.iter().map(|copy| copy.dir.clone()).collect::<Vec<_>>()).await;
+    cluster.up().await;
+    assert_all_rows_return(&cluster).await;
+    assert_eq!(cluster.connect().await.value(COUNT_LATER).await, "100000");
+}
+
+#[tokio::test]
+async fn a_copy_that_an_old_log_never_heard_of_is_kept_and_without_it_the_whole_backup_starts() {
+    let (cluster, copies) = cluster_with_an_old_backup().await;
+    let homes: Vec<_> = copies.iter().filter(|copy| copy.segment == Some(0)).collect();
+    let third = ["h0", "h1", "h2"].into_iter().find(|host| homes.iter().all(|home| home.host != *host)).unwrap();
+    let stand_in = cluster.dir().join(third).join("segment-0");
+    cluster.back_up(&homes[0].dir, "stand-in");
+    fs::rename(cluster.scratch("stand-in"), &stand_in).unwrap();
+    copies.iter().for_each(|copy| restore_from_old(&cluster, &copy.dir));
+    assert_old_log_is_refused(&cluster, &[stand_in]).await;
+
+    cluster.restore(&cluster.dir(), "old");
     cluster.up().await;
     assert_all_rows_return(&cluster).await;
 }

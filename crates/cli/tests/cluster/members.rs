@@ -9,7 +9,7 @@ use model::call::{Address, Call, Lane};
 use model::config::ClusterConfig;
 use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, Slot, Term};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use protocol::{Directive, Membership, OpenTransactions};
+use protocol::{Declined, Directive, Membership, OpenTransactions};
 use serde::{Deserialize, Serialize};
 use testbed::{Cluster, Role, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -63,6 +63,7 @@ fn order_from_the_future(term: u64, epoch: u64) -> Directive {
         membership: Membership { epoch: Epoch(epoch), ..Membership::default() },
         after: CommitNumber(0),
         commits: Vec::new(),
+        terms: Vec::new(),
         open: OpenTransactions { term: Term(term), ..OpenTransactions::default() },
         horizon: CommitNumber(0),
         live_storages: None,
@@ -191,7 +192,12 @@ async fn a_copy_that_is_ahead_of_the_leader_is_not_called_healthy_and_comes_back
         session.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n DISTRIBUTED BY (n)").await;
         let (before, member) = (cluster.status().await, Network::new(credentials));
         for address in copies(&config) {
-            let _ = member.call(&address, &order_from_the_future(term, epoch)).await;
+            // A copy follows an order only if it knows the copy's last commit.
+            let mut order = order_from_the_future(term, epoch);
+            if let Ok(Err(Declined(link))) = member.call(&address, &order).await {
+                order.terms.push(link.into());
+                assert!(!matches!(member.call(&address, &order).await, Ok(Err(Declined(_)))));
+            }
         }
         // On a slow machine, the repair may be over before anyone has looked.
         let status = cluster.status().await;

@@ -3,9 +3,9 @@
 //! Time is passed in, as the time since this leader took office. It bears only on *when* something is proposed. A
 //! wrong suspicion costs some copying and never a commit, because [`ClusterState::apply`] checks each proposal.
 //!
-//! The driver calls each of [`ClusterState::copies`] with a [`Directive`](crate::Directive), one call at a time,
+//! The driver calls each of [`ClusterState::copies`] with a [`Watch::directive`], one call at a time,
 //! every [`HEARTBEAT`] and as soon as the segment's membership or last commit changes. It gives the answers to
-//! [`Watch::heard`], and several times a second proposes what [`Watch::decide`] returns and waits for the result.
+//! [`Watch::heard`] or [`Watch::declined`], and several times a second proposes what [`Watch::decide`] returns and waits for the result.
 
 mod cuts;
 mod limps;
@@ -26,7 +26,7 @@ pub use self::penalty::Penalty;
 use self::roles::{Roles, Trouble};
 use self::sightings::Sightings;
 use self::spares::Spares;
-use crate::{ClusterState, Command, Member, Place, Report};
+use crate::{ClusterState, Command, Declined, Directive, Link, Member, OpenTransactions, Place, Report, UnknownCommit};
 
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
 /// With a heartbeat to report it, this is no more than a mirror may stall. So a cut is known as such before the mirror
@@ -45,11 +45,46 @@ pub struct Watch {
     last_decision: Duration,
     last_tidy: (Duration, CommitNumber),
     copies_known_at: Option<Epoch>,
+    /// The last link of each copy whose latest answer was to decline.
+    declined: BTreeMap<(SegmentId, Place), Link>,
+    unknown_commit: Option<UnknownCommit>,
 }
 
 impl Watch {
     pub fn heard(&mut self, now: Duration, segment: SegmentId, place: Place, report: Report) {
+        self.declined.remove(&(segment, place));
         self.sightings.record(now, segment, place, report);
+    }
+
+    /// `state` must have been read after the answer came. If it knows the link, the next directive shows that.
+    pub fn declined(&mut self, state: &ClusterState, segment: SegmentId, place: Place, Declined(link): Declined) {
+        self.declined.insert((segment, place), link);
+        self.check_link(state, segment, place.host, link);
+    }
+
+    /// Takes note if the log does not know a link that some host holds. `state` must have been read after the link was.
+    pub fn check_link(&mut self, state: &ClusterState, segment: SegmentId, host: HostId, link: Link) {
+        if !state.knows(link) {
+            self.unknown_commit.get_or_insert(UnknownCommit { segment, host, link });
+        }
+    }
+
+    /// The first such link. Either this leader has been deposed or its log has lost commits, so for the rest of its
+    /// term it proposes nothing and must answer no statement.
+    pub fn unknown_commit(&self) -> Option<UnknownCommit> {
+        self.unknown_commit
+    }
+
+    /// What to tell a copy next. `open` must have been noted before `state` was read.
+    pub fn directive(
+        &self,
+        state: &ClusterState,
+        segment: SegmentId,
+        place: Place,
+        open: OpenTransactions,
+    ) -> Directive {
+        let declined = self.declined.get(&(segment, place)).copied();
+        state.directive(segment, open, self.last_report(segment, place), declined)
     }
 
     pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {
@@ -63,6 +98,9 @@ impl Watch {
         state: &ClusterState,
         oldest_snapshot: Option<CommitNumber>,
     ) -> Vec<Command> {
+        if self.unknown_commit.is_some() {
+            return Vec::new();
+        }
         let gap = now.saturating_sub(std::mem::replace(&mut self.last_decision, now));
         if gap > LONGEST_ATTENTIVE_GAP {
             self.sightings.excuse(now, gap);

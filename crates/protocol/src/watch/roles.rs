@@ -119,6 +119,10 @@ impl<'a> Roles<'a> {
             return None;
         }
         if let Some(successor) = self.successor(|_| true) {
+            // If the log is as old as this copy's disk, only another copy can show that both have lost commits.
+            if !self.membership().has(successor) && copies.iter().any(|place| self.is_starting(*place)) {
+                return None;
+            }
             let mirror = self.mirror_candidate(successor, |other| self.is_trusted(other));
             return Some(self.reconfigure(Some(successor), mirror));
         }

@@ -7,10 +7,10 @@ use model::{CommitNumber, SegmentId, SegmentStamp, TxnId};
 
 use crate::copy::{Chain, Disk, Image};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Violation(pub String);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Checker {
     /// What really committed on each segment.
     chains: BTreeMap<SegmentId, Chain>,

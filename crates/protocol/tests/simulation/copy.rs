@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Directive, Ledger, Member, OpenTransactions, PROBE_SILENCE, Preparation, Prepare, Readiness, Replica, Report, Vote,
+    Declined, Directive, Ledger, Link, Member, OpenTransactions, PROBE_SILENCE, Preparation, Prepare, Readiness,
+    Replica, Report, Vote,
 };
 use model::{CommitNumber, HostId, SegmentId, SegmentStamp, TxnId};
 use rand::Rng;
@@ -19,7 +20,7 @@ const MIRROR_RETRY: Duration = Duration::from_millis(300);
 pub type Chain = imbl::Vector<(CommitNumber, TxnId)>;
 
 /// What the log holds.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Image {
     pub chain: Chain,
     pub prepared: BTreeSet<TxnId>,
@@ -32,7 +33,7 @@ impl Image {
 }
 
 /// What survives a power cut. A transaction has one file, named after it.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Disk {
     pub log: Image,
     pub files: BTreeSet<TxnId>,
@@ -49,8 +50,8 @@ pub struct Store {
 }
 
 impl Ledger for Store {
-    fn applied(&self) -> CommitNumber {
-        self.image.applied()
+    fn last_link(&self) -> Option<Link> {
+        self.image.chain.back().map(|&(commit, txn)| Link { commit, txn })
     }
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {
@@ -174,9 +175,9 @@ impl Process {
         self.store.image.chain.iter().map(|link| link.1).filter(|txn| !disk.files.contains(txn))
     }
 
-    fn follow(&mut self, context: &mut Context, disk: &mut Disk, directive: &Directive) -> Report {
+    fn follow(&mut self, context: &mut Context, disk: &mut Disk, directive: &Directive) -> Result<Report, Declined> {
         let tenure = self.replica.tenure();
-        self.replica.follow(directive, &mut self.store);
+        self.replica.follow(directive, &mut self.store)?;
         if self.replica.tenure() != tenure {
             self.store.work.clear();
         }
@@ -195,7 +196,7 @@ impl Process {
         let out_of_reach = self.probed.iter().filter(|(_, at)| context.now > **at + PROBE_SILENCE);
         let here = self.replica.me().place.host;
         let within_reach = self.probed.keys().filter(|host| context.links(here, **host));
-        Report {
+        Ok(Report {
             incarnation: self.replica.me().incarnation,
             epoch,
             applied: self.store.applied(),
@@ -212,7 +213,7 @@ impl Process {
             is_network_busy: context.busy_networks.contains(&here),
             oldest_work: (!self.store.work.is_empty()).then_some(Duration::ZERO),
             untidy: Vec::new(),
-        }
+        })
     }
 
     fn serve(&mut self, context: &mut Context, disk: &mut Disk, request: &Envelope) -> Readiness {

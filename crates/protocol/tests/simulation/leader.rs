@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    ClusterState, Command, CommitRecord, HEARTBEAT, OpenTransactions, Place, Rejection, Vote, Watch,
+    ClusterState, Command, CommitRecord, HEARTBEAT, OpenTransactions, Place, Rejection, UnknownCommit, Vote, Watch,
 };
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, StatementNumber, Term, TxnId};
 use rand::Rng;
@@ -68,7 +68,8 @@ impl Leader {
             watch,
             heartbeats,
             transactions,
-            next_sequence: 0,
+            // It stands in for the real leader's random start: no two runs of a term begin at the same time.
+            next_sequence: now.as_micros() as u64,
             next_decision,
             is_deposed: false,
         }
@@ -87,6 +88,10 @@ impl Leader {
         self.watch.has_two_whole_copies(now - self.elected_at, &self.state, segment)
     }
 
+    pub fn unknown_commit(&self) -> Option<UnknownCommit> {
+        self.watch.unknown_commit()
+    }
+
     pub fn finds_limping(&self, host: HostId) -> bool {
         self.watch.limps(host)
     }
@@ -99,7 +104,7 @@ impl Leader {
                 context.send(self.node(), Node::Log, Message::Propose(command));
             }
         }
-        if !self.is_deposed && context.random.random_bool(0.1) {
+        if !self.is_deposed && self.unknown_commit().is_none() && context.random.random_bool(0.1) {
             self.begin_statement(context);
         }
         for (sequence, mut transaction) in std::mem::take(&mut self.transactions) {
@@ -112,7 +117,15 @@ impl Leader {
     pub fn receive(&mut self, context: &mut Context, envelope: Envelope) {
         let Node::Copy(segment, place) = envelope.from else { unreachable!("only copies answer") };
         match envelope.message {
-            Message::Report(call, mut report) => {
+            Message::Report(call, Err(declined)) => {
+                let heartbeat = self.heartbeats.entry((segment, place)).or_default();
+                if heartbeat.sent_at == call && std::mem::take(&mut heartbeat.is_outstanding) {
+                    heartbeat.told = Default::default();
+                }
+                // Even a late or repeated answer is believed, to show that none raises a false alarm.
+                self.watch.declined(&self.state, segment, place, declined);
+            }
+            Message::Report(call, Ok(mut report)) => {
                 let heartbeat = self.heartbeats.entry((segment, place)).or_default();
                 if heartbeat.sent_at == call && std::mem::take(&mut heartbeat.is_outstanding) {
                     if context.bug == Some(Bug::PromoteAStaleCopy) {
@@ -170,7 +183,7 @@ impl Leader {
                 *heartbeat = Heartbeat { sent_at: context.now, is_outstanding: true, told: news };
                 let sequences = self.transactions.keys().copied().collect();
                 let open = OpenTransactions { term: self.term, next: self.next_sequence, sequences };
-                let directive = self.state.directive(segment, open, self.watch.last_report(segment, place));
+                let directive = self.watch.directive(&self.state, segment, place, open);
                 context.send(node, Node::Copy(segment, place), Message::Directive(context.now, directive));
             }
         }

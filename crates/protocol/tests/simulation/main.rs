@@ -12,6 +12,7 @@ mod copy;
 mod faults;
 mod leader;
 mod network;
+mod rewind;
 mod scenarios;
 mod world;
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{Command, Directive, Member, Place, Prepare, Report, Vote};
+use ledgerline_protocol::{Command, Declined, Directive, Member, Place, Prepare, Report, Vote};
 use model::{Epoch, HostId, SegmentId, SegmentStamp, Term, TxnId};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -31,7 +31,7 @@ impl Node {
 pub enum Message {
     /// With the time of the call, by which the caller knows its reply.
     Directive(Duration, Directive),
-    Report(Duration, Report),
+    Report(Duration, Result<Report, Declined>),
     /// A read, or with `own` a write.
     Run(SegmentStamp),
     Wrote(TxnId, bool),

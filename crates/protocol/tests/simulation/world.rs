@@ -91,6 +91,17 @@ pub struct World {
     pub slow_disks: BTreeSet<HostId>,
     pub busy_networks: BTreeSet<HostId>,
     pub paused_hosts: BTreeSet<HostId>,
+    /// Whether some disk may hold commits that the log does not know. Otherwise an alarm is a violation.
+    pub log_is_rewound: bool,
+}
+
+/// The log and every disk, as they were at one moment.
+#[derive(Clone)]
+pub struct Backup {
+    state: ClusterState,
+    term: Term,
+    checker: Checker,
+    pub disks: BTreeMap<(SegmentId, Place), Disk>,
 }
 
 impl World {
@@ -110,6 +121,7 @@ impl World {
             paused_hosts: BTreeSet::new(),
             slow_disks: BTreeSet::new(),
             busy_networks: BTreeSet::new(),
+            log_is_rewound: false,
         }
     }
 
@@ -131,6 +143,9 @@ impl World {
                 let Folder { disk, process, disk_is_stuck, .. } = self.folders.get_mut(&key).unwrap();
                 process.as_mut().unwrap().tick(context!(self), disk, *disk_is_stuck);
             }
+        }
+        if let Some(unknown) = self.leader().unknown_commit().filter(|_| !self.log_is_rewound) {
+            return Err(Violation(format!("a false alarm: {unknown:?}")));
         }
         self.checker.violation.take().map_or(Ok(()), Err)
     }
@@ -178,6 +193,24 @@ impl World {
             .iter_mut()
             .filter(|((_, place), _)| place.host == host)
             .for_each(|(_, folder)| folder.process = None);
+    }
+
+    pub fn back_up(&self) -> Backup {
+        let disks = self.folders.iter().map(|(copy, folder)| (*copy, folder.disk.clone())).collect();
+        Backup { state: self.state.clone(), term: self.leader().term, checker: self.checker.clone(), disks }
+    }
+
+    /// Stops every process, and starts again with the log of a backup and its disks of the chosen hosts.
+    pub fn restore(&mut self, backup: &Backup, is_restored: impl Fn(HostId) -> bool) {
+        self.network = Network::default();
+        self.folders.retain(|(_, place), _| !is_restored(place.host));
+        self.folders.values_mut().for_each(|folder| folder.process = None);
+        for (copy, disk) in backup.disks.iter().filter(|((_, place), _)| is_restored(place.host)) {
+            self.folders.insert(*copy, Folder { disk: disk.clone(), ..Folder::default() });
+        }
+        self.state = backup.state.clone();
+        self.checker = backup.checker.clone();
+        self.leaders = vec![Leader::new(backup.term.next(), HostId(0), self.state.clone(), self.now)];
     }
 
     /// The old leaders are not told.
