@@ -58,7 +58,7 @@ whole chain. So two emptied copies give `57P03`, and one sound log brings both b
 | `raft/mod.rs`: founding a cluster | **Fixed.** Each coordinator looked only at itself, so an empty coordinator 0 founded a new cluster over two that had lost their logs. A removed or empty file also passed for a first start. |
 | `raft/rejoin.rs`: taking a peer's log | **Fixed.** Two that had lost their logs took the third's, which may lack a commit. They now stop. |
 | Raft's truncation, purging and snapshots | Sound. They follow openraft, and a snapshot that does not decode stops the process. |
-| `host`: deleting a copy that is not assigned | **Fixed.** It trusted the assignment alone, but coordinators restored from a backup do not know of later copies. It now also needs the leader to find two whole copies elsewhere. |
+| `host`: deleting a copy that is not assigned | **Fixed.** It trusted the assignment alone, but coordinators restored from a backup do not know of later copies. It now also needs the leader to find two whole copies elsewhere, and to know all that the folder holds. |
 | `host`: listing folders, emptying the trash | Sound. A listing that fails deletes nothing. |
 | `folder.rs`: replacing the host's `cluster.toml` | **Fixed.** An I/O error skipped the check of the cluster's shape. This one has no test. A file that is absent or garbled is still replaced. |
 | `up`: `exists()` on `cluster.toml`; the host's marker | Sound. A new cluster or host also needs a folder that was listed and found empty. |
@@ -70,16 +70,33 @@ whole chain. So two emptied copies give `57P03`, and one sound log brings both b
 Stopping when two coordinators have lost their logs costs availability in cases where the third did have everything. We chose it
 because the other choice silently drops a commit. [The operator can overrule it](../docs/operating.md#damage).
 
-## When all three coordinators vanish
+## When all three coordinators vanish, or go back in time
 
 A coordinator whose whole folder is gone cannot know it, so three such found a new cluster. We first believed that its leader would refuse
 the segments that have data. A second review showed that this holds only while both copies have data. With one copy empty as well, as after
 replacing the coordinators' machines, the empty one became the primary and the full one its mirror, under `healthy: true`. The new cluster gave out the old
 commit numbers and storage ids again, and dropping a new table dropped the old one from the last copy's manifest.
 
-Each host now notes the time of the log's first event, and refuses a log with another. Asking the hosts before founding would miss one that is down.
-A random id in the log would be simpler to explain, but would change the format of its snapshots. The history keeps 2,000 events, so a host
-that first returns after a new log has had that many is not protected.
+The first cure (575964f) had each host note the time of the log's first event, and refuse a log with another. It forgot that event after
+2,000 more, and a log from an old backup has the same one. So we tried a backup: three hosts loaded 100,000 rows, were copied, and loaded 100,000 more.
+With the coordinators and one copy of each segment restored, `count(*)` gave 100,000 under `healthy: true`. After four more loads, a data file
+of the lost commit was gone from its last copy, and putting the right log back gave `57P03`.
+
+Both cases are a copy that holds something which the log does not know, and one check now covers both (argument 10 of [the protocol](../docs/protocol.md)).
+
+| Option | Verdict |
+| --- | --- |
+| Compare commit numbers or terms | A restored log reuses both, and overtakes a copy whose host is down. |
+| Look the copy's last transaction up among the log's outcomes | Those are the last 100,000, so it has the same kind of hole as the first cure. |
+| Start each term's transaction ids at random, and keep each term's range of committed ones | Built (474d28f), and it passed 4,000 seeds. Three tests on real processes failed: a cluster that is stopped just after a commit has that commit only *prepared* in its copies, and the old log had them discard it. We had guessed that this window was too short to matter. |
+| **Log a nonce at the start of each term, and put it in the transaction ids** | It also recognises a transaction that is only prepared. |
+
+It costs 20 bytes in memory for each election, for good; one more call to each copy in each term; and a new format for both kinds of log, so folders
+of earlier builds are refused. A leader now waits for one entry before it takes clients. The nonce has 24 bits, so two runs of a term are confused once in 17 million times.
+
+The copy cannot raise the alarm itself, since a late directive looks just like one from an old log. It only declines, which is always safe.
+The whole cluster refuses, and not just the segment, because the catalog is stale too. A restarted copy is not promoted while the segment's other copies may still be starting (3 s at most),
+so that a restored copy does not answer just before the one that would expose it.
 
 ## The scrub
 
@@ -101,6 +118,6 @@ The position, and the list of files that await repair, are written to a small fi
 ## What is left
 
 - The coordinators' files are checked only at a start. Each running coordinator has the whole log in memory, and there are three.
-- A host is not protected from coordinators that were *all* restored from an old backup, since theirs is the same log.
+- An old log goes unnoticed while every copy that is ahead of it is down, and [in two narrower cases](../docs/protocol.md#what-is-not-promised). Waiting for every host at each start would close the first gap, but one dead host would then stop the cluster.
 - A file that is damaged on both copies, in different blocks, is still not repaired.
 - The cost of the scrub to queries on a disk that is already saturated was not measured.

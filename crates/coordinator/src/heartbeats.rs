@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
-use protocol::{ClusterState, Command, HEARTBEAT, Link, Member, Place, UnknownCommit, Watch};
+use protocol::{ClusterState, Command, CopyAhead, HEARTBEAT, Member, Place, Watch, Watermark};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -66,12 +66,12 @@ impl Heartbeats {
         self.watch.lock().has_two_whole_copies(self.now(), state, segment)
     }
 
-    pub fn check_link(&self, state: &ClusterState, segment: SegmentId, host: HostId, link: Link) {
-        self.watch.lock().check_link(state, segment, host, link);
+    pub fn check_watermark(&self, state: &ClusterState, segment: SegmentId, host: HostId, watermark: Watermark) {
+        self.watch.lock().check_watermark(state, segment, host, watermark);
     }
 
-    pub fn unknown_commit(&self) -> Option<UnknownCommit> {
-        self.watch.lock().unknown_commit()
+    pub fn copy_ahead(&self) -> Option<CopyAhead> {
+        self.watch.lock().copy_ahead()
     }
 
     pub fn limps(&self, host: HostId) -> bool {
@@ -154,6 +154,10 @@ impl Leader {
                 Some(Err(declined)) => {
                     let applied = self.applied();
                     heartbeats.watch.lock().declined(&applied.state, segment, place, declined);
+                    if applied.state.knows(declined.0) {
+                        // The next directive covers it. Each term's first call to a copy goes this way.
+                        continue;
+                    }
                 }
                 None => {}
             }
@@ -166,10 +170,6 @@ impl Leader {
 
     /// Returns when the term is over.
     pub(crate) async fn act_on_reports(&self) {
-        // An entry with no commands puts the election in the history, even if the cluster is idle.
-        if self.log.propose(self.term(), Vec::new()).await.is_none() {
-            return;
-        }
         loop {
             sleep(DECISION_INTERVAL).await;
             let applied = self.applied();

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use model::catalog::Numbering;
-use model::{CoordinatorId, Epoch, Site, SqlError, SqlState, Term};
-use protocol::UnknownCommit;
+use model::{CoordinatorId, Epoch, Site, SqlError, SqlState, Term, TxnId};
+use protocol::{Command, CopyAhead};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -61,6 +61,12 @@ impl Leader {
         handovers: &Handovers,
         announce: impl Fn(&Arc<Leader>, bool),
     ) {
+        let nonce = rand::random_range(0..1 << TxnId::NONCE_BITS);
+        // This entry also puts the election in the history.
+        let begun = log.propose(term, vec![Command::BeginTerm { term, nonce }]).await;
+        if !begun.is_some_and(|outcomes| outcomes.iter().all(Result::is_ok)) {
+            return;
+        }
         let (confirmations, requests) = mpsc::unbounded_channel();
         let epoch = watch::Sender::new(log.applied.borrow().state.epoch());
         let leader = Arc::new(Leader {
@@ -69,7 +75,7 @@ impl Leader {
             runtime: Handle::current(),
             heartbeats: Heartbeats::new(),
             pins: Pins::default(),
-            open: OpenSet::new(),
+            open: OpenSet::starting_at(TxnId::new(term, nonce, 0)),
             locks: LockManager::default(),
             compactions: LockManager::default(),
             epoch,
@@ -149,13 +155,13 @@ impl Leader {
     /// Does what [`Leader::confirm`] does, and returns an error to give clients if the log is known to have lost commits.
     pub(crate) async fn confirm_and_check_log(&self) -> model::Result<Option<SqlError>> {
         // A deposed leader also meets commits that it does not know, so this counts only if the term outlasts it.
-        let unknown = self.heartbeats.unknown_commit();
+        let unknown = self.heartbeats.copy_ahead();
         self.confirm().await?;
-        Ok(unknown.map(|UnknownCommit { segment, host, link }| {
+        Ok(unknown.map(|CopyAhead { segment, host, watermark }| {
             let host = &self.log.peers.config.host(host).name;
             let problem = format!(
-                "the coordinators' log has lost commits: it does not know commit {}, which segment {segment} holds on {host}",
-                link.commit
+                "the coordinators' log has lost commits: segment {segment} on {host} is ahead of it, at commit {} and transaction {}",
+                watermark.applied, watermark.txn
             );
             SqlError::new(SqlState::CANNOT_CONNECT_NOW, problem).hint(
                 "Stop all the hosts and put the latest raft.redb files back; see \"Damage\" in docs/operating.md.",

@@ -37,5 +37,5 @@ pub use office::{Coordinator, Leadership};
 pub use raft::DeclareLost;
 pub use routes::Route;
 pub use snapshot::Snapshot;
-pub use survey::{AwaitAssignment, CheckLink, CopyStatus, Roster, Survey, TakeSurvey};
+pub use survey::{AwaitAssignment, CheckWatermark, CopyStatus, Roster, Survey, TakeSurvey};
 pub use transaction::{Changes, Transaction};

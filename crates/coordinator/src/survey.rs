@@ -14,7 +14,7 @@ use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::{ClusterConfig, Shape};
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError};
-use protocol::{ClusterState, Link, Member, Place};
+use protocol::{ClusterState, Member, Place, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::raft::ReplicatedLog;
@@ -40,18 +40,18 @@ impl Call for AwaitAssignment {
     const CANCELLABLE: bool = true;
 }
 
-/// Shows the leader the last link of a copy that is not assigned to its host, and so gets no directives.
+/// Shows the leader the watermark of a copy that is not assigned to its host, and so gets no directives.
 #[derive(Serialize, Deserialize)]
-pub struct CheckLink {
+pub struct CheckWatermark {
     pub segment: SegmentId,
     pub host: HostId,
-    pub link: Link,
+    pub watermark: Watermark,
 }
 
-impl Call for CheckLink {
-    /// Whether the log knows this link, and every other that its leader has met.
+impl Call for CheckWatermark {
+    /// Whether the log knows this watermark, and every other that its leader has met.
     type Reply = bool;
-    const NAME: &'static str = "check_link";
+    const NAME: &'static str = "check_watermark";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
 }
@@ -165,11 +165,11 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
         }
     });
     let asked = coordinator.clone();
-    network.handle(move |CheckLink { segment, host, link }| {
+    network.handle(move |CheckWatermark { segment, host, watermark }| {
         let coordinator = asked.clone();
         async move {
             let leader = coordinator.leader_here().await;
-            leader.heartbeats.check_link(&leader.applied().state, segment, host, link);
+            leader.heartbeats.check_watermark(&leader.applied().state, segment, host, watermark);
             Ok(leader.confirm_and_check_log().await?.is_none())
         }
     });

@@ -25,8 +25,6 @@ use crate::raft::check_size;
 use crate::routes::{FAILOVER_PATIENCE, no_whole_copy};
 use crate::{HeldLocks, Leader};
 
-/// Clients see 40 bits of a sequence number, so this leaves a term at least half of them.
-const FIRST_SEQUENCE_BELOW: u64 = 1 << 39;
 const REPREPARE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The transactions of this term that may yet commit.
@@ -38,9 +36,8 @@ struct Sequences {
 }
 
 impl OpenSet {
-    /// The sequence starts at random, so that a log that has gone back in time and repeats a term does not repeat its ids.
-    pub fn new() -> OpenSet {
-        OpenSet(Mutex::new(Sequences { next: rand::random_range(0..FIRST_SEQUENCE_BELOW), open: BTreeSet::new() }))
+    pub fn starting_at(first: TxnId) -> OpenSet {
+        OpenSet(Mutex::new(Sequences { next: first.sequence, open: BTreeSet::new() }))
     }
 
     pub fn note(&self, term: Term) -> OpenTransactions {
@@ -56,6 +53,11 @@ impl Leader {
         sequences.next += 1;
         sequences.open.insert(sequence);
         Transaction { leader: self.clone(), id: TxnId { term: self.term(), sequence }, is_in_doubt: false }
+    }
+
+    /// The transaction that began after `count` others of its term.
+    pub fn txn_id(&self, term: Term, count: u64) -> TxnId {
+        TxnId::new(term, self.applied().state.term_record(term).map_or(0, |record| record.nonce), count)
     }
 
     /// What became of a transaction of any term. `None` if no such transaction has begun yet.

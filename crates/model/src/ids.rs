@@ -86,7 +86,25 @@ id! {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId {
     pub term: Term,
+    /// The low bits count, and the high ones are a nonce that the term's leader drew at random.
     pub sequence: u64,
+}
+
+impl TxnId {
+    pub const COUNT_BITS: u32 = 40;
+    pub const NONCE_BITS: u32 = u64::BITS - Self::COUNT_BITS;
+
+    pub fn new(term: Term, nonce: u32, count: u64) -> TxnId {
+        TxnId { term, sequence: u64::from(nonce) << Self::COUNT_BITS | count }
+    }
+
+    pub fn nonce(self) -> u32 {
+        (self.sequence >> Self::COUNT_BITS) as u32
+    }
+
+    pub fn count(self) -> u64 {
+        self.sequence % (1 << Self::COUNT_BITS)
+    }
 }
 
 /// One attempt at running a query. Rows of two attempts never meet, but people know both by one [`QueryId::number`].
@@ -113,7 +131,7 @@ pub enum Site {
 
 impl fmt::Display for TxnId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}", self.term, self.sequence)
+        write!(f, "{}.{}", self.term, self.count())
     }
 }
 

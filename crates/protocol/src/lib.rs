@@ -21,7 +21,7 @@ mod replica;
 mod state;
 mod watch;
 
-pub use lineage::{Link, TermCommits, UnknownCommit};
+pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place};
 pub use messages::{Compact, Declined, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
 pub use outcomes::TxnStatus;

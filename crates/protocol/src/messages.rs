@@ -9,11 +9,12 @@ use model::{CommitNumber, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Ter
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Link, Membership, TermCommits};
+use crate::{Incarnation, Membership, TermRecord, Watermark};
 
 /// The heartbeat: everything that the log says about one segment.
 ///
-/// It states only facts that stay true, so it does no harm late, twice, or from a deposed leader.
+/// It states only facts that stay true, so it does no harm late, twice, or from a deposed leader. One from a log
+/// that has gone back in time would, and is [`Declined`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Directive {
     pub segment: SegmentId,
@@ -22,8 +23,8 @@ pub struct Directive {
     pub after: CommitNumber,
     /// The rest of the chain, to its end.
     pub commits: Vec<(CommitNumber, TxnId)>,
-    /// The terms from where the copy was last known to be to the end of the chain. Its last link must be in one.
-    pub terms: Vec<TermCommits>,
+    /// The copy follows only if one of these covers its watermark.
+    pub terms: Vec<TermRecord>,
     /// Noted before the chain was read, so a transaction that is in neither will never commit here.
     pub open: OpenTransactions,
     /// No snapshot is older than this.
@@ -44,9 +45,9 @@ impl Call for Directive {
     const LANE: Lane = Lane::Control;
 }
 
-/// The copy changed nothing, because the [`Directive`] did not show that its log knows this, the copy's last link.
+/// The copy changed nothing, because the [`Directive`] did not show that its log knows all that the copy holds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Declined(pub Link);
+pub struct Declined(pub Watermark);
 
 /// The transactions that may yet commit, according to a leader that has applied an entry of its own term.
 ///

@@ -8,15 +8,14 @@
 
 use model::{CommitNumber, Epoch, SegmentStamp, Term, TxnId};
 
-use crate::{Declined, Directive, Link, Member, Membership, OpenTransactions, Place, Prepare, Vote};
+use crate::{Declined, Directive, Member, Membership, OpenTransactions, Place, Prepare, Vote, Watermark};
 
 /// A copy's data, as far as the protocol cares.
 pub trait Ledger {
     /// The last link of the chain that it holds.
-    fn last_link(&self) -> Option<Link>;
-    fn applied(&self) -> CommitNumber {
-        self.last_link().map_or(CommitNumber(0), |link| link.commit)
-    }
+    fn applied(&self) -> CommitNumber;
+    /// `None` if it has applied nothing and has nothing prepared.
+    fn watermark(&self) -> Option<Watermark>;
     /// Makes a prepared transaction the next link. Returns false, and does nothing, if it is not prepared here.
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool;
     /// Throws away whatever ended transactions have left that is not part of the chain.
@@ -80,13 +79,13 @@ impl Replica {
 
     /// Follows a directive as far as it can. Returns whether the ledger now stands exactly at the directive's end.
     ///
-    /// It declines one that does not know the ledger's last link. That is usually just late, but it may come from a log
+    /// It declines one that does not cover the ledger's watermark. That is usually just late, but it may come from a log
     /// that has gone back in time, and only a leader can tell which.
     pub fn follow(&mut self, directive: &Directive, ledger: &mut impl Ledger) -> Result<bool, Declined> {
-        if let Some(link) = ledger.last_link()
-            && !directive.terms.iter().any(|term| term.covers(link))
+        if let Some(watermark) = ledger.watermark()
+            && !directive.terms.iter().any(|term| term.covers(watermark))
         {
-            return Err(Declined(link));
+            return Err(Declined(watermark));
         }
         let is_outdated = directive.open.term < self.term || directive.membership.epoch < self.membership.epoch;
         self.outdated_in_a_row = if is_outdated { self.outdated_in_a_row.saturating_add(1) } else { 0 };

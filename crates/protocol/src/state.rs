@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
 use crate::{
-    Directive, Layout, Link, LiveStorages, Member, Membership, OpenTransactions, Place, Prepare, Report, TxnStatus,
+    Directive, Layout, LiveStorages, Member, Membership, OpenTransactions, Place, Prepare, Report, TermRecord,
+    TxnStatus, Watermark,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +49,11 @@ pub enum Command {
         horizon: CommitNumber,
         settled: CommitNumber,
         except: RoaringBitmap,
+    },
+    /// Notes the nonce of a term's transactions. Its leader begins none until this has been applied.
+    BeginTerm {
+        term: Term,
+        nonce: u32,
     },
 }
 
@@ -173,9 +179,13 @@ impl ClusterState {
         self.outcomes.status(txn, open)
     }
 
-    /// Whether this log made a commit, however long ago.
-    pub fn knows(&self, link: Link) -> bool {
-        self.lineage.terms_of(link.commit, link.commit).any(|term| term.covers(link))
+    pub fn term_record(&self, term: Term) -> Option<TermRecord> {
+        self.lineage.get(&term).copied()
+    }
+
+    /// Whether this log knows everything that a copy holds, however old.
+    pub fn knows(&self, watermark: Watermark) -> bool {
+        self.term_record(watermark.txn.term).is_some_and(|term| term.covers(watermark))
     }
 
     /// This state as a snapshot, for the primary of `tenure`.
@@ -184,17 +194,17 @@ impl ClusterState {
     }
 
     /// `open` must have been noted before this state was read. `last` is the copy's last report, to save repeating.
-    /// `declined` is the link with which it has declined a directive since then, if it has.
+    /// `declined` is the watermark with which it last declined a directive.
     pub fn directive(
         &self,
         segment: SegmentId,
         open: OpenTransactions,
         last: Option<&Report>,
-        declined: Option<Link>,
+        declined: Option<Watermark>,
     ) -> Directive {
-        let Segment { membership, settled, chain } = self.segment(segment);
-        let position = declined.map(|link| link.commit).or(last.map(|report| report.applied)).unwrap_or(*settled);
-        let terms = self.lineage.terms_of(position, self.last_commit(segment)).cloned().collect();
+        let terms = declined.map(|watermark| watermark.txn.term).into_iter().chain([open.term]);
+        let terms = terms.filter_map(|term| self.term_record(term)).collect();
+        let Segment { membership, chain, .. } = self.segment(segment);
         let after = self.last_commit_through(segment, last.map_or(CommitNumber(0), |report| report.durable));
         let mut commits: Vec<_> = chain.iter().rev().take_while(|link| link.0 > after).copied().collect();
         commits.reverse();
@@ -244,6 +254,10 @@ impl ClusterState {
             Command::AddCopy { segment, host } => self.add_copy(segment, host)?,
             Command::DropCopy { segment, epoch, place } => self.drop_copy(segment, epoch, place)?,
             Command::Tidy { horizon, settled, ref except } => self.tidy(horizon, settled, except),
+            Command::BeginTerm { term: begun, nonce } => {
+                require(begun == term)?;
+                self.lineage.insert(term, TermRecord { term, nonce, last_commit: self.commit });
+            }
         }
         Ok(self.commit)
     }
@@ -266,7 +280,9 @@ impl ClusterState {
         self.catalog = catalog;
         self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
         self.outcomes.record_commit(record.txn);
-        self.lineage.record(Link { commit, txn: record.txn });
+        if let Some(record) = self.lineage.get_mut(&term) {
+            record.last_commit = commit;
+        }
         segments().for_each(|segment| self.segment_mut(segment).chain.push_back((commit, record.txn)));
         Ok(())
     }

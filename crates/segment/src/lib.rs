@@ -41,7 +41,7 @@ use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
 use protocol::{Compact, Directive, Place, Prepare};
 
 pub use calls::{Describe, Description, ListFiles, Measure, SliceSize};
-pub use storage::{Identity, last_link_in, last_scrub};
+pub use storage::{Identity, last_scrub, watermark_in};
 pub use vitals::{Backfill, Integrity, TakeVitals, Vitals};
 
 use crate::mirroring::{Mirror, Offer};

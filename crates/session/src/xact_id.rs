@@ -4,11 +4,9 @@ use coordinator::Leader;
 use model::{Result, SqlError, SqlState, Term, TxnId, Value};
 use protocol::TxnStatus;
 
-/// The low bits are the sequence, and the high ones the term.
-const SEQUENCE_BITS: u32 = 40;
-
+/// The low bits are the count, and the high ones the term. The log knows the nonce.
 pub(crate) fn number(txn: TxnId) -> i128 {
-    i128::from(txn.term.0 << SEQUENCE_BITS | txn.sequence)
+    i128::from(txn.term.0 << TxnId::COUNT_BITS | txn.count())
 }
 
 /// `None` if the id is NULL, or too old to tell.
@@ -21,7 +19,7 @@ pub(crate) fn status(leader: &Leader, id: &Value) -> Result<Option<&'static str>
     };
     let invalid = |message| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message);
     let number = number.ok_or_else(|| invalid("that is not a transaction ID".to_owned()))?;
-    let txn = TxnId { term: Term(number >> SEQUENCE_BITS), sequence: number % (1 << SEQUENCE_BITS) };
+    let txn = leader.txn_id(Term(number >> TxnId::COUNT_BITS), number % (1 << TxnId::COUNT_BITS));
     Ok(match leader.status(txn).ok_or_else(|| invalid(format!("transaction ID {number} is in the future")))? {
         TxnStatus::InProgress => Some("in progress"),
         TxnStatus::Committed => Some("committed"),

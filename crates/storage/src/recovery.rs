@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use memory::PageFile;
 use model::{CommitNumber, Result, SqlError, SqlState, TxnId};
-use protocol::Link;
+use protocol::Watermark;
 
 use crate::log::{End, FORMAT_VERSION, Reader, Record, Tail};
 use crate::manifest::Manifest;
@@ -134,20 +134,22 @@ impl Recovered {
     }
 }
 
-/// The last link in the log of a copy that is not running, as far as that log is sound. It builds no manifest.
-pub fn last_link_in(folder: &Path, identity: Identity) -> Result<Option<Link>> {
+/// The watermark of a copy that is not running, as far as its log is sound. It builds no manifest.
+pub fn watermark_in(folder: &Path, identity: Identity) -> Result<Option<Watermark>> {
     let path = folder.join("log");
     let Some(mut reader) = open(&path)? else { return Ok(None) };
-    let mut last = None;
+    let mut applied = CommitNumber(0);
+    let mut newest = None;
     while let Some(record) = reader.next_record().map_err(|error| unreadable(&path, error))? {
         match record {
             Record::Header { version, identity: found } => check_header(&path, version, found, identity)?,
-            Record::CheckpointEnd { applied: commit, last_txn: Some(txn), .. }
-            | Record::Committed { commit, txn, .. } => last = Some(Link { commit, txn }),
+            Record::CheckpointEnd { applied: commit, last_txn, .. } => (applied, newest) = (commit, last_txn),
+            Record::Prepared(writes) => newest = newest.max(Some(writes.txn)),
+            Record::Committed { commit, .. } => applied = commit,
             _ => {}
         }
     }
-    Ok(last)
+    Ok(newest.map(|txn| Watermark { applied, txn }))
 }
 
 /// `None` if there is no log.

@@ -20,7 +20,7 @@ use memory::PageFile;
 use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
-use protocol::{Ledger, Link, LiveStorages, OpenTransactions};
+use protocol::{Ledger, LiveStorages, OpenTransactions, Watermark};
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
@@ -459,9 +459,14 @@ impl Store {
 }
 
 impl Ledger for &Store {
-    fn last_link(&self) -> Option<Link> {
-        let manifest = &self.state.lock().logged.manifest;
-        manifest.last_txn.map(|txn| Link { commit: manifest.applied, txn })
+    fn applied(&self) -> CommitNumber {
+        Store::applied(self)
+    }
+
+    fn watermark(&self) -> Option<Watermark> {
+        let Recovered { manifest, prepared } = &self.state.lock().logged;
+        let newest = manifest.last_txn.max(prepared.keys().next_back().copied());
+        newest.map(|txn| Watermark { applied: manifest.applied, txn })
     }
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {

@@ -4,7 +4,7 @@
 //! has. While there is no leader, it keeps running what it was last told to.
 //!
 //! Invariant: a segment's folder is deleted only when a leader, asked after everything else that this host has acted
-//! on, leaves it out, and then also finds two whole copies of the segment elsewhere and knows the folder's last commit.
+//! on, leaves it out, and then also finds two whole copies of the segment elsewhere and knows all that the folder holds.
 //! The first alone would not do, since coordinators that were restored from a backup have never heard of a later copy.
 
 mod child;
@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::{AwaitAssignment, CheckLink, TakeSurvey};
+use coordinator::{AwaitAssignment, CheckWatermark, TakeSurvey};
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
@@ -196,7 +196,7 @@ impl Copies {
         }
     }
 
-    /// Whether the leader confirms that its log has every commit in a segment's folder.
+    /// Whether the leader confirms that its log knows everything in a segment's folder.
     async fn log_knows(
         &self,
         network: &Arc<Network>,
@@ -206,9 +206,10 @@ impl Copies {
     ) -> Result<bool> {
         let dir = self.folder.dir_of(Process::Segment(segment));
         let identity = segment::Identity { cluster: config.cluster_id, segment };
-        let last_link = tokio::task::spawn_blocking(move || segment::last_link_in(&dir, identity)).await??;
-        let Some(link) = last_link else { return Ok(true) };
-        Ok(leader::ask(network, config, &CheckLink { segment, host, link }, ASSIGNMENT_PATIENCE).await == Some(true))
+        let watermark = tokio::task::spawn_blocking(move || segment::watermark_in(&dir, identity)).await??;
+        let Some(watermark) = watermark else { return Ok(true) };
+        Ok(leader::ask(network, config, &CheckWatermark { segment, host, watermark }, ASSIGNMENT_PATIENCE).await
+            == Some(true))
     }
 
     fn empty_trash(&self) {

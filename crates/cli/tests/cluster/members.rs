@@ -9,7 +9,7 @@ use model::call::{Address, Call, Lane};
 use model::config::ClusterConfig;
 use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, Slot, Term};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use protocol::{Declined, Directive, Membership, OpenTransactions};
+use protocol::{Declined, Directive, Membership, OpenTransactions, TermRecord, Watermark};
 use serde::{Deserialize, Serialize};
 use testbed::{Cluster, Role, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -192,10 +192,11 @@ async fn a_copy_that_is_ahead_of_the_leader_is_not_called_healthy_and_comes_back
         session.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n DISTRIBUTED BY (n)").await;
         let (before, member) = (cluster.status().await, Network::new(credentials));
         for address in copies(&config) {
-            // A copy follows an order only if it knows the copy's last commit.
+            // A copy follows an order only if it covers the copy's watermark.
             let mut order = order_from_the_future(term, epoch);
-            if let Ok(Err(Declined(link))) = member.call(&address, &order).await {
-                order.terms.push(link.into());
+            if let Ok(Err(Declined(watermark))) = member.call(&address, &order).await {
+                let Watermark { applied, txn } = watermark;
+                order.terms.push(TermRecord { term: txn.term, nonce: txn.nonce(), last_commit: applied });
                 assert!(!matches!(member.call(&address, &order).await, Ok(Err(Declined(_)))));
             }
         }

@@ -38,7 +38,9 @@ impl Applied {
     fn apply(&mut self, Proposal { commands, by, at }: &Proposal) -> Vec<Outcome> {
         self.history.note_leader(*at, self.term, *by);
         let apply = |command: &Command| match *command {
-            Command::Commit(_) | Command::Tidy { .. } => self.state.apply(self.term, command),
+            Command::Commit(_) | Command::Tidy { .. } | Command::BeginTerm { .. } => {
+                self.state.apply(self.term, command)
+            }
             Command::Reconfigure { segment, .. }
             | Command::AddCopy { segment, .. }
             | Command::DropCopy { segment, .. } => {

@@ -26,7 +26,9 @@ pub use self::penalty::Penalty;
 use self::roles::{Roles, Trouble};
 use self::sightings::Sightings;
 use self::spares::Spares;
-use crate::{ClusterState, Command, Declined, Directive, Link, Member, OpenTransactions, Place, Report, UnknownCommit};
+use crate::{
+    ClusterState, Command, CopyAhead, Declined, Directive, Member, OpenTransactions, Place, Report, Watermark,
+};
 
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
 /// With a heartbeat to report it, this is no more than a mirror may stall. So a cut is known as such before the mirror
@@ -45,34 +47,33 @@ pub struct Watch {
     last_decision: Duration,
     last_tidy: (Duration, CommitNumber),
     copies_known_at: Option<Epoch>,
-    /// The last link of each copy whose latest answer was to decline.
-    declined: BTreeMap<(SegmentId, Place), Link>,
-    unknown_commit: Option<UnknownCommit>,
+    /// The watermark with which each copy last declined a directive.
+    declined: BTreeMap<(SegmentId, Place), Watermark>,
+    copy_ahead: Option<CopyAhead>,
 }
 
 impl Watch {
     pub fn heard(&mut self, now: Duration, segment: SegmentId, place: Place, report: Report) {
-        self.declined.remove(&(segment, place));
         self.sightings.record(now, segment, place, report);
     }
 
-    /// `state` must have been read after the answer came. If it knows the link, the next directive shows that.
-    pub fn declined(&mut self, state: &ClusterState, segment: SegmentId, place: Place, Declined(link): Declined) {
-        self.declined.insert((segment, place), link);
-        self.check_link(state, segment, place.host, link);
+    /// `state` must have been read after the answer came. If it knows the watermark, the next directive shows that.
+    pub fn declined(&mut self, state: &ClusterState, segment: SegmentId, place: Place, Declined(watermark): Declined) {
+        self.declined.insert((segment, place), watermark);
+        self.check_watermark(state, segment, place.host, watermark);
     }
 
-    /// Takes note if the log does not know a link that some host holds. `state` must have been read after the link was.
-    pub fn check_link(&mut self, state: &ClusterState, segment: SegmentId, host: HostId, link: Link) {
-        if !state.knows(link) {
-            self.unknown_commit.get_or_insert(UnknownCommit { segment, host, link });
+    /// Takes note if the log does not know what some host holds. `state` must have been read after the watermark was.
+    pub fn check_watermark(&mut self, state: &ClusterState, segment: SegmentId, host: HostId, watermark: Watermark) {
+        if !state.knows(watermark) {
+            self.copy_ahead.get_or_insert(CopyAhead { segment, host, watermark });
         }
     }
 
-    /// The first such link. Either this leader has been deposed or its log has lost commits, so for the rest of its
+    /// The first such copy. Either this leader has been deposed or its log has lost commits, so for the rest of its
     /// term it proposes nothing and must answer no statement.
-    pub fn unknown_commit(&self) -> Option<UnknownCommit> {
-        self.unknown_commit
+    pub fn copy_ahead(&self) -> Option<CopyAhead> {
+        self.copy_ahead
     }
 
     /// What to tell a copy next. `open` must have been noted before `state` was read.
@@ -98,7 +99,7 @@ impl Watch {
         state: &ClusterState,
         oldest_snapshot: Option<CommitNumber>,
     ) -> Vec<Command> {
-        if self.unknown_commit.is_some() {
+        if self.copy_ahead.is_some() {
             return Vec::new();
         }
         let gap = now.saturating_sub(std::mem::replace(&mut self.last_decision, now));

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Declined, Directive, Ledger, Link, Member, OpenTransactions, PROBE_SILENCE, Preparation, Prepare, Readiness,
-    Replica, Report, Vote,
+    Declined, Directive, Ledger, Member, OpenTransactions, PROBE_SILENCE, Preparation, Prepare, Readiness, Replica,
+    Report, Vote, Watermark,
 };
 use model::{CommitNumber, HostId, SegmentId, SegmentStamp, TxnId};
 use rand::Rng;
@@ -50,8 +50,13 @@ pub struct Store {
 }
 
 impl Ledger for Store {
-    fn last_link(&self) -> Option<Link> {
-        self.image.chain.back().map(|&(commit, txn)| Link { commit, txn })
+    fn applied(&self) -> CommitNumber {
+        self.image.applied()
+    }
+
+    fn watermark(&self) -> Option<Watermark> {
+        let newest = self.image.chain.back().map(|link| link.1).max(self.image.prepared.last().copied());
+        newest.map(|txn| Watermark { applied: self.applied(), txn })
     }
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    ClusterState, Command, CommitRecord, HEARTBEAT, OpenTransactions, Place, Rejection, UnknownCommit, Vote, Watch,
+    ClusterState, Command, CommitRecord, CopyAhead, HEARTBEAT, OpenTransactions, Place, Rejection, Vote, Watch,
 };
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, StatementNumber, Term, TxnId};
 use rand::Rng;
@@ -57,7 +57,11 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(term: Term, host: HostId, state: ClusterState, now: Duration) -> Leader {
+    /// Begins its term in the log. The time serves as a nonce.
+    pub fn new(term: Term, host: HostId, log: &mut ClusterState, now: Duration) -> Leader {
+        let nonce = now.as_millis() as u32;
+        log.apply(term, &Command::BeginTerm { term, nonce }).unwrap();
+        let state = log.clone();
         let (watch, heartbeats, transactions) = Default::default();
         let (elected_at, next_decision) = (now, now);
         Leader {
@@ -68,8 +72,7 @@ impl Leader {
             watch,
             heartbeats,
             transactions,
-            // It stands in for the real leader's random start: no two runs of a term begin at the same time.
-            next_sequence: now.as_micros() as u64,
+            next_sequence: TxnId::new(term, nonce, 0).sequence,
             next_decision,
             is_deposed: false,
         }
@@ -88,8 +91,8 @@ impl Leader {
         self.watch.has_two_whole_copies(now - self.elected_at, &self.state, segment)
     }
 
-    pub fn unknown_commit(&self) -> Option<UnknownCommit> {
-        self.watch.unknown_commit()
+    pub fn copy_ahead(&self) -> Option<CopyAhead> {
+        self.watch.copy_ahead()
     }
 
     pub fn finds_limping(&self, host: HostId) -> bool {
@@ -104,7 +107,7 @@ impl Leader {
                 context.send(self.node(), Node::Log, Message::Propose(command));
             }
         }
-        if !self.is_deposed && self.unknown_commit().is_none() && context.random.random_bool(0.1) {
+        if !self.is_deposed && self.copy_ahead().is_none() && context.random.random_bool(0.1) {
             self.begin_statement(context);
         }
         for (sequence, mut transaction) in std::mem::take(&mut self.transactions) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::Layout;
+use ledgerline_protocol::{ClusterState, Layout};
 use model::HostId;
 
 use crate::world::{Backup, World};
@@ -28,7 +28,7 @@ fn cluster_with_backup(seed: u64) -> (World, Backup) {
 
 fn assert_refuses_and_leaves_the_witness_alone(world: &mut World, latest: &Backup) {
     run(world, 20);
-    assert_eq!(world.leader().unknown_commit().map(|unknown| unknown.host), Some(WITNESS));
+    assert_eq!(world.leader().copy_ahead().map(|unknown| unknown.host), Some(WITNESS));
     let kept = latest.disks.iter().filter(|((_, place), _)| place.host == WITNESS);
     for (copy, disk) in kept {
         assert_eq!(world.folders[copy].disk, *disk);
@@ -69,6 +69,25 @@ fn a_copy_is_noticed_after_the_restored_log_has_reused_its_term_and_its_commit_n
         );
         world.dead_hosts.clear();
         assert_refuses_and_leaves_the_witness_alone(&mut world, &latest);
+    }
+}
+
+#[test]
+fn a_commit_that_every_copy_has_only_prepared_is_not_discarded() {
+    for seed in SEEDS {
+        let (mut world, _) = cluster_with_backup(seed);
+        let old = world.back_up();
+        world.restore(&old, |_| true);
+        let last_commits = |state: &ClusterState| state.layout().segment_ids().map(|it| state.last_commit(it)).max();
+        let before = last_commits(&world.state);
+        world.run_until(Duration::from_secs(20), |world| last_commits(&world.state) > before).unwrap().unwrap();
+        let latest = world.back_up();
+        world.log_is_rewound = true;
+        world.restore(&old, |_| false);
+        run(&mut world, 10);
+        assert!(world.leader().copy_ahead().is_some());
+        world.restore(&latest, |_| false);
+        assert_recovers(&mut world);
     }
 }
 

@@ -106,14 +106,14 @@ pub struct Backup {
 
 impl World {
     pub fn new(seed: u64, layout: Layout, bug: Option<Bug>) -> World {
-        let (state, now) = (ClusterState::new(layout), Duration::ZERO);
+        let (mut state, now) = (ClusterState::new(layout), Duration::ZERO);
         World {
             now,
             bug,
             random: StdRng::seed_from_u64(seed),
             checker: Checker::default(),
             network: Network::default(),
-            leaders: vec![Leader::new(Term(1), HostId(0), state.clone(), now)],
+            leaders: vec![Leader::new(Term(1), HostId(0), &mut state, now)],
             state,
             leader_heard_at: now,
             folders: BTreeMap::new(),
@@ -144,7 +144,7 @@ impl World {
                 process.as_mut().unwrap().tick(context!(self), disk, *disk_is_stuck);
             }
         }
-        if let Some(unknown) = self.leader().unknown_commit().filter(|_| !self.log_is_rewound) {
+        if let Some(unknown) = self.leader().copy_ahead().filter(|_| !self.log_is_rewound) {
             return Err(Violation(format!("a false alarm: {unknown:?}")));
         }
         self.checker.violation.take().map_or(Ok(()), Err)
@@ -210,7 +210,7 @@ impl World {
         }
         self.state = backup.state.clone();
         self.checker = backup.checker.clone();
-        self.leaders = vec![Leader::new(backup.term.next(), HostId(0), self.state.clone(), self.now)];
+        self.leaders = vec![Leader::new(backup.term.next(), HostId(0), &mut self.state, self.now)];
     }
 
     /// The old leaders are not told.
@@ -223,7 +223,7 @@ impl World {
         let Some(host) = hosts.collect::<Vec<_>>().into_iter().choose(&mut self.random) else { return };
         let term = self.leader().term.next();
         self.leaders.iter_mut().for_each(Leader::depose);
-        self.leaders.push(Leader::new(term, host, self.state.clone(), self.now));
+        self.leaders.push(Leader::new(term, host, &mut self.state, self.now));
         self.leader_heard_at = self.now;
     }
 
