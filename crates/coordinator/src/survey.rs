@@ -43,6 +43,8 @@ impl Call for AwaitAssignment {
 /// Shows the leader the watermark of a copy that is not assigned to its host, and so gets no directives.
 #[derive(Serialize, Deserialize)]
 pub struct CheckWatermark {
+    /// This call can stop the cluster, and almost any few bytes would decode as its other fields.
+    pub shape: Shape,
     pub segment: SegmentId,
     pub host: HostId,
     pub watermark: Watermark,
@@ -165,9 +167,13 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
         }
     });
     let asked = coordinator.clone();
-    network.handle(move |CheckWatermark { segment, host, watermark }| {
+    network.handle(move |CheckWatermark { shape, segment, host, watermark }| {
         let coordinator = asked.clone();
         async move {
+            let config = coordinator.config();
+            if shape != config.shape() || segment.0 >= config.segments() || usize::from(host.0) >= config.hosts.len() {
+                return Err(SqlError::corrupted("a watermark is of a copy that the cluster cannot have"));
+            }
             let leader = coordinator.leader_here().await;
             leader.heartbeats.check_watermark(&leader.applied().state, segment, host, watermark);
             Ok(leader.confirm_and_check_log().await?.is_none())

@@ -175,6 +175,11 @@ impl Transaction {
                 storages: changes.storages.clone(),
                 catalog: changes.catalog.clone(),
             };
+            if leader.heartbeats.copy_ahead().is_some()
+                && let Some(lost_commits) = leader.confirm_and_check_log().await?
+            {
+                return Err(lost_commits);
+            }
             self.is_in_doubt = true;
             let mut proposal = std::pin::pin!(leader.log.propose(self.id.term, vec![Command::Commit(record)]));
             let outcomes = match leader.while_in_office(async { Ok(proposal.as_mut().await) }).await {

@@ -208,8 +208,8 @@ impl Copies {
         let identity = segment::Identity { cluster: config.cluster_id, segment };
         let watermark = tokio::task::spawn_blocking(move || segment::watermark_in(&dir, identity)).await??;
         let Some(watermark) = watermark else { return Ok(true) };
-        Ok(leader::ask(network, config, &CheckWatermark { segment, host, watermark }, ASSIGNMENT_PATIENCE).await
-            == Some(true))
+        let question = CheckWatermark { shape: config.shape(), segment, host, watermark };
+        Ok(leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await == Some(true))
     }
 
     fn empty_trash(&self) {

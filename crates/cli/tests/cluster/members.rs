@@ -4,12 +4,14 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use coordinator::CheckWatermark;
 use interconnect::{CallError, Credentials, Network};
 use model::call::{Address, Call, Lane};
 use model::config::ClusterConfig;
-use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, Slot, Term};
+use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, Slot, Term, TxnId};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use protocol::{Declined, Directive, Membership, OpenTransactions, TermRecord, Watermark};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use testbed::{Cluster, Role, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -207,6 +209,48 @@ async fn a_copy_that_is_ahead_of_the_leader_is_not_called_healthy_and_comes_back
         assert_eq!(session.value("SELECT count(*) FROM t").await, "1000");
         session.run("INSERT INTO t SELECT * FROM t").await;
     }
+}
+
+/// Whatever bytes `T` encodes to, under the name of [`CheckWatermark`].
+#[derive(Serialize, Deserialize)]
+struct Garbled<T>(T);
+
+impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Call for Garbled<T> {
+    type Reply = bool;
+    const NAME: &'static str = CheckWatermark::NAME;
+    const LANE: Lane = Lane::Control;
+}
+
+/// Claims that a host holds a commit of a term which is yet to come.
+fn unknown_watermark(config: &ClusterConfig, host: HostId) -> CheckWatermark {
+    let watermark = Watermark { applied: CommitNumber(1), txn: TxnId::new(Term(1 << 20), 0, 0) };
+    CheckWatermark { shape: config.shape(), segment: SegmentId(0), host, watermark }
+}
+
+async fn leaders_address(cluster: &Cluster, config: &ClusterConfig) -> Address {
+    config.coordinator_address(CoordinatorId(cluster.status().await.one(Role::Coordinator).host[1..].parse().unwrap()))
+}
+
+#[tokio::test]
+async fn a_garbled_watermark_does_not_stop_the_cluster() {
+    let (cluster, config, credentials) = start(&[]).await;
+    let (leader, member) = (leaders_address(&cluster, &config).await, Network::new(credentials));
+    assert!(member.call(&leader, &Garbled([0u8; 5])).await.is_err());
+    assert!(member.call(&leader, &Garbled([0u8; 6])).await.is_err());
+    assert!(member.call(&leader, &unknown_watermark(&config, HostId(3))).await.is_err());
+    cluster.connect().await.run("CREATE TABLE t AS SELECT 1 AS n").await;
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn a_transaction_that_is_open_when_lost_commits_come_to_light_does_not_commit() {
+    let (cluster, config, credentials) = start(&[]).await;
+    let (leader, member) = (leaders_address(&cluster, &config).await, Network::new(credentials));
+    let session = cluster.connect().await;
+    session.run("BEGIN; CREATE TABLE t AS SELECT 1 AS n").await;
+    assert!(!member.call(&leader, &unknown_watermark(&config, HostId(0))).await.unwrap());
+    let refusal = session.error("COMMIT").await;
+    assert!(refusal.contains("57P03"), "{refusal}");
 }
 
 /// One of Raft's heartbeats, as it is on the wire.
