@@ -144,16 +144,22 @@ impl Copies {
     async fn follow_the_leader(&mut self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) -> Result<()> {
         let mut question = AwaitAssignment { host, shape: config.shape(), known: None };
         loop {
+            // Only an answer interrupts a deletion, which may first have a long log to read.
+            let next_answer = async {
+                loop {
+                    if let Some(answer) = leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await {
+                        return answer;
+                    }
+                }
+            };
             let answer = tokio::select! {
-                answer = leader::ask(network, config, &question, ASSIGNMENT_PATIENCE) => answer,
+                answer = next_answer => answer,
                 never = self.delete_unassigned(network, config, host), if question.known.is_some() => match never {},
             };
-            if let Some(answer) = answer {
-                let assigned =
-                    answer.context("the cluster has other hosts, coordinators or segments_per_host than this file")?;
-                self.conform_to(&assigned).await;
-                question.known = Some(assigned);
-            }
+            let assigned =
+                answer.context("the cluster has other hosts, coordinators or segments_per_host than this file")?;
+            self.conform_to(&assigned).await;
+            question.known = Some(assigned);
         }
     }
 
@@ -173,18 +179,18 @@ impl Copies {
         loop {
             let mut unassigned = self.folder.stored_segments().unwrap_or_default();
             unassigned.retain(|segment| self.running.keys().all(|(kept, _)| kept != segment));
-            if unassigned.is_empty() {
-                return std::future::pending().await;
-            }
-            let survey = leader::ask(network, config, &TakeSurvey, ASSIGNMENT_PATIENCE).await;
-            let copies = survey.map(|survey| survey.roster.copies).unwrap_or_default();
             for segment in unassigned {
-                let elsewhere = copies.iter().filter(|copy| copy.segment == segment && copy.place.host != host);
                 let is_known = self.log_knows(network, config, host, segment).await.unwrap_or_else(|error| {
                     tracing::error!("keeping segment {segment}, which is not assigned here: {error}");
                     false
                 });
-                if is_known && elsewhere.filter(|copy| copy.is_up && copy.is_in_sync).count() == 2 {
+                if !is_known {
+                    continue;
+                }
+                let survey = leader::ask(network, config, &TakeSurvey, ASSIGNMENT_PATIENCE).await;
+                let copies = survey.map(|survey| survey.roster.copies).unwrap_or_default();
+                let elsewhere = copies.iter().filter(|copy| copy.segment == segment && copy.place.host != host);
+                if elsewhere.filter(|copy| copy.is_up && copy.is_in_sync).count() == 2 {
                     tracing::info!("deleting segment {segment}, which has two whole copies elsewhere");
                     if let Err(error) = self.folder.discard(Process::Segment(segment)) {
                         tracing::error!("cannot delete segment {segment}: {error}");
