@@ -11,7 +11,6 @@
 //!
 //! A handover costs the sessions as much as a failover.
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +19,7 @@ use futures::future::join_all;
 use model::call::{Call, Lane};
 use model::{CoordinatorId, SqlError};
 use parking_lot::Mutex;
-use protocol::{Directive, Outage, Penalty, Place, Report};
+use protocol::{Declined, Directive, Outage, Penalty, Place, Report};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -42,7 +41,7 @@ struct RelayDirectives(Vec<(Place, Directive)>);
 
 impl Call for RelayDirectives {
     /// In the same order, with `None` for a copy that did not answer.
-    type Reply = Vec<Option<Report>>;
+    type Reply = Vec<Option<Result<Report, Declined>>>;
     const NAME: &'static str = "relay_directives";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
@@ -64,9 +63,7 @@ pub fn serve(peers: &Arc<Peers>) {
             for (place, directive) in directives {
                 let address = config.slot_address(place.host, place.slot);
                 let network = &peers.network;
-                calls.push(
-                    async move { timeout(COPY_PATIENCE, network.call(&address, &directive)).await.ok()?.ok()?.ok() },
-                );
+                calls.push(async move { timeout(COPY_PATIENCE, network.call(&address, &directive)).await.ok()?.ok() });
             }
             Ok(join_all(calls).await)
         }
@@ -160,8 +157,10 @@ impl Leader {
         let applied = self.applied();
         let directives = applied.state.copies().map(|(segment, place)| (place, self.directive_for(segment, place)));
         let relay = RelayDirectives(directives.collect());
-        let reports = self.log.peers.call(standby, &relay, RELAY_PATIENCE).await.ok()?;
-        let reports: HashMap<_, _> = applied.state.copies().zip(reports).collect();
-        Some(Outage::given(&applied.state, |segment, place| reports.get(&(segment, place))?.as_ref()))
+        let answers = self.log.peers.call(standby, &relay, RELAY_PATIENCE).await.ok()?;
+        let answers = applied.state.copies().zip(answers).filter_map(|(copy, answer)| Some((copy, answer?)));
+        let latest = self.applied();
+        let reports = self.heartbeats.relayed_reports(&latest.state, answers);
+        Some(Outage::given(&applied.state, |segment, place| reports.get(&(segment, place))))
     }
 }

@@ -10,7 +10,8 @@ use std::time::Duration;
 use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
 use protocol::{
-    ClusterState, Command, CopyAhead, Directive, HEARTBEAT, Member, Outage, Place, Watch, Watermark, WriteGate,
+    ClusterState, Command, CopyAhead, Declined, Directive, HEARTBEAT, Member, Outage, Place, Report, Watch, Watermark,
+    WriteGate,
 };
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -88,6 +89,14 @@ impl Heartbeats {
 
     pub fn outage(&self, state: &ClusterState) -> Outage {
         self.watch.lock().outage(self.now(), state)
+    }
+
+    pub fn relayed_reports(
+        &self,
+        state: &ClusterState,
+        answers: impl Iterator<Item = (CopyId, Result<Report, Declined>)>,
+    ) -> BTreeMap<CopyId, Report> {
+        self.watch.lock().relayed_reports(state, answers)
     }
 
     pub fn untidy(&self, state: &ClusterState) -> BTreeMap<StorageId, BTreeSet<SegmentId>> {

@@ -144,6 +144,29 @@ impl Watch {
         })
     }
 
+    /// What the copies that answered a standby hold. `state` must have been read after the answers came.
+    ///
+    /// A busy copy often declines a relayed directive, which the leader's own has overtaken, so its last report stands
+    /// in. One that the leader has never reached has no such report, but will follow the next directive.
+    pub fn relayed_reports(
+        &mut self,
+        state: &ClusterState,
+        answers: impl Iterator<Item = ((SegmentId, Place), Result<Report, Declined>)>,
+    ) -> BTreeMap<(SegmentId, Place), Report> {
+        let mut reports = BTreeMap::new();
+        for (copy @ (segment, place), answer) in answers {
+            let report = match answer {
+                Ok(report) => Some(report),
+                Err(declined) => {
+                    self.declined(state, segment, place, declined);
+                    self.last_report(segment, place).cloned()
+                }
+            };
+            reports.extend(report.map(|report| (copy, report)));
+        }
+        reports
+    }
+
     /// Whether this member is answering, as the same process that was appointed.
     pub fn is_answering(&self, now: Duration, segment: SegmentId, member: Member) -> bool {
         self.sightings.answer_of(now, segment, member).is_some()

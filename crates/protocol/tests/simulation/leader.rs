@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    ClusterState, Command, CommitRecord, CopyAhead, HEARTBEAT, OpenTransactions, Place, Rejection, Vote, Watch,
+    ClusterState, Command, CommitRecord, CopyAhead, HEARTBEAT, OpenTransactions, Place, Rejection, Report, Vote, Watch,
     WriteGate,
 };
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, StatementNumber, Term, TxnId};
@@ -99,6 +99,10 @@ impl Leader {
 
     pub fn has_two_whole_copies(&self, now: Duration, segment: SegmentId) -> bool {
         self.watch.has_two_whole_copies(now - self.elected_at, &self.state, segment)
+    }
+
+    pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {
+        self.watch.last_report(segment, place)
     }
 
     pub fn copy_ahead(&self) -> Option<CopyAhead> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::{ClusterState, Layout};
+use ledgerline_protocol::{ClusterState, Declined, Layout, OpenTransactions, Watch, Watermark, WriteGate};
 use model::HostId;
 
 use crate::world::{Backup, World};
@@ -98,4 +98,25 @@ fn a_cluster_that_is_restored_whole_starts() {
         world.restore(&old, |_| true);
         assert_recovers(&mut world);
     }
+}
+
+#[test]
+fn a_copy_that_declines_a_relayed_directive_is_not_taken_for_silent() {
+    let (mut world, _) = cluster_with_backup(0);
+    let (segment, place) = world.state.copies().next().unwrap();
+    let report = world.leader().last_report(segment, place).unwrap().clone();
+    let &(applied, txn) = world.folders[&(segment, place)].disk.log.chain.back().unwrap();
+    let watermark = Watermark { applied, txn };
+    let answers = || std::iter::once(((segment, place), Err(Declined(watermark))));
+    world.elect();
+    let open = OpenTransactions { term: world.leader().term, ..OpenTransactions::default() };
+
+    let mut watch = Watch::default();
+    assert!(watch.relayed_reports(&world.state, answers()).is_empty());
+    assert!(watch.directive(&world.state, segment, place, open).terms.iter().any(|term| term.covers(watermark)));
+
+    watch.decide(Duration::ZERO, &world.state, None, &mut WriteGate::default());
+    watch.heard(Duration::ZERO, segment, place, report.clone());
+    assert_eq!(watch.relayed_reports(&world.state, answers())[&(segment, place)], report);
+    assert_eq!(watch.copy_ahead(), None);
 }
