@@ -223,7 +223,7 @@ impl Process {
     fn serve(&mut self, context: &mut Context, disk: &mut Disk, request: &Envelope) -> Readiness {
         match &request.message {
             Message::Run(stamp) => self.run(context, disk, request.from, stamp),
-            Message::Prepare(call) => self.prepare(context, request.from, call),
+            Message::Prepare(call) => self.prepare(context, disk, request.from, call),
             Message::Mirror(txn, epoch) => {
                 let readiness = self.replica.may_mirror(*txn, *epoch, self.store.applied());
                 if readiness != Readiness::Ready {
@@ -259,11 +259,12 @@ impl Process {
         readiness
     }
 
-    fn prepare(&mut self, context: &mut Context, leader: Node, call: &Prepare) -> Readiness {
+    fn prepare(&mut self, context: &mut Context, disk: &Disk, leader: Node, call: &Prepare) -> Readiness {
         let readiness = self.replica.may_prepare(call, self.store.applied());
         let has_writes = self.store.work.contains(&call.txn) || self.store.image.prepared.contains(&call.txn);
         match readiness {
-            Readiness::Ready if has_writes => {
+            // As in `Store::accept`, a record that has outlived its file is not voted for again.
+            Readiness::Ready if has_writes && disk.files.contains(&call.txn) => {
                 self.store.image.prepared.insert(call.txn);
                 let (preparation, now) = (Preparation::new(&self.replica), context.now);
                 self.preparing.push(Preparing { leader, call: call.clone(), preparation, began: now, next_try: now });
