@@ -266,35 +266,40 @@ impl Binder<'_> {
 
     /// PostgreSQL lets a subquery use only keys that are plain columns. But the guard of a CASE brings in any.
     fn rewrite_deferred(&mut self, grouped: &Grouped, deferred: &mut Deferred) -> Result<()> {
-        if let Deferred::Subquery { plan, .. } = deferred {
+        if let Deferred::Subquery { plan, outer_columns, .. } = deferred {
+            let is_key = |column: Column| grouped.replacements.iter().any(|(key, _)| key.as_column() == Some(column));
+            if let Some(column) =
+                outer_columns.iter().find(|column| grouped.lost.contains(&column.id) && !is_key(**column))
+            {
+                let name = self.columns.name(column.id);
+                return Err(grouping_error(format!("subquery uses ungrouped column \"{name}\" from outer query")));
+            }
             let mut replacement = |part: &Expr| {
                 let found = grouped.replacements.iter().find(|(key, _)| key == part && !key.columns().is_empty());
                 found.map(|(_, new)| new.clone())
             };
             plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut replacement)));
-            if let Some(column) = plan.free_columns().into_iter().find(|column| grouped.lost.contains(&column.id)) {
-                let name = self.columns.name(column.id);
-                return Err(grouping_error(format!("subquery uses ungrouped column \"{name}\" from outer query")));
-            }
         }
         self.rewrite_over_groups(grouped, deferred.exprs_mut())
     }
 }
 
-/// What an operator may have made of a key: it drops a cast that loses nothing, and fixes a scale that cannot be seen.
+/// What an operator may have made of a key. It may add by itself the cast that the key spells out, take a `varchar`
+/// as `text` without any cast, or fix a scale that cannot be seen.
 fn other_forms(key: &Expr) -> Vec<Expr> {
     let mut forms = Vec::new();
-    if let Expr::Cast { input, to, .. } = key
-        && (expr::is_lossless_cast(input.ty(), *to) || input.ty() == Type::Date && *to == Type::Timestamp)
-    {
-        forms.push(Expr::clone(input));
+    if let Expr::Cast { input, to, .. } = key {
+        forms.extend(expr::coerce(Expr::clone(input), *to, Coercion::Implicit));
+        if *to == Type::Text && expr::is_lossless_cast(input.ty(), *to) {
+            forms.push(Expr::clone(input));
+        }
     }
     if key.ty() == Type::Numeric
         && let Ok(Expr::Compare(_, operand, _)) = expr::compare(CompareOp::Eq, key.clone(), key.clone())
     {
         forms.push(*operand);
     }
-    forms.retain(|form| !form.columns().is_empty());
+    forms.retain(|form| form != key && !form.columns().is_empty());
     forms
 }
 
