@@ -166,3 +166,15 @@ async fn a_log_damaged_under_a_running_copy_is_made_sound_before_another_reads_i
     folder.store.flushed().await.unwrap();
     assert_eq!(Recovered::from_log(&log, &folder.store).unwrap().unwrap().applied(), commit);
 }
+
+#[test]
+fn a_transaction_whose_file_was_lost_after_one_prepare_is_not_accepted_in_the_next() {
+    let folder = Folder::new();
+    let mut txn = folder.begin();
+    folder.run(&mut txn, |it| insert(it, &many_rows(1))).unwrap();
+    let writes = folder.store.prepare(txn.own.txn, &txn.own.earlier).unwrap();
+    folder.store.accept(writes.clone()).unwrap();
+    let file = folder.data_files().remove(0);
+    let folder = folder.restart_after(|_| fs::remove_file(file).unwrap());
+    assert!(folder.store.accept(writes).is_err());
+}
