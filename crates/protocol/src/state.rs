@@ -14,8 +14,12 @@ use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slo
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
-use crate::{Directive, Layout, LiveStorages, Member, Membership, OpenTransactions, Place, Prepare, Report, TxnStatus};
+use crate::{
+    Directive, Layout, LiveStorages, Member, Membership, OpenTransactions, Place, Prepare, Report, TermRecord,
+    TxnStatus, Watermark,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -45,6 +49,11 @@ pub enum Command {
         horizon: CommitNumber,
         settled: CommitNumber,
         except: RoaringBitmap,
+    },
+    /// Notes the nonce of a term's transactions. Its leader begins none until this has been applied.
+    BeginTerm {
+        term: Term,
+        nonce: u32,
     },
 }
 
@@ -87,6 +96,7 @@ pub struct ClusterState {
     catalog: Catalog,
     segments: Vector<Segment>,
     outcomes: Outcomes,
+    lineage: Lineage,
     /// Storages that have left the catalog but that an old snapshot can see, each with the commit that dropped it.
     dropped: Vector<(CommitNumber, StorageId)>,
     sweep: u64,
@@ -108,6 +118,7 @@ impl ClusterState {
             catalog: Catalog::default(),
             segments: layout.segment_ids().map(segment).collect(),
             outcomes: Outcomes::default(),
+            lineage: Lineage::default(),
             dropped: Vector::new(),
             sweep: 0,
         }
@@ -168,13 +179,31 @@ impl ClusterState {
         self.outcomes.status(txn, open)
     }
 
+    pub fn term_record(&self, term: Term) -> Option<TermRecord> {
+        self.lineage.get(&term).copied()
+    }
+
+    /// Whether this log knows everything that a copy holds, however old.
+    pub fn knows(&self, watermark: Watermark) -> bool {
+        self.term_record(watermark.txn.term).is_some_and(|term| term.covers(watermark))
+    }
+
     /// This state as a snapshot, for the primary of `tenure`.
     pub fn stamp(&self, segment: SegmentId, term: Term, tenure: Epoch, own: Option<OwnWrites>) -> SegmentStamp {
         SegmentStamp { term, epoch: tenure, snapshot: self.commit, last_commit: self.last_commit(segment), own }
     }
 
     /// `open` must have been noted before this state was read. `last` is the copy's last report, to save repeating.
-    pub fn directive(&self, segment: SegmentId, open: OpenTransactions, last: Option<&Report>) -> Directive {
+    /// `declined` is the watermark with which it last declined a directive.
+    pub fn directive(
+        &self,
+        segment: SegmentId,
+        open: OpenTransactions,
+        last: Option<&Report>,
+        declined: Option<Watermark>,
+    ) -> Directive {
+        let terms = declined.map(|watermark| watermark.txn.term).into_iter().chain([open.term]);
+        let terms = terms.filter_map(|term| self.term_record(term)).collect();
         let Segment { membership, chain, .. } = self.segment(segment);
         let after = self.last_commit_through(segment, last.map_or(CommitNumber(0), |report| report.durable));
         let mut commits: Vec<_> = chain.iter().rev().take_while(|link| link.0 > after).copied().collect();
@@ -191,6 +220,7 @@ impl ClusterState {
             membership: membership.clone(),
             after,
             commits,
+            terms,
             open,
             horizon: self.horizon,
             live_storages,
@@ -224,6 +254,10 @@ impl ClusterState {
             Command::AddCopy { segment, host } => self.add_copy(segment, host)?,
             Command::DropCopy { segment, epoch, place } => self.drop_copy(segment, epoch, place)?,
             Command::Tidy { horizon, settled, ref except } => self.tidy(horizon, settled, except),
+            Command::BeginTerm { term: begun, nonce } => {
+                require(begun == term)?;
+                self.lineage.insert(term, TermRecord { term, nonce, last_commit: self.commit });
+            }
         }
         Ok(self.commit)
     }
@@ -246,6 +280,9 @@ impl ClusterState {
         self.catalog = catalog;
         self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
         self.outcomes.record_commit(record.txn);
+        if let Some(record) = self.lineage.get_mut(&term) {
+            record.last_commit = commit;
+        }
         segments().for_each(|segment| self.segment_mut(segment).chain.push_back((commit, record.txn)));
         Ok(())
     }

@@ -92,18 +92,29 @@ pub struct World {
     pub slow_disks: BTreeSet<HostId>,
     pub busy_networks: BTreeSet<HostId>,
     pub paused_hosts: BTreeSet<HostId>,
+    /// Whether some disk may hold commits that the log does not know. Otherwise an alarm is a violation.
+    pub log_is_rewound: bool,
+}
+
+/// The log and every disk, as they were at one moment.
+#[derive(Clone)]
+pub struct Backup {
+    state: ClusterState,
+    term: Term,
+    checker: Checker,
+    pub disks: BTreeMap<(SegmentId, Place), Disk>,
 }
 
 impl World {
     pub fn new(seed: u64, layout: Layout, bug: Option<Bug>) -> World {
-        let (state, now) = (ClusterState::new(layout), Duration::ZERO);
+        let (mut state, now) = (ClusterState::new(layout), Duration::ZERO);
         World {
             now,
             bug,
             random: StdRng::seed_from_u64(seed),
             checker: Checker::default(),
             network: Network::default(),
-            leaders: vec![Leader::new(Term(1), HostId(0), state.clone(), now)],
+            leaders: vec![Leader::new(Term(1), HostId(0), &mut state, now)],
             state,
             leader_heard_at: now,
             folders: BTreeMap::new(),
@@ -111,6 +122,7 @@ impl World {
             paused_hosts: BTreeSet::new(),
             slow_disks: BTreeSet::new(),
             busy_networks: BTreeSet::new(),
+            log_is_rewound: false,
         }
     }
 
@@ -132,6 +144,9 @@ impl World {
                 let Folder { disk, process, disk_is_stuck, .. } = self.folders.get_mut(&key).unwrap();
                 process.as_mut().unwrap().tick(context!(self), disk, *disk_is_stuck);
             }
+        }
+        if let Some(unknown) = self.leader().copy_ahead().filter(|_| !self.log_is_rewound) {
+            return Err(Violation(format!("a false alarm: {unknown:?}")));
         }
         self.checker.violation.take().map_or(Ok(()), Err)
     }
@@ -181,6 +196,24 @@ impl World {
             .for_each(|(_, folder)| folder.process = None);
     }
 
+    pub fn back_up(&self) -> Backup {
+        let disks = self.folders.iter().map(|(copy, folder)| (*copy, folder.disk.clone())).collect();
+        Backup { state: self.state.clone(), term: self.leader().term, checker: self.checker.clone(), disks }
+    }
+
+    /// Stops every process, and starts again with the log of a backup and its disks of the chosen hosts.
+    pub fn restore(&mut self, backup: &Backup, is_restored: impl Fn(HostId) -> bool) {
+        self.network = Network::default();
+        self.folders.retain(|(_, place), _| !is_restored(place.host));
+        self.folders.values_mut().for_each(|folder| folder.process = None);
+        for (copy, disk) in backup.disks.iter().filter(|((_, place), _)| is_restored(place.host)) {
+            self.folders.insert(*copy, Folder { disk: disk.clone(), ..Folder::default() });
+        }
+        self.state = backup.state.clone();
+        self.checker = backup.checker.clone();
+        self.leaders = vec![Leader::new(backup.term.next(), HostId(0), &mut self.state, self.now)];
+    }
+
     /// The old leaders are not told.
     pub fn elect(&mut self) {
         self.elect_among((0..self.state.layout().hosts).map(HostId).collect());
@@ -191,7 +224,7 @@ impl World {
         let Some(host) = hosts.collect::<Vec<_>>().into_iter().choose(&mut self.random) else { return };
         let term = self.leader().term.next();
         self.leaders.iter_mut().for_each(Leader::depose);
-        self.leaders.push(Leader::new(term, host, self.state.clone(), self.now));
+        self.leaders.push(Leader::new(term, host, &mut self.state, self.now));
         self.leader_heard_at = self.now;
     }
 
