@@ -109,6 +109,11 @@ impl SqlState {
     pub const INTERNAL_ERROR: Self = Self(*b"XX000");
     pub const DATA_CORRUPTED: Self = Self(*b"XX001");
 
+    /// Whether it is a data exception or a cardinality violation, which some rows raise and others do not.
+    pub fn is_caused_by_data(&self) -> bool {
+        self.0.starts_with(b"21") || self.0.starts_with(b"22")
+    }
+
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(&self.0).unwrap_or("XX000")
     }

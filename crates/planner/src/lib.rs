@@ -34,6 +34,7 @@ use plan::logical::Query;
 use plan::physical::Plan;
 use plan::{Columns, Grid};
 
+pub use decorrelate::may_fail_needlessly;
 pub use explain::explain;
 pub use outline::{OutlineNode, outline};
 
@@ -62,6 +63,8 @@ pub struct Options {
     pub early_aggregation: bool,
     pub runtime_filters: bool,
     pub hot_keys: bool,
+    /// Whether a subquery may compute results that no row asks for. See [`may_fail_needlessly`].
+    pub speculative_subqueries: bool,
     /// Moves rows even where they already lie as they should.
     pub force_motions: bool,
     /// Unless zero, seeds an exaggeration of each table's size, so that small tables get the plans of large ones.
@@ -78,6 +81,7 @@ impl Default for Options {
             early_aggregation: true,
             runtime_filters: true,
             hot_keys: true,
+            speculative_subqueries: true,
             force_motions: false,
             exaggeration: 0,
             grid_width: None,
@@ -93,8 +97,9 @@ pub struct Planned {
 pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
     let Query { root, outputs, mut columns } = query;
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
-    let root = decorrelate::decorrelate(root, &mut columns)?;
-    let root = rewrite::rewrite(root, &scalar::ids(&outputs), &mut columns, environment.context);
+    let wanted = scalar::ids(&outputs);
+    let root = decorrelate::decorrelate(root, &wanted, &mut columns, environment.context, environment.options)?;
+    let root = rewrite::rewrite(root, &wanted, &mut columns, environment.context);
     let path = place::place(root, &outputs, &mut columns, environment)?;
     let plan = finish::finish(&path, outputs, environment)?;
     if cfg!(debug_assertions) {

@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use memory::{Account, Reservation};
 use model::catalog::Table;
-use model::{Batch, Result, SegmentId, Site, SqlError, StatementNumber};
+use model::{Batch, Result, SegmentId, Site, SqlError, SqlState, StatementNumber};
 use plan::logical::{Logical, Query};
 use plan::physical::Plan;
 use planner::Planned;
@@ -107,13 +107,35 @@ impl Dispatch {
         client_data: Option<mpsc::Receiver<Result<Batch>>>,
     ) -> Result<Finished> {
         let mut open = self.warehouse.queries.open(&self.record);
-        let outcome = self.keep_trying(delivery, client_data).await;
+        let mut outcome = self.keep_trying(self.options, delivery, client_data).await;
+        if let Err(error) = &outcome
+            && self.may_be_needless(error)
+            && !delivery.has_begun()
+        {
+            self.record.retry(error);
+            let options = planner::Options { speculative_subqueries: false, ..self.options };
+            match self.keep_trying(options, delivery, None).await {
+                Err(second) if second.state == SqlState::STATEMENT_TOO_COMPLEX => {}
+                second => outcome = second,
+            }
+        }
         open.outcome = Some(outcome.as_ref().map(drop).map_err(|error| error.state));
         outcome
     }
 
+    /// Whether an error may come from a row that no subquery was asked about, so that an exact plan would not raise it.
+    ///
+    /// Running a write again is safe: each attempt has its own statement number, and a failed one's is never recorded.
+    /// A COPY has no subqueries, so no client's data is needed twice.
+    fn may_be_needless(&self, error: &SqlError) -> bool {
+        error.state.is_caused_by_data()
+            && self.options.speculative_subqueries
+            && planner::may_fail_needlessly(&self.query.root)
+    }
+
     async fn keep_trying(
         &self,
+        options: planner::Options,
         delivery: &Delivery<'_>,
         mut client_data: Option<mpsc::Receiver<Result<Batch>>>,
     ) -> Result<Finished> {
@@ -122,7 +144,7 @@ impl Dispatch {
         let (mut give_up_at, mut pause, mut second_chance) = (None, FIRST_PAUSE, None);
         loop {
             let error = tokio::select! {
-                attempt = self.attempt(delivery, client_data.take(), second_chance.is_some()) => match attempt {
+                attempt = self.attempt(options, delivery, client_data.take(), second_chance.is_some()) => match attempt {
                     Err(error) if error.is_interruption => error,
                     Err(error) if memory::is_refusal(&error) && second_chance.is_none() => error,
                     outcome => return outcome,
@@ -144,7 +166,7 @@ impl Dispatch {
         }
     }
 
-    pub(crate) async fn plan(&self) -> Result<(Planned, Reservation)> {
+    pub(crate) async fn plan(&self, options: planner::Options) -> Result<(Planned, Reservation)> {
         self.prepare_system_functions().await?;
         let mut tables = HashMap::new();
         scanned_tables(&self.query.root, &mut tables);
@@ -161,7 +183,7 @@ impl Dispatch {
             any_segment: any_segment.unwrap_or(SegmentId(first)),
             statistics: &statistics,
             context: &self.context,
-            options: self.options,
+            options,
         };
         let query = crate::copy_files::look_up(&self.query, &self.warehouse, leader).await?;
         let plan = || self.memory.reservation().weigh(|| planner::plan(query.into_owned(), &environment));
@@ -194,12 +216,13 @@ impl Dispatch {
 
     async fn attempt(
         &self,
+        options: planner::Options,
         delivery: &Delivery<'_>,
         client_data: Option<mpsc::Receiver<Result<Batch>>>,
         is_second_chance: bool,
     ) -> Result<Finished> {
         let Dispatch { warehouse, view, .. } = self;
-        let (planned, _plan_memory) = self.plan().await?;
+        let (planned, _plan_memory) = self.plan(options).await?;
         let segments = planned.plan.participants();
         let copy = |make: fn(&Plan) -> Plan| self.memory.reservation().weigh(|| Ok(Arc::new(make(&planned.plan))));
         let ((own_plan, own_memory), (sent_plan, sent_memory)) = (copy(Plan::clone)?, copy(Plan::for_segments)?);

@@ -111,6 +111,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.hot_keys", "on", Kind::Bool),
     setting("ledgerline.motion_buffer_bytes", "1048576", Kind::Integer(1, 4 << 20)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
+    setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
 ];
 
 fn is_ignored_hint(name: &str) -> bool {
@@ -264,6 +265,7 @@ impl Settings {
             early_aggregation: self.is_on("ledgerline.early_aggregation"),
             runtime_filters: self.is_on("ledgerline.runtime_filters"),
             hot_keys: self.is_on("ledgerline.hot_keys"),
+            speculative_subqueries: self.is_on("ledgerline.speculative_subqueries"),
             force_motions: self.is_on("ledgerline.force_motions"),
             exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),

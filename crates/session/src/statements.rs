@@ -211,7 +211,8 @@ impl Session {
         let started = Instant::now();
         let finished = match statement {
             Statement::Query(query) | Statement::Write(Write { query, .. }) if !analyze => {
-                return Ok(explanation(planner::explain(&self.dispatch(query, view).plan().await?.0, costs, None)));
+                let dispatch = self.dispatch(query, view);
+                return Ok(explanation(planner::explain(&dispatch.plan(dispatch.options).await?.0, costs, None)));
             }
             Statement::Query(query) => self.dispatch(query, view).run(&Delivery::Discard, None).await?,
             Statement::Write(write) => self.write(write, view, client).await?.1,

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use arrow::array::{ArrayRef, BooleanArray};
-use model::{Result, Type, Value};
+use model::{Result, SqlError, SqlState, Type, Value};
 
 use super::{ANY, Overload, function, ok};
 use crate::array::{self, Elements};
@@ -28,7 +28,16 @@ pub const FUNCTIONS: &[Overload] = &[
         .kernel(|call, args| extremes(call, args, CompareOp::Lt)),
     function("num_nulls", &[ANY], Type::Int4, |r| ok(null_count(r))).variadic().sees_nulls(),
     function("num_nonnulls", &[ANY], Type::Int4, |r| ok(r.count() - null_count(r))).variadic().sees_nulls(),
+    function("(limit)", &[Type::Int8], Type::Int8, |r| not_negative(r, "LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT)),
+    function("(offset)", &[Type::Int8], Type::Int8, |r| {
+        not_negative(r, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_OFFSET)
+    }),
 ];
+
+/// Checks a count of rows that was not known when the statement was bound.
+fn not_negative<'a>(r: Row<'a>, clause: &str, state: SqlState) -> Result<Cell<'a>> {
+    if r.int(0) < 0 { Err(SqlError::new(state, format!("{clause} must not be negative"))) } else { ok(r.int(0)) }
+}
 
 const fn choosing(overload: Overload) -> Overload {
     overload.sees_nulls().infallible().refined(|args| args.first().map(Expr::ty))

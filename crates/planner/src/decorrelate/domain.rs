@@ -5,6 +5,10 @@
 //! subquery until what lies beneath is not correlated, and there cross-joined. Each node on the way back up keeps the
 //! domain's values apart: they become more grouping keys, more partitioning keys, more join keys.
 //!
+//! A subquery inside the subquery is not entered. It is made to read the domain's values from the rows that it is
+//! joined to, and is dealt with afterwards, as in Neumann's "Improving Unnesting of Complex Queries" (2025). So a
+//! domain is never itself correlated, and can be stored once however deep the nesting is.
+//!
 //! Invariant: [`Decorrelator::push`] returns a plan that outputs, for each value of the domain, that value beside
 //! the rows that the original would output given it.
 
@@ -16,7 +20,10 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::marks::is_never_null;
 use super::reuse::Kept;
-use super::{Decorrelator, Outer, compare, has_exactly_one_row, pass_on, substitute, take_order};
+use super::{
+    Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
+};
+use crate::rewrite::contains;
 
 struct Domain<'a> {
     outer: &'a Outer,
@@ -32,14 +39,17 @@ type Pushed = (Logical, Vec<Column>);
 
 impl Domain<'_> {
     fn reaches(&self, plan: &Logical) -> bool {
-        let is_round = matches!(plan, Logical::CteScan { cte, .. } if self.recursions.contains_key(cte));
-        is_round || self.outer.is_used_at(plan) || plan.inputs().into_iter().any(|input| self.reaches(input))
+        contains(plan, &|node| self.is_round(node) || self.outer.is_used_at(node))
+    }
+
+    fn is_round(&self, node: &Logical) -> bool {
+        matches!(node, Logical::CteScan { cte, .. } if self.recursions.contains_key(cte))
     }
 
     /// Makes a node's own expressions read the domain's values from these columns.
     fn bind(&self, node: &mut Logical, carried: &[Column]) {
         let values: Vec<_> =
-            self.outer.0.iter().zip(carried).map(|(outer, carried)| (*outer, (*carried).into())).collect();
+            self.outer.columns.iter().zip(carried).map(|(outer, carried)| (*outer, (*carried).into())).collect();
         node.exprs_mut().into_iter().for_each(|expr| substitute(expr, &values));
     }
 
@@ -54,17 +64,18 @@ impl Domain<'_> {
     }
 }
 
-/// The lowest part of a plan that has all its values of these columns, and no others unless the plan is empty.
+/// The lowest part of a plan that has all its values of these columns, and no others unless the plan is empty. For an
+/// exact domain it has no others even then.
 ///
 /// Each `With` on the way down is taken out and added to `kept`, to be put back above whatever reads that part. So many
 /// subqueries about the same rows share one stored copy, rather than each storing the result of those before it.
-fn source_of<'p>(plan: &'p mut Logical, columns: &[Column], kept: &mut Vec<Kept>) -> &'p mut Logical {
+fn source_of<'p>(plan: &'p mut Logical, columns: &[Column], is_exact: bool, kept: &mut Vec<Kept>) -> &'p mut Logical {
     while let Logical::With { cte, definition, body } = plan {
         kept.push(Kept::new(*cte, definition.take()));
         *plan = body.take();
     }
     let candidates = match plan {
-        Logical::Join { kind: JoinKind::Inner, condition, .. } if *condition == Expr::TRUE => 2,
+        Logical::Join { kind: JoinKind::Inner, condition, .. } if *condition == Expr::TRUE && !is_exact => 2,
         Logical::Join { kind: JoinKind::Left | JoinKind::Single | JoinKind::Mark { .. }, .. }
         | Logical::Project { .. }
         | Logical::Window { .. }
@@ -76,7 +87,7 @@ fn source_of<'p>(plan: &'p mut Logical, columns: &[Column], kept: &mut Vec<Kept>
         columns.iter().all(|column| outputs.contains(column))
     };
     match plan.inputs().into_iter().take(candidates).position(has_all) {
-        Some(position) => source_of(plan.inputs_mut().swap_remove(position), columns, kept),
+        Some(position) => source_of(plan.inputs_mut().swap_remove(position), columns, is_exact, kept),
         None => plan,
     }
 }
@@ -86,28 +97,48 @@ impl Decorrelator<'_> {
         &mut self,
         mut left: Logical,
         kind: JoinKind,
-        right: Logical,
+        mut right: Logical,
         condition: Expr,
         outer: &Outer,
     ) -> Result<Logical> {
         // A left join is the same thing then, and lets the next subquery's domain be read from beneath it.
         let is_total = kind == JoinKind::Inner && condition == Expr::TRUE && has_exactly_one_row(&right);
         let kind = if is_total { JoinKind::Left } else { kind };
-        let nullable = outer.0.iter().map(|column| !is_never_null(&(*column).into(), &left)).collect();
+        let nullable = outer.columns.iter().map(|column| !is_never_null(&(*column).into(), &left)).collect();
+        let needed = [outer.columns.clone(), used_among([&outer.guard], &left.outputs())].concat();
         let mut kept = Vec::new();
-        let source = source_of(&mut left, &outer.0, &mut kept);
+        let source = source_of(&mut left, &needed, outer.is_exact, &mut kept);
         kept.push(self.make_copyable(source)?);
-        let values = source.clone().aggregate(outer.0.clone(), Vec::new());
-        let mut domain = Domain { outer, values, nullable, recursions: HashMap::new() };
-        let (right, carried) = self.push(right, &mut domain)?;
-        let condition = Expr::all([domain.same_value(&outer.0, &carried), condition.into_conjuncts()].concat());
+        let reaching = source.clone().filter(outer.guard.clone());
+        let mut values = match outer.columns.is_empty() {
+            true => Logical::Limit { input: Box::new(reaching.keep([])), offset: 0, limit: Some(1) },
+            false => reaching.aggregate(outer.columns.clone(), Vec::new()),
+        };
+        // Gates and inner subqueries read the domain many times. Copies of copies would multiply at each level.
+        let has_inner_subqueries = contains(&right, &joins_subquery);
+        if outer.is_exact || has_inner_subqueries {
+            kept.push(self.store(&mut values)?);
+        }
+        if outer.is_exact {
+            self.add_gates(&mut right, &values, false)?;
+        }
+        let mut conjuncts = Vec::new();
+        if !outer.columns.is_empty() {
+            let mut domain = Domain { outer, values, nullable, recursions: HashMap::new() };
+            let carried = self.push_into(&mut right, &mut domain)?;
+            conjuncts = domain.same_value(&outer.columns, &carried);
+        }
+        if has_inner_subqueries {
+            self.rewrite(&mut right)?;
+        }
+        let condition = Expr::all([conjuncts, condition.into_conjuncts()].concat());
         let join = self.independent_join(left, kind, right, condition)?;
         Ok(kept.into_iter().rfold(join, |body, kept| kept.around(body)))
     }
 
     fn values_of(&mut self, domain: &Domain) -> Result<Pushed> {
         let (values, renamed) = self.copy(&domain.values)?;
-        Ok((values, domain.outer.0.iter().map(|column| renamed[&column.id]).collect()))
+        Ok((values, domain.outer.columns.iter().map(|column| renamed[&column.id]).collect()))
     }
 
     fn columns_like(&mut self, columns: &[Column]) -> Vec<Column> {
@@ -165,12 +196,12 @@ impl Decorrelator<'_> {
                 for (input, outputs) in inputs {
                     outputs.extend(self.push_into(input, domain)?);
                 }
-                let carried = self.columns_like(&domain.outer.0);
+                let carried = self.columns_like(&domain.outer.columns);
                 columns.extend(&carried);
                 carried
             }
             Logical::Recursive { cte, columns, seed, step, .. } => {
-                let carried = self.columns_like(&domain.outer.0);
+                let carried = self.columns_like(&domain.outer.columns);
                 columns.extend(&carried);
                 domain.recursions.insert(*cte, carried.clone());
                 for (input, outputs) in [seed, step] {
@@ -179,7 +210,7 @@ impl Decorrelator<'_> {
                 carried
             }
             Logical::CteScan { cte, columns } => {
-                let carried = self.columns_like(&domain.outer.0);
+                let carried = self.columns_like(&domain.outer.columns);
                 columns.extend(carried.iter().zip(&domain.recursions[cte]).map(|(new, old)| (*new, old.id)));
                 carried
             }
@@ -196,12 +227,17 @@ impl Decorrelator<'_> {
     }
 
     fn push_through_join(&mut self, mut plan: Logical, domain: &mut Domain) -> Result<Pushed> {
+        let has_subquery = joins_subquery(&plan);
         let Logical::Join { kind, left, right, condition } = &mut plan else {
             unreachable!("the caller matched a join")
         };
         let is_full = *kind == JoinKind::Full;
         let mut merged = Vec::new();
-        let carried = if !is_full && !domain.reaches(right) {
+        let carried = if has_subquery && !contains(right, &|node| domain.is_round(node)) {
+            let carried = self.push_into(left, domain)?;
+            right.visit_mut(&mut |node| domain.bind(node, &carried));
+            carried
+        } else if !is_full && !domain.reaches(right) {
             self.push_into(left, domain)?
         } else if *kind == JoinKind::Inner && !domain.reaches(left) {
             self.push_into(right, domain)?
@@ -267,7 +303,7 @@ impl Decorrelator<'_> {
         Ok((plan.filter(Expr::Or(reasons_to_keep)), carried))
     }
 
-    fn values_as_union(&mut self, columns: Vec<Column>, rows: Vec<Vec<Expr>>) -> Logical {
+    pub(super) fn values_as_union(&mut self, columns: Vec<Column>, rows: Vec<Vec<Expr>>) -> Logical {
         let input = |row: Vec<Expr>| {
             let outputs = self.columns_like(&columns);
             (Logical::unit().project(outputs.iter().copied().zip(row).collect()), outputs)
@@ -276,7 +312,7 @@ impl Decorrelator<'_> {
     }
 
     /// Replaces each scan of a CTE with a copy of its definition.
-    fn inline(&mut self, id: CteId, definition: &Logical, body: &mut Logical) -> Result<()> {
+    pub(super) fn inline(&mut self, id: CteId, definition: &Logical, body: &mut Logical) -> Result<()> {
         match body {
             Logical::CteScan { cte, columns } if *cte == id => {
                 let (copy, renamed) = self.copy(definition)?;

@@ -2,8 +2,9 @@
 //!
 //! A predicate rises freely through projections and inner joins. Through a grouping, window or limit only
 //! `inner = outer` can rise: the node is then computed for every value of `inner` at once, by making that one more key.
+//! Through a limit, one `inner < outer` can rise as well: see [`take_bound`].
 
-use expr::{Column, CompareOp, Expr};
+use expr::{Column, CompareOp, Expr, SortKey};
 use plan::logical::{JoinKind, Logical};
 
 use super::{Decorrelator, Outer, pass_on, substitute, take_order, used_among, uses_any};
@@ -69,7 +70,12 @@ impl Decorrelator<'_> {
                 Some(Lifted { plan: lifted.plan.project(local), predicates: lifted.predicates, computed })
             }
             Logical::Join { kind: JoinKind::Inner, left, right, condition } => {
-                let (mut lifted, right) = (self.lift(*left, outer)?, self.lift(*right, outer)?);
+                let mut lifted = self.lift(*left, outer)?;
+                let used_by_right = right.free_columns();
+                if lifted.computed.iter().any(|(column, _)| used_by_right.contains(column)) {
+                    return None;
+                }
+                let right = self.lift(*right, outer)?;
                 lifted.predicates.extend(right.predicates);
                 lifted.computed.extend(right.computed);
                 let local = lifted.split(condition, outer)?;
@@ -96,9 +102,12 @@ impl Decorrelator<'_> {
                 Some(lifted.map(|input| Logical::Window { input: Box::new(input), window }))
             }
             Logical::Limit { ref mut input, offset, limit } => {
-                let order = take_order(input);
+                let mut order = take_order(input);
                 let is_order_local = !order.iter().any(|key| outer.is_used_by(&key.expr));
-                let (lifted, keys) = self.lift_equalities(input.take(), outer).filter(|_| is_order_local)?;
+                let mut lifted = self.lift(input.take(), outer).filter(|_| is_order_local)?;
+                let bound = if limit.is_some() { take_bound(&mut lifted, &mut order, outer) } else { None };
+                let (mut lifted, keys) = self.keyed(lifted, outer)?;
+                lifted.predicates.extend(bound);
                 Some(lifted.map(|input| self.limit_each(input, &keys, order, offset, limit)))
             }
             _ => None,
@@ -107,7 +116,14 @@ impl Decorrelator<'_> {
 
     /// Lifts, provided that each outer row selects one value of some columns, which are returned.
     pub(super) fn lift_equalities(&mut self, plan: Logical, outer: &Outer) -> Option<(Lifted, Vec<Column>)> {
-        let mut lifted = self.lift(plan, outer).filter(|lifted| lifted.computed.is_empty())?;
+        let lifted = self.lift(plan, outer)?;
+        self.keyed(lifted, outer)
+    }
+
+    fn keyed(&mut self, mut lifted: Lifted, outer: &Outer) -> Option<(Lifted, Vec<Column>)> {
+        if !lifted.computed.is_empty() {
+            return None;
+        }
         let inner_columns = lifted.plan.outputs();
         let (mut keys, mut new_keys) = (Vec::new(), Vec::new());
         for predicate in lifted.predicates.iter_mut().filter(|predicate| uses_any(predicate, &inner_columns)) {
@@ -127,4 +143,33 @@ impl Decorrelator<'_> {
         }
         Some((lifted.map(|plan| plan.extend(new_keys)), keys))
     }
+}
+
+/// Takes out a predicate that can be applied after a limit, and makes `order` one for which that holds.
+///
+/// In ascending order of `inner`, the rows with `inner < outer` come first, whatever `outer` is. So limiting and
+/// then filtering gives the same rows as filtering and then limiting, and no outer row has to look at any others.
+fn take_bound(lifted: &mut Lifted, order: &mut Vec<SortKey>, outer: &Outer) -> Option<Expr> {
+    let inner_columns = lifted.plan.outputs();
+    let as_key = |predicate: &Expr| {
+        let Expr::Compare(op, a, b) = predicate else { return None };
+        let (op, inner, other) = if uses_any(a, &inner_columns) { (*op, a, b) } else { (op.mirrored(), b, a) };
+        let descending = match op {
+            CompareOp::Lt | CompareOp::LtEq => false,
+            CompareOp::Gt | CompareOp::GtEq => true,
+            _ => return None,
+        };
+        let is_separate =
+            uses_any(inner, &inner_columns) && !outer.is_used_by(inner) && !uses_any(other, &inner_columns);
+        is_separate.then(|| SortKey { expr: Expr::clone(inner), descending, nulls_first: false })
+    };
+    let (position, key) =
+        lifted.predicates.iter().enumerate().find_map(|(position, predicate)| Some((position, as_key(predicate)?)))?;
+    match order.first_mut() {
+        None => order.push(key),
+        // A NULL matches no outer row, so it does not matter where the query wanted those.
+        Some(first) if first.expr == key.expr && first.descending == key.descending => *first = key,
+        Some(_) => return None,
+    }
+    Some(lifted.predicates.remove(position))
 }

@@ -1,6 +1,9 @@
 //! Removes dependent joins, so that no subquery is run once for each outer row.
 //!
-//! Joins are taken innermost first, and each by the first of three methods that applies:
+//! First it is settled which rows reach each subquery. One that nothing reads is dropped, [`postpone`] moves the rest
+//! above filters and limits, and [`guard`] notes the CASE, COALESCE, AND or OR around each.
+//!
+//! Then joins are taken outermost first, and each by the first of three methods that applies:
 //!
 //! 1. What the right side does row by row is moved above the join, where the left side's columns are at hand.
 //! 2. [`lift`] moves the correlated predicates up into the join's condition.
@@ -8,38 +11,92 @@
 //!
 //! Then [`marks`] builds the third truth value of IN and ANY from joins that have only two.
 //!
+//! # Errors
+//!
+//! A lifted or uncorrelated subquery is *speculative*: it also computes results that no outer row asks for, and may
+//! fail on one of them. An *exact* subquery does not. It uses the domain of just the rows that reach it, and has
+//! [`gate`]s. That costs more, so a subquery is exact only if it can fail and has a guard. If the others do raise an
+//! error, the session plans the statement again without speculation, and reports only what that plan raises.
+//!
 //! Invariant: afterwards no node uses a column that its inputs do not output, and every mark's test is TRUE.
 
 mod domain;
+mod gate;
+mod guard;
 mod lift;
 mod marks;
+mod postpone;
 mod reuse;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{HashMap, HashSet};
 
-use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Context, Expr, SortKey};
 use model::{Result, Type};
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
+pub use gate::is_gate;
+use gate::{can_fail, node_can_fail};
 use lift::Lifted;
 
-pub fn decorrelate(mut root: Logical, columns: &mut Columns) -> Result<Logical> {
-    Decorrelator { columns, null_as: HashMap::new(), copied_columns: 0 }.rewrite(&mut root)?;
+use crate::Options;
+use crate::rewrite::{self, contains};
+use crate::scalar::ColumnSet;
+
+pub fn decorrelate(
+    mut root: Logical,
+    outputs: &ColumnSet,
+    columns: &mut Columns,
+    context: &Context,
+    options: Options,
+) -> Result<Logical> {
+    let speculates = options.speculative_subqueries;
+    let mut decorrelator = Decorrelator { columns, speculates, null_as: HashMap::new(), copied_columns: 0 };
+    if contains(&root, &joins_subquery) {
+        // Folding constants shows which expressions cannot fail after all, and which subqueries are never read.
+        rewrite::simplify(&mut root, context);
+        if !speculates {
+            decorrelator.inline_fallible_ctes(&mut root)?;
+        }
+        rewrite::prune(&mut root, outputs.clone());
+        root = postpone::postpone_subqueries(root, !speculates);
+        root.visit_mut(&mut filter_before_lateral);
+        root.visit(&mut |node| decorrelator.note_filtered_marks(node));
+        guard::guard_subqueries(&mut root, outputs);
+    }
+    decorrelator.rewrite(&mut root)?;
     Ok(root)
+}
+
+/// Whether a plan with speculative subqueries could raise an error that one without would not.
+pub fn may_fail_needlessly(root: &Logical) -> bool {
+    let may_fail = |node: &Logical| match node {
+        Logical::Join { right, .. } => joins_subquery(node) && (node_can_fail(node) || can_fail(right)),
+        Logical::With { definition, body, .. } => can_fail(definition) && contains(body, &joins_subquery),
+        _ => false,
+    };
+    contains(root, &may_fail)
 }
 
 struct Decorrelator<'a> {
     columns: &'a mut Columns,
+    /// Whether a subquery that has no guard may be speculative.
+    speculates: bool,
     /// The marks whose only reader cannot tell NULL from this value.
     null_as: HashMap<ColumnId, bool>,
     copied_columns: usize,
 }
 
-/// The columns of a join's left side that its right side uses.
-struct Outer(Vec<Column>);
+/// What a join's right side takes from its left side.
+struct Outer {
+    /// The columns that it uses.
+    columns: Vec<Column>,
+    /// The rows for which its result is read. The others may be given any result.
+    guard: Expr,
+    is_exact: bool,
+}
 
 impl Outer {
     fn between(left: &Logical, right: &Logical) -> Outer {
@@ -48,11 +105,11 @@ impl Outer {
             let outputs: HashSet<_> = left.outputs().into_iter().collect();
             free.retain(|column| outputs.contains(column));
         }
-        Outer(free)
+        Outer { columns: free, guard: Expr::TRUE, is_exact: false }
     }
 
     fn is_used_by(&self, expr: &Expr) -> bool {
-        uses_any(expr, &self.0)
+        uses_any(expr, &self.columns)
     }
 
     fn is_used_at(&self, node: &Logical) -> bool {
@@ -65,32 +122,50 @@ impl Outer {
 }
 
 impl Decorrelator<'_> {
+    /// Removes the dependent joins from a plan that uses no column from outside itself.
     fn rewrite(&mut self, plan: &mut Logical) -> Result<()> {
-        filter_before_lateral(plan);
-        self.note_filtered_marks(plan);
-        plan.inputs_mut().into_iter().try_for_each(|input| self.rewrite(input))?;
-        if let Logical::Join { kind, left, right, condition } = plan {
-            *plan = self.join(left.take(), kind.clone(), right.take(), condition.clone())?;
-        }
+        let Logical::Join { kind, left, right, condition } = plan else {
+            return plan.inputs_mut().into_iter().try_for_each(|input| self.rewrite(input));
+        };
+        self.rewrite(left)?;
+        *plan = self.join(left.take(), kind.clone(), right.take(), condition.clone())?;
         Ok(())
     }
 
-    /// Joins two plans, neither of which has a dependent join inside.
-    fn join(&mut self, left: Logical, mut kind: JoinKind, mut right: Logical, condition: Expr) -> Result<Logical> {
-        if kind == JoinKind::Single && right.has_at_most_one_row() {
-            kind = JoinKind::Left;
+    /// Joins two plans. Only the right one may still have dependent joins inside.
+    fn join(&mut self, left: Logical, mut kind: JoinKind, mut right: Logical, mut condition: Expr) -> Result<Logical> {
+        let has_subquery = is_subquery(&kind);
+        let mut guard = if has_subquery { std::mem::replace(&mut condition, Expr::TRUE) } else { Expr::TRUE };
+        if kind == JoinKind::Single {
+            if right.has_at_most_one_row() {
+                kind = JoinKind::Left;
+            } else {
+                // A second row is an error only for an outer row that reads it.
+                condition = guard.clone();
+            }
+        }
+        if matches!(&kind, JoinKind::Mark { test, .. } if *test == Expr::TRUE) {
+            right = for_existence(right);
+            if Outer::between(&left, &right).columns.is_empty() {
+                right = Logical::Limit { input: Box::new(right), offset: 0, limit: Some(1) };
+            }
+        }
+        if kind == JoinKind::Left && guard != Expr::TRUE && has_no_from(&right) {
+            guard_expressions(&mut right, &std::mem::replace(&mut guard, Expr::TRUE));
+        }
+
+        let mut outer = Outer { guard, ..Outer::between(&left, &right) };
+        let is_correlated = !outer.columns.is_empty();
+        let must_not_speculate = outer.guard != Expr::TRUE || !self.speculates && (has_subquery || is_correlated);
+        outer.is_exact = must_not_speculate && can_fail(&right);
+        if outer.is_exact {
+            return self.join_by_domain(left, kind, right, condition, &outer);
         }
         if kind == JoinKind::Left && condition == Expr::TRUE && has_exactly_one_row(&right) {
             kind = JoinKind::Inner;
         }
-        if matches!(&kind, JoinKind::Mark { test, .. } if *test == Expr::TRUE) && condition == Expr::TRUE {
-            right = for_existence(right);
-            if Outer::between(&left, &right).0.is_empty() {
-                right = Logical::Limit { input: Box::new(right), offset: 0, limit: Some(1) };
-            }
-        }
-        let outer = Outer::between(&left, &right);
-        if outer.0.is_empty() {
+        if !is_correlated {
+            self.rewrite(&mut right)?;
             return self.independent_join(left, kind, right, condition);
         }
         if kind == JoinKind::Inner {
@@ -105,7 +180,10 @@ impl Decorrelator<'_> {
             Logical::Values { columns, mut rows } if rows.len() == 1 => {
                 left.extend(columns.into_iter().zip(rows.remove(0)).collect())
             }
-            right if !outer.is_used_in(&right) => left.join(JoinKind::Inner, right, Expr::TRUE),
+            mut right if !outer.is_used_in(&right) => {
+                self.rewrite(&mut right)?;
+                left.join(JoinKind::Inner, right, Expr::TRUE)
+            }
             Logical::Project { input, mut exprs } => {
                 exprs.retain(|(column, expr)| expr.as_column() != Some(*column));
                 self.lateral(left, *input, outer)?.extend(exprs)
@@ -121,7 +199,8 @@ impl Decorrelator<'_> {
                 let is_local =
                     !aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()).any(|expr| outer.is_used_by(expr));
                 match is_local.then(|| self.lift_equalities(Logical::clone(&input), outer)).flatten() {
-                    Some((Lifted { plan, predicates, .. }, keys)) => {
+                    Some((Lifted { mut plan, predicates, .. }, keys)) => {
+                        self.rewrite(&mut plan)?;
                         let counts = self.counts_of_empty_groups(&mut aggregates);
                         left.join(JoinKind::Left, plan.aggregate(keys, aggregates), Expr::all(predicates))
                             .extend(counts)
@@ -150,6 +229,7 @@ impl Decorrelator<'_> {
         let Some(Lifted { plan: mut right, mut predicates, mut computed }) = self.lift(right.clone(), outer) else {
             return self.join_by_domain(left, kind, right, condition, outer);
         };
+        self.rewrite(&mut right)?;
         substitute(&mut condition, &computed);
         predicates.extend(condition.into_conjuncts());
         match &mut kind {
@@ -208,11 +288,38 @@ impl Decorrelator<'_> {
     }
 }
 
+/// Whether a join is one that the binder makes for a subquery in an expression. Its condition is then its guard.
+fn is_subquery(kind: &JoinKind) -> bool {
+    matches!(kind, JoinKind::Single | JoinKind::Mark { .. })
+}
+
+/// Whether a node joins in a subquery of an expression, or a LATERAL item.
+fn joins_subquery(node: &Logical) -> bool {
+    let Logical::Join { kind, left, right, .. } = node else { return false };
+    is_subquery(kind) || !Outer::between(left, right).columns.is_empty()
+}
+
+fn has_no_from(plan: &Logical) -> bool {
+    match plan {
+        Logical::Project { input, .. } => has_no_from(input),
+        other => *other == Logical::unit(),
+    }
+}
+
+/// A subquery without FROM is only expressions, which a CASE guards more cheaply than a domain would.
+fn guard_expressions(plan: &mut Logical, guard: &Expr) {
+    plan.visit_mut(&mut |node| {
+        for expr in node.exprs_mut().into_iter().filter(|expr| expr.can_fail()) {
+            *expr = guard::only_if(guard, std::mem::replace(expr, Expr::TRUE));
+        }
+    });
+}
+
 /// Moves WHERE's conditions on the left side of a LATERAL item beneath it, so that its domain is no larger than needed.
 fn filter_before_lateral(plan: &mut Logical) {
     let Logical::Filter { input, predicate } = plan else { return };
     let Logical::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } = &mut **input else { return };
-    if Outer::between(left, right).0.is_empty() {
+    if Outer::between(left, right).columns.is_empty() {
         return;
     }
     let from_right = right.outputs();

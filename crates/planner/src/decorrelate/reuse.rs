@@ -9,7 +9,7 @@ use expr::{AggregateFunction, Column, ColumnId};
 use model::{Result, SqlError, SqlState, Type};
 use plan::logical::{CteId, Logical};
 
-use super::Decorrelator;
+use super::{Decorrelator, can_fail};
 
 const MAX_COPIED_NODES: usize = 24;
 /// Copies of subqueries that hold copies can double a plan at each level of nesting.
@@ -61,9 +61,24 @@ fn can_be_copied(plan: &Logical) -> bool {
 impl Decorrelator<'_> {
     /// Makes a plan fit to be copied. It keeps its columns.
     pub(super) fn make_copyable(&mut self, plan: &mut Logical) -> Result<Kept> {
-        if can_be_copied(plan) {
-            return Ok(Kept::NOTHING);
+        if can_be_copied(plan) { Ok(Kept::NOTHING) } else { self.store(plan) }
+    }
+
+    /// A stored CTE is computed whole before anything reads it. A copy is computed only as far as its reader needs.
+    pub(super) fn inline_fallible_ctes(&mut self, node: &mut Logical) -> Result<()> {
+        node.inputs_mut().into_iter().try_for_each(|input| self.inline_fallible_ctes(input))?;
+        if let Logical::With { cte, definition, body } = node
+            && can_fail(definition)
+            && can_be_copied(definition)
+        {
+            self.inline(*cte, definition, body)?;
+            *node = body.take();
         }
+        Ok(())
+    }
+
+    /// Replaces a plan with a scan of its stored rows. It keeps its columns.
+    pub(super) fn store(&mut self, plan: &mut Logical) -> Result<Kept> {
         let ((definition, renamed), cte) = (self.copy(plan)?, self.columns.add_cte());
         let columns = plan.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
         *plan = Logical::CteScan { cte, columns };

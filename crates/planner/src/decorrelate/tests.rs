@@ -9,7 +9,10 @@ fn shape(query: &str) -> String {
     let mut environment = sql::InMemory::new();
     environment.define("CREATE TABLE o (id int NOT NULL, k int); CREATE TABLE i (id int NOT NULL, k int)").unwrap();
     let mut query = environment.query(query).unwrap();
-    let (root, mut words) = (decorrelate(query.root, &mut query.columns).unwrap(), Vec::new());
+    let outputs = query.outputs.iter().map(|(_, column)| column.id).collect();
+    let context = expr::Context::default();
+    let root = decorrelate(query.root, &outputs, &mut query.columns, &context, crate::Options::default()).unwrap();
+    let mut words = Vec::new();
     root.visit(&mut |node| match node {
         Logical::Scan(scan) => words.push(scan.alias.clone()),
         Logical::With { .. } => words.push("With".to_owned()),

@@ -9,6 +9,7 @@ use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use super::Set;
+use crate::decorrelate::is_gate;
 use crate::scalar::{ids, substitute};
 
 /// A [`Set`] has 64 bits. What is left of a larger tree becomes one relation.
@@ -138,5 +139,5 @@ impl Flat {
 }
 
 fn is_movable(kind: &JoinKind, condition: &Expr) -> bool {
-    *kind != JoinKind::Full && !condition.is_volatile()
+    *kind != JoinKind::Full && !condition.is_volatile() && !is_gate(kind, condition)
 }

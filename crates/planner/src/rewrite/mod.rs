@@ -15,6 +15,7 @@ use plan::Columns;
 use plan::logical::{Logical, ScanColumn};
 
 pub use aggregates::{Combination, combine};
+pub use prune::prune;
 
 use crate::scalar::ColumnSet;
 
@@ -24,11 +25,11 @@ pub fn rewrite(mut root: Logical, outputs: &ColumnSet, columns: &mut Columns, co
     let mut root = ctes::inline(root, columns);
     outer_joins::strengthen(&mut root, Vec::new());
     let mut root = pushdown::Pushdown { context }.normalise(root);
-    prune::prune(&mut root, outputs.clone());
+    prune(&mut root, outputs.clone());
     root
 }
 
-fn simplify(node: &mut Logical, context: &Context) {
+pub fn simplify(node: &mut Logical, context: &Context) {
     for expr in node.exprs_mut() {
         *expr = expr::simplify(std::mem::replace(expr, Expr::TRUE), context);
     }

@@ -1,4 +1,6 @@
 //! Drops the columns that nothing uses, and the work that only they needed.
+//!
+//! It also runs before subqueries are decorrelated, so a join's right side may use columns of its left side.
 
 use std::collections::HashMap;
 
@@ -51,6 +53,7 @@ impl Pruner {
             Logical::Join { kind, left, right, condition } => {
                 let changes_nothing = match kind {
                     JoinKind::Mark { mark, .. } => !wanted.contains(&mark.id),
+                    JoinKind::Single => wanted.is_disjoint(&ids(&right.outputs())),
                     JoinKind::Left => {
                         let rights = ids(&right.outputs());
                         wanted.is_disjoint(&rights) && is_unique(right, &equated_columns(condition, &rights))
@@ -61,6 +64,13 @@ impl Pruner {
                     *node = left.take();
                     return self.prune(node, wanted);
                 }
+                wanted.extend(condition.columns());
+                if let JoinKind::Mark { test, .. } = kind {
+                    wanted.extend(test.columns());
+                }
+                self.prune(right, wanted.clone());
+                wanted.extend(ids(&right.free_columns()));
+                return self.prune(left, wanted);
             }
             Logical::UnionAll { columns, inputs } => {
                 let kept: Vec<bool> = columns.iter().map(|column| wanted.contains(&column.id)).collect();
@@ -84,7 +94,10 @@ impl Pruner {
             }
             Logical::Delete { segment_id, row_id, .. } => wanted.extend([segment_id.id, row_id.id]),
             Logical::Insert { values, .. } => wanted.extend(ids(values)),
-            Logical::GroupingSets { .. } => unreachable!("grouping sets have been lowered"),
+            Logical::GroupingSets { keys, aggregates, .. } => {
+                aggregates.retain(|(column, _)| wanted.contains(&column.id));
+                wanted = keys.iter().map(|(_, grouped)| grouped.id).collect();
+            }
             Logical::CopyIn(_)
             | Logical::Series { .. }
             | Logical::Filter { .. }

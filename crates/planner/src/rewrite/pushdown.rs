@@ -12,6 +12,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
+use crate::decorrelate::is_gate;
 use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute};
 
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
@@ -125,7 +126,10 @@ impl Pushdown<'_> {
         }
         if drops_right {
             hand_down(&mut fresh, &rights, &mut for_right);
+            let is_gate = is_gate(&kind, condition.iter().chain(&fresh).next().unwrap_or(&Expr::TRUE));
+            let held_back: Vec<_> = predicates.extract_if(.., |predicate| is_gate && predicate.can_fail()).collect();
             hand_down(&mut predicates, &lefts, &mut for_left);
+            predicates.extend(held_back);
         }
         // Facts cross only when something has changed. Otherwise each join would repeat the work of all below it.
         let (left_changed, mut right_changed) =

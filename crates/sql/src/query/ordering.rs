@@ -310,7 +310,8 @@ impl Binder<'_> {
             }
             // A count from a subquery or an outer row, or WITH TIES: number the rows, and compare.
             _ => {
-                let offset = Expr::Coalesce(vec![offset, Expr::bigint(0)]);
+                let offset = Expr::Coalesce(vec![expr::call("(offset)", vec![offset])?, Expr::bigint(0)]);
+                let limit = expr::call("(limit)", vec![limit])?;
                 let (plan, number) = self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), keys.clone());
                 let (plan, place) = match ordering.with_ties {
                     true => self.number_rows(plan, WindowFunction::Rank, Vec::new(), keys.clone()),

@@ -74,7 +74,7 @@ impl Binder<'_> {
         let aggregate = array_agg(column.into(), false, natural_order(&mut plan))?;
         let array = self.columns.add("array", aggregate.ty);
         let plan = Box::new(plan.aggregate(Vec::new(), vec![(array, aggregate)]));
-        self.deferred.insert(array.id, Deferred::Subquery { kind: JoinKind::Single, plan, condition: Expr::TRUE });
+        self.deferred.insert(array.id, Deferred::Subquery { kind: JoinKind::Single, plan });
         Ok(Expr::Coalesce(vec![array.into(), expr::empty_array(array.ty)]))
     }
 

@@ -261,9 +261,7 @@ impl Binder<'_> {
         }
         let mut results = unify("CASE", results)?;
         let otherwise = Box::new(results.remove(0));
-        let case = Expr::Case { branches: conditions.into_iter().zip(results).collect(), otherwise };
-        self.guard_subqueries(&case)?;
-        Ok(case)
+        Ok(Expr::Case { branches: conditions.into_iter().zip(results).collect(), otherwise })
     }
 }
 

@@ -12,7 +12,6 @@ use model::{Result, SqlError, Type};
 use plan::logical::{JoinKind, Logical};
 use sqlparser::ast;
 
-use super::{is_null, not};
 use crate::binder::Binder;
 use crate::query::columns_of;
 use crate::scope::Clause;
@@ -22,7 +21,6 @@ pub(crate) enum Deferred {
     Subquery {
         kind: JoinKind,
         plan: Box<Logical>,
-        condition: Expr,
     },
     /// A later column of the subquery whose first column this is.
     Alongside(Expr),
@@ -38,8 +36,9 @@ impl Deferred {
     /// What must be computed first.
     fn exprs(&self) -> Vec<&Expr> {
         match self {
-            Deferred::Subquery { kind: JoinKind::Mark { test, .. }, condition, .. } => vec![condition, test],
-            Deferred::Subquery { condition: expr, .. } | Deferred::Alongside(expr) | Deferred::Computed(_, expr) => {
+            Deferred::Subquery { kind: JoinKind::Mark { test, .. }, .. } => vec![test],
+            Deferred::Subquery { .. } => Vec::new(),
+            Deferred::Alongside(expr) | Deferred::Computed(_, expr) => {
                 vec![expr]
             }
         }
@@ -47,8 +46,9 @@ impl Deferred {
 
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         match self {
-            Deferred::Subquery { kind: JoinKind::Mark { test, .. }, condition, .. } => vec![condition, test],
-            Deferred::Subquery { condition: expr, .. } | Deferred::Alongside(expr) | Deferred::Computed(_, expr) => {
+            Deferred::Subquery { kind: JoinKind::Mark { test, .. }, .. } => vec![test],
+            Deferred::Subquery { .. } => Vec::new(),
+            Deferred::Alongside(expr) | Deferred::Computed(_, expr) => {
                 vec![expr]
             }
         }
@@ -82,11 +82,7 @@ impl Binder<'_> {
             fields.iter().map(|field| (self.columns.add(&field.name, field.column.ty), field.column.into())).collect();
         let columns: Vec<Column> = renamed.iter().map(|(column, _)| *column).collect();
         if let [first, rest @ ..] = columns.as_slice() {
-            let subquery = Deferred::Subquery {
-                kind: JoinKind::Single,
-                plan: Box::new(plan.project(renamed)),
-                condition: Expr::TRUE,
-            };
+            let subquery = Deferred::Subquery { kind: JoinKind::Single, plan: Box::new(plan.project(renamed)) };
             self.deferred.insert(first.id, subquery);
             self.deferred.extend(rest.iter().map(|column| (column.id, Deferred::Alongside((*first).into()))));
         }
@@ -100,10 +96,7 @@ impl Binder<'_> {
 
     pub(super) fn mark(&mut self, plan: Logical, test: Expr) -> Expr {
         let mark = self.columns.add("subquery", Type::Bool);
-        self.deferred.insert(
-            mark.id,
-            Deferred::Subquery { kind: JoinKind::Mark { mark, test }, plan: Box::new(plan), condition: Expr::TRUE },
-        );
+        self.deferred.insert(mark.id, Deferred::Subquery { kind: JoinKind::Mark { mark, test }, plan: Box::new(plan) });
         mark.into()
     }
 
@@ -115,59 +108,6 @@ impl Binder<'_> {
         let column = self.columns.add("?column?", expr.ty());
         self.deferred.insert(column.id, Deferred::Computed(column, expr));
         column.into()
-    }
-
-    /// A scalar subquery in a branch of CASE or COALESCE must not fail for a row that does not take the branch.
-    pub(super) fn guard_subqueries(&mut self, choice: &Expr) -> Result<()> {
-        if !self.has_deferred(choice) {
-            return Ok(());
-        }
-        let (conditions, results): (Vec<Expr>, Vec<&Expr>) = match choice {
-            Expr::Case { branches, otherwise } => {
-                branches.iter().map(|(when, then)| (when.clone(), then)).chain([(Expr::TRUE, &**otherwise)]).unzip()
-            }
-            Expr::Coalesce(args) => args.iter().map(|arg| (not(is_null(arg.clone())), arg)).unzip(),
-            _ => return Ok(()),
-        };
-        for (position, result) in results.into_iter().enumerate() {
-            for subquery in self.deferred_in(result) {
-                let passed_over =
-                    conditions[..position].iter().map(|earlier| Expr::Coalesce(vec![not(earlier.clone()), Expr::TRUE]));
-                let chosen = matches!(choice, Expr::Case { .. }).then(|| conditions[position].clone());
-                let guard =
-                    self.copy_of(&Expr::all(Expr::And(passed_over.chain(chosen).collect()).into_conjuncts()))?;
-                if let Some(column) = subquery.as_column().filter(|_| guard != Expr::TRUE && !guard.is_volatile()) {
-                    self.guard(column, guard);
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Where `guard` does not hold, the subquery joins no rows, and divides by NULL rather than by an outer value.
-    fn guard(&mut self, column: Column, guard: Expr) {
-        let is_ready = !self.has_deferred(&guard);
-        let Some(Deferred::Subquery { kind: JoinKind::Single, plan, condition }) = self.deferred.get_mut(&column.id)
-        else {
-            return;
-        };
-        let outer: Vec<_> = plan.free_columns().into_iter().filter(|_| is_ready).collect();
-        let mut guard_divisor = |part: &Expr| match part {
-            Expr::Call { name, args, ty }
-                if matches!(name.as_str(), "/" | "%")
-                    && let [dividend, divisor] = args.as_slice()
-                    && outer.iter().any(|column| divisor.columns().contains(&column.id)) =>
-            {
-                let otherwise = Box::new(Expr::null(divisor.ty()));
-                let divisor = Expr::Case { branches: vec![(guard.clone(), divisor.clone())], otherwise };
-                Some(Expr::Call { name: name.clone(), args: vec![dividend.clone(), divisor], ty: *ty })
-            }
-            _ => None,
-        };
-        plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut guard_divisor)));
-        if !plan.has_at_most_one_row() {
-            *condition = Expr::all([guard.into_conjuncts(), condition.clone().into_conjuncts()].concat());
-        }
     }
 
     pub fn has_deferred(&self, expr: &Expr) -> bool {
@@ -207,7 +147,7 @@ impl Binder<'_> {
             let Some(deferred) = self.deferred.remove(&id) else { continue };
             plan = self.nested(|binder| binder.attach(plan, deferred.exprs()))?;
             plan = match deferred {
-                Deferred::Subquery { kind, plan: subquery, condition } => plan.join(kind, *subquery, condition),
+                Deferred::Subquery { kind, plan: subquery } => plan.join(kind, *subquery, Expr::TRUE),
                 Deferred::Alongside(_) => plan,
                 Deferred::Computed(column, expr) => plan.extend(vec![(column, expr)]),
             };

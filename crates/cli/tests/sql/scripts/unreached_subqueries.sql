@@ -1,0 +1,68 @@
+-- A subquery fails only if it is asked about a row for which it fails.
+CREATE TABLE t (a int, b int, s text) DISTRIBUTED BY (b);
+CREATE TABLE u (k int, x int, s text) DISTRIBUTED RANDOMLY;
+CREATE TABLE wanted (a int) DISTRIBUTED REPLICATED;
+CREATE TABLE nothing (a int) DISTRIBUTED BY (a);
+INSERT INTO t VALUES (1, 10, '1,2'), (1, 20, 'none'), (2, 30, '3');
+INSERT INTO u VALUES (1, 5, '7'), (1, 2, '8'), (2, 1, '9'), (3, 0, 'bad'), (3, 2147483647, 'worse');
+INSERT INTO wanted VALUES (2);
+
+-- CASE, COALESCE, AND, OR and FILTER guard any kind of failure in any kind of subquery.
+SELECT CASE WHEN s <> 'none' THEN a IN (SELECT unnest(string_to_array(s, ',')::int[])) END FROM t ORDER BY b;
+SELECT coalesce(b, (SELECT t.b / (u.b - v.b) FROM (SELECT b FROM t x WHERE x.b <= t.b ORDER BY b DESC LIMIT 1) u, (SELECT b FROM t x WHERE x.b >= t.b ORDER BY b LIMIT 1) v)) FROM t ORDER BY 1;
+SELECT k, CASE WHEN k < 3 THEN (SELECT sum(v.s::int) FROM u v WHERE v.k = u.k) ELSE -1 END FROM u;
+SELECT k, CASE WHEN k = 3 THEN 0 WHEN 10 / x > 2 THEN (SELECT u.s::int) ELSE (SELECT max(b / x) FROM t) END FROM u;
+SELECT k, k = 3 OR EXISTS (SELECT FROM t WHERE b > u.s::int), k <> 3 AND 10 / x IN (SELECT a FROM t) FROM u;
+SELECT k FROM u WHERE k = 3 OR s::int NOT IN (SELECT b / x FROM t);
+SELECT sum((SELECT max(x + b) FROM t)) FILTER (WHERE k < 3), count(CASE WHEN k = 2 THEN (SELECT x FROM u v WHERE v.k = u.k) END) FROM u;
+SELECT k, CASE WHEN (SELECT count(*) FROM t WHERE a = k) > 0 THEN (SELECT min(b / x) FROM t) END FROM u;
+SELECT k, CASE WHEN k < 3 THEN ARRAY(SELECT b / x FROM t ORDER BY b) END FROM u;
+SELECT k, CASE WHEN k < 3 THEN (SELECT count(*) FROM generate_series(1, 10, x)) END FROM u;
+SELECT k, CASE WHEN k < 3 THEN (SELECT max((SELECT sum(v.s::int) FROM u v WHERE v.k = u.k + t.a - t.a)) FROM t) END FROM u;
+-- Those that reach it still fail.
+SELECT CASE WHEN k > 2 THEN (SELECT sum(v.s::int) FROM u v WHERE v.k = u.k) END FROM u;
+SELECT k = 2 OR (SELECT b FROM t WHERE a = k) > 0 FROM u;
+SELECT a, (SELECT sum(10 / x) FROM u WHERE k = a + 1) FROM t;
+SELECT a, (SELECT sum(10 / x) FROM u) FROM t;
+
+-- An uncorrelated subquery that no row reaches.
+SELECT CASE WHEN a > 5 THEN (SELECT sum(10 / x) FROM u) END, coalesce(a, (SELECT max(s::int) FROM u)) FROM t;
+SELECT CASE WHEN a > 5 THEN (SELECT 1 / (count(*) - 5) FROM u) END, a < 5 OR a IN (SELECT x FROM u WHERE s::int > 0) FROM t;
+SELECT (SELECT sum(10 / x) FROM u) FROM nothing;
+SELECT a FROM t WHERE b < 0 AND a > (SELECT count(*) FROM u JOIN t v ON u.s::int = v.b);
+WITH c AS (SELECT 10 / x AS q FROM u) SELECT CASE WHEN a > 5 THEN (SELECT min(q) FROM c) + (SELECT max(q) FROM c) END FROM t;
+
+-- Inner rows that no outer row selects.
+SELECT a, (SELECT sum(10 / x) FROM u WHERE k = a), (SELECT s::int FROM u WHERE k = a ORDER BY x LIMIT 1) FROM t;
+SELECT a, (SELECT count(*) FROM u WHERE k = a AND s::int > 7), (SELECT max(x + 1) FROM u WHERE k = a) FROM t;
+SELECT a, total FROM t, LATERAL (SELECT sum(s::int) AS total FROM u WHERE k = a) l;
+SELECT a, (SELECT max((SELECT v.x FROM u v WHERE v.k = u.k)) FROM u WHERE k = a) FROM t WHERE a = 2;
+
+-- A column that nothing uses, and rows that a filter, join or limit drops.
+SELECT count(*) FROM (SELECT (SELECT b FROM t u WHERE u.a = t.a) FROM t) x;
+SELECT a FROM (SELECT a, (SELECT sum(10 / x) FROM u) FROM t GROUP BY ROLLUP (a)) x;
+SELECT * FROM (SELECT k, (SELECT sum(b / x) FROM t) + 1 FROM u) v WHERE k < 3;
+SELECT * FROM (SELECT a, (SELECT x FROM u WHERE k = a) FROM t) v JOIN wanted USING (a);
+SELECT CASE WHEN a = 2 THEN x END FROM (SELECT a, (SELECT x FROM u WHERE k = a) FROM t) v;
+SELECT a, (SELECT x FROM u WHERE k = a) FROM t ORDER BY b DESC LIMIT 1;
+SELECT x, (SELECT sum(b / x) FROM t), k IN (SELECT a FROM t) FROM u ORDER BY k, x DESC LIMIT 2 OFFSET 1;
+
+-- A write whose first plan fails needlessly is made once, also after other writes of its transaction.
+CREATE TABLE kept (a int, total bigint) DISTRIBUTED BY (a);
+BEGIN;
+INSERT INTO kept VALUES (1, 0), (2, 0);
+INSERT INTO kept SELECT a, (SELECT sum(s::int) FROM u WHERE k = a) FROM t;
+UPDATE kept SET total = total + (SELECT sum(10 / x) FROM u WHERE k = a);
+DELETE FROM kept WHERE a = 2 AND total > (SELECT max(s::int) + 1 FROM u WHERE k = a);
+COMMIT;
+TABLE kept;
+
+-- A count from a subquery is checked as a constant one is.
+SELECT a FROM t LIMIT (SELECT -1);
+SELECT a FROM t OFFSET (SELECT -1);
+SELECT a, b FROM t ORDER BY b LIMIT (SELECT NULL::int) OFFSET (SELECT 1);
+
+-- A limit under one inequality.
+SELECT x, (SELECT b FROM t WHERE b > u.x + 9 ORDER BY b DESC LIMIT 1), (SELECT count(*) FROM (SELECT FROM t WHERE u.x * 10 >= b LIMIT 2) l) FROM u WHERE k < 3;
+SELECT k, l.b FROM u, LATERAL (SELECT b FROM t WHERE a = k AND b <= x * 10 ORDER BY b NULLS FIRST LIMIT 1 OFFSET 1) l WHERE k < 3;
+SELECT x, (SELECT b FROM t WHERE b < x * 10 ORDER BY b DESC LIMIT 1) FROM u WHERE k < 3;

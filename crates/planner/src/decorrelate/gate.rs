@@ -1,0 +1,85 @@
+//! Keeps a subquery from computing anything, and so from failing, unless some row reaches it.
+//!
+//! The domain decides which outer values a subquery is computed for. But the parts of a subquery that use no outer
+//! value are computed once, whatever the domain holds. So beneath each node that can fail, rows pass a *gate*: a semi
+//! join without a condition to the domain, which lets all of them through or none. It is PostgreSQL's one-time filter.
+//!
+//! Invariant: no later rewrite moves an expression that can fail beneath a gate. See [`is_gate`].
+
+use expr::{CompareOp, Expr};
+use model::Result;
+use plan::logical::{JoinKind, Logical};
+
+use super::Decorrelator;
+use crate::scalar::ids;
+
+/// Whether a join passes all of its left rows or none, as an uncorrelated EXISTS does too.
+pub fn is_gate(kind: &JoinKind, condition: &Expr) -> bool {
+    *kind == JoinKind::Semi && *condition == Expr::TRUE
+}
+
+/// Whether some row could make this node raise an error.
+pub(super) fn node_can_fail(node: &Logical) -> bool {
+    let fails_by_itself = match node {
+        Logical::Join { kind: JoinKind::Single, right, .. } => !right.has_at_most_one_row(),
+        Logical::Series { series, .. } => {
+            !matches!(&series.step, Expr::Literal(step, _) if step.as_int().is_some_and(|step| step != 0))
+        }
+        _ => false,
+    };
+    fails_by_itself || node.exprs().into_iter().any(Expr::can_fail)
+}
+
+pub(super) fn can_fail(plan: &Logical) -> bool {
+    crate::rewrite::contains(plan, &node_can_fail)
+}
+
+impl Decorrelator<'_> {
+    /// `domain` is a scan that has a row just when some outer row reaches the subquery.
+    pub(super) fn add_gates(&mut self, node: &mut Logical, domain: &Logical, feeds_failure: bool) -> Result<()> {
+        let can_fail = node_can_fail(node);
+        if can_fail && let Logical::Values { columns, rows } = node {
+            *node = self.values_as_union(std::mem::take(columns), std::mem::take(rows));
+        }
+        for input in node.inputs_mut() {
+            self.add_gates(input, domain, feeds_failure || can_fail)?;
+        }
+        if can_fail
+            && !node.free_columns().is_empty()
+            && let Logical::Filter { input, predicate } = node
+        {
+            let (early, late) = split_at_correlation(predicate, input);
+            if !late.is_empty() {
+                *node = self.gated(input.take().filter(Expr::all(early)), domain)?.filter(Expr::all(late));
+            }
+        }
+        let makes_rows_from_none = match &*node {
+            Logical::Aggregate { keys, .. } => keys.is_empty(),
+            Logical::GroupingSets { .. } => true,
+            other => other.inputs().is_empty(),
+        };
+        if feeds_failure && makes_rows_from_none {
+            *node = self.gated(node.take(), domain)?;
+        }
+        Ok(())
+    }
+
+    fn gated(&mut self, plan: Logical, domain: &Logical) -> Result<Logical> {
+        let any_row = Logical::Limit { input: Box::new(self.copy(domain)?.0), offset: 0, limit: Some(1) };
+        Ok(plan.join(JoinKind::Semi, any_row, Expr::TRUE))
+    }
+}
+
+/// Sets aside the conjuncts that can fail and would sink to a scan, where they would meet the rows that no outer row
+/// selects. One that a join may need stays, and so does any before it, which may be there to protect it.
+fn split_at_correlation(predicate: &Expr, input: &Logical) -> (Vec<Expr>, Vec<Expr>) {
+    let inner = ids(&input.outputs());
+    let may_join = |conjunct: &Expr| match conjunct {
+        Expr::Compare(CompareOp::Eq, a, b) if !a.columns().is_empty() && !b.columns().is_empty() => true,
+        other => !other.columns().is_subset(&inner),
+    };
+    let mut early = predicate.clone().into_conjuncts();
+    let fixed = early.iter().rposition(|conjunct| conjunct.can_fail() && may_join(conjunct)).map_or(0, |last| last + 1);
+    let late = early.extract_if(fixed.., |conjunct| conjunct.can_fail()).collect();
+    (early, late)
+}

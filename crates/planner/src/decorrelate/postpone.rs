@@ -1,0 +1,197 @@
+//! Moves subqueries above the nodes that drop rows, so that they are not computed for those rows.
+//!
+//! The binder joins a subquery in where it is written. PostgreSQL evaluates one where its value is first needed: after
+//! ORDER BY and LIMIT, and after the filters and joins of a query into which a view or derived table has been merged.
+//! So a subquery, and whatever is computed from it, is taken out of the plan and carried upwards as *pending*, until
+//! a node reads it or cannot be passed.
+//!
+//! Invariant: a plan with its pending columns attached has the rows of the original, and at least its columns.
+
+use expr::{Column, Expr, SortKey};
+use plan::logical::{JoinKind, Logical};
+
+use super::{is_subquery, pass_on};
+use crate::scalar::{ColumnSet, columns_of, ids};
+
+/// A join may also multiply rows, so only a plan that must not fail needlessly has subqueries pass joins.
+pub(super) fn postpone_subqueries(root: Logical, passes_joins: bool) -> Logical {
+    Postponer { passes_joins }.settled(root)
+}
+
+enum Computation {
+    Subquery(JoinKind, Logical),
+    Column(Column, Expr),
+}
+
+struct Pending {
+    computation: Computation,
+    reads: ColumnSet,
+    makes: ColumnSet,
+}
+
+impl Pending {
+    fn subquery(kind: JoinKind, plan: Logical) -> Pending {
+        let mut reads = ids(&plan.free_columns());
+        let mut makes = ids(&plan.outputs());
+        if let JoinKind::Mark { mark, test } = &kind {
+            reads.extend(test.columns());
+            makes = ids(&[*mark]);
+        }
+        Pending { computation: Computation::Subquery(kind, plan), reads, makes }
+    }
+
+    fn column(column: Column, expr: Expr) -> Pending {
+        Pending { reads: expr.columns(), makes: ids(&[column]), computation: Computation::Column(column, expr) }
+    }
+}
+
+/// A plan, and the columns that have yet to be added to it, each after those that it reads.
+struct Partial {
+    plan: Logical,
+    pending: Vec<Pending>,
+}
+
+impl Partial {
+    fn complete(plan: Logical) -> Partial {
+        Partial { plan, pending: Vec::new() }
+    }
+
+    fn is_waited_for_by(&self, expr: &Expr) -> bool {
+        let read = expr.columns();
+        self.pending.iter().any(|pending| !pending.makes.is_disjoint(&read))
+    }
+
+    fn map(self, above: impl FnOnce(Logical) -> Logical) -> Partial {
+        Partial { plan: above(self.plan), ..self }
+    }
+
+    /// Attaches these columns, and those that they are computed from.
+    fn attach(mut self, mut needed: ColumnSet) -> Partial {
+        for pending in self.pending.iter().rev() {
+            if !pending.makes.is_disjoint(&needed) {
+                needed.extend(&pending.reads);
+            }
+        }
+        let due = self.pending.extract_if(.., |pending| !pending.makes.is_disjoint(&needed)).collect();
+        self.map(|plan| Partial { plan, pending: due }.attach_all())
+    }
+
+    fn attach_all(self) -> Logical {
+        let mut plan = self.plan;
+        // Columns that do not read each other share a projection.
+        let mut computed: Vec<(Column, Expr)> = Vec::new();
+        for Pending { computation, reads, .. } in self.pending {
+            if computed.iter().any(|(column, _)| reads.contains(&column.id)) {
+                plan = plan.extend(std::mem::take(&mut computed));
+            }
+            match computation {
+                Computation::Subquery(kind, subquery) => plan = plan.join(kind, subquery, Expr::TRUE),
+                Computation::Column(column, expr) => computed.push((column, expr)),
+            }
+        }
+        plan.extend(computed)
+    }
+}
+
+/// The nearest node above that drops rows, if nothing in between stops a subquery from reaching it.
+#[derive(Clone, Copy, PartialEq)]
+enum Goal {
+    None,
+    FilterOrJoin,
+    Limit,
+}
+
+struct Postponer {
+    passes_joins: bool,
+}
+
+impl Postponer {
+    fn settled(&self, node: Logical) -> Logical {
+        self.postpone(node, Goal::None).attach_all()
+    }
+
+    fn postpone(&self, mut node: Logical, goal: Goal) -> Partial {
+        match node {
+            Logical::Join { kind, left, right, .. }
+                if is_subquery(&kind) && goal != Goal::None && !is_volatile(&kind, &right) =>
+            {
+                let mut partial = self.postpone(*left, goal);
+                partial.pending.push(Pending::subquery(kind, self.settled(*right)));
+                partial
+            }
+            Logical::Project { input, exprs } if goal != Goal::None => project(self.postpone(*input, goal), exprs),
+            Logical::Filter { input, predicate } => {
+                let input = self.postpone(*input, Goal::FilterOrJoin);
+                let (late, early): (Vec<_>, Vec<_>) =
+                    predicate.into_conjuncts().into_iter().partition(|conjunct| input.is_waited_for_by(conjunct));
+                let input = input.map(|plan| plan.filter(Expr::all(early))).attach(columns_of(&late));
+                input.map(|plan| plan.filter(Expr::all(late)))
+            }
+            Logical::Sort { input, keys } if goal == Goal::Limit => {
+                let input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
+                input.map(|input| Logical::Sort { input: Box::new(input), keys })
+            }
+            Logical::Limit { input, offset, limit: limit @ Some(_) } => {
+                let mut input = self.postpone(*input, Goal::Limit);
+                let keys = if input.pending.is_empty() { Vec::new() } else { expose_order(&mut input.plan) };
+                let limited = input.map(|input| Logical::Limit { input: Box::new(input), offset, limit }).attach_all();
+                // A join does not keep the order of its rows.
+                Partial::complete(if keys.is_empty() {
+                    limited
+                } else {
+                    Logical::Sort { input: Box::new(limited), keys }
+                })
+            }
+            Logical::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, condition }
+                if self.passes_joins =>
+            {
+                let left = self.postpone(*left, Goal::FilterOrJoin);
+                let left = left.attach(&condition.columns() | &ids(&right.free_columns()));
+                let right = match kind {
+                    JoinKind::Inner => self.postpone(*right, Goal::FilterOrJoin).attach(condition.columns()),
+                    _ => Partial::complete(self.settled(*right)),
+                };
+                let mut joined = left.map(|left| left.join(kind, right.plan, condition));
+                joined.pending.extend(right.pending);
+                joined
+            }
+            _ => {
+                for input in node.inputs_mut() {
+                    *input = self.settled(input.take());
+                }
+                Partial::complete(node)
+            }
+        }
+    }
+}
+
+/// How often a volatile subquery is evaluated shows in the answer, so it stays where it was written.
+fn is_volatile(kind: &JoinKind, subquery: &Logical) -> bool {
+    subquery.is_volatile() || matches!(kind, JoinKind::Mark { test, .. } if test.is_volatile())
+}
+
+/// Computes now what can be, and leaves the rest pending.
+fn project(input: Partial, exprs: Vec<(Column, Expr)>) -> Partial {
+    let mut input = input.attach(columns_of(exprs.iter().map(|(_, expr)| expr).filter(|expr| expr.is_volatile())));
+    let (late, mut early): (Vec<_>, Vec<_>) = exprs.into_iter().partition(|(_, expr)| input.is_waited_for_by(expr));
+    let computed = late.into_iter().filter(|(column, expr)| expr.as_column() != Some(*column));
+    input.pending.extend(computed.map(|(column, expr)| Pending::column(column, expr)));
+    if !input.pending.is_empty() {
+        let read: ColumnSet = input.pending.iter().flat_map(|pending| pending.reads.iter().copied()).collect();
+        pass_on(&mut early, input.plan.outputs().into_iter().filter(|column| read.contains(&column.id)));
+    }
+    input.map(|plan| plan.project(early))
+}
+
+/// The keys of the sort that a limit would take its rows from. The plan now outputs their columns.
+fn expose_order(plan: &mut Logical) -> Vec<SortKey> {
+    match plan {
+        Logical::Sort { keys, .. } => keys.clone(),
+        Logical::Project { input, exprs } => {
+            let keys = expose_order(input);
+            pass_on(exprs, super::used_among(keys.iter().map(|key| &key.expr), &input.outputs()));
+            keys
+        }
+        _ => Vec::new(),
+    }
+}
