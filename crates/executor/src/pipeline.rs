@@ -31,6 +31,9 @@ impl Run {
     /// Opens `node`, which `gang` runs, for at most `width` workers. The phases before it must be over.
     /// Nothing is read until a stream is polled.
     pub fn open(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
+        if self.is_skipped(node) {
+            return Ok(vec![stream::nothing()]);
+        }
         let meter = self.meter(node);
         let workers = self.open_operator(node, gang, width)?;
         Ok(workers.into_iter().map(|rows| meter.watch(rows)).collect())

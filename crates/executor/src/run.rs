@@ -16,7 +16,7 @@ use model::{Batch, Result, SegmentId, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::Grid;
 use plan::logical::CteId;
-use plan::physical::{Gang, Node, NodeId, NodeMetrics, Operator, Plan, RuntimeFilterId};
+use plan::physical::{Gang, Join, Node, NodeId, NodeMetrics, Operator, Plan, RuntimeFilterId};
 use tokio::sync::mpsc;
 
 use crate::coalesce::coalesce;
@@ -76,6 +76,7 @@ impl Executor {
             client_data: Mutex::new(client_data),
             prepared: Mutex::default(),
             filters: Mutex::default(),
+            skipped: Mutex::default(),
             meters: Mutex::default(),
             wrote: Arc::default(),
             load_folder,
@@ -130,6 +131,8 @@ pub struct Run {
     /// A node takes its entry when it is opened, so that the memory goes when its rows end.
     pub prepared: Mutex<HashMap<NodeId, Prepared>>,
     pub filters: Mutex<HashMap<RuntimeFilterId, join::ReadyFilter>>,
+    /// The nodes beneath the probe sides of joins that have no build rows on any site. They never run.
+    skipped: Mutex<HashSet<NodeId>>,
     pub wrote: Arc<AtomicBool>,
     pub load_folder: Option<copy::LoadFolder>,
     pub rejected: Arc<AtomicU64>,
@@ -190,6 +193,9 @@ impl Run {
     pub fn run_phases<'a>(self: &'a Arc<Self>, phases: Vec<Phase<'a>>) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
             for phase in phases {
+                if self.is_skipped(phase.input) {
+                    continue;
+                }
                 if let (Sink::Breaker(node), Some(ranges)) = (phase.sink, self.key_ranges(&phase)?) {
                     self.prepared.lock().insert(node.id, Prepared::Ranges(Arc::new(ranges)));
                     continue;
@@ -203,14 +209,38 @@ impl Run {
                 } else {
                     feeders.await?;
                 }
+                if let Sink::Build(node) = phase.sink {
+                    self.skip_probe_side_if_empty(node).await?;
+                }
             }
             Ok(())
         })
     }
 
+    pub fn is_skipped(&self, node: &Node) -> bool {
+        self.skipped.lock().contains(&node.id)
+    }
+
+    /// Every site calls this after the join's build phase, whether or not it runs the join.
+    async fn skip_probe_side_if_empty(&self, node: &Node) -> Result<()> {
+        let Operator::Join(Join { emptiness_exchange: Some(motion), .. }) = node.operator else { return Ok(()) };
+        let has_rows =
+            matches!(self.prepared.lock().get(&node.id), Some(Prepared::Join(built)) if !built.outputs_nothing());
+        if join::is_empty_everywhere(self, motion, !has_rows).await? {
+            node.inputs[0].visit(&mut |below| {
+                self.skipped.lock().insert(below.id);
+                self.prepared.lock().remove(&below.id);
+            });
+        }
+        Ok(())
+    }
+
     /// Runs this site's senders and relays for the motions that flow into `node`, which `gang` runs.
     fn feed<'a>(self: &'a Arc<Self>, node: &'a Node, gang: Gang, width: usize) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
+            if self.is_skipped(node) {
+                return Ok(());
+            }
             if let Operator::Motion(motion) = &node.operator {
                 let feeders = self.feed(&node.inputs[0], motion.senders, width);
                 let feeders = try_join(feeders, motion::relay(self, node, motion, gang));

@@ -53,6 +53,10 @@ impl Grid {
         self.segments
     }
 
+    pub fn head(self) -> SegmentId {
+        self.head
+    }
+
     pub fn width(self) -> u16 {
         self.width
     }

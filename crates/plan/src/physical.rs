@@ -204,6 +204,8 @@ pub struct Join {
     /// What a pair with equal keys must also satisfy to match.
     pub residual: Option<Expr>,
     pub runtime_filters: Vec<RuntimeFilter>,
+    /// If it is set, the sites find out by this motion whether none has a build row, and then skip the probe side.
+    pub emptiness_exchange: Option<MotionId>,
 }
 
 /// Both sides have one layout.
@@ -228,6 +230,12 @@ pub enum JoinKind {
     Single,
     /// Whether the probe row has a match; never NULL. The planner builds IN's third value from such marks.
     Mark(Column),
+}
+
+impl JoinKind {
+    pub fn keeps_unmatched_probe_rows(&self) -> bool {
+        matches!(self, JoinKind::Left | JoinKind::Full | JoinKind::Single | JoinKind::LeftAnti | JoinKind::Mark(_))
+    }
 }
 
 /// The sites that run a stage.

@@ -9,12 +9,13 @@ use plan::physical::{Gang, Node, NodeId, Operator, Plan, Routing};
 
 use crate::path::Path;
 use crate::scalar::{columns_of, ids};
-use crate::{Environment, dataflow, runtime_filter};
+use crate::{Environment, dataflow, empty_build, runtime_filter};
 
 pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<Plan> {
     let mut finisher = Finisher { grid: environment.grid(), nodes: 0, motions: MotionIds::default(), cost: 0.0 };
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
     runtime_filter::connect(&mut root, &mut finisher.motions)?;
+    empty_build::mark(&mut root, &mut finisher.motions)?;
     Ok(Plan { root, grid: finisher.grid, cost: finisher.cost })
 }
 

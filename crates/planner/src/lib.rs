@@ -8,10 +8,12 @@
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
 //!    Both go by [`estimate`] and [`cost`].
 //! 4. [`finish`] turns the best path into a physical plan, and [`runtime_filter`] wires joins to scans.
+//!    [`empty_build`] marks the joins whose probe side may be skipped.
 
 mod cost;
 mod dataflow;
 mod decorrelate;
+mod empty_build;
 mod estimate;
 mod explain;
 mod finish;

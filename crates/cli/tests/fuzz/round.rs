@@ -21,10 +21,6 @@ const LONGEST_STATEMENT: usize = 5000;
 const EXPLAINED_ONE_IN: u64 = 10;
 const MOST_FINDINGS: usize = 5;
 
-/// The only errors that Ledgerline may give where PostgreSQL answers. SQL leaves open for which rows an expression is
-/// evaluated, so one system may meet an overflow or a subquery's second row that the other never looks at.
-const TOLERATED: [&str; 2] = ["22003", "21000"];
-
 pub struct Round {
     seed: u64,
     ours: Wire,
@@ -48,7 +44,6 @@ enum Outcome {
     },
     /// PostgreSQL failed or took too long, so there is nothing to compare with.
     Unanswered(String),
-    Tolerated(String),
     Differed(String),
 }
 
@@ -107,10 +102,6 @@ impl Round {
                 }
             }
             Outcome::Unanswered(code) => tally.count(&format!("skipped, since PostgreSQL gave {code}")),
-            Outcome::Tolerated(error) => {
-                println!("FUZZ_SEED={}: tolerated {error} from {}", self.seed, statement.sql);
-                tally.count(&format!("tolerated: {error}"));
-            }
             Outcome::Differed(how) => {
                 let (sql, how) = self.shrink(seed, statement, how).await;
                 let script = format!("{}/fuzz-{}-{seed}.sql", env!("CARGO_TARGET_TMPDIR"), self.seed);
@@ -160,7 +151,6 @@ impl Round {
         let got = tokio::time::timeout(2 * HANG, self.ours.query(sql)).await;
         let got = got.unwrap_or_else(|_| panic!("FUZZ_SEED={}: not even a timeout ended {sql}", self.seed));
         match error(&got) {
-            Some((code, message)) if TOLERATED.contains(&code) => Outcome::Tolerated(format!("{code} {message}")),
             Some((code, message)) => Outcome::Differed(format!("Ledgerline: {code} {message}")),
             None => {
                 let has_rows = expected.iter().any(|reply| matches!(reply, Reply::Row(_)));
@@ -196,6 +186,7 @@ fn settings(dice: &Dice) -> String {
         ("early_aggregation", 85),
         ("hot_keys", 85),
         ("runtime_filters", 85),
+        ("speculative_subqueries", 85),
     ];
     let mut values =
         percents_on.map(|(name, percent)| format!("ledgerline.{name} = {}", dice.chance(percent))).to_vec();

@@ -1,6 +1,7 @@
 //! Values and conditions, with subqueries in any position.
 //!
-//! Invariant: only an overflow, or a subquery's second row, can make one fail. Divisors are guarded.
+//! Invariant: only an overflow, or a subquery's second row, can make one fail. Divisors are guarded,
+//! here and in [`crate::fallible`].
 
 use crate::kind::Kind::{self, *};
 use crate::scope::{NESTED_LOOP_ROWS, Scope, list};
@@ -17,6 +18,7 @@ impl Scope<'_> {
         self.dice.part(|| match self.dice.below(100) {
             70..75 => Column::computed(kind.literal(self.dice), kind),
             75..94 => Column::computed(self.operation(kind), kind),
+            98.. if self.depth > 0 => Column::computed(self.fallible_subquery(kind), kind),
             94.. if self.depth > 0 => Column::computed(self.scalar_subquery(kind), kind),
             _ => self.leaf(kind),
         })
@@ -123,7 +125,7 @@ impl Scope<'_> {
         if self.dice.chance(70) { self.correlated() } else { self.correlated().without_outer() }
     }
 
-    fn scalar_subquery(&self, kind: Kind) -> String {
+    pub fn scalar_subquery(&self, kind: Kind) -> String {
         let inner = self.subquery_scope();
         match self.dice.below(12) {
             0..8 => format!("({})", inner.total(kind)),

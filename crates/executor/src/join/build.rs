@@ -172,6 +172,14 @@ impl Writer for BuildWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
         let mut pending = vec![batch];
         while let Some(arranged) = self.shape.build.arrange_next(&mut pending)? {
+            // Leaving these out lets a build side whose keys are all NULL count as empty.
+            let is_all_null = |(key, nulls_equal): (&usize, &bool)| {
+                !nulls_equal && arranged.column(*key).null_count() == arranged.rows()
+            };
+            let matches_nothing = self.shape.build.keys.iter().zip(&self.shape.nulls_equal).any(is_all_null);
+            if matches_nothing && !self.shape.outputs_unmatched_build_rows() {
+                continue;
+            }
             let batch = compact(&arranged)?;
             for (gatherer, filter) in self.gatherers.iter().zip(&mut self.filters) {
                 filter.insert(&gatherer.values(&batch));

@@ -11,6 +11,7 @@
 mod band;
 mod build;
 mod columns;
+mod emptiness;
 mod filters;
 mod gatherer;
 mod index;
@@ -32,6 +33,7 @@ use model::{Batch, Result};
 
 pub use self::build::Builder;
 pub use self::columns::widest_value;
+pub use self::emptiness::is_empty_everywhere;
 pub use self::filters::ReadyFilter;
 use self::probe::Prober;
 use self::shape::Shape;

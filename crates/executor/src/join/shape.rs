@@ -82,7 +82,7 @@ impl Shape {
     }
 
     pub fn outputs_unmatched_probe_rows(&self) -> bool {
-        matches!(self.kind, JoinKind::Left | JoinKind::Full | JoinKind::Single | JoinKind::LeftAnti | JoinKind::Mark(_))
+        self.kind.keeps_unmatched_probe_rows()
     }
 
     pub fn outputs_unmatched_build_rows(&self) -> bool {

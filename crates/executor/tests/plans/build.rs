@@ -91,7 +91,7 @@ pub fn shuffle(input: Node) -> Node {
 pub fn join_on_first(kind: JoinKind, probe: Node, build: Node) -> Node {
     let key = JoinKey { probe: probe.columns[0].into(), build: build.columns[0].into(), nulls_equal: false };
     let columns = probe.columns.clone();
-    let join = Join { kind, keys: vec![key], residual: None, runtime_filters: Vec::new() };
+    let join = Join { kind, keys: vec![key], residual: None, runtime_filters: Vec::new(), emptiness_exchange: None };
     node(Operator::Join(join), vec![probe, build], columns)
 }
 

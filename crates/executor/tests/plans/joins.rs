@@ -137,6 +137,7 @@ impl Case {
             keys: (KEYS_START..).zip(&self.keys).map(key).collect(),
             residual: self.has_residual.then_some(residual),
             runtime_filters: Vec::new(),
+            emptiness_exchange: None,
         };
         node(Operator::Join(join), vec![probe, build], columns)
     }

@@ -4,10 +4,10 @@
 //! subquery's *guard*, the negation of what SQL Server calls a pass-through predicate. It is derived from the
 //! expressions that read the subquery, and becomes the condition of its join.
 //!
-//! Invariant: a guard is true for every row that reads the subquery. It evaluates only parts of the reading
-//! expressions, and each only for the rows that would evaluate it there, so it raises no error of its own.
+//! Invariant: a guard is true for every row that reads the subquery. It evaluates a condition that can fail only for
+//! the rows that would evaluate it anyway, so it raises no error of its own, unless it is told to take that risk.
 
-use expr::{Column, Expr};
+use expr::{Aggregate, Column, Expr};
 use plan::logical::{JoinKind, Logical};
 
 use super::{is_subquery, uses_any};
@@ -17,18 +17,23 @@ use crate::scalar::{ColumnSet, any, columns_of, ids, size};
 const MAX_GUARD_NODES: usize = 2000;
 
 /// How the nodes above a node read its rows.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Readers {
-    /// Expressions that are evaluated for each of the rows.
+    /// Expressions that are evaluated for each of the rows, or for those that find a match in a join.
     exprs: Vec<Expr>,
     /// The columns that are read in any other way, which is taken to be for every row.
     always: ColumnSet,
     /// The columns in `exprs` that are computed above the node, so that a guard beneath it cannot use them.
     unavailable: ColumnSet,
+    /// Whether some rows may not evaluate `exprs` at all.
+    may_skip_rows: bool,
+    /// Whether a guard may use a condition that can fail, even for rows that might not have evaluated it.
+    takes_risks: bool,
 }
 
-pub(super) fn guard_subqueries(root: &mut Logical, outputs: &ColumnSet) {
-    guard(root, Readers { always: outputs.clone(), ..Readers::default() });
+/// `takes_risks` is for a statement whose first plan has failed already, so that there is nothing to lose.
+pub(super) fn guard_subqueries(root: &mut Logical, outputs: &ColumnSet, takes_risks: bool) {
+    guard(root, Readers { always: outputs.clone(), takes_risks, ..Readers::default() });
 }
 
 fn guard(node: &mut Logical, mut readers: Readers) {
@@ -39,19 +44,11 @@ fn guard(node: &mut Logical, mut readers: Readers) {
             readers.exprs.extend(computed.map(|(_, expr)| expr.clone()));
             guard(input, readers);
         }
-        Logical::Filter { input, predicate } => {
-            readers.always.extend(columns_of(&readers.exprs));
-            guard(input, Readers { exprs: vec![predicate.clone()], always: readers.always, ..Readers::default() });
-        }
-        Logical::Aggregate { input, keys, aggregates } => {
-            let mut readers = Readers { always: ids(keys), ..Readers::default() };
-            for (_, aggregate) in aggregates.iter() {
-                let filter = aggregate.filter.as_ref().unwrap_or(&Expr::TRUE);
-                let args = aggregate.args.iter().chain(aggregate.order_by.iter().map(|key| &key.expr));
-                readers.exprs.push(filter.clone());
-                readers.exprs.extend(args.map(|arg| only_if(filter, arg.clone())));
-            }
-            guard(input, readers);
+        Logical::Filter { input, predicate } => guard(input, readers.beneath_filter(vec![predicate.clone()])),
+        Logical::Aggregate { input, keys, aggregates } => guard(input, readers.of_grouping(keys, aggregates)),
+        Logical::GroupingSets { input, keys, aggregates, .. } => {
+            let keys: Vec<_> = keys.iter().map(|(_, grouped)| *grouped).collect();
+            guard(input, readers.of_grouping(&keys, aggregates));
         }
         Logical::Join { kind, left, right, condition } if is_subquery(kind) => {
             assert_eq!(*condition, Expr::TRUE, "the binder gives a subquery no condition");
@@ -65,24 +62,31 @@ fn guard(node: &mut Logical, mut readers: Readers) {
                 readers.unavailable.extend(ids(&inner));
             }
             readers.always.extend(ids(&right.free_columns()));
+            let of_subquery = readers.of_all(&inner);
             guard(left, readers);
-            guard(right, Readers { always: ids(&inner), ..Readers::default() });
+            guard(right, of_subquery);
         }
         Logical::Sort { .. } | Logical::Limit { .. } | Logical::Window { .. } | Logical::Series { .. } => {
-            readers.always.extend(columns_of(readers.exprs.iter().chain(node.exprs())));
-            guard(node.inputs_mut().remove(0), Readers { always: readers.always, ..Readers::default() });
+            let readers = readers.beneath_filter(node.exprs().into_iter().cloned().collect());
+            guard(node.inputs_mut().remove(0), readers);
         }
         Logical::Join { left, right, condition, .. } => {
-            readers.always.extend(columns_of(readers.exprs.iter().chain([&*condition])));
+            let mut readers = readers.beneath_filter(vec![condition.clone()]);
+            readers.may_skip_rows = true;
             readers.always.extend(ids(&right.free_columns()));
-            guard(left, Readers { always: readers.always.clone(), ..Readers::default() });
-            guard(right, Readers { always: readers.always, ..Readers::default() });
+            guard(left, Readers { unavailable: ids(&right.outputs()), ..readers.clone() });
+            guard(right, Readers { unavailable: ids(&left.outputs()), ..readers });
+        }
+        Logical::With { definition, body, .. } => {
+            let of_definition = readers.of_all(&definition.outputs());
+            guard(definition, of_definition);
+            guard(body, readers);
         }
         // Reading every column for every row is the safe assumption.
         _ => {
             for input in node.inputs_mut() {
-                let always = ids(&input.outputs());
-                guard(input, Readers { always, ..Readers::default() });
+                let readers = readers.of_all(&input.outputs());
+                guard(input, readers);
             }
         }
     }
@@ -113,19 +117,40 @@ struct Branch<'a> {
 }
 
 impl Readers {
+    fn of_all(&self, columns: &[Column]) -> Readers {
+        Readers { always: ids(columns), takes_risks: self.takes_risks, ..Readers::default() }
+    }
+
+    /// For the input of a node that evaluates `exprs` for each row, and need not pass each row on.
+    fn beneath_filter(&self, exprs: Vec<Expr>) -> Readers {
+        Readers { exprs, always: &self.always | &columns_of(&self.exprs), ..self.of_all(&[]) }
+    }
+
+    fn of_grouping(&self, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> Readers {
+        let mut readers = self.of_all(keys);
+        for (_, aggregate) in aggregates {
+            let filter = aggregate.filter.as_ref().unwrap_or(&Expr::TRUE);
+            let args = aggregate.args.iter().chain(aggregate.order_by.iter().map(|key| &key.expr));
+            readers.exprs.push(filter.clone());
+            readers.exprs.extend(args.map(|arg| only_if(filter, arg.clone())));
+        }
+        readers
+    }
+
     fn guard_of(&self, columns: &[Column]) -> Expr {
         if columns.iter().any(|column| self.always.contains(&column.id)) {
             return Expr::TRUE;
         }
-        let guard = self.reach_of_any(&self.exprs, columns);
-        guard.filter(|guard| size(guard) <= MAX_GUARD_NODES).unwrap_or(Expr::TRUE)
+        let reaches = self.exprs.iter().filter_map(|expr| self.reach(expr, columns, !self.may_skip_rows));
+        either(reaches).filter(|guard| size(guard) <= MAX_GUARD_NODES).unwrap_or(Expr::TRUE)
     }
 
     /// The condition under which evaluating an expression reads any of the columns, or `None` if it never does.
-    fn reach(&self, expr: &Expr, columns: &[Column]) -> Option<Expr> {
+    /// `is_certain` says that each row for which the condition will be tested does evaluate the expression.
+    fn reach(&self, expr: &Expr, columns: &[Column], is_certain: bool) -> Option<Expr> {
         let in_turn = |parts: &[Expr], stops_if| {
             let branches = parts.iter().map(|tested| Branch { tested, stops_if, result: None });
-            self.reach_of_branches(branches.collect(), columns)
+            self.reach_of_branches(branches.collect(), columns, is_certain)
         };
         match expr {
             Expr::Column(column) => columns.contains(column).then_some(Expr::TRUE),
@@ -135,38 +160,39 @@ impl Readers {
             Expr::Case { branches, otherwise } => {
                 let pairs = branches.iter().map(|(when, then)| (when, Some(then))).chain([(&**otherwise, None)]);
                 let branches = pairs.map(|(tested, result)| Branch { tested, stops_if: |when| when, result });
-                self.reach_of_branches(branches.collect(), columns)
+                self.reach_of_branches(branches.collect(), columns, is_certain)
             }
-            other => self.reach_of_any(other.children(), columns),
+            other => either(other.children().into_iter().filter_map(|part| self.reach(part, columns, is_certain))),
         }
-    }
-
-    fn reach_of_any<'a>(&self, exprs: impl IntoIterator<Item = &'a Expr>, columns: &[Column]) -> Option<Expr> {
-        let reaches: Vec<_> = exprs.into_iter().filter_map(|expr| self.reach(expr, columns)).collect();
-        (!reaches.is_empty()).then(|| if reaches.contains(&Expr::TRUE) { Expr::TRUE } else { any(reaches) })
     }
 
     /// Builds a CASE that takes the same branches, and says in each whether the columns are read there.
-    fn reach_of_branches(&self, branches: Vec<Branch>, columns: &[Column]) -> Option<Expr> {
-        let reach_of = |branch: &Branch| {
-            (self.reach(branch.tested, columns), branch.result.and_then(|result| self.reach(result, columns)))
-        };
-        let reaches: Vec<_> = branches.iter().map(reach_of).collect();
-        let last = reaches.iter().rposition(|(tested, result)| tested.is_some() || result.is_some())?;
-        let mut taken = Vec::new();
-        let mut otherwise = Expr::FALSE;
-        for (position, (branch, (in_tested, in_result))) in branches.iter().zip(reaches).enumerate().take(last + 1) {
-            if branch.tested.is_volatile() || !branch.tested.columns().is_disjoint(&self.unavailable) {
-                // The guard cannot tell which way a row goes from here.
-                otherwise = in_tested.filter(|_| position == last && in_result.is_none()).unwrap_or(Expr::TRUE);
-                break;
+    fn reach_of_branches(&self, branches: Vec<Branch>, columns: &[Column], mut is_certain: bool) -> Option<Expr> {
+        let reads = |branch: &Branch| [branch.tested].into_iter().chain(branch.result).any(|it| uses_any(it, columns));
+        let last = branches.iter().rposition(reads)?;
+        let mut arms = Vec::new();
+        for Branch { tested, stops_if, result } in &branches[..=last] {
+            let is_known = !tested.is_volatile()
+                && tested.columns().is_disjoint(&self.unavailable)
+                && (is_certain || self.takes_risks || !tested.can_fail());
+            let in_tested = self.reach(tested, columns, is_certain);
+            is_certain &= is_known;
+            let in_result = result.and_then(|result| self.reach(result, columns, is_certain));
+            if is_known {
+                arms.push((stops_if(Expr::clone(tested)), in_result.unwrap_or(Expr::FALSE)));
+            } else {
+                // The guard cannot tell whether a row stops here, so it allows for both.
+                arms.extend(either(in_tested.into_iter().chain(in_result)).map(|reach| (reach, Expr::TRUE)));
             }
-            taken.push(((branch.stops_if)(branch.tested.clone()), in_result.unwrap_or(Expr::FALSE)));
         }
-        Some(match taken.as_slice() {
-            [] => otherwise,
-            [(when, then)] if *then == Expr::TRUE && otherwise == Expr::FALSE => when.clone(),
-            _ => Expr::Case { branches: taken, otherwise: Box::new(otherwise) },
+        Some(match arms.as_slice() {
+            [(when, then)] if *then == Expr::TRUE => when.clone(),
+            _ => Expr::Case { branches: arms, otherwise: Box::new(Expr::FALSE) },
         })
     }
+}
+
+fn either(reaches: impl Iterator<Item = Expr>) -> Option<Expr> {
+    let reaches: Vec<_> = reaches.collect();
+    (!reaches.is_empty()).then(|| if reaches.contains(&Expr::TRUE) { Expr::TRUE } else { any(reaches) })
 }

@@ -64,7 +64,7 @@ pub fn decorrelate(
         root = postpone::postpone_subqueries(root, !speculates);
         root.visit_mut(&mut filter_before_lateral);
         root.visit(&mut |node| decorrelator.note_filtered_marks(node));
-        guard::guard_subqueries(&mut root, outputs);
+        guard::guard_subqueries(&mut root, outputs, !speculates);
     }
     decorrelator.rewrite(&mut root)?;
     Ok(root)

@@ -10,6 +10,7 @@
 use expr::{Column, Expr, SortKey};
 use plan::logical::{JoinKind, Logical};
 
+use super::reuse::Kept;
 use super::{is_subquery, pass_on};
 use crate::scalar::{ColumnSet, columns_of, ids};
 
@@ -49,11 +50,13 @@ impl Pending {
 struct Partial {
     plan: Logical,
     pending: Vec<Pending>,
+    /// The CTEs that pending subqueries may read, innermost first. They will enclose the last of those.
+    ctes: Vec<Kept>,
 }
 
 impl Partial {
     fn complete(plan: Logical) -> Partial {
-        Partial { plan, pending: Vec::new() }
+        Partial { plan, pending: Vec::new(), ctes: Vec::new() }
     }
 
     fn is_waited_for_by(&self, expr: &Expr) -> bool {
@@ -73,7 +76,8 @@ impl Partial {
             }
         }
         let due = self.pending.extract_if(.., |pending| !pending.makes.is_disjoint(&needed)).collect();
-        self.map(|plan| Partial { plan, pending: due }.attach_all())
+        let ctes = if self.pending.is_empty() { std::mem::take(&mut self.ctes) } else { Vec::new() };
+        self.map(|plan| Partial { plan, pending: due, ctes }.attach_all())
     }
 
     fn attach_all(self) -> Logical {
@@ -89,7 +93,7 @@ impl Partial {
                 Computation::Column(column, expr) => computed.push((column, expr)),
             }
         }
-        plan.extend(computed)
+        self.ctes.into_iter().fold(plan.extend(computed), |body, cte| cte.around(body))
     }
 }
 
@@ -119,7 +123,16 @@ impl Postponer {
                 partial.pending.push(Pending::subquery(kind, self.settled(*right)));
                 partial
             }
-            Logical::Project { input, exprs } if goal != Goal::None => project(self.postpone(*input, goal), exprs),
+            Logical::Project { input, exprs }
+                if goal != Goal::None && !exprs.iter().any(|(_, expr)| expr.is_volatile()) =>
+            {
+                project(self.postpone(*input, goal), exprs)
+            }
+            Logical::With { cte, definition, body } if goal != Goal::None && definition.free_columns().is_empty() => {
+                let mut body = self.postpone(*body, Goal::FilterOrJoin);
+                body.ctes.push(Kept::new(cte, self.settled(*definition)));
+                body.attach(ColumnSet::new())
+            }
             Logical::Filter { input, predicate } => {
                 let input = self.postpone(*input, Goal::FilterOrJoin);
                 let (late, early): (Vec<_>, Vec<_>) =
@@ -153,6 +166,7 @@ impl Postponer {
                 };
                 let mut joined = left.map(|left| left.join(kind, right.plan, condition));
                 joined.pending.extend(right.pending);
+                joined.ctes.extend(right.ctes);
                 joined
             }
             _ => {
@@ -171,8 +185,7 @@ fn is_volatile(kind: &JoinKind, subquery: &Logical) -> bool {
 }
 
 /// Computes now what can be, and leaves the rest pending.
-fn project(input: Partial, exprs: Vec<(Column, Expr)>) -> Partial {
-    let mut input = input.attach(columns_of(exprs.iter().map(|(_, expr)| expr).filter(|expr| expr.is_volatile())));
+fn project(mut input: Partial, exprs: Vec<(Column, Expr)>) -> Partial {
     let (late, mut early): (Vec<_>, Vec<_>) = exprs.into_iter().partition(|(_, expr)| input.is_waited_for_by(expr));
     let computed = late.into_iter().filter(|(column, expr)| expr.as_column() != Some(*column));
     input.pending.extend(computed.map(|(column, expr)| Pending::column(column, expr)));

@@ -125,7 +125,13 @@ fn join(split: &Split, build: usize, runtime_filters: Vec<RuntimeFilter>) -> Joi
         build: key.operands[build].expr.clone(),
         nulls_equal: key.nulls_equal,
     });
-    Join { kind, keys: keys.collect(), residual: conjunction(&split.residual), runtime_filters }
+    Join {
+        kind,
+        keys: keys.collect(),
+        residual: conjunction(&split.residual),
+        runtime_filters,
+        emptiness_exchange: None,
+    }
 }
 
 fn conjunction(conditions: &[&Condition]) -> Option<Expr> {

@@ -1,7 +1,7 @@
 //! Places CTEs and recursion.
 //!
 //! A definition's rows stay on the sites that made them, so its scans have its locus. Definitions are lifted to the
-//! top of the plan and run before anything else: no stage ever waits on another for a shared result.
+//! top of the plan and run before whatever reads them: no stage ever waits on another for a shared result.
 //!
 //! A recursion runs on one site. Whatever its step reads besides the last round is brought there once, beforehand.
 

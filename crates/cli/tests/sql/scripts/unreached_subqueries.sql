@@ -46,6 +46,9 @@ SELECT * FROM (SELECT a, (SELECT x FROM u WHERE k = a) FROM t) v JOIN wanted USI
 SELECT CASE WHEN a = 2 THEN x END FROM (SELECT a, (SELECT x FROM u WHERE k = a) FROM t) v;
 SELECT a, (SELECT x FROM u WHERE k = a) FROM t ORDER BY b DESC LIMIT 1;
 SELECT x, (SELECT sum(b / x) FROM t), k IN (SELECT a FROM t) FROM u ORDER BY k, x DESC LIMIT 2 OFFSET 1;
+WITH c AS MATERIALIZED (TABLE u) SELECT k, x, (SELECT max(d.x / c.x) FROM c d) FROM c ORDER BY k, x LIMIT 3;
+WITH c AS MATERIALIZED (TABLE u) SELECT k, CASE WHEN x <> 0 THEN (SELECT max(d.x / c.x) FROM c d) END FROM c;
+SELECT n + 0 * random() FROM (SELECT (SELECT count(*) FROM t WHERE b > x * 5) AS n FROM u WHERE k < 3 ORDER BY x) v LIMIT 1;
 
 -- A write whose first plan fails needlessly is made once, also after other writes of its transaction.
 CREATE TABLE kept (a int, total bigint) DISTRIBUTED BY (a);
@@ -66,3 +69,17 @@ SELECT a, b FROM t ORDER BY b LIMIT (SELECT NULL::int) OFFSET (SELECT 1);
 SELECT x, (SELECT b FROM t WHERE b > u.x + 9 ORDER BY b DESC LIMIT 1), (SELECT count(*) FROM (SELECT FROM t WHERE u.x * 10 >= b LIMIT 2) l) FROM u WHERE k < 3;
 SELECT k, l.b FROM u, LATERAL (SELECT b FROM t WHERE a = k AND b <= x * 10 ORDER BY b NULLS FIRST LIMIT 1 OFFSET 1) l WHERE k < 3;
 SELECT x, (SELECT b FROM t WHERE b < x * 10 ORDER BY b DESC LIMIT 1) FROM u WHERE k < 3;
+
+-- Guards in a window, in grouping sets and in an outer join's condition.
+SELECT k, sum(CASE WHEN x <> 0 THEN (SELECT max(b / x) FROM t) END) OVER (PARTITION BY k) FROM u;
+SELECT k, sum(CASE WHEN x <> 0 THEN (SELECT max(b / x) FROM t) END) FROM u GROUP BY ROLLUP (k);
+SELECT k, w.a FROM u LEFT JOIN wanted w ON w.a = k OR CASE WHEN x <> 0 THEN (SELECT max(b / x) FROM t) > 10 END;
+SELECT k, w.a FROM u LEFT JOIN wanted w ON w.a = k OR CASE WHEN s ~ '^[0-9]+$' THEN (SELECT max(b + u.s::int) FROM t) > 37 END;
+
+-- A join that has no rows on one side computes neither the aggregates nor the CTEs of the other.
+CREATE TABLE many AS SELECT i FROM generate_series(0, 9999) i DISTRIBUTED RANDOMLY;
+ANALYZE many;
+ANALYZE t;
+SELECT * FROM (SELECT i, sum(10 / i) FROM many GROUP BY i) m JOIN t ON i = b AND length(s) = 9;
+WITH c AS (SELECT i, sum(10 / i) AS q FROM many GROUP BY i) SELECT * FROM (TABLE c UNION ALL TABLE c ORDER BY q OFFSET 1) m JOIN t ON i = b AND length(s) = 9;
+WITH c AS (SELECT i, sum(i) AS q FROM many GROUP BY i) SELECT s, q, a, i FROM (TABLE c UNION ALL TABLE c) m JOIN t ON i = b AND length(s) = 4;

@@ -1,0 +1,104 @@
+//! Marks the joins whose probe side is worth skipping if the build side turns out to be empty.
+//!
+//! A join that finds no build rows never reads its probe side. But the aggregates, sorts and CTEs beneath that side
+//! are phases of their own, on other sites too, and would all run first. So for such a join the sites tell each other
+//! whether they have any build rows. CTEs that only its probe side reads are moved there, to be skipped with it.
+
+use model::Result;
+use plan::logical::CteId;
+use plan::physical::{Gang, Join, Node, Operator};
+
+use crate::finish::MotionIds;
+
+/// A hash table that is built before a CTE is held while the CTE is computed, so only small ones are.
+const MOST_HELD_ROWS: f64 = 10_000.0;
+
+pub fn mark(root: &mut Node, motions: &mut MotionIds) -> Result<()> {
+    // The news travels along the tree of all segments, so each must have a part in the statement.
+    if contains(root, &runs_on_all_segments) {
+        mark_joins(root, motions)?;
+        sink_ctes(root);
+    }
+    Ok(())
+}
+
+fn contains(node: &Node, test: &impl Fn(&Operator) -> bool) -> bool {
+    test(&node.operator) || node.inputs.iter().any(|input| contains(input, test))
+}
+
+fn runs_on_all_segments(operator: &Operator) -> bool {
+    operator.input_gang(0, Gang::Coordinator) == Gang::All
+}
+
+fn writes(operator: &Operator) -> bool {
+    matches!(operator, Operator::Insert { .. } | Operator::Delete { .. })
+}
+
+fn is_computed_beforehand(operator: &Operator) -> bool {
+    matches!(
+        operator,
+        Operator::Aggregate { partial: false, .. }
+            | Operator::Sort { .. }
+            | Operator::Window(_)
+            | Operator::CteScan { .. }
+    )
+}
+
+fn mark_joins(node: &mut Node, motions: &mut MotionIds) -> Result<()> {
+    match &mut node.operator {
+        // One site runs a recursion's rounds, and the others know nothing of them.
+        Operator::Recursive { .. } => return Ok(()),
+        Operator::Join(join) if !join.kind.keeps_unmatched_probe_rows() => {
+            let probe = &node.inputs[0];
+            if contains(probe, &is_computed_beforehand) && !contains(probe, &writes) {
+                join.emptiness_exchange = Some(motions.take()?);
+            }
+        }
+        _ => {}
+    }
+    node.inputs.iter_mut().try_for_each(|input| mark_joins(input, motions))
+}
+
+/// The CTEs stand at the top of a plan, each above those that read it. The lowest is moved first.
+fn sink_ctes(node: &mut Node) {
+    let Operator::With { cte, .. } = node.operator else { return };
+    sink_ctes(&mut node.inputs[1]);
+    if contains(&node.inputs[0], &writes) {
+        return;
+    }
+    let Some(way) = way_to_skippable_reader(&node.inputs[1], cte) else { return };
+    let mut body = node.inputs.pop().expect("a With has a body");
+    body.columns = node.columns.clone();
+    let mut with = std::mem::replace(node, body);
+    let probe = way.into_iter().fold(node, |node, position| &mut node.inputs[position]);
+    with.columns = probe.columns.clone();
+    with.estimated_rows = probe.estimated_rows;
+    let body = std::mem::replace(probe, with);
+    probe.inputs.push(body);
+}
+
+/// The positions of the inputs that lead to the lowest probe side that can be skipped and has all of a CTE's scans.
+fn way_to_skippable_reader(mut node: &Node, cte: CteId) -> Option<Vec<usize>> {
+    let is_scan = |operator: &Operator| matches!(operator, Operator::CteScan { cte: scanned, .. } if *scanned == cte);
+    let (mut way, mut found) = (Vec::new(), None);
+    let mut held_rows = 0.0;
+    loop {
+        let mut readers = node.inputs.iter().enumerate().filter(|(_, input)| contains(input, &is_scan));
+        let (Some((position, reader)), None) = (readers.next(), readers.next()) else { return found };
+        way.push(position);
+        match &node.operator {
+            Operator::Recursive { .. } => return found,
+            Operator::Join(Join { emptiness_exchange, .. }) if position == 0 => {
+                held_rows += node.inputs[1].estimated_rows;
+                if held_rows > MOST_HELD_ROWS {
+                    return found;
+                }
+                if emptiness_exchange.is_some() {
+                    found = Some(way.clone());
+                }
+            }
+            _ => {}
+        }
+        node = reader;
+    }
+}
