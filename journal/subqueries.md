@@ -58,14 +58,69 @@ is not paid where NOT NULL constraints settle the matter, or where a filter woul
 - A select list of 100 non-equality subqueries hit the limit on copying. Each took its domain from the rows beneath it,
   which included all the subqueries before it. A domain is now read from the lowest node that has its columns.
 - `CASE WHEN x <> 0 THEN (SELECT ... / x) END` divided by zero, because the join is made before the CASE is evaluated.
-  The binder now carries the branch's condition into the divisor, and into the join that checks for a second row.
+  The binder was made to carry the branch's condition into the divisor. The next section replaced that.
+
+## Rows that never ask
+
+An independent review found that the guard above was one case of a class. A cast in a guarded subquery failed, so did a division by
+an inner value, and so did a subquery in a column that nothing read. `ORDER BY ... LIMIT 3` computed its subquery for 100,000 rows. The
+fuzzer had shown the class all along, and had been told to tolerate it in 1% of its statements.
+
+SQL Server runs a subquery in a loop, and gives that loop a *pass-through predicate* for the rows that do not reach it. We have no
+loop, but the domain can play its part. The planner now drops unread subqueries, moves the rest above filters and limits, and derives
+each one's *guard* from the expressions that read it. An *exact* subquery is computed for the domain of the rows that pass its guard.
+Its uncorrelated parts read their rows through a *gate*, a semi join to that domain, so that they do nothing if no row asks.
+
+Exactness costs a second reading of the outer rows, and rules out lifting. The question was when to pay for it.
+
+1. **Whenever a subquery can fail.** Nearly any arithmetic can overflow, so this would give the uncorrelated subqueries of ordinary reports
+   a stored outer side and gates. It is `SET ledgerline.speculative_subqueries = off`, and is measured below.
+2. **Errors as values**, raised when a row reads one. Not built: every kernel, aggregate, spill file and motion would carry them.
+3. **When it can fail and has a guard; otherwise only after it has failed.** This stayed. Somebody who writes a guard expects the failure, and
+   it could come in the middle of a long result. Any other subquery is speculative, as a branch of CASE already is in the evaluator. If
+   the statement then raises an error of class 21 or 22, it is planned again with every subquery exact, and that plan's outcome counts.
+
+@@TPC@@
+
+The price of the third is that a true error is reported only after two runs, the second of them slower. And a statement cannot be run
+again once rows have gone to its client.
+
+Processor seconds of all processes, on 3 segments of a busy machine. `m` has 100,000 rows, and the timeout was 2 s. "Before" is a release build of
+`2ae11d2`, and "after" a development build.
+
+| Query on `m` | Before | After |
+| --- | --- | --- |
+| `(SELECT max(u.i) FROM m u WHERE u.i > m.i)` with `ORDER BY i LIMIT 3` | timed out after 4.7 | 0.01 |
+| the same under `CASE WHEN i = 1` | timed out after 4.6 | 0.02 |
+| `(SELECT u.i FROM m u WHERE u.i <= m.i LIMIT 1)` | timed out after 3.9 | 0.01 or less |
+| the same with `<>` | timed out after 3.9 | timed out after 4.2 |
+| 25 levels of NOT IN, on 20 rows | 54001 | 0.06 |
+
+The third does not stop early, as EXISTS does. Under one inequality the first rows in the order of `u.i` serve every outer row, so the limit
+is taken before the join. The last is due to taking joins outermost first, as in Neumann's "Improving Unnesting of Complex Queries" (2025):
+a domain is then never correlated, and is stored once instead of being copied at each level.
+
+My first guards looked only at the projection, filter or aggregate right above a subquery. The fuzzer, given subqueries that divide by zero unless
+they are guarded, showed within a minute that windows, grouping sets, WITH, UPDATE and the conditions of outer joins read them too.
+
+## Empty joins
+
+Two of the fuzzer's three open findings ([right answers](right-answers.md)) had no subquery in an expression at all. One side of a join had no
+row that could match, and the other side's phases ran first regardless, over 100 million rows or more. A site cannot skip them on its own, since
+other sites take part. So after such a build phase the sites tell each other, up and down the grid's tree, whether any has a row. One that has
+does not wait for the answer. A CTE that only the probe side reads is moved there, if the hash tables that are then held meanwhile are small.
+
+Moving those CTEs first gave wrong answers, which the fuzzer found before it was committed: the node that took the CTE's place at the top of the
+plan had its columns in another order.
+
+@@FUZZ@@
 
 ## What is left
 
-- Other failures inside a subquery, such as a bad cast, can still be raised for a row whose branch is not taken.
-- Joins are removed innermost first, so a domain can itself be correlated and is then copied with each level. Twenty
-  levels of non-equality aggregates, each using the outermost row, did not finish in 15 s on 20 rows, and 25 levels of
-  NOT IN are refused with 54001. Neumann's later top-down method would avoid the copying.
+- A correlated LIMIT under `<>`, or under two inequalities, still pairs each outer row with every inner row that matches. It needs a join that
+  stops at its first match and returns it.
+- A subquery that PostgreSQL stops reading early can fail here on a later row. So can one whose guard is volatile, or has over 2,000 nodes.
+- A join whose *probe* side is empty still computes its build side.
 - NOT IN on several columns compares each row that has a NULL field with all rows of the other side.
 
-`crates/cli/tests/sql/scripts/subqueries.sql` compares the answers with PostgreSQL's.
+`subqueries.sql` and `unreached_subqueries.sql`, in `crates/cli/tests/sql/scripts`, compare the answers with PostgreSQL's.

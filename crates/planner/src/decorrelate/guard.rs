@@ -7,11 +7,13 @@
 //! Invariant: a guard is true for every row that reads the subquery. It evaluates a condition that can fail only for
 //! the rows that would evaluate it anyway, so it raises no error of its own, unless it is told to take that risk.
 
+use std::rc::Rc;
+
 use expr::{Aggregate, Column, Expr};
 use plan::logical::{JoinKind, Logical};
 
 use super::{is_subquery, uses_any};
-use crate::scalar::{ColumnSet, any, columns_of, ids, size};
+use crate::scalar::{ColumnSet, any, ids, size};
 
 /// A CASE with a subquery in each of its branches has guards of quadratic size. A larger one than this is not used.
 const MAX_GUARD_NODES: usize = 2000;
@@ -19,14 +21,14 @@ const MAX_GUARD_NODES: usize = 2000;
 /// How the nodes above a node read its rows.
 #[derive(Clone, Default)]
 struct Readers {
-    /// Expressions that are evaluated for each of the rows, or for those that find a match in a join.
+    /// Expressions that are evaluated for each of the rows.
     exprs: Vec<Expr>,
+    /// Expressions that are evaluated only for the rows that a filter, join or limit passes on.
+    later_exprs: Vec<Rc<Expr>>,
     /// The columns that are read in any other way, which is taken to be for every row.
     always: ColumnSet,
-    /// The columns in `exprs` that are computed above the node, so that a guard beneath it cannot use them.
+    /// The columns in those expressions that are computed above the node, so that a guard beneath it cannot use them.
     unavailable: ColumnSet,
-    /// Whether some rows may not evaluate `exprs` at all.
-    may_skip_rows: bool,
     /// Whether a guard may use a condition that can fail, even for rows that might not have evaluated it.
     takes_risks: bool,
 }
@@ -71,11 +73,17 @@ fn guard(node: &mut Logical, mut readers: Readers) {
             guard(node.inputs_mut().remove(0), readers);
         }
         Logical::Join { left, right, condition, .. } => {
-            let mut readers = readers.beneath_filter(vec![condition.clone()]);
-            readers.may_skip_rows = true;
-            readers.always.extend(ids(&right.free_columns()));
-            guard(left, Readers { unavailable: ids(&right.outputs()), ..readers.clone() });
-            guard(right, Readers { unavailable: ids(&left.outputs()), ..readers });
+            readers.exprs.push(condition.clone());
+            let mut readers = readers.beneath_filter(Vec::new());
+            let lateral = ids(&right.free_columns());
+            readers.always.extend(&lateral);
+            guard(left, Readers { unavailable: &readers.unavailable | &ids(&right.outputs()), ..readers.clone() });
+            readers.unavailable.extend(ids(&left.outputs()).difference(&lateral));
+            guard(right, readers);
+        }
+        Logical::Delete { input, segment_id, row_id, .. } => {
+            readers.always.extend([segment_id.id, row_id.id]);
+            guard(input, readers.beneath_filter(Vec::new()));
         }
         Logical::With { definition, body, .. } => {
             let of_definition = readers.of_all(&definition.outputs());
@@ -122,8 +130,9 @@ impl Readers {
     }
 
     /// For the input of a node that evaluates `exprs` for each row, and need not pass each row on.
-    fn beneath_filter(&self, exprs: Vec<Expr>) -> Readers {
-        Readers { exprs, always: &self.always | &columns_of(&self.exprs), ..self.of_all(&[]) }
+    fn beneath_filter(mut self, exprs: Vec<Expr>) -> Readers {
+        self.later_exprs.extend(std::mem::replace(&mut self.exprs, exprs).into_iter().map(Rc::new));
+        self
     }
 
     fn of_grouping(&self, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> Readers {
@@ -141,8 +150,9 @@ impl Readers {
         if columns.iter().any(|column| self.always.contains(&column.id)) {
             return Expr::TRUE;
         }
-        let reaches = self.exprs.iter().filter_map(|expr| self.reach(expr, columns, !self.may_skip_rows));
-        either(reaches).filter(|guard| size(guard) <= MAX_GUARD_NODES).unwrap_or(Expr::TRUE)
+        let reaches = self.exprs.iter().filter_map(|expr| self.reach(expr, columns, true));
+        let later_reaches = self.later_exprs.iter().filter_map(|expr| self.reach(expr, columns, false));
+        either(reaches.chain(later_reaches)).filter(|guard| size(guard) <= MAX_GUARD_NODES).unwrap_or(Expr::TRUE)
     }
 
     /// The condition under which evaluating an expression reads any of the columns, or `None` if it never does.

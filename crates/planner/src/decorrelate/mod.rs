@@ -61,7 +61,11 @@ pub fn decorrelate(
             decorrelator.inline_fallible_ctes(&mut root)?;
         }
         rewrite::prune(&mut root, outputs.clone());
-        root = postpone::postpone_subqueries(root, !speculates);
+        root = postpone::postpone_subqueries(root, decorrelator.columns, !speculates);
+        if !speculates {
+            // A subquery that was copied into a join's condition may have no reader left where it was.
+            rewrite::prune(&mut root, outputs.clone());
+        }
         root.visit_mut(&mut filter_before_lateral);
         root.visit(&mut |node| decorrelator.note_filtered_marks(node));
         guard::guard_subqueries(&mut root, outputs, !speculates);

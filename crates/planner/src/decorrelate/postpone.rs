@@ -8,22 +8,25 @@
 //! Invariant: a plan with its pending columns attached has the rows of the original, and at least its columns.
 
 use expr::{Column, Expr, SortKey};
+use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use super::reuse::Kept;
 use super::{is_subquery, pass_on};
-use crate::scalar::{ColumnSet, columns_of, ids};
+use crate::scalar::{ColumnSet, columns_of, ids, rename};
 
 /// A join may also multiply rows, so only a plan that must not fail needlessly has subqueries pass joins.
-pub(super) fn postpone_subqueries(root: Logical, passes_joins: bool) -> Logical {
-    Postponer { passes_joins }.settled(root)
+pub(super) fn postpone_subqueries(root: Logical, columns: &mut Columns, passes_joins: bool) -> Logical {
+    Postponer { columns, passes_joins }.settled(root)
 }
 
+#[derive(Clone)]
 enum Computation {
     Subquery(JoinKind, Logical),
     Column(Column, Expr),
 }
 
+#[derive(Clone)]
 struct Pending {
     computation: Computation,
     reads: ColumnSet,
@@ -68,13 +71,26 @@ impl Partial {
         Partial { plan: above(self.plan), ..self }
     }
 
-    /// Attaches these columns, and those that they are computed from.
-    fn attach(mut self, mut needed: ColumnSet) -> Partial {
+    /// The conjuncts that wait for nothing go first.
+    fn filter(self, predicate: Expr) -> Partial {
+        let (late, early): (Vec<_>, Vec<_>) =
+            predicate.into_conjuncts().into_iter().partition(|conjunct| self.is_waited_for_by(conjunct));
+        let filtered = self.map(|plan| plan.filter(Expr::all(early))).attach(columns_of(&late));
+        filtered.map(|plan| plan.filter(Expr::all(late)))
+    }
+
+    /// These columns, and those that they are computed from.
+    fn with_sources(&self, mut columns: ColumnSet) -> ColumnSet {
         for pending in self.pending.iter().rev() {
-            if !pending.makes.is_disjoint(&needed) {
-                needed.extend(&pending.reads);
+            if !pending.makes.is_disjoint(&columns) {
+                columns.extend(&pending.reads);
             }
         }
+        columns
+    }
+
+    fn attach(mut self, columns: ColumnSet) -> Partial {
+        let needed = self.with_sources(columns);
         let due = self.pending.extract_if(.., |pending| !pending.makes.is_disjoint(&needed)).collect();
         let ctes = if self.pending.is_empty() { std::mem::take(&mut self.ctes) } else { Vec::new() };
         self.map(|plan| Partial { plan, pending: due, ctes }.attach_all())
@@ -105,16 +121,17 @@ enum Goal {
     Limit,
 }
 
-struct Postponer {
+struct Postponer<'a> {
+    columns: &'a mut Columns,
     passes_joins: bool,
 }
 
-impl Postponer {
-    fn settled(&self, node: Logical) -> Logical {
+impl Postponer<'_> {
+    fn settled(&mut self, node: Logical) -> Logical {
         self.postpone(node, Goal::None).attach_all()
     }
 
-    fn postpone(&self, mut node: Logical, goal: Goal) -> Partial {
+    fn postpone(&mut self, mut node: Logical, goal: Goal) -> Partial {
         match node {
             Logical::Join { kind, left, right, .. }
                 if is_subquery(&kind) && goal != Goal::None && !is_volatile(&kind, &right) =>
@@ -133,13 +150,7 @@ impl Postponer {
                 body.ctes.push(Kept::new(cte, self.settled(*definition)));
                 body.attach(ColumnSet::new())
             }
-            Logical::Filter { input, predicate } => {
-                let input = self.postpone(*input, Goal::FilterOrJoin);
-                let (late, early): (Vec<_>, Vec<_>) =
-                    predicate.into_conjuncts().into_iter().partition(|conjunct| input.is_waited_for_by(conjunct));
-                let input = input.map(|plan| plan.filter(Expr::all(early))).attach(columns_of(&late));
-                input.map(|plan| plan.filter(Expr::all(late)))
-            }
+            Logical::Filter { input, predicate } => self.postpone(*input, Goal::FilterOrJoin).filter(predicate),
             Logical::Sort { input, keys } if goal == Goal::Limit => {
                 let input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
                 input.map(|input| Logical::Sort { input: Box::new(input), keys })
@@ -158,13 +169,13 @@ impl Postponer {
             Logical::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, condition }
                 if self.passes_joins =>
             {
-                let left = self.postpone(*left, Goal::FilterOrJoin);
-                let left = left.attach(&condition.columns() | &ids(&right.free_columns()));
-                let right = match kind {
-                    JoinKind::Inner => self.postpone(*right, Goal::FilterOrJoin).attach(condition.columns()),
-                    _ => Partial::complete(self.settled(*right)),
-                };
-                let mut joined = left.map(|left| left.join(kind, right.plan, condition));
+                let left = self.postpone(*left, Goal::FilterOrJoin).attach(ids(&right.free_columns()));
+                let right = self.postpone(*right, Goal::FilterOrJoin);
+                if kind == JoinKind::Left {
+                    return self.left_join(left, right, condition);
+                }
+                let right = right.attach(condition.columns());
+                let mut joined = left.attach(condition.columns()).map(|left| left.join(kind, right.plan, condition));
                 joined.pending.extend(right.pending);
                 joined.ctes.extend(right.ctes);
                 joined
@@ -176,6 +187,21 @@ impl Postponer {
                 Partial::complete(node)
             }
         }
+    }
+
+    /// A subquery in an outer join's condition is asked about pairs of rows, and those exist only inside the join.
+    /// So the condition becomes a filter of the right side, which is then LATERAL, with a copy of each such subquery.
+    fn left_join(&mut self, left: Partial, mut right: Partial, mut condition: Expr) -> Partial {
+        let needed = left.with_sources(condition.columns());
+        let pending = left.pending.iter().filter(|pending| !pending.makes.is_disjoint(&needed)).cloned().collect();
+        let originals = Partial { pending, ..Partial::complete(Logical::unit()) };
+        let (copies, renamed) = originals.attach_all().duplicate(self.columns);
+        rename(&mut condition, &renamed);
+        right.pending.extend(self.postpone(copies, Goal::FilterOrJoin).pending);
+        if right.is_waited_for_by(&condition) {
+            right = right.filter(std::mem::replace(&mut condition, Expr::TRUE));
+        }
+        left.map(|left| left.join(JoinKind::Left, right.attach_all(), condition))
     }
 }
 

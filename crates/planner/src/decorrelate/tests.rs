@@ -4,16 +4,19 @@ use plan::logical::{JoinKind, Logical};
 
 use super::decorrelate;
 
-/// The scans, joins and `With`s of a decorrelated query, parents first.
-fn shape(query: &str) -> String {
+fn decorrelated(query: &str) -> Logical {
     let mut environment = sql::InMemory::new();
     environment.define("CREATE TABLE o (id int NOT NULL, k int); CREATE TABLE i (id int NOT NULL, k int)").unwrap();
     let mut query = environment.query(query).unwrap();
     let outputs = query.outputs.iter().map(|(_, column)| column.id).collect();
     let context = expr::Context::default();
-    let root = decorrelate(query.root, &outputs, &mut query.columns, &context, crate::Options::default()).unwrap();
+    decorrelate(query.root, &outputs, &mut query.columns, &context, crate::Options::default()).unwrap()
+}
+
+/// The scans, joins and `With`s of a decorrelated query, parents first.
+fn shape(query: &str) -> String {
     let mut words = Vec::new();
-    root.visit(&mut |node| match node {
+    decorrelated(query).visit(&mut |node| match node {
         Logical::Scan(scan) => words.push(scan.alias.clone()),
         Logical::With { .. } => words.push("With".to_owned()),
         Logical::Join { kind, right, .. } => {
@@ -59,4 +62,50 @@ fn outer_rows_that_could_differ_on_a_second_reading_are_computed_once() {
 fn many_subqueries_side_by_side_do_not_copy_one_another() {
     let counts = vec!["(SELECT count(*) FROM i WHERE i.k < o.k)"; 100].join(", ");
     assert_eq!(shape(&format!("SELECT {counts} FROM o")).split(' ').filter(|word| *word == "i").count(), 100);
+}
+
+#[test]
+fn a_subquery_that_nothing_reads_is_dropped() {
+    assert_eq!(shape("SELECT count(*) FROM (SELECT (SELECT id FROM i WHERE i.k = o.k) FROM o) o"), "o");
+}
+
+#[test]
+fn only_a_guarded_subquery_that_can_fail_pays_for_a_domain_and_gates() {
+    let guarded = |value: &str| {
+        shape(&format!("SELECT CASE WHEN id > 0 THEN (SELECT {value} FROM i WHERE i.k = o.k) END FROM o"))
+    };
+    assert_eq!(guarded("sum(id)"), "Left o i");
+    assert_eq!(guarded("sum(1 / id)"), "With o Left o Left Inner Semi i");
+    assert_eq!(shape("SELECT (SELECT sum(1 / id) FROM i WHERE i.k = o.k) FROM o"), "Left o i");
+}
+
+#[test]
+fn a_subquery_in_the_select_list_is_computed_after_the_limit_unless_rows_are_sorted_by_it() {
+    let query = "SELECT id, (SELECT max(id) FROM i WHERE i.k > o.k) FROM o";
+    assert!(shape(&format!("{query} ORDER BY 1 LIMIT 3")).starts_with("With o Left"));
+    assert!(shape(&format!("{query} ORDER BY 2 LIMIT 3")).starts_with("Left o"));
+}
+
+#[test]
+fn a_limit_under_one_inequality_is_taken_before_the_join() {
+    assert_eq!(shape("SELECT (SELECT id FROM i WHERE i.k <= o.k LIMIT 1) FROM o"), "Left o i");
+    assert_eq!(shape("SELECT (SELECT id FROM i WHERE i.k <= o.k ORDER BY k DESC LIMIT 1) FROM o"), "Left o Inner o i");
+}
+
+#[test]
+fn a_guard_restricts_the_domain() {
+    let plan = decorrelated("SELECT CASE WHEN id = 1 THEN (SELECT max(id) FROM i WHERE i.k > o.k) END FROM o");
+    let is_restricted = |node: &Logical| {
+        matches!(node, Logical::Aggregate { input, aggregates, .. }
+            if aggregates.is_empty() && matches!(**input, Logical::Filter { .. }))
+    };
+    assert!(crate::rewrite::contains(&plan, &is_restricted));
+}
+
+#[test]
+fn nested_subqueries_are_not_copied_at_each_level() {
+    let nest =
+        |inner: String, level: usize| format!("SELECT id FROM i i{level} WHERE id > o.id AND k NOT IN ({inner})");
+    let query = format!("SELECT FROM o WHERE k NOT IN ({})", (0..25).fold("SELECT 1".to_owned(), nest));
+    assert!(shape(&query).split(' ').filter(|word| word.starts_with('i')).count() <= 4 * 25);
 }

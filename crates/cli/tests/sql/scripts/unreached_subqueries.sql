@@ -56,7 +56,10 @@ BEGIN;
 INSERT INTO kept VALUES (1, 0), (2, 0);
 INSERT INTO kept SELECT a, (SELECT sum(s::int) FROM u WHERE k = a) FROM t;
 UPDATE kept SET total = total + (SELECT sum(10 / x) FROM u WHERE k = a);
+INSERT INTO kept VALUES (2, -5);
 DELETE FROM kept WHERE a = 2 AND total > (SELECT max(s::int) + 1 FROM u WHERE k = a);
+UPDATE kept SET total = CASE WHEN a <> 2 THEN (SELECT max(b / (kept.a - 2)) FROM t) END;
+DELETE FROM kept WHERE CASE WHEN a > 5 THEN (SELECT sum(10 / x) FROM u) > 1 END;
 COMMIT;
 TABLE kept;
 
@@ -75,6 +78,8 @@ SELECT k, sum(CASE WHEN x <> 0 THEN (SELECT max(b / x) FROM t) END) OVER (PARTIT
 SELECT k, sum(CASE WHEN x <> 0 THEN (SELECT max(b / x) FROM t) END) FROM u GROUP BY ROLLUP (k);
 SELECT k, w.a FROM u LEFT JOIN wanted w ON w.a = k OR CASE WHEN x <> 0 THEN (SELECT max(b / x) FROM t) > 10 END;
 SELECT k, w.a FROM u LEFT JOIN wanted w ON w.a = k OR CASE WHEN s ~ '^[0-9]+$' THEN (SELECT max(b + u.s::int) FROM t) > 37 END;
+SELECT k, w.a FROM u LEFT JOIN wanted w ON w.a = k AND CASE WHEN k > 5 THEN (SELECT sum(10 / x) FROM u) > 1 ELSE true END;
+SELECT k, w.a FROM u LEFT JOIN wanted w ON CASE WHEN w.a = k THEN (SELECT max(b / x) FROM t) > 1 END;
 
 -- A join that has no rows on one side computes neither the aggregates nor the CTEs of the other.
 CREATE TABLE many AS SELECT i FROM generate_series(0, 9999) i DISTRIBUTED RANDOMLY;
