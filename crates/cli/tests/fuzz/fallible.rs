@@ -1,6 +1,6 @@
-//! Subqueries that would divide by zero if they were computed for a row that does not ask.
+//! Subqueries that would divide by zero, or have a second row, if they were computed for a row that does not ask.
 //!
-//! Invariant: SQL itself keeps the division from the zero, whatever plan PostgreSQL chooses.
+//! Invariant: SQL itself keeps each from failing, whatever plan PostgreSQL chooses.
 
 use crate::kind::Kind;
 use crate::scope::Scope;
@@ -9,7 +9,8 @@ use crate::tables::Column;
 impl Scope<'_> {
     pub fn fallible_subquery(&self, kind: Kind) -> String {
         let dice = self.dice;
-        let Some(column) = self.column(|kind| kind == Kind::Integer).filter(Column::is_named) else {
+        let column = self.column(|kind| kind == Kind::Integer).filter(Column::is_named);
+        let Some(column) = column.filter(|_| self.guards_subqueries) else {
             return self.scalar_subquery(kind);
         };
         let remainder = format!("({} % {})", column.sql, 2 + dice.below(3));
@@ -20,7 +21,7 @@ impl Scope<'_> {
         let table = self.correlated().stored_table();
         let key = dice.pick(&table.columns.iter().filter(|column| column.kind == Kind::Integer).collect::<Vec<_>>());
         let (from, key) = (&table.sql, &key.sql);
-        let condition = match dice.below(7) {
+        let condition = match dice.below(8) {
             0 => return format!("CASE WHEN {remainder} <> 0 THEN {} END", guarded.scalar_subquery(kind)),
             1 => {
                 let subquery = guarded.scalar_subquery(kind);
@@ -28,10 +29,11 @@ impl Scope<'_> {
             }
             2 => format!("{remainder} = 0 OR {}", guarded.subquery_condition()),
             3 => format!("{remainder} <> 0 AND {}", guarded.subquery_condition()),
-            // No row reaches this one.
-            4 => format!("coalesce({remainder}, 0) > 5 AND 1 < (SELECT sum(12 / ({key} % 2)) FROM {from})"),
+            // No row reaches these two.
+            4 => format!("coalesce({remainder}, 0) > 5 AND 1 < (SELECT {key} FROM {from})"),
+            5 => format!("coalesce({remainder}, 0) > 5 AND 1 < (SELECT sum(12 / ({key} % 2)) FROM {from})"),
             // No row asks for the groups of even keys.
-            5 => format!("0 < (SELECT sum(12 / ({key} % 2)) FROM {from} WHERE {key} = {remainder} * 2 + 1)"),
+            6 => format!("0 < (SELECT sum(12 / ({key} % 2)) FROM {from} WHERE {key} = {remainder} * 2 + 1)"),
             _ => format!("0 < (SELECT 12 / ({key} % 2) FROM {from} WHERE {key} = {remainder} * 2 + 1 LIMIT 1)"),
         };
         format!("CASE WHEN {condition} THEN {literal} END")

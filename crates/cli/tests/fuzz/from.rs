@@ -109,7 +109,9 @@ impl Scope<'_> {
         let connective = if needs_equality || pairs > self.most_joined() || !dice.chance(20) { "AND" } else { "OR" };
         // Ledgerline refuses a full join on a subquery about both of its sides.
         let about_both = if kind == "FULL JOIN" { self.over(&both).without_subqueries() } else { self.over(&both) };
-        let scope = dice.pick(&[&about_both, &about_both, &self.over(left), &self.over(&right)]).clone();
+        let mut scope = dice.pick(&[&about_both, &about_both, &self.over(left), &self.over(&right)]).clone();
+        // It computes one about one side for all of that side's rows, whether or not they are ever paired.
+        scope.guards_subqueries &= kind != "FULL JOIN";
         let rest = dice.clause(30, || format!("{connective} {}", scope.condition()));
         Some(Relation { sql: format!("{} {kind} {} ON {}{second}{rest}", left.sql, right.sql, first.sql), ..both })
     }

@@ -1,6 +1,6 @@
 //! Values and conditions, with subqueries in any position.
 //!
-//! Invariant: only an overflow, or a subquery's second row, can make one fail. Divisors are guarded,
+//! Invariant: only an overflow can make one fail. Divisors are guarded,
 //! here and in [`crate::fallible`].
 
 use crate::kind::Kind::{self, *};
@@ -135,7 +135,10 @@ impl Scope<'_> {
             _ => {
                 let (table, id) = (inner.stored_table(), self.without_subqueries().value(Integer));
                 let value = inner.over(&table).value(kind);
-                format!("(SELECT {value} FROM {} WHERE {} = {id})", table.sql, table.columns[0].sql)
+                // Writes can repeat an id. Whether a second row is an error depends on how early a reader stops.
+                let (from, key) = (&table.sql, &table.columns[0].sql);
+                let unique = format!("SELECT {key} FROM {from} GROUP BY 1 HAVING count(*) = 1");
+                format!("(SELECT {value} FROM {from} WHERE {key} = {id} AND {key} IN ({unique}))")
             }
         }
     }

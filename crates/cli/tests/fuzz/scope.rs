@@ -25,12 +25,24 @@ pub struct Scope<'a> {
     pub most_rows: f64,
     /// How many more levels of queries there may be.
     pub depth: u32,
+    /// Whether a subquery here is kept from the rows that do not reach it.
+    pub guards_subqueries: bool,
 }
 
 impl<'a> Scope<'a> {
     pub fn new(dice: &'a Dice, tables: Vec<Relation>, most_rows: f64) -> Self {
         let (tables, depth) = (Rc::new(tables), dice.pick(&[1, 1, 2, 2, 3]));
-        Scope { dice, tables, columns: Vec::new(), outer: Vec::new(), rows: 1.0, repeats: 1.0, most_rows, depth }
+        Scope {
+            dice,
+            tables,
+            columns: Vec::new(),
+            outer: Vec::new(),
+            rows: 1.0,
+            repeats: 1.0,
+            most_rows,
+            depth,
+            guards_subqueries: true,
+        }
     }
 
     pub fn over(&self, relation: &Relation) -> Self {

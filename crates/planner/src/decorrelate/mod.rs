@@ -42,7 +42,7 @@ use gate::{can_fail, node_can_fail};
 use lift::Lifted;
 
 use crate::Options;
-use crate::rewrite::{self, contains};
+use crate::rewrite::{self, Pushdown, contains};
 use crate::scalar::ColumnSet;
 
 pub fn decorrelate(
@@ -59,6 +59,7 @@ pub fn decorrelate(
         rewrite::simplify(&mut root, context);
         if !speculates {
             decorrelator.inline_fallible_ctes(&mut root)?;
+            root = Pushdown { context, has_subqueries: true }.normalise(root);
         }
         rewrite::prune(&mut root, outputs.clone());
         root = postpone::postpone_subqueries(root, decorrelator.columns, !speculates);
@@ -67,7 +68,10 @@ pub fn decorrelate(
             rewrite::prune(&mut root, outputs.clone());
         }
         root.visit_mut(&mut filter_before_lateral);
-        root.visit(&mut |node| decorrelator.note_filtered_marks(node));
+        // A filter that has sunk onto a mark's join need not be the mark's only reader.
+        if speculates {
+            root.visit(&mut |node| decorrelator.note_filtered_marks(node));
+        }
         guard::guard_subqueries(&mut root, outputs, !speculates);
     }
     decorrelator.rewrite(&mut root)?;
@@ -298,7 +302,7 @@ fn is_subquery(kind: &JoinKind) -> bool {
 }
 
 /// Whether a node joins in a subquery of an expression, or a LATERAL item.
-fn joins_subquery(node: &Logical) -> bool {
+pub fn joins_subquery(node: &Logical) -> bool {
     let Logical::Join { kind, left, right, .. } = node else { return false };
     is_subquery(kind) || !Outer::between(left, right).columns.is_empty()
 }

@@ -16,6 +16,7 @@ use plan::logical::{Logical, ScanColumn};
 
 pub use aggregates::{Combination, combine};
 pub use prune::prune;
+pub use pushdown::Pushdown;
 
 use crate::scalar::ColumnSet;
 
@@ -24,7 +25,7 @@ pub fn rewrite(mut root: Logical, outputs: &ColumnSet, columns: &mut Columns, co
     let root = aggregates::lower(root, columns);
     let mut root = ctes::inline(root, columns);
     outer_joins::strengthen(&mut root, Vec::new());
-    let mut root = pushdown::Pushdown { context }.normalise(root);
+    let mut root = Pushdown { context, has_subqueries: false }.normalise(root);
     prune(&mut root, outputs.clone());
     root
 }

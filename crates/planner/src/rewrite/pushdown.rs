@@ -12,7 +12,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
-use crate::decorrelate::is_gate;
+use crate::decorrelate::{is_gate, joins_subquery};
 use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute};
 
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
@@ -20,13 +20,15 @@ const GROWTH: usize = 100;
 
 pub struct Pushdown<'a> {
     pub context: &'a Context,
+    /// Before decorrelation only the predicates that cannot fail sink, and no further than to a subquery's join.
+    pub has_subqueries: bool,
 }
 
 impl Pushdown<'_> {
     pub fn normalise(&self, node: Logical) -> Logical {
         match map_inputs(node, |input| self.normalise(input)) {
             Logical::Filter { input, predicate } => self.sink(*input, predicate.into_conjuncts()),
-            Logical::Join { kind, left, right, condition } => {
+            Logical::Join { kind, left, right, condition } if !self.has_subqueries => {
                 self.join(kind, [unsorted(*left), unsorted(*right)], condition, false, Vec::new())
             }
             Logical::Project { input, exprs } => self.project(*input, exprs),
@@ -45,8 +47,12 @@ impl Pushdown<'_> {
         if predicates.iter().any(never) && !writes(&node) {
             return empty(node.outputs());
         }
-        let (volatile, predicates): (Vec<_>, Vec<_>) = predicates.into_iter().partition(Expr::is_volatile);
-        filtered(self.sink_repeatable(node, predicates), volatile)
+        if self.has_subqueries && joins_subquery(&node) {
+            return filtered(node, predicates);
+        }
+        let stays = |predicate: &Expr| predicate.is_volatile() || self.has_subqueries && predicate.can_fail();
+        let (staying, predicates): (Vec<_>, Vec<_>) = predicates.into_iter().partition(stays);
+        filtered(self.sink_repeatable(node, predicates), staying)
     }
 
     fn sink_repeatable(&self, mut node: Logical, mut predicates: Vec<Expr>) -> Logical {

@@ -42,6 +42,8 @@ SELECT a, (SELECT max((SELECT v.x FROM u v WHERE v.k = u.k)) FROM u WHERE k = a)
 SELECT count(*) FROM (SELECT (SELECT b FROM t u WHERE u.a = t.a) FROM t) x;
 SELECT a FROM (SELECT a, (SELECT sum(10 / x) FROM u) FROM t GROUP BY ROLLUP (a)) x;
 SELECT * FROM (SELECT k, (SELECT sum(b / x) FROM t) + 1 FROM u) v WHERE k < 3;
+SELECT * FROM (SELECT k, (SELECT sum(b / x) FROM t) FROM u UNION ALL SELECT 1, 2) v JOIN wanted ON k = a WHERE k < 3;
+SELECT * FROM (SELECT k, max((SELECT sum(b / x) FROM t)) FROM u GROUP BY k ORDER BY k) v WHERE k < 3;
 SELECT * FROM (SELECT a, (SELECT x FROM u WHERE k = a) FROM t) v JOIN wanted USING (a);
 SELECT CASE WHEN a = 2 THEN x END FROM (SELECT a, (SELECT x FROM u WHERE k = a) FROM t) v;
 SELECT a, (SELECT x FROM u WHERE k = a) FROM t ORDER BY b DESC LIMIT 1;
