@@ -5,7 +5,10 @@
 //! A value that must reach, or not pass, one of the build side's is followed in the same way.
 //!
 //! Invariant: a scan filters by the keys of every site that might join its rows. If the rows will cross a motion,
-//! and each site has only a share of the build side, the sites therefore exchange their filters.
+//! and each site has only a share of the build side, the sites therefore exchange their filters. They need not if
+//! each has all of the build side, so no site's own filter may then narrow that build side.
+
+use std::collections::HashSet;
 
 use expr::{Column, ColumnId, Expr};
 use model::Result;
@@ -15,12 +18,14 @@ use crate::finish::MotionIds;
 use crate::scalar::{filtered_column, widened_column};
 
 pub fn connect(root: &mut Node, motions: &mut MotionIds) -> Result<()> {
-    Connector { motions, filters: 0 }.connect(root, Gang::Coordinator)
+    Connector { motions, filters: 0, unexchanged: HashSet::new() }.connect(root, Gang::Coordinator)
 }
 
 struct Connector<'a> {
     motions: &'a mut MotionIds,
     filters: u16,
+    /// The filters that cross a motion without being exchanged, since every site builds the same one.
+    unexchanged: HashSet<RuntimeFilterId>,
 }
 
 impl Connector<'_> {
@@ -36,11 +41,19 @@ impl Connector<'_> {
             let Some(key) = key.filter(|_| self.filters < u16::MAX) else { continue };
             filter.id = RuntimeFilterId(self.filters);
             // A site that does not run the join would have no filter to use.
-            let mut descent =
-                Descent { id: filter.id, may_cross: gang == Gang::All, has_landed: false, has_crossed: false };
-            descent.follow(&mut node.inputs[0], &key, false);
+            let mut descent = Descent {
+                id: filter.id,
+                unexchanged: &self.unexchanged,
+                may_cross: gang == Gang::All,
+                has_landed: false,
+                has_crossed: false,
+            };
+            descent.follow(&mut node.inputs[0], &key, Position::Local);
             if descent.has_landed {
                 let needs_exchange = filter.exchange.is_some() && descent.has_crossed;
+                if descent.has_crossed && !needs_exchange {
+                    self.unexchanged.insert(filter.id);
+                }
                 filter.exchange = needs_exchange.then(|| self.motions.take()).transpose()?;
                 join.runtime_filters.push(filter);
                 self.filters += 1;
@@ -50,35 +63,56 @@ impl Connector<'_> {
     }
 }
 
-struct Descent {
+/// Where a node lies, seen from the join whose filter is on its way down.
+#[derive(Clone, Copy, PartialEq)]
+enum Position {
+    /// On the join's own site.
+    Local,
+    /// Likewise, but in a build side that must be the same on every site.
+    InReplicatedBuild,
+    PastMotion,
+}
+
+struct Descent<'a> {
     id: RuntimeFilterId,
+    unexchanged: &'a HashSet<RuntimeFilterId>,
     may_cross: bool,
     has_landed: bool,
     has_crossed: bool,
 }
 
-impl Descent {
+impl Descent<'_> {
     /// The parts of `key` are among the node's outputs. They go down only together.
-    fn follow(&mut self, node: &mut Node, key: &[Column], is_past_motion: bool) {
+    fn follow(&mut self, node: &mut Node, key: &[Column], at: Position) {
         if let Operator::Scan(scan) = &mut node.operator {
+            if at == Position::InReplicatedBuild {
+                return;
+            }
             let filter = (self.id, key.iter().map(|part| part.id).collect());
             if !scan.runtime_filters.contains(&filter) {
                 scan.runtime_filters.push(filter);
             }
             self.has_landed = true;
-            self.has_crossed |= is_past_motion;
+            self.has_crossed |= at == Position::PastMotion;
             return;
         }
         let is_motion = matches!(node.operator, Operator::Motion(_));
         if is_motion && !self.may_cross {
             return;
         }
+        let builds_unexchanged = matches!(&node.operator, Operator::Join(join)
+            if join.runtime_filters.iter().any(|filter| self.unexchanged.contains(&filter.id)));
         for (position, first) in sources(node, key[0], key.len()) {
             let source =
                 |part: &Column| sources(node, *part, key.len()).into_iter().find(|(input, _)| *input == position);
             let rest = key[1..].iter().map(|part| Some(source(part)?.1));
             if let Some(key) = [Some(first)].into_iter().chain(rest).collect::<Option<Vec<_>>>() {
-                self.follow(&mut node.inputs[position], &key, is_past_motion || is_motion);
+                let below = match at {
+                    _ if is_motion => Position::PastMotion,
+                    Position::Local if builds_unexchanged && position == 1 => Position::InReplicatedBuild,
+                    same => same,
+                };
+                self.follow(&mut node.inputs[position], &key, below);
             }
         }
     }

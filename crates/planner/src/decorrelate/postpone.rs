@@ -22,7 +22,7 @@ pub(super) fn postpone_subqueries(root: Logical, columns: &mut Columns, passes_j
 
 #[derive(Clone)]
 enum Computation {
-    Subquery(JoinKind, Logical),
+    Subquery(JoinKind, Box<Logical>),
     Column(Column, Expr),
 }
 
@@ -41,7 +41,7 @@ impl Pending {
             reads.extend(test.columns());
             makes = ids(&[*mark]);
         }
-        Pending { computation: Computation::Subquery(kind, plan), reads, makes }
+        Pending { computation: Computation::Subquery(kind, Box::new(plan)), reads, makes }
     }
 
     fn column(column: Column, expr: Expr) -> Pending {
@@ -105,7 +105,7 @@ impl Partial {
                 plan = plan.extend(std::mem::take(&mut computed));
             }
             match computation {
-                Computation::Subquery(kind, subquery) => plan = plan.join(kind, subquery, Expr::TRUE),
+                Computation::Subquery(kind, subquery) => plan = plan.join(kind, *subquery, Expr::TRUE),
                 Computation::Column(column, expr) => computed.push((column, expr)),
             }
         }
