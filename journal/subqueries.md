@@ -80,7 +80,9 @@ Exactness costs a second reading of the outer rows, and rules out lifting. The q
    it could come in the middle of a long result. Any other subquery is speculative, as a branch of CASE already is in the evaluator. If
    the statement then raises an error of class 21 or 22, it is planned again with every subquery exact, and that plan's outcome counts.
 
-@@TPC@@
+At scale 0.1 on 3 segments, the first raised the planner's estimate by over a fifth for 2 of TPC-H's 22 queries and 10 of TPC-DS's 99, by up to 4.8
+times (query 58). With the third, the close and TPC-H keep their plans. In TPC-DS query 41 lost its domain and half its estimate, since its OR is now
+factored before it is unnested, and query 59 computes its CTE at another point.
 
 The price of the third is that a true error is reported only after two runs, the second of them slower. And a statement cannot be run
 again once rows have gone to its client.
@@ -113,7 +115,16 @@ does not wait for the answer. A CTE that only the probe side reads is moved ther
 Moving those CTEs first gave wrong answers, which the fuzzer found before it was committed: the node that took the CTE's place at the top of the
 plan had its columns in another order.
 
-@@FUZZ@@
+## Tolerating nothing
+
+The fuzzer now takes any error of Ledgerline alone for a finding. Two things in its generator had to change for that, and both are limits that
+[compatibility.md](../docs/compatibility.md) lists. Its subquery that looks a row up by `id` now leaves out ids that a write has repeated, since PostgreSQL
+meets that second row or not depending on how early an EXISTS or ANY stops. And it puts no subquery that can fail into the condition of a FULL JOIN.
+
+`FUZZ_SEED=520000 FUZZ_ROUNDS=60 cargo test --workspace --test fuzz` then had 29,431 statements agree, and none fail on Ledgerline alone. One gave
+**wrong rows**, as it also does at `2ae11d2`, and it has no subquery. A run-time filter is not exchanged if its build side is replicated. But a join above
+had narrowed each segment's copy of that build side by a filter of its own, so each segment dropped rows that others needed before it broadcast them.
+Such a build side now takes only filters that are the same on every site. The case is `filters_of_replicated_builds.sql`.
 
 ## What is left
 

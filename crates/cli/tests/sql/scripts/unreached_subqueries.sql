@@ -19,6 +19,7 @@ SELECT k, CASE WHEN (SELECT count(*) FROM t WHERE a = k) > 0 THEN (SELECT min(b 
 SELECT k, CASE WHEN k < 3 THEN ARRAY(SELECT b / x FROM t ORDER BY b) END FROM u;
 SELECT k, CASE WHEN k < 3 THEN (SELECT count(*) FROM generate_series(1, 10, x)) END FROM u;
 SELECT k, CASE WHEN k < 3 THEN (SELECT max((SELECT sum(v.s::int) FROM u v WHERE v.k = u.k + t.a - t.a)) FROM t) END FROM u;
+SELECT sum((SELECT n FROM (VALUES (1), (3)) c(n) WHERE n <= x)) FILTER (WHERE x % 3 <> 0) FROM (SELECT 120 AS x) v;
 -- Those that reach it still fail.
 SELECT CASE WHEN k > 2 THEN (SELECT sum(v.s::int) FROM u v WHERE v.k = u.k) END FROM u;
 SELECT k = 2 OR (SELECT b FROM t WHERE a = k) > 0 FROM u;
