@@ -126,6 +126,9 @@ meets that second row or not depending on how early an EXISTS or ANY stops. And 
 had narrowed each segment's copy of that build side by a filter of its own, so each segment dropped rows that others needed before it broadcast them.
 Such a build side now takes only filters that are the same on every site. The case is `filters_of_replicated_builds.sql`.
 
+From seed 530000, 19,620 more agreed and one did not. That was the generator's mistake: its COALESCE could draw NULL as the value that was
+to keep a row from the subquery, so the row did reach it. The generator's guard is now never NULL there.
+
 ## What is left
 
 - A correlated LIMIT under `<>`, or under two inequalities, still pairs each outer row with every inner row that matches. It needs a join that

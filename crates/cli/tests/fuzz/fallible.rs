@@ -23,10 +23,7 @@ impl Scope<'_> {
         let (from, key) = (&table.sql, &key.sql);
         let condition = match dice.below(8) {
             0 => return format!("CASE WHEN {remainder} <> 0 THEN {} END", guarded.scalar_subquery(kind)),
-            1 => {
-                let subquery = guarded.scalar_subquery(kind);
-                return format!("coalesce(CASE WHEN {remainder} = 0 THEN {literal} END, {subquery})");
-            }
+            1 => format!("coalesce(nullif({remainder} <> 0, true), {})", guarded.subquery_condition()),
             2 => format!("{remainder} = 0 OR {}", guarded.subquery_condition()),
             3 => format!("{remainder} <> 0 AND {}", guarded.subquery_condition()),
             // No row reaches these two.
