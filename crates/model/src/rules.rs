@@ -38,6 +38,8 @@ pub enum Rule {
     PeriodToRange,
 
     // Rewrites of the logical plan, in `planner::rewrite`.
+    /// Computes a subquery for rows that may not reach it, and runs the statement again without that if it fails.
+    SpeculativeSubqueries,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
     SumWithoutZeros,
     /// Computes a DISTINCT count or sum by grouping twice, instead of by sorting.

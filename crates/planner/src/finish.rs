@@ -3,13 +3,13 @@
 
 use expr::Column;
 use itertools::Itertools;
-use model::{MotionId, Result, RuleSet, SqlError, SqlState};
+use model::{MotionId, Result, Rule, RuleSet, SqlError, SqlState};
 use plan::Grid;
 use plan::physical::{Gang, Node, NodeId, Operator, Plan, Routing};
 
 use crate::path::Path;
 use crate::scalar::{columns_of, ids};
-use crate::{Environment, dataflow, runtime_filter};
+use crate::{Environment, dataflow, empty_build, runtime_filter};
 
 pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<Plan> {
     let mut finisher = Finisher {
@@ -22,6 +22,9 @@ pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> R
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
     runtime_filter::connect(&mut root, &mut finisher.motions, environment.rules())?;
     finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
+    if environment.rules().is_enabled(Rule::EmptyBuildShortCircuit) {
+        empty_build::mark(&mut root, &mut finisher.motions)?;
+    }
     Ok(Plan { root, grid: finisher.grid, cost: finisher.cost })
 }
 

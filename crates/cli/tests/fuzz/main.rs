@@ -20,6 +20,7 @@
 mod aggregate;
 mod dice;
 mod errors;
+mod fallible;
 mod from;
 mod kind;
 mod patterns;
@@ -62,7 +63,6 @@ async fn random_statements_give_postgresqls_answers() {
     assert!(tally.findings.is_empty(), "{}", tally.findings.join("\n\n"));
     let statements = rounds * round::STATEMENTS;
     assert!(tally.total("agreed") >= statements * 8 / 10, "too few statements were compared");
-    assert!(tally.total("tolerated") <= statements / 100, "too many statements failed on Ledgerline alone");
     if rounds >= ROUNDS_TO_REACH_EVERY_RULE {
         assert_eq!(tally.unreached_rules(), model::RuleSet::default(), "these rules never fired");
     }

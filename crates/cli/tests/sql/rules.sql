@@ -54,6 +54,12 @@ SELECT count(*) FROM fact WHERE extract(month FROM at) = 3;
 
 -- Rewrites of the logical plan.
 
+-- fires: speculative_subqueries
+SELECT a, CASE WHEN a > 2 THEN (SELECT max(low) FROM dim WHERE grp = b) END FROM tiny;
+-- does not fire: speculative_subqueries
+SELECT a, low FROM tiny JOIN dim ON grp = b;
+-- fires: sum_without_zeros
+SELECT sum(CASE WHEN d < 5 THEN amount ELSE 0 END) FROM fact WHERE d IN (SELECT a FROM tiny);
 -- fires: sum_without_zeros
 SELECT id % 7, sum(coalesce(amount, 0)), sum(CASE WHEN d < 5 THEN amount ELSE 0 END), sum(CASE WHEN d < 0 THEN amount ELSE 0 END),
     sum(CASE WHEN d >= 0 THEN amount ELSE 0 END) FILTER (WHERE k > 9), avg(coalesce(amount, 0))::numeric(9,4)
