@@ -279,6 +279,7 @@ impl Settings {
 
     pub(crate) fn planner_options(&self) -> planner::Options {
         planner::Options {
+            exact_subqueries: false,
             force_motions: self.is_on("ledgerline.force_motions"),
             exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),

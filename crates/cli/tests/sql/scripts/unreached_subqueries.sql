@@ -42,8 +42,11 @@ SELECT a, (SELECT max((SELECT v.x FROM u v WHERE v.k = u.k)) FROM u WHERE k = a)
 SELECT count(*) FROM (SELECT (SELECT b FROM t u WHERE u.a = t.a) FROM t) x;
 SELECT a FROM (SELECT a, (SELECT sum(10 / x) FROM u) FROM t GROUP BY ROLLUP (a)) x;
 SELECT * FROM (SELECT k, (SELECT sum(b / x) FROM t) + 1 FROM u) v WHERE k < 3;
+-- Here it is predicate_pushdown that spares the rows, so it must be enabled.
+SET ledgerline.disabled_rules = '';
 SELECT * FROM (SELECT k, (SELECT sum(b / x) FROM t) FROM u UNION ALL SELECT 1, 2) v JOIN wanted ON k = a WHERE k < 3;
 SELECT * FROM (SELECT k, max((SELECT sum(b / x) FROM t)) FROM u GROUP BY k ORDER BY k) v WHERE k < 3;
+RESET ledgerline.disabled_rules;
 SELECT * FROM (SELECT a, (SELECT x FROM u WHERE k = a) FROM t) v JOIN wanted USING (a);
 SELECT CASE WHEN a = 2 THEN x END FROM (SELECT a, (SELECT x FROM u WHERE k = a) FROM t) v;
 SELECT a, (SELECT x FROM u WHERE k = a) FROM t ORDER BY b DESC LIMIT 1;
@@ -87,6 +90,9 @@ SELECT k, w.a FROM u LEFT JOIN wanted w ON CASE WHEN w.a = k THEN (SELECT max(b 
 CREATE TABLE many AS SELECT i FROM generate_series(0, 9999) i DISTRIBUTED RANDOMLY;
 ANALYZE many;
 ANALYZE t;
+-- Here it is empty_build_short_circuit that spares the rows, so it must be enabled.
+SET ledgerline.disabled_rules = '';
 SELECT * FROM (SELECT i, sum(10 / i) FROM many GROUP BY i) m JOIN t ON i = b AND length(s) = 9;
 WITH c AS (SELECT i, sum(10 / i) AS q FROM many GROUP BY i) SELECT * FROM (TABLE c UNION ALL TABLE c ORDER BY q OFFSET 1) m JOIN t ON i = b AND length(s) = 9;
+RESET ledgerline.disabled_rules;
 WITH c AS (SELECT i, sum(i) AS q FROM many GROUP BY i) SELECT s, q, a, i FROM (TABLE c UNION ALL TABLE c) m JOIN t ON i = b AND length(s) = 4;
