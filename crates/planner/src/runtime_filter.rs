@@ -11,18 +11,19 @@
 use std::collections::HashSet;
 
 use expr::{Column, ColumnId, Expr};
-use model::Result;
-use plan::physical::{Gang, JoinKind, Node, Operator, RuntimeFilterId};
+use model::{Result, Rule, Rules};
+use plan::physical::{FilterBasis, Gang, JoinKind, Node, Operator, RuntimeFilterId};
 
 use crate::finish::MotionIds;
 use crate::scalar::{filtered_column, widened_column};
 
-pub fn connect(root: &mut Node, motions: &mut MotionIds) -> Result<()> {
-    Connector { motions, filters: 0, unexchanged: HashSet::new() }.connect(root, Gang::Coordinator)
+pub fn connect(root: &mut Node, motions: &mut MotionIds, rules: &Rules) -> Result<()> {
+    Connector { motions, rules, filters: 0, unexchanged: HashSet::new() }.connect(root, Gang::Coordinator)
 }
 
 struct Connector<'a> {
     motions: &'a mut MotionIds,
+    rules: &'a Rules,
     filters: u16,
     /// The filters that cross a motion without being exchanged, since every site builds the same one.
     unexchanged: HashSet<RuntimeFilterId>,
@@ -55,6 +56,10 @@ impl Connector<'_> {
                     self.unexchanged.insert(filter.id);
                 }
                 filter.exchange = needs_exchange.then(|| self.motions.take()).transpose()?;
+                self.rules.record(match filter.basis {
+                    FilterBasis::Keys(_) => Rule::RuntimeKeyFilter,
+                    FilterBasis::Bound { .. } => Rule::RuntimeRangeFilter,
+                });
                 join.runtime_filters.push(filter);
                 self.filters += 1;
             }

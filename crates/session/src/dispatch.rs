@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use memory::{Account, Reservation};
 use model::catalog::Table;
-use model::{Batch, Result, SegmentId, Site, SqlError, SqlState, StatementNumber};
+use model::{Batch, Result, Rule, SegmentId, Site, SqlError, SqlState, StatementNumber};
 use plan::logical::{Logical, Query};
 use plan::physical::Plan;
 use planner::Planned;
@@ -113,7 +113,7 @@ impl Dispatch {
             && !delivery.has_begun()
         {
             self.record.retry(error);
-            let options = planner::Options { speculative_subqueries: false, ..self.options };
+            let options = planner::Options { exact_subqueries: true, ..self.options };
             match self.keep_trying(options, delivery, None).await {
                 Err(second) if second.state == SqlState::STATEMENT_TOO_COMPLEX => {}
                 second => outcome = second,
@@ -129,7 +129,7 @@ impl Dispatch {
     /// A COPY has no subqueries, so no client's data is needed twice.
     fn may_be_needless(&self, error: &SqlError) -> bool {
         error.state.is_caused_by_data()
-            && self.options.speculative_subqueries
+            && self.context.rules.is_enabled(Rule::SpeculativeSubqueries)
             && planner::may_fail_needlessly(&self.query.root)
     }
 

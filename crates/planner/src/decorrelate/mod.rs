@@ -33,7 +33,7 @@ mod tests;
 use std::collections::{HashMap, HashSet};
 
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Context, Expr, SortKey};
-use model::{Result, Type};
+use model::{Result, Rule, Type};
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
@@ -52,7 +52,7 @@ pub fn decorrelate(
     context: &Context,
     options: Options,
 ) -> Result<Logical> {
-    let speculates = options.speculative_subqueries;
+    let speculates = !options.exact_subqueries && context.rules.is_enabled(Rule::SpeculativeSubqueries);
     let mut decorrelator = Decorrelator { columns, speculates, null_as: HashMap::new(), copied_columns: 0 };
     if contains(&root, &joins_subquery) {
         // Folding constants shows which expressions cannot fail after all, and which subqueries are never read.
@@ -61,15 +61,16 @@ pub fn decorrelate(
             decorrelator.inline_fallible_ctes(&mut root)?;
             root = Pushdown { context, has_subqueries: true }.normalise(root);
         }
-        rewrite::prune(&mut root, outputs.clone());
+        rewrite::prune(&mut root, outputs.clone(), &context.rules);
         root = postpone::postpone_subqueries(root, decorrelator.columns, !speculates);
         if !speculates {
             // A subquery that was copied into a join's condition may have no reader left where it was.
-            rewrite::prune(&mut root, outputs.clone());
+            rewrite::prune(&mut root, outputs.clone(), &context.rules);
         }
         root.visit_mut(&mut filter_before_lateral);
         // A filter that has sunk onto a mark's join need not be the mark's only reader.
         if speculates {
+            context.rules.record(Rule::SpeculativeSubqueries);
             root.visit(&mut |node| decorrelator.note_filtered_marks(node));
         }
         guard::guard_subqueries(&mut root, outputs, !speculates);
