@@ -124,7 +124,8 @@ meets that second row or not depending on how early an EXISTS or ANY stops. And 
 `FUZZ_SEED=520000 FUZZ_ROUNDS=60 cargo test --workspace --test fuzz` then had 29,431 statements agree, and none fail on Ledgerline alone. One gave
 **wrong rows**, as it also does at `2ae11d2`, and it has no subquery. A run-time filter is not exchanged if its build side is replicated. But a join above
 had narrowed each segment's copy of that build side by a filter of its own, so each segment dropped rows that others needed before it broadcast them.
-Such a build side now takes only filters that are the same on every site. The case is `filters_of_replicated_builds.sql`.
+My fix (`00a6e1c`) kept such a filter out of that build side. The same bug was found a second time and fixed by exchanging the higher filter,
+which keeps its use, so that fix stayed. The cases are `filters_of_replicated_builds.sql` and `stacked_runtime_filters.sql`.
 
 From seed 530000, 19,620 more agreed and one did not. That was the generator's mistake: its COALESCE could draw NULL as the value that was
 to keep a row from the subquery, so the row did reach it. The generator's guard is now never NULL there.

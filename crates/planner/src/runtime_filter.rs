@@ -5,8 +5,8 @@
 //! A value that must reach, or not pass, one of the build side's is followed in the same way.
 //!
 //! Invariant: a scan filters by the keys of every site that might join its rows. If the rows will cross a motion,
-//! and each site has only a share of the build side, the sites therefore exchange their filters. They need not if
-//! each has all of the build side, so no site's own filter may then narrow that build side.
+//! and each site has only a share of the build side, the sites therefore exchange their filters. If each has all
+//! of the build side they do not, so a higher join's filter may thin that side only if it is the same on every site.
 
 use std::collections::HashSet;
 
@@ -18,15 +18,15 @@ use crate::finish::MotionIds;
 use crate::scalar::{filtered_column, widened_column};
 
 pub fn connect(root: &mut Node, motions: &mut MotionIds, rules: &Rules) -> Result<()> {
-    Connector { motions, rules, filters: 0, unexchanged: HashSet::new() }.connect(root, Gang::Coordinator)
+    Connector { motions, rules, filters: 0, from_whole_builds: HashSet::new() }.connect(root, Gang::Coordinator)
 }
 
 struct Connector<'a> {
     motions: &'a mut MotionIds,
     rules: &'a Rules,
     filters: u16,
-    /// The filters that cross a motion without being exchanged, since every site builds the same one.
-    unexchanged: HashSet<RuntimeFilterId>,
+    /// The filters that are not exchanged, though they must be the same on every site.
+    from_whole_builds: HashSet<RuntimeFilterId>,
 }
 
 impl Connector<'_> {
@@ -44,16 +44,16 @@ impl Connector<'_> {
             // A site that does not run the join would have no filter to use.
             let mut descent = Descent {
                 id: filter.id,
-                unexchanged: &self.unexchanged,
+                from_whole_builds: &self.from_whole_builds,
                 may_cross: gang == Gang::All,
                 has_landed: false,
                 has_crossed: false,
             };
-            descent.follow(&mut node.inputs[0], &key, Position::Local);
+            descent.follow(&mut node.inputs[0], &key, false);
             if descent.has_landed {
                 let needs_exchange = filter.exchange.is_some() && descent.has_crossed;
                 if descent.has_crossed && !needs_exchange {
-                    self.unexchanged.insert(filter.id);
+                    self.from_whole_builds.insert(filter.id);
                 }
                 filter.exchange = needs_exchange.then(|| self.motions.take()).transpose()?;
                 self.rules.record(match filter.basis {
@@ -68,19 +68,9 @@ impl Connector<'_> {
     }
 }
 
-/// Where a node lies, seen from the join whose filter is on its way down.
-#[derive(Clone, Copy, PartialEq)]
-enum Position {
-    /// On the join's own site.
-    Local,
-    /// Likewise, but in a build side that must be the same on every site.
-    InReplicatedBuild,
-    PastMotion,
-}
-
 struct Descent<'a> {
     id: RuntimeFilterId,
-    unexchanged: &'a HashSet<RuntimeFilterId>,
+    from_whole_builds: &'a HashSet<RuntimeFilterId>,
     may_cross: bool,
     has_landed: bool,
     has_crossed: bool,
@@ -88,36 +78,30 @@ struct Descent<'a> {
 
 impl Descent<'_> {
     /// The parts of `key` are among the node's outputs. They go down only together.
-    fn follow(&mut self, node: &mut Node, key: &[Column], at: Position) {
+    fn follow(&mut self, node: &mut Node, key: &[Column], is_past_motion: bool) {
         if let Operator::Scan(scan) = &mut node.operator {
-            if at == Position::InReplicatedBuild {
-                return;
-            }
             let filter = (self.id, key.iter().map(|part| part.id).collect());
             if !scan.runtime_filters.contains(&filter) {
                 scan.runtime_filters.push(filter);
             }
             self.has_landed = true;
-            self.has_crossed |= at == Position::PastMotion;
+            self.has_crossed |= is_past_motion;
             return;
         }
         let is_motion = matches!(node.operator, Operator::Motion(_));
         if is_motion && !self.may_cross {
             return;
         }
-        let builds_unexchanged = matches!(&node.operator, Operator::Join(join)
-            if join.runtime_filters.iter().any(|filter| self.unexchanged.contains(&filter.id)));
+        // Such a build side decides which rows other sites get, so thinning it counts as crossing a motion.
+        let has_whole_build = matches!(&node.operator, Operator::Join(join)
+            if join.runtime_filters.iter().any(|filter| self.from_whole_builds.contains(&filter.id)));
         for (position, first) in sources(node, key[0], key.len()) {
             let source =
                 |part: &Column| sources(node, *part, key.len()).into_iter().find(|(input, _)| *input == position);
             let rest = key[1..].iter().map(|part| Some(source(part)?.1));
             if let Some(key) = [Some(first)].into_iter().chain(rest).collect::<Option<Vec<_>>>() {
-                let below = match at {
-                    _ if is_motion => Position::PastMotion,
-                    Position::Local if builds_unexchanged && position == 1 => Position::InReplicatedBuild,
-                    same => same,
-                };
-                self.follow(&mut node.inputs[position], &key, below);
+                let crosses = is_motion || (has_whole_build && position == 1);
+                self.follow(&mut node.inputs[position], &key, is_past_motion || crosses);
             }
         }
     }
