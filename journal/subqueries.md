@@ -85,7 +85,8 @@ times (query 58). With the third, the close and TPC-H keep their plans. In TPC-D
 factored before it is unnested, and query 59 computes its CTE at another point.
 
 The price of the third is that a true error is reported only after two runs, the second of them slower. And a statement cannot be run
-again once rows have gone to its client.
+again once rows have gone to its client. Nor can one that calls `set_config` or `pg_cancel_backend`: an independent review saw a setting
+changed twice. Such a statement is exact from the start.
 
 Processor seconds of all processes, on 3 segments of a busy machine. `m` has 100,000 rows, and the timeout was 2 s. "Before" is a release build of
 `2ae11d2`, and "after" a development build.

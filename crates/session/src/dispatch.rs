@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use memory::{Account, Reservation};
 use model::catalog::Table;
-use model::{Batch, Result, Rule, SegmentId, Site, SqlError, SqlState, StatementNumber};
+use model::{Batch, Result, SegmentId, Site, SqlError, SqlState, StatementNumber};
 use plan::logical::{Logical, Query};
 use plan::physical::Plan;
 use planner::Planned;
@@ -128,9 +128,7 @@ impl Dispatch {
     /// Running a write again is safe: each attempt has its own statement number, and a failed one's is never recorded.
     /// A COPY has no subqueries, so no client's data is needed twice.
     fn may_be_needless(&self, error: &SqlError) -> bool {
-        error.state.is_caused_by_data()
-            && self.context.rules.is_enabled(Rule::SpeculativeSubqueries)
-            && planner::may_fail_needlessly(&self.query.root)
+        error.state.is_caused_by_data() && planner::may_fail_needlessly(&self.query.root, &self.context.rules)
     }
 
     async fn keep_trying(

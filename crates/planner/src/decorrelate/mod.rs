@@ -33,7 +33,7 @@ mod tests;
 use std::collections::{HashMap, HashSet};
 
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Context, Expr, SortKey};
-use model::{Result, Rule, Type};
+use model::{Result, Rule, Rules, Type};
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
@@ -52,7 +52,7 @@ pub fn decorrelate(
     context: &Context,
     options: Options,
 ) -> Result<Logical> {
-    let speculates = !options.exact_subqueries && context.rules.is_enabled(Rule::SpeculativeSubqueries);
+    let speculates = !options.exact_subqueries && may_speculate(&root, &context.rules);
     let mut decorrelator = Decorrelator { columns, speculates, null_as: HashMap::new(), copied_columns: 0 };
     if contains(&root, &joins_subquery) {
         // Folding constants shows which expressions cannot fail after all, and which subqueries are never read.
@@ -79,14 +79,20 @@ pub fn decorrelate(
     Ok(root)
 }
 
-/// Whether a plan with speculative subqueries could raise an error that one without would not.
-pub fn may_fail_needlessly(root: &Logical) -> bool {
+/// A speculative statement may be run twice, so one that calls `set_config` or the like is exact from the start.
+fn may_speculate(root: &Logical, rules: &Rules) -> bool {
+    rules.is_enabled(Rule::SpeculativeSubqueries)
+        && !contains(root, &|node| node.exprs().into_iter().any(Expr::has_effect))
+}
+
+/// Whether a statement's first plan is speculative, and could raise an error that an exact one would not.
+pub fn may_fail_needlessly(root: &Logical, rules: &Rules) -> bool {
     let may_fail = |node: &Logical| match node {
         Logical::Join { right, .. } => joins_subquery(node) && (node_can_fail(node) || can_fail(right)),
         Logical::With { definition, body, .. } => can_fail(definition) && contains(body, &joins_subquery),
         _ => false,
     };
-    contains(root, &may_fail)
+    may_speculate(root, rules) && contains(root, &may_fail)
 }
 
 struct Decorrelator<'a> {

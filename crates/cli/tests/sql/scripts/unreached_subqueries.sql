@@ -69,6 +69,11 @@ DELETE FROM kept WHERE CASE WHEN a > 5 THEN (SELECT sum(10 / x) FROM u) > 1 END;
 COMMIT;
 TABLE kept;
 
+-- So is a call of set_config.
+SET application_name = 'once';
+WITH named AS MATERIALIZED (SELECT set_config('application_name', current_setting('application_name') || '!', false) AS name) SELECT name, (SELECT sum(10 / x) FROM u WHERE k = length(name) - 3) FROM named UNION ALL SELECT name, 0 FROM named;
+SHOW application_name;
+
 -- A count from a subquery is checked as a constant one is.
 SELECT a FROM t LIMIT (SELECT -1);
 SELECT a FROM t OFFSET (SELECT -1);
