@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use expr::{CompareOp, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type, Value};
-use plan::logical::Logical;
+use plan::logical::{JoinKind, Logical};
 use plan::{Frame, Window, WindowCall, WindowFunction};
 use sqlparser::ast;
 
@@ -319,11 +319,18 @@ impl Binder<'_> {
                 };
                 let is_within =
                     expr::compare(CompareOp::LtEq, expr::call("-", vec![place, offset.clone()])?, limit.clone())?;
-                let is_kept = Expr::And(vec![
-                    expr::compare(CompareOp::Gt, number, offset)?,
-                    Expr::Or(vec![is_null(limit), is_within]),
-                ]);
-                Ok(sorted(self.filter(plan, is_kept)?))
+                if known_offset.is_some() && known_limit.is_some() {
+                    let is_past_offset = expr::compare(CompareOp::Gt, number, offset)?;
+                    let is_kept = Expr::And(vec![is_past_offset, Expr::Or(vec![is_null(limit), is_within])]);
+                    return Ok(sorted(self.filter(plan, is_kept)?));
+                }
+                // A bad count is an error even if there are no rows. The outer join then makes a row without a number,
+                // which is dropped only after both counts have been evaluated for it.
+                let plan = Logical::unit().join(JoinKind::Left, plan, Expr::TRUE);
+                let is_past_offset =
+                    expr::compare(CompareOp::Gt, Expr::Coalesce(vec![number, Expr::bigint(0)]), offset)?;
+                let branches = vec![(Expr::Coalesce(vec![is_within, Expr::TRUE]), is_past_offset)];
+                Ok(sorted(self.filter(plan, Expr::Case { branches, otherwise: Box::new(Expr::FALSE) })?))
             }
         }
     }

@@ -77,6 +77,15 @@ SHOW application_name;
 -- A count from a subquery is checked as a constant one is.
 SELECT a FROM t LIMIT (SELECT -1);
 SELECT a FROM t OFFSET (SELECT -1);
+SELECT a FROM nothing LIMIT (SELECT -1);
+SELECT a FROM t WHERE false LIMIT (SELECT min(-b) FROM t) OFFSET 5;
+SELECT a FROM nothing LIMIT (SELECT 0) OFFSET (SELECT min(-b) FROM t);
+SELECT a FROM nothing LIMIT (SELECT -1) OFFSET (SELECT -1);
+SELECT a FROM nothing OFFSET (SELECT min(-b) FROM t);
+SELECT a FROM nothing ORDER BY a LIMIT (SELECT 1);
+SELECT (SELECT a FROM nothing LIMIT t.a - 2) FROM t;
+SELECT b, ARRAY(SELECT x FROM u WHERE k = t.b / 10 - 1 ORDER BY x LIMIT t.a) FROM t;
+SELECT CASE WHEN a = 2 THEN (SELECT a FROM nothing LIMIT t.a - 2) END FROM t;
 SELECT a, b FROM t ORDER BY b LIMIT (SELECT NULL::int) OFFSET (SELECT 1);
 
 -- A limit under one inequality.
