@@ -10,7 +10,7 @@ every statement on which PostgreSQL failed, so answering where we should fail we
 
 ## What was chosen
 
-One enum, `model::Rule`, lists 70 rules ([docs/rules.md](../docs/rules.md)). The disabled set travels in `expr::Context`, which
+One enum, `model::Rule`, lists 75 rules ([docs/rules.md](../docs/rules.md)). The disabled set travels in `expr::Context`, which
 already reached the planner, every operator, every scan and every evaluator on every segment. A rule asks `try_fire` as its last
 condition, which both checks the switch and sets a bit. Each site's bits come back in its report, and `EXPLAIN (ANALYZE, RULES)`
 shows their union.

@@ -111,7 +111,7 @@ they are guarded, showed within a minute that windows, grouping sets, WITH, UPDA
 Two of the fuzzer's three open findings ([right answers](right-answers.md)) had no subquery in an expression at all. One side of a join had no
 row that could match, and the other side's phases ran first regardless, over 100 million rows or more. A site cannot skip them on its own, since
 other sites take part. So after such a build phase the sites tell each other, up and down the grid's tree, whether any has a row. One that has
-does not wait for the answer. A CTE that only the probe side reads is moved there, if the hash tables that are then held meanwhile are small.
+does not wait for the answer. That costs two small messages a segment for each such join, which has not been measured on a large cluster. A CTE that only the probe side reads is moved there, if the hash tables that are then held meanwhile are small.
 
 Moving those CTEs first gave wrong answers, which the fuzzer found before it was committed: the node that took the CTE's place at the top of the
 plan had its columns in another order.
@@ -120,7 +120,7 @@ plan had its columns in another order.
 
 The fuzzer now takes any error of Ledgerline alone for a finding. Two things in its generator had to change for that, and both are limits that
 [compatibility.md](../docs/compatibility.md) lists. Its subquery that looks a row up by `id` now leaves out ids that a write has repeated, since PostgreSQL
-meets that second row or not depending on how early an EXISTS or ANY stops. And it puts no subquery that can fail into the condition of a FULL JOIN.
+meets that second row or not depending on how early an EXISTS or ANY stops; the plain lookup remains as a pattern in which nothing stops early. And it puts no subquery that can fail into the condition of a FULL JOIN.
 
 `FUZZ_SEED=520000 FUZZ_ROUNDS=60 cargo test --workspace --test fuzz` then had 29,431 statements agree, and none fail on Ledgerline alone. One gave
 **wrong rows**, as it also does at `2ae11d2`, and it has no subquery. A run-time filter is not exchanged if its build side is replicated. But a join above

@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, try_join, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use interconnect::{Network, Streams};
 use memory::{Account, Broker};
-use model::{Batch, Result, Rules, SegmentId, Site, SqlError, SqlState};
+use model::{Batch, Result, Rule, Rules, SegmentId, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::Grid;
 use plan::logical::CteId;
@@ -229,6 +229,7 @@ impl Run {
         let has_rows =
             matches!(self.prepared.lock().get(&node.id), Some(Prepared::Join(built)) if !built.outputs_nothing());
         if join::is_empty_everywhere(self, motion, !has_rows).await? {
+            self.context.rules.record(Rule::ProbeSideSkipping);
             node.inputs[0].visit(&mut |below| {
                 self.skipped.lock().insert(below.id);
                 self.prepared.lock().remove(&below.id);

@@ -40,6 +40,10 @@ pub enum Rule {
     // Rewrites of the logical plan, in `planner::rewrite`.
     /// Computes a subquery for rows that may not reach it, and runs the statement again without that if it fails.
     SpeculativeSubqueries,
+    /// Computes a speculative subquery only for the rows that a limit keeps. An exact one always waits for the limit.
+    SubqueryAfterLimit,
+    /// Takes a subquery's limit once for all outer rows, before its one inequality with them is tested.
+    LimitBeforeInequality,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
     SumWithoutZeros,
     /// Computes a DISTINCT count or sum by grouping twice, instead of by sorting.
@@ -102,6 +106,8 @@ pub enum Rule {
     RuntimeKeyFilter,
     /// Filters a scan by the least or greatest value that a join's build side turns out to have.
     RuntimeRangeFilter,
+    /// Moves a WITH query into the probe side that alone reads it, so that it can be skipped with that side.
+    CteSinking,
 
     // Placement of other operators, in `planner::place`.
     /// Runs a scan or an insert on one segment, when constants fix its distribution key.
@@ -150,6 +156,10 @@ pub enum Rule {
     BuildSideReordering,
     /// Leaves a join's probe side unread when its build side is empty.
     EmptyBuildShortCircuit,
+    /// Skips the groupings, sorts and windows beneath a join's probe side, when no site has a build row.
+    ProbeSideSkipping,
+    /// Leaves a batch out of a join's build side if one of its keys is NULL in every row.
+    NullBuildKeySkipping,
     /// Groups or windows a table that is stored in the order of a key one range of that key at a time.
     ClusteredGrouping,
     /// Finds the percentiles of a few groups by selection instead of by sorting.

@@ -4,7 +4,7 @@
 //! are phases of their own, on other sites too, and would all run first. So for such a join the sites tell each other
 //! whether they have any build rows. CTEs that only its probe side reads are moved there, to be skipped with it.
 
-use model::Result;
+use model::{Result, Rule, Rules};
 use plan::logical::CteId;
 use plan::physical::{Gang, Join, Node, Operator};
 
@@ -13,11 +13,11 @@ use crate::finish::MotionIds;
 /// A hash table that is built before a CTE is held while the CTE is computed, so only small ones are.
 const MOST_HELD_ROWS: f64 = 10_000.0;
 
-pub fn mark(root: &mut Node, motions: &mut MotionIds) -> Result<()> {
+pub fn mark(root: &mut Node, motions: &mut MotionIds, rules: &Rules) -> Result<()> {
     // The news travels along the tree of all segments, so each must have a part in the statement.
-    if contains(root, &runs_on_all_segments) {
+    if rules.is_enabled(Rule::ProbeSideSkipping) && contains(root, &runs_on_all_segments) {
         mark_joins(root, motions)?;
-        sink_ctes(root);
+        sink_ctes(root, rules);
     }
     Ok(())
 }
@@ -60,13 +60,16 @@ fn mark_joins(node: &mut Node, motions: &mut MotionIds) -> Result<()> {
 }
 
 /// The CTEs stand at the top of a plan, each above those that read it. The lowest is moved first.
-fn sink_ctes(node: &mut Node) {
+fn sink_ctes(node: &mut Node, rules: &Rules) {
     let Operator::With { cte, .. } = node.operator else { return };
-    sink_ctes(&mut node.inputs[1]);
+    sink_ctes(&mut node.inputs[1], rules);
     if contains(&node.inputs[0], &writes) {
         return;
     }
     let Some(way) = way_to_skippable_reader(&node.inputs[1], cte) else { return };
+    if !rules.try_fire(Rule::CteSinking) {
+        return;
+    }
     let mut body = node.inputs.pop().expect("a With has a body");
     body.columns = node.columns.clone();
     let mut with = std::mem::replace(node, body);

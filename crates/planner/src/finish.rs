@@ -3,7 +3,7 @@
 
 use expr::Column;
 use itertools::Itertools;
-use model::{MotionId, Result, Rule, RuleSet, SqlError, SqlState};
+use model::{MotionId, Result, RuleSet, SqlError, SqlState};
 use plan::Grid;
 use plan::physical::{Gang, Node, NodeId, Operator, Plan, Routing};
 
@@ -22,9 +22,7 @@ pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> R
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
     runtime_filter::connect(&mut root, &mut finisher.motions, environment.rules())?;
     finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
-    if environment.rules().is_enabled(Rule::EmptyBuildShortCircuit) {
-        empty_build::mark(&mut root, &mut finisher.motions)?;
-    }
+    empty_build::mark(&mut root, &mut finisher.motions, environment.rules())?;
     Ok(Plan { root, grid: finisher.grid, cost: finisher.cost })
 }
 

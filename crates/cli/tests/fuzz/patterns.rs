@@ -38,7 +38,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(20) {
+        let body = match dice.below(24) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -109,6 +109,30 @@ impl Scope<'_> {
             }
             18 => {
                 format!("{} % 7, length(sum({})::text) FROM {from}{filter} GROUP BY 1", key(), scope.amount_or_zero())
+            }
+            19 => {
+                let bound = format!("{other_id} {} {}", dice.pick(&["<", "<=", ">", ">="]), key());
+                let first = format!(
+                    "SELECT {other_id} FROM {} WHERE {bound} ORDER BY 1{} LIMIT 1",
+                    other.sql,
+                    self.direction()
+                );
+                format!("{id}, ({first}) FROM {from} WHERE {id} < 40 {and}")
+            }
+            20 => {
+                let count = format!("SELECT count(*) FROM {} WHERE {other_id} > {id}", other.sql);
+                format!("{id}, ({count}) FROM {from}{filter} ORDER BY 1{} LIMIT {}", self.direction(), dice.below(9))
+            }
+            21 => format!(
+                "* FROM (WITH shared AS (SELECT * FROM {totals}) SELECT k, n::int FROM (TABLE shared UNION ALL TABLE shared) \
+                 twice JOIN {} ON k = {few_id} AND {few_id} % 7 = {}) found",
+                few.sql,
+                dice.below(14)
+            ),
+            // Nothing stops early here, so an id that a write has repeated must fail on both sides.
+            22 => {
+                let lookup = format!("SELECT {} FROM {} WHERE {other_id} = {}", other.columns[1].sql, other.sql, key());
+                format!("{id}, ({lookup}) FROM {from} WHERE {id} < 40")
             }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);

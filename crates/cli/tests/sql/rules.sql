@@ -58,6 +58,14 @@ SELECT count(*) FROM fact WHERE extract(month FROM at) = 3;
 SELECT a, CASE WHEN a > 2 THEN (SELECT max(low) FROM dim WHERE grp = b) END FROM tiny;
 -- does not fire: speculative_subqueries
 SELECT a, low FROM tiny JOIN dim ON grp = b;
+-- fires: subquery_after_limit
+SELECT id, (SELECT max(low) FROM dim WHERE low > fact.d) FROM fact ORDER BY k DESC, id LIMIT 3;
+-- does not fire: subquery_after_limit
+SELECT a, (SELECT max(low) FROM dim WHERE grp = b) FROM tiny ORDER BY 2, 1 LIMIT 3;
+-- fires: limit_before_inequality
+SELECT a, (SELECT low FROM dim WHERE low > a * 10 ORDER BY low DESC LIMIT 1) FROM tiny;
+-- does not fire: limit_before_inequality
+SELECT a, (SELECT low FROM dim WHERE low > a * 10 ORDER BY low LIMIT 1) FROM tiny;
 -- fires: sum_without_zeros
 SELECT sum(CASE WHEN d < 5 THEN amount ELSE 0 END) FROM fact WHERE d IN (SELECT a FROM tiny);
 -- fires: sum_without_zeros
@@ -190,6 +198,10 @@ SELECT max(fact.id + coalesce(b, 0)) FROM fact LEFT JOIN tiny ON k = a;
 SELECT id FROM fact WHERE k < (SELECT max(b) FROM tiny);
 -- does not fire: runtime_range_filter
 SELECT count(*) FROM fact WHERE k <> (SELECT max(b) FROM tiny);
+-- fires: cte_sinking
+WITH c AS (SELECT k, max(v) AS v FROM fact GROUP BY k) SELECT v, b, k FROM (TABLE c UNION ALL TABLE c) twice JOIN tiny ON k = a;
+-- does not fire: cte_sinking
+WITH c AS (SELECT k, max(v) AS v FROM fact GROUP BY k) SELECT max(x.v + y.v) FROM c x JOIN c y ON x.k = y.k + 1;
 
 -- Placement of other operators.
 
@@ -286,6 +298,16 @@ SELECT max(k + low) FROM fact FULL JOIN dim ON d = dim.id;
 SELECT max(k + low) FROM fact JOIN dim ON d = dim.id AND name LIKE '%x';
 -- does not fire: empty_build_short_circuit
 SELECT max(k + coalesce(low, 0)) FROM fact LEFT JOIN dim ON d = dim.id AND name LIKE '%x';
+-- fires: probe_side_skipping
+SELECT k, n, low FROM (SELECT k, count(*) AS n FROM fact GROUP BY k) f JOIN dim ON k = dim.id AND name LIKE '%x';
+-- One segment has a build row, and the others must not leave it waiting.
+SET ledgerline.broadcast = off;
+-- does not fire: probe_side_skipping
+SELECT k, n, low FROM (SELECT k, count(*) AS n FROM fact GROUP BY k) f JOIN dim ON k = dim.id AND name LIKE '%77';
+-- fires: null_build_key_skipping
+SELECT count(*), max(k + a) FROM fact LEFT JOIN everywhere ON d = nullif(a, a);
+-- does not fire: null_build_key_skipping
+SELECT count(*), max(k), max(a) FROM fact FULL JOIN everywhere ON d = nullif(a, a);
 -- fires: clustered_grouping
 SELECT max(n + id) FROM (SELECT id, sum(g) AS n FROM long GROUP BY id) l;
 -- does not fire: clustered_grouping

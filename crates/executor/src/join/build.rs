@@ -179,7 +179,10 @@ impl Writer for BuildWriter {
                 !nulls_equal && arranged.column(*key).null_count() == arranged.rows()
             };
             let matches_nothing = self.shape.build.keys.iter().zip(&self.shape.nulls_equal).any(is_all_null);
-            if matches_nothing && !self.shape.outputs_unmatched_build_rows() {
+            if matches_nothing
+                && !self.shape.outputs_unmatched_build_rows()
+                && self.shape.rules.try_fire(Rule::NullBuildKeySkipping)
+            {
                 continue;
             }
             let batch = compact(&arranged)?;

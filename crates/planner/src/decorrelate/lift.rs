@@ -5,6 +5,7 @@
 //! Through a limit, one `inner < outer` can rise as well: see [`take_bound`].
 
 use expr::{Column, CompareOp, Expr, SortKey};
+use model::Rule;
 use plan::logical::{JoinKind, Logical};
 
 use super::{Decorrelator, Outer, pass_on, substitute, take_order, used_among, uses_any};
@@ -105,8 +106,12 @@ impl Decorrelator<'_> {
                 let mut order = take_order(input);
                 let is_order_local = !order.iter().any(|key| outer.is_used_by(&key.expr));
                 let mut lifted = self.lift(input.take(), outer).filter(|_| is_order_local)?;
-                let bound = if limit.is_some() { take_bound(&mut lifted, &mut order, outer) } else { None };
+                let may_take_bound = limit.is_some() && self.rules.is_enabled(Rule::LimitBeforeInequality);
+                let bound = if may_take_bound { take_bound(&mut lifted, &mut order, outer) } else { None };
                 let (mut lifted, keys) = self.keyed(lifted, outer)?;
+                if bound.is_some() {
+                    self.rules.record(Rule::LimitBeforeInequality);
+                }
                 lifted.predicates.extend(bound);
                 Some(lifted.map(|input| self.limit_each(input, &keys, order, offset, limit)))
             }

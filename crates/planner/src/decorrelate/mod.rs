@@ -53,7 +53,8 @@ pub fn decorrelate(
     options: Options,
 ) -> Result<Logical> {
     let speculates = !options.exact_subqueries && may_speculate(&root, &context.rules);
-    let mut decorrelator = Decorrelator { columns, speculates, null_as: HashMap::new(), copied_columns: 0 };
+    let mut decorrelator =
+        Decorrelator { columns, rules: &context.rules, speculates, null_as: HashMap::new(), copied_columns: 0 };
     if contains(&root, &joins_subquery) {
         // Folding constants shows which expressions cannot fail after all, and which subqueries are never read.
         rewrite::simplify(&mut root, context);
@@ -62,7 +63,7 @@ pub fn decorrelate(
             root = Pushdown { context, has_subqueries: true }.normalise(root);
         }
         rewrite::prune(&mut root, outputs.clone(), &context.rules);
-        root = postpone::postpone_subqueries(root, decorrelator.columns, !speculates);
+        root = postpone::postpone_subqueries(root, decorrelator.columns, &context.rules, !speculates);
         if !speculates {
             // A subquery that was copied into a join's condition may have no reader left where it was.
             rewrite::prune(&mut root, outputs.clone(), &context.rules);
@@ -97,6 +98,7 @@ pub fn may_fail_needlessly(root: &Logical, rules: &Rules) -> bool {
 
 struct Decorrelator<'a> {
     columns: &'a mut Columns,
+    rules: &'a Rules,
     /// Whether a subquery that has no guard may be speculative.
     speculates: bool,
     /// The marks whose only reader cannot tell NULL from this value.

@@ -8,6 +8,7 @@
 //! Invariant: a plan with its pending columns attached has the rows of the original, and at least its columns.
 
 use expr::{Column, Expr, SortKey};
+use model::{Rule, Rules};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
@@ -15,9 +16,9 @@ use super::reuse::Kept;
 use super::{is_subquery, pass_on};
 use crate::scalar::{ColumnSet, columns_of, ids, rename};
 
-/// A join may also multiply rows, so only a plan that must not fail needlessly has subqueries pass joins.
-pub(super) fn postpone_subqueries(root: Logical, columns: &mut Columns, passes_joins: bool) -> Logical {
-    Postponer { columns, passes_joins }.settled(root)
+/// A join may also multiply rows, so subqueries pass joins only in an exact plan, which must not fail needlessly.
+pub(super) fn postpone_subqueries(root: Logical, columns: &mut Columns, rules: &Rules, is_exact: bool) -> Logical {
+    Postponer { columns, rules, is_exact }.settled(root)
 }
 
 #[derive(Clone)]
@@ -123,7 +124,8 @@ enum Goal {
 
 struct Postponer<'a> {
     columns: &'a mut Columns,
-    passes_joins: bool,
+    rules: &'a Rules,
+    is_exact: bool,
 }
 
 impl Postponer<'_> {
@@ -155,8 +157,13 @@ impl Postponer<'_> {
                 let input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
                 input.map(|input| Logical::Sort { input: Box::new(input), keys })
             }
-            Logical::Limit { input, offset, limit: limit @ Some(_) } => {
+            Logical::Limit { input, offset, limit: limit @ Some(_) }
+                if self.is_exact || self.rules.is_enabled(Rule::SubqueryAfterLimit) =>
+            {
                 let mut input = self.postpone(*input, Goal::Limit);
+                if !self.is_exact && !input.pending.is_empty() {
+                    self.rules.record(Rule::SubqueryAfterLimit);
+                }
                 let keys = if input.pending.is_empty() { Vec::new() } else { expose_order(&mut input.plan) };
                 let limited = input.map(|input| Logical::Limit { input: Box::new(input), offset, limit }).attach_all();
                 // A join does not keep the order of its rows.
@@ -167,7 +174,7 @@ impl Postponer<'_> {
                 })
             }
             Logical::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, condition }
-                if self.passes_joins =>
+                if self.is_exact =>
             {
                 let left = self.postpone(*left, Goal::FilterOrJoin).attach(ids(&right.free_columns()));
                 let right = self.postpone(*right, Goal::FilterOrJoin);

@@ -69,7 +69,13 @@ DELETE FROM kept WHERE CASE WHEN a > 5 THEN (SELECT sum(10 / x) FROM u) > 1 END;
 COMMIT;
 TABLE kept;
 
--- So is a call of set_config.
+-- Here the first plan can fail while it is writing.
+CREATE TABLE source AS SELECT i, CASE WHEN i = 77 THEN 3 ELSE 2 END AS a FROM generate_series(1, 200) i DISTRIBUTED BY (i);
+CREATE TABLE target (i int, x int) DISTRIBUTED BY (i);
+INSERT INTO target SELECT i, x FROM (SELECT i, a, (SELECT x FROM u WHERE k = a) FROM source) v JOIN wanted USING (a);
+SELECT count(*), count(DISTINCT i), sum(x) FROM target;
+
+-- A call of set_config is made once too.
 SET application_name = 'once';
 WITH named AS MATERIALIZED (SELECT set_config('application_name', current_setting('application_name') || '!', false) AS name) SELECT name, (SELECT sum(10 / x) FROM u WHERE k = length(name) - 3) FROM named UNION ALL SELECT name, 0 FROM named;
 SHOW application_name;
@@ -105,7 +111,7 @@ SELECT k, w.a FROM u LEFT JOIN wanted w ON CASE WHEN w.a = k THEN (SELECT max(b 
 CREATE TABLE many AS SELECT i FROM generate_series(0, 9999) i DISTRIBUTED RANDOMLY;
 ANALYZE many;
 ANALYZE t;
--- Here it is empty_build_short_circuit that spares the rows, so it must be enabled.
+-- Here it is probe_side_skipping that spares the rows, so it must be enabled.
 SET ledgerline.disabled_rules = '';
 SELECT * FROM (SELECT i, sum(10 / i) FROM many GROUP BY i) m JOIN t ON i = b AND length(s) = 9;
 WITH c AS (SELECT i, sum(10 / i) AS q FROM many GROUP BY i) SELECT * FROM (TABLE c UNION ALL TABLE c ORDER BY q OFFSET 1) m JOIN t ON i = b AND length(s) = 9;
