@@ -137,4 +137,4 @@ still counts as failed**, for three statements that PostgreSQL answers and Ledge
 - Seeds 70017 and 70075 passed the 120 s that count as a hang, in a development build on a busy machine. They were not stuck. Each makes some 100 million
   rows on one side of a join whose result is empty, and PostgreSQL ends within 3 s. A release build gave its answers in 91 and 69 s.
 
-All three have since been fixed, and no error of Ledgerline alone is tolerated any more: see [subqueries](subqueries.md).
+All three have since been fixed, and with every rule enabled no error of Ledgerline alone is tolerated any more: see [subqueries](subqueries.md).

@@ -118,7 +118,8 @@ plan had its columns in another order.
 
 ## Tolerating nothing
 
-The fuzzer now takes any error of Ledgerline alone for a finding. Two things in its generator had to change for that, and both are limits that
+The fuzzer now takes any error of Ledgerline alone for a finding, unless it goes away when the rules that the fuzzer disabled are enabled again.
+Two things in its generator had to change for that, and both are limits that
 [compatibility.md](../docs/compatibility.md) lists. Its subquery that looks a row up by `id` now leaves out ids that a write has repeated, since PostgreSQL
 meets that second row or not depending on how early an EXISTS or ANY stops; the plain lookup remains as a pattern in which nothing stops early. And it puts no subquery that can fail into the condition of a FULL JOIN.
 

@@ -34,6 +34,7 @@ impl Tally {
             ("agreed", "agreed"),
             ("of_which_errors", "agreed: both failed"),
             ("order_dependent", "depends"),
+            ("tolerated", "tolerated"),
             ("refused", "refused"),
             ("skipped", "skipped"),
         ];
