@@ -111,7 +111,11 @@ they are guarded, showed within a minute that windows, grouping sets, WITH, UPDA
 Two of the fuzzer's three open findings ([right answers](right-answers.md)) had no subquery in an expression at all. One side of a join had no
 row that could match, and the other side's phases ran first regardless, over 100 million rows or more. A site cannot skip them on its own, since
 other sites take part. So after such a build phase the sites tell each other, up and down the grid's tree, whether any has a row. One that has
-does not wait for the answer. That costs two small messages a segment for each such join, which has not been measured on a large cluster. A CTE that only the probe side reads is moved there, if the hash tables that are then held meanwhile are small.
+does not wait for the answer. A CTE that only the probe side reads is moved there, if the hash tables that are then held meanwhile are small.
+
+That costs two small messages a segment for each such join, even when nothing is skipped. On 16 segments of one busy machine, in a development
+build, a join of 100 groups with one row took 27 ms of processor time with `probe_side_skipping` and 24 ms without (the mean of 900 runs each).
+It has not been measured on a large cluster. Small plans are not exempt, because skipping also spares them errors that PostgreSQL does not raise.
 
 Moving those CTEs first gave wrong answers, which the fuzzer found before it was committed: the node that took the CTE's place at the top of the
 plan had its columns in another order.

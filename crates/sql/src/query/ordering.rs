@@ -3,7 +3,7 @@
 use expr::{CompareOp, Expr, SortKey};
 use memory::Global;
 use model::{Result, SqlError, SqlState, Type, Value};
-use plan::logical::{JoinKind, Logical};
+use plan::logical::Logical;
 use plan::{Frame, Window, WindowCall, WindowFunction};
 use sqlparser::ast;
 
@@ -322,15 +322,26 @@ impl Binder<'_> {
                     let is_kept = Expr::And(vec![is_past_offset, Expr::Or(vec![is_null(limit), is_within])]);
                     return Ok(sorted(self.filter(plan, is_kept)?));
                 }
-                // A bad count is an error even if there are no rows. The outer join then makes a row without a number,
+                // A bad count is an error even if there are no rows. So there is always a row without a number,
                 // which is dropped only after both counts have been evaluated for it.
-                let plan = Logical::unit().join(JoinKind::Left, plan, Expr::TRUE);
+                let plan = self.with_row_of_nulls(&plan);
                 let is_past_offset =
                     expr::compare(CompareOp::Gt, Expr::Coalesce(vec![number, Expr::bigint(0)]), offset)?;
                 let branches = vec![(Expr::Coalesce(vec![is_within, Expr::TRUE]), is_past_offset)];
                 Ok(sorted(self.filter(plan, Expr::Case { branches, otherwise: Box::new(Expr::FALSE) })?))
             }
         }
+    }
+
+    /// The same columns, with one more row. An outer join could make it too, but would gather the rows on one site.
+    fn with_row_of_nulls(&mut self, plan: &Logical) -> Logical {
+        let columns = plan.outputs();
+        let (copy, renamed) = plan.duplicate(&mut self.columns);
+        let copied = columns.iter().map(|column| renamed[&column.id]).collect();
+        let nulls: Vec<_> = columns.iter().map(|column| self.columns.add_like(*column)).collect();
+        let row = nulls.iter().map(|column| Expr::null(column.ty)).collect();
+        let extra = Logical::Values { columns: nulls.clone(), rows: vec![row] };
+        Logical::UnionAll { columns, inputs: vec![(copy, copied), (extra, nulls)] }
     }
 
     /// The value of LIMIT or OFFSET, if it is known now. NULL means that there is none.
