@@ -141,7 +141,8 @@ to keep a row from the subquery, so the row did reach it. The generator's guard 
 - A correlated LIMIT under `<>`, or under two inequalities, still pairs each outer row with every inner row that matches. It needs a join that
   stops at its first match and returns it.
 - A subquery that PostgreSQL stops reading early can fail here on a later row. So can one whose guard is volatile, or has over 2,000 nodes.
-- A join whose *probe* side is empty still computes its build side.
+- A join whose *probe* side is empty still computes its build side. So `empty_join_over_a_cte.sql` depends on the planner's choice of sides,
+  and still times out under `ledgerline.force_motions`, which reverses that choice. The script turns that setting off.
 - NOT IN on several columns compares each row that has a NULL field with all rows of the other side.
 
 `subqueries.sql` and `unreached_subqueries.sql`, in `crates/cli/tests/sql/scripts`, compare the answers with PostgreSQL's.
