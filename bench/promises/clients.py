@@ -251,7 +251,7 @@ class Client:
             time.sleep(0.5)
 
     def locate_rows(self):
-        """This writes, so like any write it may be rolled back while roles go home. Returns whether it got through."""
+        """This writes, yet no error is excused that a reader would not be excused, even while roles go home. Returns whether it got through."""
         with self.operation("locate", misplaced={}) as line:
             self.connection.execute("BEGIN")
             for table, key in books.KEYS.items():
