@@ -115,14 +115,16 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.motion_buffer_bytes", "1048576", Kind::Integer(1, 4 << 20)),
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
+    setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
 ];
 
 /// Turning one of these settings off is short for adding its rules to `ledgerline.disabled_rules`.
-const RULE_SHORTHANDS: [(&str, &[Rule]); 4] = [
+const RULE_SHORTHANDS: [(&str, &[Rule]); 5] = [
     ("ledgerline.broadcast", &[Rule::BroadcastJoin]),
     ("ledgerline.early_aggregation", &[Rule::EagerAggregation, Rule::SemiJoinDeduplication]),
     ("ledgerline.hot_keys", &[Rule::SkewJoin, Rule::ParallelPrefixSum]),
     ("ledgerline.runtime_filters", &[Rule::RuntimeKeyFilter, Rule::RuntimeRangeFilter]),
+    ("ledgerline.speculative_subqueries", &[Rule::SpeculativeSubqueries]),
 ];
 
 fn is_ignored_hint(name: &str) -> bool {
@@ -278,6 +280,7 @@ impl Settings {
 
     pub(crate) fn planner_options(&self) -> planner::Options {
         planner::Options {
+            exact_subqueries: false,
             force_motions: self.is_on("ledgerline.force_motions"),
             exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),

@@ -16,6 +16,8 @@ use plan::Columns;
 use plan::logical::{Logical, ScanColumn};
 
 pub use aggregates::{Combination, combine};
+pub use prune::prune;
+pub use pushdown::Pushdown;
 
 use crate::scalar::ColumnSet;
 
@@ -26,12 +28,12 @@ pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, contex
     let root = aggregates::lower(root, columns, rules);
     let mut root = ctes::inline(root, columns, rules);
     outer_joins::strengthen(&mut root, Vec::new(), rules);
-    let mut root = pushdown::Pushdown { context }.normalise(root);
-    prune::prune(&mut root, outputs.clone(), rules);
+    let mut root = Pushdown { context, has_subqueries: false }.normalise(root);
+    prune(&mut root, outputs.clone(), rules);
     root
 }
 
-fn simplify(node: &mut Logical, context: &Context) {
+pub fn simplify(node: &mut Logical, context: &Context) {
     for expr in node.exprs_mut() {
         *expr = expr::simplify(std::mem::replace(expr, Expr::TRUE), context);
     }
