@@ -214,7 +214,8 @@ impl Session {
         let list = |fired: RuleSet| Vec::from_iter(rules.then(|| format!("Rules: {fired}")));
         let finished = match statement {
             Statement::Query(query) | Statement::Write(Write { query, .. }) if !analyze => {
-                let (planned, _memory) = self.dispatch(query, view).plan().await?;
+                let dispatch = self.dispatch(query, view);
+                let (planned, _memory) = dispatch.plan(dispatch.options).await?;
                 return Ok(explanation([planner::explain(&planned, costs, None), list(planned.fired)].concat()));
             }
             Statement::Query(query) => self.dispatch(query, view).run(&Delivery::Discard, None).await?,
@@ -273,12 +274,14 @@ impl Session {
                     self.memory.require(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
                 self.savepoints_made += 1;
                 let (number, settings) = (self.savepoints_made, self.settings.clone());
-                self.open_transaction().savepoints.push(Savepoint { name, number, work, locks, settings, _memory });
+                let transaction = self.open_transaction();
+                let read_only = transaction.read_only;
+                transaction.savepoints.push(Savepoint { name, number, work, locks, settings, read_only, _memory });
                 done("SAVEPOINT")
             }
             Statement::Release(name) => {
                 let position = self.find_savepoint("RELEASE SAVEPOINT", &name)?;
-                self.open_transaction().savepoints.truncate(position);
+                self.open_transaction().release(position);
                 done("RELEASE")
             }
             Statement::RollbackTo(name) => {

@@ -20,7 +20,7 @@ use memory::PageFile;
 use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
-use protocol::{Ledger, LiveStorages, OpenTransactions};
+use protocol::{Ledger, LiveStorages, OpenTransactions, Watermark};
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
@@ -457,6 +457,12 @@ impl Store {
 impl Ledger for &Store {
     fn applied(&self) -> CommitNumber {
         Store::applied(self)
+    }
+
+    fn watermark(&self) -> Option<Watermark> {
+        let Recovered { manifest, prepared } = &self.state.lock().logged;
+        let newest = manifest.last_txn.max(prepared.keys().next_back().copied());
+        newest.map(|txn| Watermark { applied: manifest.applied, txn })
     }
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {

@@ -4,8 +4,8 @@
 //! has. While there is no leader, it keeps running what it was last told to.
 //!
 //! Invariant: a segment's folder is deleted only when a leader, asked after everything else that this host has acted
-//! on, leaves it out, and then also finds two whole copies of the segment elsewhere. The first alone would not do, since
-//! coordinators that were restored from a backup have never heard of a copy that was made later.
+//! on, leaves it out, and then also finds two whole copies of the segment elsewhere and knows all that the folder holds.
+//! The first alone would not do, since coordinators that were restored from a backup have never heard of a later copy.
 
 mod child;
 pub mod machine;
@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::{AwaitAssignment, TakeSurvey};
+use coordinator::{AwaitAssignment, CheckWatermark, TakeSurvey};
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
@@ -144,19 +144,22 @@ impl Copies {
     async fn follow_the_leader(&mut self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) -> Result<()> {
         let mut question = AwaitAssignment { host, shape: config.shape(), known: None };
         loop {
+            // Only an answer interrupts a deletion, which may first have a long log to read.
+            let next_answer = async {
+                loop {
+                    if let Some(answer) = leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await {
+                        return answer;
+                    }
+                }
+            };
             let answer = tokio::select! {
-                answer = leader::ask(network, config, &question, ASSIGNMENT_PATIENCE) => answer,
+                answer = next_answer => answer,
                 never = self.delete_unassigned(network, config, host), if question.known.is_some() => match never {},
             };
-            if let Some(answer) = answer {
-                let assigned =
-                    answer.context("the cluster has other hosts, coordinators or segments_per_host than this file")?;
-                if question.known.as_ref().is_none_or(|known| known.founding != assigned.founding) {
-                    self.folder.bind_to(assigned.founding)?;
-                }
-                self.conform_to(&assigned.copies).await;
-                question.known = Some(assigned);
-            }
+            let assigned =
+                answer.context("the cluster has other hosts, coordinators or segments_per_host than this file")?;
+            self.conform_to(&assigned).await;
+            question.known = Some(assigned);
         }
     }
 
@@ -176,12 +179,16 @@ impl Copies {
         loop {
             let mut unassigned = self.folder.stored_segments().unwrap_or_default();
             unassigned.retain(|segment| self.running.keys().all(|(kept, _)| kept != segment));
-            if unassigned.is_empty() {
-                return std::future::pending().await;
-            }
-            let survey = leader::ask(network, config, &TakeSurvey, ASSIGNMENT_PATIENCE).await;
-            let copies = survey.map(|survey| survey.roster.copies).unwrap_or_default();
             for segment in unassigned {
+                let is_known = self.log_knows(network, config, host, segment).await.unwrap_or_else(|error| {
+                    tracing::error!("keeping segment {segment}, which is not assigned here: {error}");
+                    false
+                });
+                if !is_known {
+                    continue;
+                }
+                let survey = leader::ask(network, config, &TakeSurvey, ASSIGNMENT_PATIENCE).await;
+                let copies = survey.map(|survey| survey.roster.copies).unwrap_or_default();
                 let elsewhere = copies.iter().filter(|copy| copy.segment == segment && copy.place.host != host);
                 if elsewhere.filter(|copy| copy.is_up && copy.is_in_sync).count() == 2 {
                     tracing::info!("deleting segment {segment}, which has two whole copies elsewhere");
@@ -193,6 +200,22 @@ impl Copies {
             }
             tokio::time::sleep(RETRY_DELETION_AFTER).await;
         }
+    }
+
+    /// Whether the leader confirms that its log knows everything in a segment's folder.
+    async fn log_knows(
+        &self,
+        network: &Arc<Network>,
+        config: &ClusterConfig,
+        host: HostId,
+        segment: SegmentId,
+    ) -> Result<bool> {
+        let dir = self.folder.dir_of(Process::Segment(segment));
+        let identity = segment::Identity { cluster: config.cluster_id, segment };
+        let watermark = tokio::task::spawn_blocking(move || segment::watermark_in(&dir, identity)).await??;
+        let Some(watermark) = watermark else { return Ok(true) };
+        let question = CheckWatermark { shape: config.shape(), segment, host, watermark };
+        Ok(leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await == Some(true))
     }
 
     fn empty_trash(&self) {

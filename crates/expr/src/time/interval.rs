@@ -81,7 +81,7 @@ pub fn add_to(mut instant: i64, interval: Interval, zone: &Zone) -> Result<i64> 
     if interval.days != 0 {
         instant = zone.to_instant(timestamp_at(interval.days.into(), zone.to_local(instant))?)?;
     }
-    timestamp_at(0, instant.saturating_add(interval.micros))
+    timestamp_at(instant / DAY + interval.micros / DAY, instant % DAY + interval.micros % DAY)
 }
 
 /// The elapsed time, in days of 24 hours.

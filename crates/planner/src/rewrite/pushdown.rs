@@ -12,6 +12,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
+use crate::decorrelate::{is_gate, joins_subquery};
 use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute};
 
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
@@ -19,6 +20,8 @@ const GROWTH: usize = 100;
 
 pub struct Pushdown<'a> {
     pub context: &'a Context,
+    /// Before decorrelation only the predicates that cannot fail sink, and no further than to a subquery's join.
+    pub has_subqueries: bool,
 }
 
 impl Pushdown<'_> {
@@ -29,7 +32,7 @@ impl Pushdown<'_> {
     pub fn normalise(&self, node: Logical) -> Logical {
         match map_inputs(node, |input| self.normalise(input)) {
             Logical::Filter { input, predicate } => self.sink(*input, predicate.into_conjuncts()),
-            Logical::Join { kind, left, right, condition } => self.join(
+            Logical::Join { kind, left, right, condition } if !self.has_subqueries => self.join(
                 kind,
                 [unsorted(*left, self.rules()), unsorted(*right, self.rules())],
                 condition,
@@ -52,8 +55,12 @@ impl Pushdown<'_> {
         if predicates.iter().any(never) && !writes(&node) && self.rules().try_fire(Rule::EmptyPropagation) {
             return empty(node.outputs());
         }
-        let (volatile, predicates): (Vec<_>, Vec<_>) = predicates.into_iter().partition(Expr::is_volatile);
-        filtered(self.sink_repeatable(node, predicates), volatile)
+        if self.has_subqueries && joins_subquery(&node) {
+            return filtered(node, predicates);
+        }
+        let stays = |predicate: &Expr| predicate.is_volatile() || self.has_subqueries && predicate.can_fail();
+        let (staying, predicates): (Vec<_>, Vec<_>) = predicates.into_iter().partition(stays);
+        filtered(self.sink_repeatable(node, predicates), staying)
     }
 
     fn sink_repeatable(&self, mut node: Logical, mut predicates: Vec<Expr>) -> Logical {
@@ -137,7 +144,10 @@ impl Pushdown<'_> {
         }
         if drops_right {
             hand_down(&mut fresh, &rights, &mut for_right, self.rules());
+            let is_gate = is_gate(&kind, condition.iter().chain(&fresh).next().unwrap_or(&Expr::TRUE));
+            let held_back: Vec<_> = predicates.extract_if(.., |predicate| is_gate && predicate.can_fail()).collect();
             hand_down(&mut predicates, &lefts, &mut for_left, self.rules());
+            predicates.extend(held_back);
         }
         // Facts cross only when something has changed. Otherwise each join would repeat the work of all below it.
         let (left_changed, mut right_changed) =

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Directive, Ledger, Member, OpenTransactions, PROBE_SILENCE, Preparation, Prepare, Readiness, Replica, Report, Vote,
+    Declined, Directive, Ledger, Member, OpenTransactions, PROBE_SILENCE, Preparation, Prepare, Readiness, Replica,
+    Report, Vote, Watermark,
 };
 use model::{CommitNumber, HostId, SegmentId, SegmentStamp, TxnId};
 use rand::Rng;
@@ -19,7 +20,7 @@ const MIRROR_RETRY: Duration = Duration::from_millis(300);
 pub type Chain = imbl::Vector<(CommitNumber, TxnId)>;
 
 /// What the log holds.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Image {
     pub chain: Chain,
     pub prepared: BTreeSet<TxnId>,
@@ -32,7 +33,7 @@ impl Image {
 }
 
 /// What survives a power cut. A transaction has one file, named after it.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Disk {
     pub log: Image,
     pub files: BTreeSet<TxnId>,
@@ -51,6 +52,11 @@ pub struct Store {
 impl Ledger for Store {
     fn applied(&self) -> CommitNumber {
         self.image.applied()
+    }
+
+    fn watermark(&self) -> Option<Watermark> {
+        let newest = self.image.chain.back().map(|link| link.1).max(self.image.prepared.last().copied());
+        newest.map(|txn| Watermark { applied: self.applied(), txn })
     }
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {
@@ -174,9 +180,9 @@ impl Process {
         self.store.image.chain.iter().map(|link| link.1).filter(|txn| !disk.files.contains(txn))
     }
 
-    fn follow(&mut self, context: &mut Context, disk: &mut Disk, directive: &Directive) -> Report {
+    fn follow(&mut self, context: &mut Context, disk: &mut Disk, directive: &Directive) -> Result<Report, Declined> {
         let tenure = self.replica.tenure();
-        self.replica.follow(directive, &mut self.store);
+        self.replica.follow(directive, &mut self.store)?;
         if self.replica.tenure() != tenure {
             self.store.work.clear();
         }
@@ -195,7 +201,7 @@ impl Process {
         let out_of_reach = self.probed.iter().filter(|(_, at)| context.now > **at + PROBE_SILENCE);
         let here = self.replica.me().place.host;
         let within_reach = self.probed.keys().filter(|host| context.links(here, **host));
-        Report {
+        Ok(Report {
             incarnation: self.replica.me().incarnation,
             epoch,
             applied: self.store.applied(),
@@ -211,13 +217,13 @@ impl Process {
             links: within_reach.map(|host| (*host, context.pace(here, *host))).collect(),
             is_network_busy: context.busy_networks.contains(&here),
             untidy: Vec::new(),
-        }
+        })
     }
 
     fn serve(&mut self, context: &mut Context, disk: &mut Disk, request: &Envelope) -> Readiness {
         match &request.message {
             Message::Run(stamp) => self.run(context, disk, request.from, stamp),
-            Message::Prepare(call) => self.prepare(context, request.from, call),
+            Message::Prepare(call) => self.prepare(context, disk, request.from, call),
             Message::Mirror(txn, epoch) => {
                 let readiness = self.replica.may_mirror(*txn, *epoch, self.store.applied());
                 if readiness != Readiness::Ready {
@@ -253,11 +259,12 @@ impl Process {
         readiness
     }
 
-    fn prepare(&mut self, context: &mut Context, leader: Node, call: &Prepare) -> Readiness {
+    fn prepare(&mut self, context: &mut Context, disk: &Disk, leader: Node, call: &Prepare) -> Readiness {
         let readiness = self.replica.may_prepare(call, self.store.applied());
         let has_writes = self.store.work.contains(&call.txn) || self.store.image.prepared.contains(&call.txn);
         match readiness {
-            Readiness::Ready if has_writes => {
+            // As in `Store::accept`, a record that has outlived its file is not voted for again.
+            Readiness::Ready if has_writes && disk.files.contains(&call.txn) => {
                 self.store.image.prepared.insert(call.txn);
                 let (preparation, now) = (Preparation::new(&self.replica), context.now);
                 self.preparing.push(Preparing { leader, call: call.clone(), preparation, began: now, next_try: now });
