@@ -22,7 +22,7 @@ pub async fn view_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str,
 }
 
 async fn try_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, their_query: &str) -> Option<RoundTrip> {
-    let described = succeeded(reference.query(their_query).await)?;
+    let described = succeeded(without_effects(reference, their_query).await)?;
     let Reply::Columns(columns) = described.first()? else { return None };
     let names: Vec<_> = (0..columns.len()).map(|position| format!("c{position}")).collect();
     // In a schema of its own, the view is not among what a query of the catalog lists.
@@ -35,7 +35,7 @@ async fn try_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, thei
     succeeded(reference.query(&create(their_query)).await)?;
     let changes = changes(reference, &view).await?;
     succeeded(reference.query(&changes).await)?;
-    let expected = succeeded(reference.query(&read).await)?;
+    let expected = succeeded(without_effects(reference, &read).await)?;
 
     let got = read_after(ours, &[&create_schema, &create(query), &changes], &read).await;
     if let Some(how) = difference("", &expected, &got) {
@@ -69,7 +69,15 @@ async fn read_after(wire: &mut Wire, steps: &[&str], read: &str) -> Vec<Reply> {
             return replies;
         }
     }
-    wire.query(read).await
+    without_effects(wire, read).await
+}
+
+/// A query may call `set_config`, and each run of it must start from the same settings.
+async fn without_effects(wire: &mut Wire, query: &str) -> Vec<Reply> {
+    wire.query("SAVEPOINT reading").await;
+    let replies = wire.query(query).await;
+    wire.query("ROLLBACK TO reading").await;
+    replies
 }
 
 const READERS_ZONE: &str = "SET LOCAL timezone = 'America/St_Johns';";
