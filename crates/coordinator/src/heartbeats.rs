@@ -9,7 +9,10 @@ use std::time::Duration;
 
 use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
-use protocol::{ClusterState, Command, Directive, HEARTBEAT, Member, Outage, Place, Watch, WriteGate};
+use protocol::{
+    ClusterState, Command, CopyAhead, Declined, Directive, HEARTBEAT, Member, Outage, Place, Report, Watch, Watermark,
+    WriteGate,
+};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -72,12 +75,28 @@ impl Heartbeats {
         self.watch.lock().has_two_whole_copies(self.now(), state, segment)
     }
 
+    pub fn check_watermark(&self, state: &ClusterState, segment: SegmentId, host: HostId, watermark: Watermark) {
+        self.watch.lock().check_watermark(state, segment, host, watermark);
+    }
+
+    pub fn copy_ahead(&self) -> Option<CopyAhead> {
+        self.watch.lock().copy_ahead()
+    }
+
     pub fn limps(&self, host: HostId) -> bool {
         self.watch.lock().limps(host)
     }
 
     pub fn outage(&self, state: &ClusterState) -> Outage {
         self.watch.lock().outage(self.now(), state)
+    }
+
+    pub fn relayed_reports(
+        &self,
+        state: &ClusterState,
+        answers: impl Iterator<Item = (CopyId, Result<Report, Declined>)>,
+    ) -> BTreeMap<CopyId, Report> {
+        self.watch.lock().relayed_reports(state, answers)
     }
 
     pub fn untidy(&self, state: &ClusterState) -> BTreeMap<StorageId, BTreeSet<SegmentId>> {
@@ -143,7 +162,7 @@ impl Leader {
         // In this order, a transaction that commits in between is in both, never in neither.
         let open = self.open.note(self.term());
         let applied = self.applied();
-        applied.state.directive(segment, open, self.heartbeats.watch.lock().last_report(segment, place))
+        self.heartbeats.watch.lock().directive(&applied.state, segment, place, open)
     }
 
     async fn keep_calling(self: Arc<Self>, (segment, place): CopyId, call_now: Arc<Notify>) {
@@ -153,9 +172,18 @@ impl Leader {
             let directive = self.directive_for(segment, place);
             let report = timeout(CALL_TIMEOUT, self.log.peers.network.call(&address, &directive)).await;
             let report = report.ok().and_then(Result::ok);
-            let answered = report.is_some();
-            if let Some(report) = report {
-                heartbeats.watch.lock().heard(heartbeats.now(), segment, place, report);
+            let answered = matches!(report, Some(Ok(_)));
+            match report {
+                Some(Ok(report)) => heartbeats.watch.lock().heard(heartbeats.now(), segment, place, report),
+                Some(Err(declined)) => {
+                    let applied = self.applied();
+                    heartbeats.watch.lock().declined(&applied.state, segment, place, declined);
+                    if applied.state.knows(declined.0) {
+                        // The next directive covers it. Each term's first call to a copy goes this way.
+                        continue;
+                    }
+                }
+                None => {}
             }
             if let Some(contact) = heartbeats.contacts.lock().get_mut(&(segment, place)) {
                 (contact.asked_at, contact.answered) = (Some(asked_at), answered);
@@ -166,10 +194,6 @@ impl Leader {
 
     /// Returns when the term is over.
     pub(crate) async fn act_on_reports(&self) {
-        // An entry with no commands puts the election in the history, even if the cluster is idle.
-        if self.log.propose(self.term(), Vec::new()).await.is_none() {
-            return;
-        }
         loop {
             sleep(DECISION_INTERVAL).await;
             let applied = self.applied();

@@ -13,36 +13,47 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::{ClusterConfig, Shape};
-use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot};
-use protocol::{ClusterState, Member, Place};
+use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError};
+use protocol::{ClusterState, Member, Place, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::raft::ReplicatedLog;
-use crate::{Coordinator, Founding, Leader};
+use crate::{Coordinator, Leader};
 
 const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
 const ROSTER_FILE: &str = "roster";
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The copies that a host should run, and which log says so.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Assignment {
-    pub founding: Founding,
-    pub copies: Vec<(SegmentId, Slot)>,
-}
-
-/// Waits until a host's assignment is other than `known`.
+/// Waits until the copies that a host should run are other than `known`.
 #[derive(Serialize, Deserialize)]
 pub struct AwaitAssignment {
     pub host: HostId,
     pub shape: Shape,
-    pub known: Option<Assignment>,
+    pub known: Option<Vec<(SegmentId, Slot)>>,
 }
 
 impl Call for AwaitAssignment {
     /// `None` if the host's configuration is of another shape than the cluster's.
-    type Reply = Option<Assignment>;
+    type Reply = Option<Vec<(SegmentId, Slot)>>;
     const NAME: &'static str = "await_assignment";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}
+
+/// Shows the leader the watermark of a copy that is not assigned to its host, and so gets no directives.
+#[derive(Serialize, Deserialize)]
+pub struct CheckWatermark {
+    /// This call can stop the cluster, and almost any few bytes would decode as its other fields.
+    pub shape: Shape,
+    pub segment: SegmentId,
+    pub host: HostId,
+    pub watermark: Watermark,
+}
+
+impl Call for CheckWatermark {
+    /// Whether the log knows this watermark, and every other that its leader has met.
+    type Reply = bool;
+    const NAME: &'static str = "check_watermark";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
 }
@@ -65,6 +76,8 @@ pub struct Survey {
     /// The others that are taking part in Raft.
     pub standbys: Vec<CoordinatorId>,
     pub roster: Roster,
+    /// Why the leader refuses every statement, if it does.
+    pub error: Option<SqlError>,
 }
 
 /// Every copy of every segment, in the order of the segments.
@@ -148,9 +161,22 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
             if shape != coordinator.config().shape() {
                 return Ok(None);
             }
-            leader.while_in_office(leader.membership_where(|_| Some(leader.assignment_of(host)) != known)).await?;
+            leader.while_in_office(leader.membership_where(|state| Some(state.copies_on(host)) != known)).await?;
             leader.confirm().await?;
-            Ok(Some(leader.assignment_of(host)))
+            Ok(Some(leader.applied().state.copies_on(host)))
+        }
+    });
+    let asked = coordinator.clone();
+    network.handle(move |CheckWatermark { shape, segment, host, watermark }| {
+        let coordinator = asked.clone();
+        async move {
+            let config = coordinator.config();
+            if shape != config.shape() || segment.0 >= config.segments() || usize::from(host.0) >= config.hosts.len() {
+                return Err(SqlError::corrupted("a watermark is of a copy that the cluster cannot have"));
+            }
+            let leader = coordinator.leader_here().await;
+            leader.heartbeats.check_watermark(&leader.applied().state, segment, host, watermark);
+            Ok(leader.confirm_and_check_log().await?.is_none())
         }
     });
     let asked = coordinator.clone();
@@ -161,11 +187,6 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
 }
 
 impl Leader {
-    fn assignment_of(&self, host: HostId) -> Assignment {
-        let applied = self.applied();
-        Assignment { founding: applied.history.founding(), copies: applied.state.copies_on(host) }
-    }
-
     /// The copies as the latest heartbeats found them.
     pub fn roster(&self) -> Roster {
         let (applied, heartbeats) = (self.applied(), &self.heartbeats);
@@ -181,7 +202,7 @@ impl Leader {
     }
 
     async fn survey(&self) -> Result<Survey> {
-        self.confirm().await?;
+        let error = self.confirm_and_check_log().await?;
         let peers = &self.log.peers;
         let standbys = join_all(peers.others().map(async |peer| self.log.term_of(peer).await.map(|_| peer)));
         let (standbys, asked) = tokio::join!(standbys, self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE));
@@ -189,7 +210,8 @@ impl Leader {
         for copy in &mut roster.copies {
             copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
         }
-        Ok(Survey { leader: peers.me, term: self.term(), standbys: standbys.into_iter().flatten().collect(), roster })
+        let standbys = standbys.into_iter().flatten().collect();
+        Ok(Survey { leader: peers.me, term: self.term(), standbys, roster, error })
     }
 }
 

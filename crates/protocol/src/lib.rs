@@ -14,6 +14,7 @@
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod lineage;
 mod membership;
 mod messages;
 mod outage;
@@ -24,8 +25,9 @@ mod state;
 mod watch;
 mod write_gate;
 
+pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place};
-pub use messages::{Compact, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
+pub use messages::{Compact, Declined, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
 pub use outage::Outage;
 pub use outcomes::TxnStatus;
 pub use placement::Layout;

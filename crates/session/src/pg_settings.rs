@@ -5,9 +5,12 @@
 
 use std::sync::Arc;
 
+use expr::{Column, Expr};
 use model::Type::{Bool, Text};
 use model::{Result, SqlError, SqlState, Type, Value};
 use parking_lot::Mutex;
+use plan::logical::Logical;
+use sql::Statement;
 use system::{Args, IntoValue, Module, NULL, array, function, relation};
 
 use crate::Session;
@@ -102,6 +105,76 @@ fn set_config(live: &Live, args: Args) -> Result<Value> {
     let shown = settings.get(&name)?.into_value();
     assignments.push(Assignment { name, value: value.map(str::to_owned), is_local });
     Ok(shown)
+}
+
+/// Makes `current_setting` see a `set_config` of the same statement.
+///
+/// Expressions are computed a column at a time, and PostgreSQL's a row at a time. The two agree when there is only
+/// one row, provided that `current_setting` is not computed while planning. Other statements are refused.
+pub(crate) fn order_reads(statement: &mut Statement) -> Result<()> {
+    let root = match statement {
+        Statement::Query(query) | Statement::CopyOut { query, .. } | Statement::Declare { query, .. } => {
+            &mut query.root
+        }
+        Statement::Write(write) => &mut write.query.root,
+        _ => return Ok(()),
+    };
+    let written = names_passed_to("set_config", root);
+    let may_be_written =
+        |read: &Option<String>| written.iter().any(|name| name.is_none() || read.is_none() || name == read);
+    if written.is_empty() || !names_passed_to("current_setting", root).iter().any(may_be_written) {
+        return Ok(());
+    }
+    let unsupported = || SqlError::unsupported("calling set_config and current_setting for the rows of a relation");
+    let mut node = root;
+    while let Logical::Project { input, exprs } = node {
+        while merge_projection(exprs, input) {}
+        // Whatever is left beneath is computed first, though it may have been written later.
+        if exprs.iter().any(|(_, expr)| expr.has_effect()) && !names_passed_to("current_setting", input).is_empty() {
+            return Err(unsupported());
+        }
+        exprs.iter_mut().for_each(|(_, expr)| keep_from_folding(expr));
+        node = input;
+    }
+    if *node == Logical::unit() { Ok(()) } else { Err(unsupported()) }
+}
+
+/// The binder computes a SELECT list's effects after its other outputs. This puts them back in one list, in the order
+/// in which they were written. Returns whether it removed a projection.
+fn merge_projection(outputs: &mut [(Column, Expr)], input: &mut Logical) -> bool {
+    let Logical::Project { input: lower_input, exprs: lower } = input else { return false };
+    let only_passes = outputs.iter().all(|(_, expr)| expr.as_column().is_some() || expr.columns().is_empty());
+    if !only_passes || lower.iter().any(|(_, expr)| expr.is_volatile()) {
+        return false;
+    }
+    for (_, output) in outputs {
+        if let Some((_, expr)) = lower.iter().find(|(column, _)| output.as_column() == Some(*column)) {
+            *output = expr.clone();
+        }
+    }
+    *input = std::mem::replace(&mut **lower_input, Logical::unit());
+    true
+}
+
+/// The setting that each call names, if that is a constant.
+fn names_passed_to(function_name: &str, root: &Logical) -> Vec<Option<String>> {
+    let mut names = Vec::new();
+    let mut note = |part: &Expr| match part {
+        Expr::Inquiry { function, args, .. } if function.name == function_name => names.push(match &args[0] {
+            Expr::Literal(Value::Text(name), _) => Some(name.to_lowercase()),
+            _ => None,
+        }),
+        _ => {}
+    };
+    root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+    names
+}
+
+fn keep_from_folding(expr: &mut Expr) {
+    if let Expr::Inquiry { function, .. } = expr {
+        function.is_volatile |= function.name == "current_setting";
+    }
+    expr.children_mut().into_iter().for_each(keep_from_folding);
 }
 
 impl Session {

@@ -115,14 +115,16 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.motion_buffer_bytes", "1048576", Kind::Integer(1, 4 << 20)),
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
+    setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
 ];
 
 /// Turning one of these settings off is short for adding its rules to `ledgerline.disabled_rules`.
-const RULE_SHORTHANDS: [(&str, &[Rule]); 4] = [
+const RULE_SHORTHANDS: [(&str, &[Rule]); 5] = [
     ("ledgerline.broadcast", &[Rule::BroadcastJoin]),
     ("ledgerline.early_aggregation", &[Rule::EagerAggregation, Rule::SemiJoinDeduplication]),
     ("ledgerline.hot_keys", &[Rule::SkewJoin, Rule::ParallelPrefixSum]),
     ("ledgerline.runtime_filters", &[Rule::RuntimeKeyFilter, Rule::RuntimeRangeFilter]),
+    ("ledgerline.speculative_subqueries", &[Rule::SpeculativeSubqueries]),
 ];
 
 fn is_ignored_hint(name: &str) -> bool {
@@ -278,6 +280,7 @@ impl Settings {
 
     pub(crate) fn planner_options(&self) -> planner::Options {
         planner::Options {
+            exact_subqueries: false,
             force_motions: self.is_on("ledgerline.force_motions"),
             exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),
@@ -309,6 +312,12 @@ pub(crate) fn check_allowed(name: &str, is_superuser: bool) -> Result<()> {
 pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
     let Some(definition) = definition(name) else {
         let is_users_own = name.contains('.') && !name.starts_with("ledgerline.");
+        if is_users_own && !name.split('.').all(is_identifier) {
+            return Err(SqlError::new(
+                SqlState::INVALID_NAME,
+                format!("invalid configuration parameter name \"{name}\""),
+            ));
+        }
         return if is_users_own || is_ignored_hint(name) { Ok(value.to_owned()) } else { Err(unrecognized(name)) };
     };
     let invalid = || {
@@ -343,6 +352,11 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
             _ => Err(invalid()),
         },
     }
+}
+
+fn is_identifier(word: &str) -> bool {
+    let may_start = |c: char| c.is_ascii_alphabetic() || c == '_' || !c.is_ascii();
+    word.starts_with(may_start) && word.chars().all(|c| may_start(c) || c.is_ascii_digit() || c == '$')
 }
 
 const TIME_UNITS: [(&str, u64); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];

@@ -3,9 +3,9 @@
 //! Time is passed in, as the time since this leader took office. It bears only on *when* something is proposed. A
 //! wrong suspicion costs some copying and never a commit, because [`ClusterState::apply`] checks each proposal.
 //!
-//! The driver calls each of [`ClusterState::copies`] with a [`Directive`](crate::Directive), one call at a time,
+//! The driver calls each of [`ClusterState::copies`] with a [`Watch::directive`], one call at a time,
 //! every [`HEARTBEAT`] and as soon as the segment's membership or last commit changes. It gives the answers to
-//! [`Watch::heard`], and several times a second proposes what [`Watch::decide`] returns and waits for the result.
+//! [`Watch::heard`] or [`Watch::declined`], and several times a second proposes what [`Watch::decide`] returns and waits for the result.
 
 mod cuts;
 mod limps;
@@ -26,7 +26,10 @@ pub use self::penalty::Penalty;
 use self::roles::{PRIMARY_SILENCE, Roles, Trouble};
 use self::sightings::Sightings;
 use self::spares::Spares;
-use crate::{ClusterState, Command, Member, Outage, Place, Report, WriteGate};
+use crate::{
+    ClusterState, Command, CopyAhead, Declined, Directive, Member, OpenTransactions, Outage, Place, Report, Watermark,
+    WriteGate,
+};
 
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
 /// With a heartbeat to report it, this is no more than a mirror may stall. So a cut is known as such before the mirror
@@ -45,11 +48,45 @@ pub struct Watch {
     last_decision: Duration,
     last_tidy: (Duration, CommitNumber),
     copies_known_at: Option<Epoch>,
+    /// The watermark with which each copy last declined a directive.
+    declined: BTreeMap<(SegmentId, Place), Watermark>,
+    copy_ahead: Option<CopyAhead>,
 }
 
 impl Watch {
     pub fn heard(&mut self, now: Duration, segment: SegmentId, place: Place, report: Report) {
         self.sightings.record(now, segment, place, report);
+    }
+
+    /// `state` must have been read after the answer came. If it knows the watermark, the next directive shows that.
+    pub fn declined(&mut self, state: &ClusterState, segment: SegmentId, place: Place, Declined(watermark): Declined) {
+        self.declined.insert((segment, place), watermark);
+        self.check_watermark(state, segment, place.host, watermark);
+    }
+
+    /// Takes note if the log does not know what some host holds. `state` must have been read after the watermark was.
+    pub fn check_watermark(&mut self, state: &ClusterState, segment: SegmentId, host: HostId, watermark: Watermark) {
+        if !state.knows(watermark) {
+            self.copy_ahead.get_or_insert(CopyAhead { segment, host, watermark });
+        }
+    }
+
+    /// The first such copy. Either this leader has been deposed or its log has lost commits, so for the rest of its
+    /// term it proposes nothing and must answer no statement.
+    pub fn copy_ahead(&self) -> Option<CopyAhead> {
+        self.copy_ahead
+    }
+
+    /// What to tell a copy next. `open` must have been noted before `state` was read.
+    pub fn directive(
+        &self,
+        state: &ClusterState,
+        segment: SegmentId,
+        place: Place,
+        open: OpenTransactions,
+    ) -> Directive {
+        let declined = self.declined.get(&(segment, place)).copied();
+        state.directive(segment, open, self.last_report(segment, place), declined)
     }
 
     pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {
@@ -65,6 +102,9 @@ impl Watch {
         oldest_snapshot: Option<CommitNumber>,
         gate: &mut WriteGate,
     ) -> Vec<Command> {
+        if self.copy_ahead.is_some() {
+            return Vec::new();
+        }
         let gap = now.saturating_sub(std::mem::replace(&mut self.last_decision, now));
         if gap > LONGEST_ATTENTIVE_GAP {
             self.sightings.excuse(now, gap);
@@ -102,6 +142,29 @@ impl Watch {
         Outage::given(state, |segment, place| {
             self.last_report(segment, place).filter(|_| self.sightings.silence(now, segment, place) < PRIMARY_SILENCE)
         })
+    }
+
+    /// What the copies that answered a standby hold. `state` must have been read after the answers came.
+    ///
+    /// A busy copy often declines a relayed directive, which the leader's own has overtaken, so its last report stands
+    /// in. One that the leader has never reached has no such report, but will follow the next directive.
+    pub fn relayed_reports(
+        &mut self,
+        state: &ClusterState,
+        answers: impl Iterator<Item = ((SegmentId, Place), Result<Report, Declined>)>,
+    ) -> BTreeMap<(SegmentId, Place), Report> {
+        let mut reports = BTreeMap::new();
+        for (copy @ (segment, place), answer) in answers {
+            let report = match answer {
+                Ok(report) => Some(report),
+                Err(declined) => {
+                    self.declined(state, segment, place, declined);
+                    self.last_report(segment, place).cloned()
+                }
+            };
+            reports.extend(report.map(|report| (copy, report)));
+        }
+        reports
     }
 
     /// Whether this member is answering, as the same process that was appointed.

@@ -270,21 +270,18 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// PostgreSQL lets a subquery use only keys that are plain columns. But the guard of a CASE brings in any.
+    /// As in PostgreSQL, a subquery may use only the keys that are plain columns.
     fn rewrite_deferred(&mut self, grouped: &Grouped, deferred: &mut Deferred) -> Result<()> {
-        if let Deferred::Subquery { plan, outer_columns, .. } = deferred {
-            let is_key = |column: Column| grouped.replacements.iter().any(|(key, _)| key.as_column() == Some(column));
-            if let Some(column) =
-                outer_columns.iter().find(|column| grouped.lost.contains(&column.id) && !is_key(**column))
-            {
-                let name = self.columns.name(column.id);
-                return Err(grouping_error(format!("subquery uses ungrouped column \"{name}\" from outer query")));
-            }
+        if let Deferred::Subquery { plan, .. } = deferred {
             let mut replacement = |part: &Expr| {
-                let found = grouped.replacements.iter().find(|(key, _)| key == part && !key.columns().is_empty());
+                let found = grouped.replacements.iter().find(|(key, _)| key == part && key.as_column().is_some());
                 found.map(|(_, new)| new.clone())
             };
             plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut replacement)));
+            if let Some(column) = plan.free_columns().into_iter().find(|column| grouped.lost.contains(&column.id)) {
+                let name = self.columns.name(column.id);
+                return Err(grouping_error(format!("subquery uses ungrouped column \"{name}\" from outer query")));
+            }
         }
         self.rewrite_over_groups(grouped, deferred.exprs_mut())
     }

@@ -1,0 +1,243 @@
+//! Moves subqueries above the nodes that drop rows, so that they are not computed for those rows.
+//!
+//! The binder joins a subquery in where it is written. PostgreSQL evaluates one where its value is first needed: after
+//! ORDER BY and LIMIT, and after the filters and joins of a query into which a view or derived table has been merged.
+//! So a subquery, and whatever is computed from it, is taken out of the plan and carried upwards as *pending*, until
+//! a node reads it or cannot be passed.
+//!
+//! Invariant: a plan with its pending columns attached has the rows of the original, and at least its columns.
+
+use expr::{Column, Expr, SortKey};
+use model::{Rule, Rules};
+use plan::Columns;
+use plan::logical::{JoinKind, Logical};
+
+use super::reuse::Kept;
+use super::{is_subquery, pass_on};
+use crate::scalar::{ColumnSet, columns_of, ids, rename};
+
+/// A join may also multiply rows, so subqueries pass joins only in an exact plan, which must not fail needlessly.
+pub(super) fn postpone_subqueries(root: Logical, columns: &mut Columns, rules: &Rules, is_exact: bool) -> Logical {
+    Postponer { columns, rules, is_exact }.settled(root)
+}
+
+#[derive(Clone)]
+enum Computation {
+    Subquery(JoinKind, Box<Logical>),
+    Column(Column, Expr),
+}
+
+#[derive(Clone)]
+struct Pending {
+    computation: Computation,
+    reads: ColumnSet,
+    makes: ColumnSet,
+}
+
+impl Pending {
+    fn subquery(kind: JoinKind, plan: Logical) -> Pending {
+        let mut reads = ids(&plan.free_columns());
+        let mut makes = ids(&plan.outputs());
+        if let JoinKind::Mark { mark, test } = &kind {
+            reads.extend(test.columns());
+            makes = ids(&[*mark]);
+        }
+        Pending { computation: Computation::Subquery(kind, Box::new(plan)), reads, makes }
+    }
+
+    fn column(column: Column, expr: Expr) -> Pending {
+        Pending { reads: expr.columns(), makes: ids(&[column]), computation: Computation::Column(column, expr) }
+    }
+}
+
+/// A plan, and the columns that have yet to be added to it, each after those that it reads.
+struct Partial {
+    plan: Logical,
+    pending: Vec<Pending>,
+    /// The CTEs that pending subqueries may read, innermost first. They will enclose the last of those.
+    ctes: Vec<Kept>,
+}
+
+impl Partial {
+    fn complete(plan: Logical) -> Partial {
+        Partial { plan, pending: Vec::new(), ctes: Vec::new() }
+    }
+
+    fn is_waited_for_by(&self, expr: &Expr) -> bool {
+        let read = expr.columns();
+        self.pending.iter().any(|pending| !pending.makes.is_disjoint(&read))
+    }
+
+    fn map(self, above: impl FnOnce(Logical) -> Logical) -> Partial {
+        Partial { plan: above(self.plan), ..self }
+    }
+
+    /// The conjuncts that wait for nothing go first.
+    fn filter(self, predicate: Expr) -> Partial {
+        let (late, early): (Vec<_>, Vec<_>) =
+            predicate.into_conjuncts().into_iter().partition(|conjunct| self.is_waited_for_by(conjunct));
+        let filtered = self.map(|plan| plan.filter(Expr::all(early))).attach(columns_of(&late));
+        filtered.map(|plan| plan.filter(Expr::all(late)))
+    }
+
+    /// These columns, and those that they are computed from.
+    fn with_sources(&self, mut columns: ColumnSet) -> ColumnSet {
+        for pending in self.pending.iter().rev() {
+            if !pending.makes.is_disjoint(&columns) {
+                columns.extend(&pending.reads);
+            }
+        }
+        columns
+    }
+
+    fn attach(mut self, columns: ColumnSet) -> Partial {
+        let needed = self.with_sources(columns);
+        let due = self.pending.extract_if(.., |pending| !pending.makes.is_disjoint(&needed)).collect();
+        let ctes = if self.pending.is_empty() { std::mem::take(&mut self.ctes) } else { Vec::new() };
+        self.map(|plan| Partial { plan, pending: due, ctes }.attach_all())
+    }
+
+    fn attach_all(self) -> Logical {
+        let mut plan = self.plan;
+        // Columns that do not read each other share a projection.
+        let mut computed: Vec<(Column, Expr)> = Vec::new();
+        for Pending { computation, reads, .. } in self.pending {
+            if computed.iter().any(|(column, _)| reads.contains(&column.id)) {
+                plan = plan.extend(std::mem::take(&mut computed));
+            }
+            match computation {
+                Computation::Subquery(kind, subquery) => plan = plan.join(kind, *subquery, Expr::TRUE),
+                Computation::Column(column, expr) => computed.push((column, expr)),
+            }
+        }
+        self.ctes.into_iter().fold(plan.extend(computed), |body, cte| cte.around(body))
+    }
+}
+
+/// The nearest node above that drops rows, if nothing in between stops a subquery from reaching it.
+#[derive(Clone, Copy, PartialEq)]
+enum Goal {
+    None,
+    FilterOrJoin,
+    Limit,
+}
+
+struct Postponer<'a> {
+    columns: &'a mut Columns,
+    rules: &'a Rules,
+    is_exact: bool,
+}
+
+impl Postponer<'_> {
+    fn settled(&mut self, node: Logical) -> Logical {
+        self.postpone(node, Goal::None).attach_all()
+    }
+
+    fn postpone(&mut self, mut node: Logical, goal: Goal) -> Partial {
+        match node {
+            Logical::Join { kind, left, right, .. }
+                if is_subquery(&kind) && goal != Goal::None && !is_volatile(&kind, &right) =>
+            {
+                let mut partial = self.postpone(*left, goal);
+                partial.pending.push(Pending::subquery(kind, self.settled(*right)));
+                partial
+            }
+            Logical::Project { input, exprs }
+                if goal != Goal::None && !exprs.iter().any(|(_, expr)| expr.is_volatile()) =>
+            {
+                project(self.postpone(*input, goal), exprs)
+            }
+            Logical::With { cte, definition, body } if goal != Goal::None && definition.free_columns().is_empty() => {
+                let mut body = self.postpone(*body, Goal::FilterOrJoin);
+                body.ctes.push(Kept::new(cte, self.settled(*definition)));
+                body.attach(ColumnSet::new())
+            }
+            Logical::Filter { input, predicate } => self.postpone(*input, Goal::FilterOrJoin).filter(predicate),
+            Logical::Sort { input, keys } if goal == Goal::Limit => {
+                let input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
+                input.map(|input| Logical::Sort { input: Box::new(input), keys })
+            }
+            Logical::Limit { input, offset, limit: limit @ Some(_) }
+                if self.is_exact || self.rules.is_enabled(Rule::SubqueryAfterLimit) =>
+            {
+                let mut input = self.postpone(*input, Goal::Limit);
+                if !self.is_exact && !input.pending.is_empty() {
+                    self.rules.record(Rule::SubqueryAfterLimit);
+                }
+                let keys = if input.pending.is_empty() { Vec::new() } else { expose_order(&mut input.plan) };
+                let limited = input.map(|input| Logical::Limit { input: Box::new(input), offset, limit }).attach_all();
+                // A join does not keep the order of its rows.
+                Partial::complete(if keys.is_empty() {
+                    limited
+                } else {
+                    Logical::Sort { input: Box::new(limited), keys }
+                })
+            }
+            Logical::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left), left, right, condition }
+                if self.is_exact =>
+            {
+                let left = self.postpone(*left, Goal::FilterOrJoin).attach(ids(&right.free_columns()));
+                let right = self.postpone(*right, Goal::FilterOrJoin);
+                if kind == JoinKind::Left {
+                    return self.left_join(left, right, condition);
+                }
+                let right = right.attach(condition.columns());
+                let mut joined = left.attach(condition.columns()).map(|left| left.join(kind, right.plan, condition));
+                joined.pending.extend(right.pending);
+                joined.ctes.extend(right.ctes);
+                joined
+            }
+            _ => {
+                for input in node.inputs_mut() {
+                    *input = self.settled(input.take());
+                }
+                Partial::complete(node)
+            }
+        }
+    }
+
+    /// A subquery in an outer join's condition is asked about pairs of rows, and those exist only inside the join.
+    /// So the condition becomes a filter of the right side, which is then LATERAL, with a copy of each such subquery.
+    fn left_join(&mut self, left: Partial, mut right: Partial, mut condition: Expr) -> Partial {
+        let needed = left.with_sources(condition.columns());
+        let pending = left.pending.iter().filter(|pending| !pending.makes.is_disjoint(&needed)).cloned().collect();
+        let originals = Partial { pending, ..Partial::complete(Logical::unit()) };
+        let (copies, renamed) = originals.attach_all().duplicate(self.columns);
+        rename(&mut condition, &renamed);
+        right.pending.extend(self.postpone(copies, Goal::FilterOrJoin).pending);
+        if right.is_waited_for_by(&condition) {
+            right = right.filter(std::mem::replace(&mut condition, Expr::TRUE));
+        }
+        left.map(|left| left.join(JoinKind::Left, right.attach_all(), condition))
+    }
+}
+
+/// How often a volatile subquery is evaluated shows in the answer, so it stays where it was written.
+fn is_volatile(kind: &JoinKind, subquery: &Logical) -> bool {
+    subquery.is_volatile() || matches!(kind, JoinKind::Mark { test, .. } if test.is_volatile())
+}
+
+/// Computes now what can be, and leaves the rest pending.
+fn project(mut input: Partial, exprs: Vec<(Column, Expr)>) -> Partial {
+    let (late, mut early): (Vec<_>, Vec<_>) = exprs.into_iter().partition(|(_, expr)| input.is_waited_for_by(expr));
+    let computed = late.into_iter().filter(|(column, expr)| expr.as_column() != Some(*column));
+    input.pending.extend(computed.map(|(column, expr)| Pending::column(column, expr)));
+    if !input.pending.is_empty() {
+        let read: ColumnSet = input.pending.iter().flat_map(|pending| pending.reads.iter().copied()).collect();
+        pass_on(&mut early, input.plan.outputs().into_iter().filter(|column| read.contains(&column.id)));
+    }
+    input.map(|plan| plan.project(early))
+}
+
+/// The keys of the sort that a limit would take its rows from. The plan now outputs their columns.
+fn expose_order(plan: &mut Logical) -> Vec<SortKey> {
+    match plan {
+        Logical::Sort { keys, .. } => keys.clone(),
+        Logical::Project { input, exprs } => {
+            let keys = expose_order(input);
+            pass_on(exprs, super::used_among(keys.iter().map(|key| &key.expr), &input.outputs()));
+            keys
+        }
+        _ => Vec::new(),
+    }
+}
