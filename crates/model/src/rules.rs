@@ -106,6 +106,8 @@ pub enum Rule {
     RuntimeKeyFilter,
     /// Filters a scan by the least or greatest value that a join's build side turns out to have.
     RuntimeRangeFilter,
+    /// Builds on a side that is small and far cheaper than the other, so that the other is skipped if it is empty.
+    CheapSideBuild,
     /// Moves a WITH query into the probe side that alone reads it, so that it can be skipped with that side.
     CteSinking,
 

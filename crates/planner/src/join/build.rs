@@ -10,7 +10,7 @@ use plan::logical::JoinKind;
 use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter, RuntimeFilterId};
 
 use super::graph::{Condition, Operand};
-use super::placement::Placement;
+use super::placement::{Placement, build_sides};
 use super::search::{Search, Step, Way, WayId};
 use super::split::{LEFT, RIGHT, Split};
 use super::{Joined, is_within};
@@ -22,6 +22,9 @@ use crate::scalar::{ColumnSet, widened_column};
 
 /// Rows with a NULL key are dropped before they move, if they can match nothing and are at least this fraction.
 const DROPPED_NULLS: f64 = 0.1;
+/// A side is cheap if it has no more rows than this, and costs no more than this fraction of the other side.
+const CHEAP_SIDE_ROWS: f64 = 1000.0;
+const CHEAP_SIDE_COST: f64 = 0.05;
 
 pub fn winners(planner: &mut Planner, search: &Search, wanted: &ColumnSet) -> Result<Joined> {
     let graph = search.graph;
@@ -74,6 +77,8 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
         }
         Step::Join { inputs, placement, build } => {
             let split = split_of(search, inputs);
+            let swaps = should_build_on_probe_side(planner, search, &split, inputs, build);
+            let build = if swaps { 1 - build } else { build };
             let mut sides = Vec::new();
             for side in [build, 1 - build] {
                 let input = path(planner, search, search.way(inputs[side]))?;
@@ -99,6 +104,7 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
             let size = split.size(input_rows);
             let joined = Path::new(operator, sides, way.locus, way.rows * size.joined / size.rows, 0.0);
             let joined = search.placer.rule_of(&split, &placement).into_iter().fold(joined, Path::made_by);
+            let joined = if swaps { joined.made_by(Rule::CheapSideBuild) } else { joined };
             let path = match conjunction(&split.filters) {
                 Some(predicate) => planner.filter(joined, &predicate, size.rows / size.joined),
                 None => joined,
@@ -107,6 +113,35 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
             Path { cost: way.cost, ..path }
         }
     })
+}
+
+/// The search builds on whichever side makes the smaller hash table, however much work that side takes. But a build side
+/// is computed first, so if the other is small and cheap it had better go first: when it is empty, all that work is skipped.
+fn should_build_on_probe_side(
+    planner: &Planner,
+    search: &Search,
+    split: &Split,
+    inputs: [WayId; 2],
+    build: usize,
+) -> bool {
+    let probe = 1 - build;
+    let ways = inputs.map(|input| search.way(input));
+    let probe_rows = ways[probe].rows.max(search.graph.cautious_rows(ways[probe].set));
+    needs_a_match(split, build)
+        && build_sides(split).contains(&probe)
+        && probe_rows <= CHEAP_SIDE_ROWS
+        && ways[probe].cost <= CHEAP_SIDE_COST * ways[build].cost
+        && !planner.is_in_recursion()
+        && planner.rules().is_enabled(Rule::CheapSideBuild)
+}
+
+/// Whether a side's rows affect the result only if they match a row of the other side.
+fn needs_a_match(split: &Split, side: usize) -> bool {
+    match split.kind {
+        JoinKind::Inner | JoinKind::Semi => true,
+        JoinKind::Full => false,
+        _ => side == RIGHT,
+    }
 }
 
 fn join(split: &Split, build: usize, runtime_filters: Vec<RuntimeFilter>) -> Join {
@@ -148,12 +183,10 @@ fn moved(
     side: usize,
     width: f64,
 ) -> Result<Path> {
-    let needs_a_match = match split.kind {
-        JoinKind::Inner | JoinKind::Semi => true,
-        JoinKind::Full => false,
-        _ => side == RIGHT,
-    };
-    if needs_a_match && placement.moves[side] != Move::Stay && planner.rules().is_enabled(Rule::NullKeyFilter) {
+    if needs_a_match(split, side)
+        && placement.moves[side] != Move::Stay
+        && planner.rules().is_enabled(Rule::NullKeyFilter)
+    {
         for key in split.keys().iter().filter(|key| !key.nulls_equal) {
             let Operand { expr, profile, .. } = key.operands[side];
             if profile.null_fraction >= DROPPED_NULLS {
