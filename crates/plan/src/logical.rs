@@ -258,6 +258,11 @@ impl Logical {
         Logical::Aggregate { input: Box::new(self), keys, aggregates }
     }
 
+    /// Whether it calls a function that has an effect, and so must not be run twice.
+    pub fn has_effect(&self) -> bool {
+        self.exprs().into_iter().any(Expr::has_effect) || self.inputs().into_iter().any(Logical::has_effect)
+    }
+
     pub fn outputs(&self) -> Vec<Column> {
         fn firsts<T>(pairs: &[(Column, T)]) -> Vec<Column> {
             pairs.iter().map(|(column, _)| *column).collect()

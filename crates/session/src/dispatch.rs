@@ -138,7 +138,9 @@ impl Dispatch {
         mut client_data: Option<mpsc::Receiver<Result<Batch>>>,
     ) -> Result<Finished> {
         // A client's data cannot be asked for twice, and a lost primary takes a transaction's earlier writes with it.
-        let is_repeatable = client_data.is_none() && self.view.work.statements.is_empty();
+        // Nor does a failed attempt undo what `set_config` or `pg_cancel_backend` did.
+        let is_repeatable =
+            client_data.is_none() && self.view.work.statements.is_empty() && !self.query.root.has_effect();
         let (mut give_up_at, mut pause, mut second_chance) = (None, FIRST_PAUSE, None);
         loop {
             let error = tokio::select! {

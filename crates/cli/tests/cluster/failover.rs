@@ -207,3 +207,27 @@ async fn a_copy_that_missed_commits_is_never_promoted() {
     let count = eventually("the segment is back", async || session.try_rows("SELECT count(*) FROM t").await.ok());
     assert_eq!(count.await, ["1000"]);
 }
+
+#[tokio::test]
+async fn a_statement_with_an_effect_is_not_run_again_after_a_failover() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t AS SELECT generate_series(1, 100) AS n; SET application_name = ''").await;
+    let append = "WITH named AS MATERIALIZED (
+                      SELECT set_config(name, setting || '!', false) AS name FROM pg_settings WHERE name = 'application_name')
+                  SELECT name FROM named WHERE length(name) IN (SELECT n FROM t) UNION SELECT name FROM named";
+    assert_eq!(session.value(append).await, "!");
+
+    let primary = cluster.status().await.one(Role::Primary).alone();
+    primary.pause();
+    let outcome = session.try_rows(append).await;
+    primary.resume();
+    let expected = match &outcome {
+        Ok(_) => "!!",
+        Err(error) => {
+            assert_eq!(testbed::sqlstate(error), Some("40001"));
+            "!"
+        }
+    };
+    assert_eq!(session.value("SHOW application_name").await, expected);
+}

@@ -82,8 +82,7 @@ pub fn decorrelate(
 
 /// A speculative statement may be run twice, so one that calls `set_config` or the like is exact from the start.
 fn may_speculate(root: &Logical, rules: &Rules) -> bool {
-    rules.is_enabled(Rule::SpeculativeSubqueries)
-        && !contains(root, &|node| node.exprs().into_iter().any(Expr::has_effect))
+    rules.is_enabled(Rule::SpeculativeSubqueries) && !root.has_effect()
 }
 
 /// Whether a statement's first plan is speculative, and could raise an error that an exact one would not.

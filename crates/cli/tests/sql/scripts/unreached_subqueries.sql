@@ -77,7 +77,7 @@ SELECT count(*), count(DISTINCT i), sum(x) FROM target;
 
 -- A call of set_config is made once too.
 SET application_name = 'once';
-WITH named AS MATERIALIZED (SELECT set_config('application_name', current_setting('application_name') || '!', false) AS name) SELECT name, (SELECT sum(10 / x) FROM u WHERE k = length(name) - 3) FROM named UNION ALL SELECT name, 0 FROM named;
+WITH named AS MATERIALIZED (SELECT set_config(name, setting || '!', false) AS name FROM pg_settings WHERE name = 'application_name') SELECT name, (SELECT sum(10 / x) FROM u WHERE k = length(name) - 3) FROM named UNION ALL SELECT name, 0 FROM named;
 SHOW application_name;
 
 -- A count from a subquery is checked as a constant one is.
