@@ -29,7 +29,6 @@ use model::config::ClusterConfig;
 use model::{CoordinatorId, HostId, SegmentId};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
-use serde::{Deserialize, Serialize};
 use trust::{Secrets, SecretsFolder};
 
 pub const CONFIG_FILE: &str = "cluster.toml";
@@ -38,7 +37,7 @@ const TRASH: &str = "trash";
 const LOG_BYTES: u64 = 16 << 20;
 
 /// One of a host's processes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Process {
     Host,
     Coordinator(CoordinatorId),
@@ -66,7 +65,7 @@ impl fmt::Display for Process {
 }
 
 /// What a process has left on disk for `status`.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Notes {
     pub error: Option<String>,
     pub last_scrub: Option<SystemTime>,
@@ -112,7 +111,7 @@ impl ClusterFolder {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct HostFolder(pub PathBuf);
 
 impl HostFolder {

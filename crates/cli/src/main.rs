@@ -4,6 +4,7 @@ mod declare_lost;
 mod demo;
 mod down;
 mod folder;
+mod format;
 mod host;
 mod leader;
 mod secrets;

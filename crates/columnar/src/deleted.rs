@@ -8,7 +8,6 @@ use std::sync::Arc;
 use memory::{PageFile, Pageable};
 use model::Result;
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 /// The two parts are disjoint.
 #[derive(Clone, Default)]
@@ -17,10 +16,10 @@ pub struct Deleted {
     pub recent: Option<Arc<RoaringBitmap>>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct SettledDeletes {
-    count: u64,
-    rows: Pageable<RoaringBitmap>,
+    pub(crate) count: u64,
+    pub(crate) rows: Pageable<RoaringBitmap>,
 }
 
 impl Deleted {

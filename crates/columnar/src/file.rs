@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use memory::{PageFile, Pageable};
 use model::{ColumnNumber, Result, SqlError, Type};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Deleted;
@@ -25,7 +24,7 @@ pub trait FileBytes: Send + Sync {
 }
 
 /// What the log records about a file, and a segment keeps at hand for each: enough to skip the file.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct FileSummary {
     pub rows: u32,
     pub bytes: u64,
@@ -35,7 +34,7 @@ pub struct FileSummary {
     pub(crate) columns: Pageable<Vec<ColumnSummary>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct ColumnSummary {
     pub number: ColumnNumber,
     pub ty: Type,
@@ -73,11 +72,11 @@ impl VisibleFile {
 }
 
 /// A stretch of a file, and the checksum that its bytes must have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Extent {
     pub offset: u32,
     pub length: u32,
-    checksum: u32,
+    pub(crate) checksum: u32,
 }
 
 impl Extent {

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, StringArray};
+use arrow::array::Array;
 use foldhash::HashMap;
 use memory::Global;
 use model::dictionary::DictionaryValues;
-use model::{Result, SqlError};
+use model::{Result, SqlError, codec};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use crate::VisibleFile;
 use crate::encoding::SymbolTable;
@@ -16,11 +15,10 @@ use crate::file::Extent;
 use crate::zone::Zone;
 
 /// The footer's first byte. It covers the whole file.
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// At 40 bytes for each column of a block, enough for 1.6 billion values.
 const CACHE_BYTES: usize = 16 << 20;
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Footer {
     /// The first row of each block, and then the number of rows.
     pub block_starts: Vec<u32>,
@@ -30,16 +28,14 @@ pub(crate) struct Footer {
     pub sketch: Option<Extent>,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct ColumnIndex {
     pub blocks: Vec<BlockEntry>,
     /// What the codes in the column's blocks stand for.
-    #[serde(with = "strings")]
     pub dictionary: Option<DictionaryValues>,
     pub symbols: Option<SymbolTable>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct BlockEntry {
     pub zone: Zone,
     /// Empty if the zone says all there is to say.
@@ -56,7 +52,9 @@ impl Footer {
     }
 
     pub fn encode(&self) -> Result<Vec<u8>> {
-        postcard::to_extend(self, vec![FORMAT_VERSION]).map_err(|error| SqlError::internal(error.to_string()))
+        let mut bytes = vec![FORMAT_VERSION];
+        codec::append(self, &mut bytes).map_err(|error| SqlError::internal(error.to_string()))?;
+        Ok(bytes)
     }
 
     pub fn cached(file: &VisibleFile) -> Option<Arc<Footer>> {
@@ -74,7 +72,7 @@ impl Footer {
 
     fn read(file: &VisibleFile) -> Result<Footer> {
         match file.summary.footer.read(&*file.bytes)?.split_first() {
-            Some((&FORMAT_VERSION, body)) => postcard::from_bytes(body)
+            Some((&FORMAT_VERSION, body)) => codec::from_bytes(body)
                 .map_err(|error| SqlError::corrupted(format!("invalid footer in a table's file: {error}"))),
             _ => Err(SqlError::corrupted("a table's file has a format that this version of Ledgerline cannot read")),
         }
@@ -126,22 +124,5 @@ impl Cache {
         }
         self.young_bytes += bytes;
         self.young.insert(key, footer);
-    }
-}
-
-/// Stores a dictionary's values as a list of strings.
-mod strings {
-    use serde::{Deserializer, Serializer};
-
-    use super::*;
-
-    pub fn serialize<S: Serializer>(values: &Option<DictionaryValues>, serializer: S) -> Result<S::Ok, S::Error> {
-        let strings = values.as_ref().map(|values| values.strings().iter().flatten().collect::<Vec<_>>());
-        strings.serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<DictionaryValues>, D::Error> {
-        let strings = Option::<Vec<&str>>::deserialize(deserializer)?;
-        Ok(strings.map(|strings| DictionaryValues::new(&StringArray::from_iter_values(strings))))
     }
 }

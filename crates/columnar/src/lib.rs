@@ -20,6 +20,7 @@ mod deleted;
 mod encoding;
 mod file;
 mod footer;
+mod format;
 mod key_filter;
 mod mask;
 mod scan;

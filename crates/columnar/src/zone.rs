@@ -10,12 +10,11 @@ use std::borrow::Cow;
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::*;
 use model::{Interval, Layout, Numeric, Value};
-use serde::{Deserialize, Serialize};
 
 use crate::encoding::Strings;
 
 /// If every row is NULL, `min` is above `max`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Zone {
     pub min: i64,
     pub max: i64,

@@ -20,7 +20,6 @@ use model::call::{Call, Lane};
 use model::{CoordinatorId, SqlError};
 use parking_lot::Mutex;
 use protocol::{Declined, Directive, Outage, Penalty, Place, Report};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Leader;
@@ -36,8 +35,7 @@ const COPY_PATIENCE: Duration = Duration::from_secs(1);
 const RELAY_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Has a standby deliver these heartbeats. A directive does no harm late or twice, whoever brings it.
-#[derive(Serialize, Deserialize)]
-struct RelayDirectives(Vec<(Place, Directive)>);
+pub(crate) struct RelayDirectives(pub(crate) Vec<(Place, Directive)>);
 
 impl Call for RelayDirectives {
     /// In the same order, with `None` for a copy that did not answer.

@@ -12,34 +12,33 @@ use imbl::Vector;
 use model::config::ClusterConfig;
 use model::{CommitNumber, CoordinatorId, HostId, SegmentId, Term};
 use protocol::{Member, Membership};
-use serde::{Deserialize, Serialize};
 
 /// Losing a host of four segments, and having it back, takes about fifty.
 const MOST_EVENTS: usize = 2000;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct History {
-    events: Vector<Event>,
-    forgotten: u64,
+    pub(crate) events: Vector<Event>,
+    pub(crate) forgotten: u64,
     /// The last term whose leader was noted.
-    term: Term,
+    pub(crate) term: Term,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Event {
     pub at: SystemTime,
     pub term: Term,
     pub change: Change,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Change {
     Elected(CoordinatorId),
     Copy { segment: SegmentId, host: HostId, fate: Fate },
 }
 
 /// What became of one copy of a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fate {
     /// It stopped being the primary, and did not stay on as the mirror.
     PrimaryLost,

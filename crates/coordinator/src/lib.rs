@@ -18,6 +18,7 @@
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
 mod compaction;
+mod format;
 mod handover;
 mod heartbeats;
 mod history;

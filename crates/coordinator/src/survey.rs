@@ -13,9 +13,8 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::{ClusterConfig, Shape};
-use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError};
+use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
 use protocol::{ClusterState, Member, Place, Watermark};
-use serde::{Deserialize, Serialize};
 
 use crate::raft::ReplicatedLog;
 use crate::{Coordinator, Leader};
@@ -25,7 +24,6 @@ const ROSTER_FILE: &str = "roster";
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Waits until the copies that a host should run are other than `known`.
-#[derive(Serialize, Deserialize)]
 pub struct AwaitAssignment {
     pub host: HostId,
     pub shape: Shape,
@@ -41,7 +39,6 @@ impl Call for AwaitAssignment {
 }
 
 /// Shows the leader the watermark of a copy that is not assigned to its host, and so gets no directives.
-#[derive(Serialize, Deserialize)]
 pub struct CheckWatermark {
     /// This call can stop the cluster, and almost any few bytes would decode as its other fields.
     pub shape: Shape,
@@ -59,7 +56,6 @@ impl Call for CheckWatermark {
 }
 
 /// Has the leader call every process that it directs, and say who answered.
-#[derive(Serialize, Deserialize)]
 pub struct TakeSurvey;
 
 impl Call for TakeSurvey {
@@ -69,7 +65,7 @@ impl Call for TakeSurvey {
     const CANCELLABLE: bool = true;
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Survey {
     pub leader: CoordinatorId,
     pub term: model::Term,
@@ -81,13 +77,13 @@ pub struct Survey {
 }
 
 /// Every copy of every segment, in the order of the segments.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Roster {
     pub epoch: Epoch,
     pub copies: Vec<CopyStatus>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct CopyStatus {
     pub segment: SegmentId,
     pub place: Place,
@@ -136,13 +132,13 @@ impl Roster {
     }
 
     fn read(dir: &Path) -> Option<Roster> {
-        postcard::from_bytes(&std::fs::read(dir.join(ROSTER_FILE)).ok()?).ok()
+        codec::from_bytes(&std::fs::read(dir.join(ROSTER_FILE)).ok()?).ok()
     }
 
     /// Not flushed: it is only ever shown to a person.
     fn write(&self, dir: &Path) -> std::io::Result<()> {
         let draft = dir.join(ROSTER_FILE).with_extension("new");
-        std::fs::write(&draft, postcard::to_stdvec(self).map_err(std::io::Error::other)?)?;
+        std::fs::write(&draft, codec::to_bytes(self)?)?;
         std::fs::rename(draft, dir.join(ROSTER_FILE))
     }
 }

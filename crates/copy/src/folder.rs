@@ -14,7 +14,6 @@ use std::path::{Component, Path, PathBuf};
 
 use model::{HostId, Result, SqlError, SqlState};
 use plan::{FileVersion, LoadFile};
-use serde::{Deserialize, Serialize};
 
 /// The list is part of the plan, which every segment holds.
 pub(crate) const MAX_FILES: usize = 20_000;
@@ -27,7 +26,7 @@ pub struct LoadFolder {
     pub path: Option<PathBuf>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Listed {
     pub version: FileVersion,
     /// It is the same on every host that mounts the file.

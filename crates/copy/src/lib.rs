@@ -7,6 +7,7 @@
 //! [`share_out`] gives every file its readers, and a [`FileSplitter`] or a [`ParquetReader`] reads it.
 
 mod folder;
+mod format;
 mod marks;
 mod parquet;
 mod parser;

@@ -6,13 +6,12 @@ use std::sync::Arc;
 use model::call::Address;
 use model::{Batch, QueryId, Result, RuleSet, Site};
 use plan::physical::{NodeMetrics, Plan};
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::{LoadTally, Tables};
 
 /// What every site of a query is told.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Job {
     pub query: QueryId,
     pub plan: Arc<Plan>,
@@ -28,7 +27,7 @@ pub struct Job {
     pub tuning: Tuning,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// For tests: whatever can spill does.
     pub force_spill: bool,
@@ -40,7 +39,7 @@ pub struct Tuning {
     pub reencode: Option<NonZeroU32>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct JobReport {
     pub metrics: Vec<NodeMetrics>,
     /// Whether the statement added or deleted any row on this segment.

@@ -12,6 +12,7 @@
 pub mod aggregate;
 mod clustered;
 mod coalesce;
+mod format;
 mod job;
 mod join;
 mod limit;

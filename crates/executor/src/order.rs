@@ -12,12 +12,11 @@ use futures::stream::FuturesUnordered;
 use interconnect::Network;
 use model::call::{Address, Call, Lane};
 use model::{Result, SegmentId, SegmentStamp, Site, SqlError};
-use serde::{Deserialize, Serialize};
 
 use crate::{Job, JobReport};
 
 /// The call to a primary. It returns when that segment has done its share, and so have those that it was passed on to.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct RunJob {
     pub job: Job,
     pub stamp: SegmentStamp,

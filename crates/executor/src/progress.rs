@@ -15,7 +15,6 @@ use model::call::{Call, Lane};
 use model::{QueryId, SqlError};
 use parking_lot::Mutex;
 use plan::physical::{Gang, Node, NodeId, NodeMetrics, Operator, Plan};
-use serde::{Deserialize, Serialize};
 
 use crate::phases;
 use crate::run::Run;
@@ -26,7 +25,7 @@ pub const SLOW_QUERY: Duration = Duration::from_secs(1);
 const NEARLY_DONE: f64 = 0.95;
 
 /// Asks a site about all of its jobs.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct ListJobs {
     pub with_nodes: bool,
 }
@@ -37,7 +36,7 @@ impl Call for ListJobs {
     const LANE: Lane = Lane::Queries;
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct JobProgress {
     pub query: QueryId,
     /// From 0 to 1.
@@ -50,7 +49,7 @@ pub struct JobProgress {
 }
 
 /// What a COPY has got through on one site.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct LoadTally {
     pub file_bytes: u64,
     pub rows: u64,

@@ -4,11 +4,10 @@
 //! two-stage aggregate is likewise two ordinary aggregates, so no hidden state crosses a motion.
 
 use model::Type;
-use serde::{Deserialize, Serialize};
 
 use crate::{Column, Expr};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum AggregateFunction {
     /// With no argument, the rows; with one, the rows where it is not NULL.
     Count,
@@ -35,7 +34,7 @@ pub enum AggregateFunction {
     Mode,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Aggregate {
     pub function: AggregateFunction,
     pub args: Vec<Expr>,
@@ -45,7 +44,7 @@ pub struct Aggregate {
     pub ty: Type,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SortKey {
     pub expr: Expr,
     pub descending: bool,

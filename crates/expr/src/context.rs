@@ -3,14 +3,13 @@
 use std::sync::Arc;
 
 use model::{Result, Rules};
-use serde::{Deserialize, Serialize};
 
 use crate::system::System;
 use crate::time::zone::Zone;
 use crate::{Sleep, Wanted};
 
 /// It is the same on every site of a query.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Context {
     /// The session's `TimeZone`; empty means UTC.
     pub time_zone: String,
@@ -19,12 +18,9 @@ pub struct Context {
     pub statement_start: i64,
     pub rules: Rules,
     /// Except for this, which only the coordinator has.
-    #[serde(skip)]
     pub system: Option<Arc<dyn System>>,
     /// And these, which each site makes for itself when it starts to run a plan.
-    #[serde(skip)]
     pub sleep: Option<Arc<Sleep>>,
-    #[serde(skip)]
     pub wanted: Wanted,
 }
 

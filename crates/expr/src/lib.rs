@@ -26,6 +26,7 @@ mod cell;
 mod context;
 mod eval;
 mod explain;
+mod format;
 mod functions;
 mod interest;
 pub mod numeric;

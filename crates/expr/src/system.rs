@@ -9,7 +9,6 @@ use std::pin::Pin;
 
 use model::catalog::QualifiedName;
 use model::{Batch, ObjectId, Result, Type, Value};
-use serde::{Deserialize, Serialize};
 
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + Send + 'a>>;
 
@@ -52,8 +51,16 @@ pub struct Request {
 
 pub type Allowed = Vec<(usize, Vec<Value>)>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct FunctionId(pub u16);
+
+/// An id is a position in this build's list, so it is never sent. In a plan that came from another process it names no
+/// function, and need not: only the coordinator that made the plan makes the call.
+impl Default for FunctionId {
+    fn default() -> Self {
+        FunctionId(u16::MAX)
+    }
+}
 
 #[derive(Debug)]
 pub struct Signature {
@@ -67,7 +74,7 @@ pub struct Signature {
 }
 
 /// The function that an [`crate::Expr::Inquiry`] calls.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SystemFunction {
     pub id: FunctionId,
     pub name: String,

@@ -3,21 +3,20 @@
 use std::collections::BTreeSet;
 
 use model::{Type, Value};
-use serde::{Deserialize, Serialize};
 
 use crate::system::SystemFunction;
 
 /// Names a column throughout one statement, so that moving an expression around a plan never renumbers it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ColumnId(pub u32);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Column {
     pub id: ColumnId,
     pub ty: Type,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum CompareOp {
     Eq,
     NotEq,
@@ -29,7 +28,7 @@ pub enum CompareOp {
     NotDistinct,
 }
 
-#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Hash)]
 pub enum Expr {
     Column(Column),
     Literal(Value, Type),

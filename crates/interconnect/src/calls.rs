@@ -9,10 +9,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use model::call::Call;
+use model::codec::{self, Format};
 use model::{Result, SqlError, SqlState};
 use parking_lot::{Mutex, RwLock};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
@@ -84,9 +83,8 @@ impl Network {
     }
 }
 
-fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
-    let bytes =
-        postcard::to_stdvec(value).map_err(|error| SqlError::internal(format!("cannot encode a call: {error}")))?;
+fn encode(value: &impl Format) -> Result<Vec<u8>> {
+    let bytes = codec::to_bytes(value).map_err(|error| SqlError::internal(format!("cannot encode a call: {error}")))?;
     if bytes.len() > MAX_PAYLOAD_BYTES {
         let message = format!("a message of {} MiB is too large to send to a segment", bytes.len() >> 20);
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Send bulk data with COPY."));
@@ -94,17 +92,8 @@ fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// How long the value is on the wire.
-pub fn encoded_bytes(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(0)
-}
-
-fn decode<T: DeserializeOwned>(bytes: Bytes) -> Result<T> {
-    match postcard::take_from_bytes(&bytes) {
-        Ok((value, [])) => Ok(value),
-        Ok(_) => Err(SqlError::corrupted("cannot decode a call: bytes are left over")),
-        Err(error) => Err(SqlError::corrupted(format!("cannot decode a call: {error}"))),
-    }
+fn decode<T: Format>(bytes: Bytes) -> Result<T> {
+    codec::from_bytes(&bytes).map_err(|error| SqlError::corrupted(format!("cannot decode a call: {error}")))
 }
 
 /// The calls on one connection that await a reply.

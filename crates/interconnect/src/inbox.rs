@@ -12,10 +12,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use model::{Result, Site, SqlError};
-use serde::{Deserialize, Serialize};
 
 /// From a sender to a receiver.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Notice {
     Rows {
         rows: u64,
@@ -41,7 +40,7 @@ impl Notice {
 }
 
 /// From a receiver to a sender.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Answer {
     /// So much of the allowance may be used again.
     Refill { bytes: usize },

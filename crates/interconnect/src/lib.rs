@@ -6,6 +6,7 @@
 
 mod calls;
 mod cipher;
+mod format;
 mod inbox;
 mod link;
 mod mailbox;
@@ -13,7 +14,7 @@ mod network;
 mod streams;
 mod watchdog;
 
-pub use calls::{CallError, encoded_bytes};
+pub use calls::CallError;
 pub use network::Network;
 pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams};
 pub use trust::Credentials;

@@ -13,9 +13,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use model::{QueryId, Site};
+use model::{QueryId, Site, codec};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
@@ -35,7 +34,7 @@ const PREFIX_BYTES: usize = 8;
 /// The kernel gives up on a peer that has acknowledged nothing for this long.
 const SILENCE: Duration = Duration::from_secs(10);
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub enum Header {
     Call { id: u64, name: String },
     Cancel { id: u64 },
@@ -45,7 +44,7 @@ pub enum Header {
 }
 
 /// One of a motion's logical streams.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct StreamId {
     pub query: QueryId,
     pub channel: Channel,
@@ -56,7 +55,7 @@ pub struct StreamId {
 pub fn frame(header: &Header, payload: &[u8]) -> Bytes {
     let mut bytes = Vec::with_capacity(PREFIX_BYTES + 64 + payload.len());
     bytes.resize(PREFIX_BYTES, 0);
-    postcard::to_io(header, &mut bytes).expect("a header always encodes");
+    codec::append(header, &mut bytes).expect("a header always encodes");
     bytes.extend_from_slice(payload);
     let (prefix, body) = bytes.split_at_mut(PREFIX_BYTES);
     prefix[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
@@ -104,7 +103,7 @@ impl FrameReader {
         if crc32fast::hash(&body) != checksum {
             return Err(io::Error::other("a frame failed its checksum"));
         }
-        let (header, payload) = postcard::take_from_bytes(&body).map_err(io::Error::other)?;
+        let (header, payload) = codec::from_prefix(&body)?;
         let payload_start = length - payload.len();
         Ok((header, Bytes::from(body).slice(payload_start..)))
     }

@@ -10,7 +10,6 @@ use memory::{Account, packing};
 use model::call::{Address, Lane};
 use model::{Batch, MotionId, QueryId, Result, Site, SqlError, SqlState};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::Network;
@@ -22,7 +21,7 @@ use crate::mailbox::{Contents, Mailbox, Outflow, Path, lost_contact};
 const MAX_BATCH_BYTES: usize = 32 << 20;
 
 /// A motion that is relayed has two legs, each with streams and a budget of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Leg {
     First,
     Second,

@@ -11,7 +11,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use model::Site;
 use model::call::{Address, Call, Lane};
-use serde::{Deserialize, Serialize};
 
 use crate::Network;
 use crate::mailbox::{Mailbox, MailboxKey, lost_contact};
@@ -22,8 +21,7 @@ const PATIENCE: u32 = 5;
 const ROUNDS_BETWEEN_SWEEPS: u64 = 10;
 
 /// Which of these queries is the peer running?
-#[derive(Serialize, Deserialize)]
-struct AtWork(Vec<MailboxKey>);
+pub(crate) struct AtWork(pub(crate) Vec<MailboxKey>);
 
 impl Call for AtWork {
     type Reply = Vec<bool>;

@@ -9,7 +9,6 @@ use memory::Account;
 use model::call::{Call, Lane};
 use model::config::ClusterConfig;
 use model::*;
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use trust::{Secrets, SecretsFolder};
 
@@ -99,8 +98,9 @@ async fn a_sender_that_goes_away_without_finishing_is_an_error_and_not_an_end() 
     assert_eq!(receiver.next().await.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
 }
 
-#[derive(Serialize, Deserialize)]
 struct Halve(u32);
+
+model::declare_format!(call Halve(0 => number: u32));
 
 impl Call for Halve {
     type Reply = u32;
@@ -134,8 +134,9 @@ async fn giving_up_on_a_call_cancels_its_handler() {
     assert!(handler.await.is_err());
 }
 
-#[derive(Serialize, Deserialize)]
 struct Echo(Bytes);
+
+model::declare_format!(call Echo(0 => bytes: Bytes));
 
 impl Call for Echo {
     type Reply = Bytes;

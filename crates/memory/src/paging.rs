@@ -14,10 +14,9 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
+use model::codec::{self, Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use model::{Result, SqlError};
 use parking_lot::{Mutex, RwLock};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub struct PageFile {
     dir: PathBuf,
@@ -99,13 +98,13 @@ struct Slot {
 }
 
 impl Slot {
-    fn read<T: DeserializeOwned>(&self) -> io::Result<T> {
+    fn read<T: Format>(&self) -> io::Result<T> {
         let mut bytes = vec![0; self.length as usize];
         self.owner.file.get().expect("a slot has been written").read_exact_at(&mut bytes, self.offset)?;
         if crc32fast::hash(&bytes) != self.checksum {
             return Err(io::Error::other("a temporary file failed its checksum"));
         }
-        postcard::from_bytes(&bytes).map_err(io::Error::other)
+        Ok(codec::from_bytes(&bytes)?)
     }
 }
 
@@ -134,7 +133,7 @@ impl<T> Pageable<T> {
     }
 }
 
-impl<T: Serialize + DeserializeOwned> Pageable<T> {
+impl<T: Format> Pageable<T> {
     /// May read the disk.
     pub fn get(&self) -> Result<Arc<T>> {
         match &*self.0.read() {
@@ -153,7 +152,7 @@ impl<T: Serialize + DeserializeOwned> Pageable<T> {
         };
         let place = match pages.keep(held_bytes(&value)) {
             Some(share) => Some(Place::Kept { value, _share: share }),
-            None => postcard::to_stdvec(&*value).ok().and_then(|bytes| pages.write(&bytes).ok()).map(Place::Paged),
+            None => codec::to_bytes(&*value).ok().and_then(|bytes| pages.write(&bytes).ok()).map(Place::Paged),
         };
         if let Some(place) = place {
             *self.0.write() = place;
@@ -161,15 +160,17 @@ impl<T: Serialize + DeserializeOwned> Pageable<T> {
     }
 }
 
-impl<T: Serialize + DeserializeOwned> Serialize for Pageable<T> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.get().map_err(serde::ser::Error::custom)?.serialize(serializer)
+impl<T: Format> Format for Pageable<T> {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        self.get().map_err(EncodeError::<W>::message)?.encode(encoder)
     }
-}
 
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Pageable<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        T::deserialize(deserializer).map(Self::new)
+    fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
+        T::decode(decoder, budget).map(Self::new)
+    }
+
+    fn sample(sampler: &mut Sampler) -> Self {
+        Self::new(T::sample(sampler))
     }
 }
 

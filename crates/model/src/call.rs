@@ -1,7 +1,6 @@
 //! Declares a request that one process can make of another. The interconnect carries it.
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use crate::codec::{Format, Message};
 
 /// `host:port`.
 pub type Address = String;
@@ -21,9 +20,9 @@ pub enum Lane {
     Rows,
 }
 
-/// Calls are encoded by postcard. Hold bulk data as `bytes::Bytes`, which is copied whole and not byte by byte.
-pub trait Call: Serialize + DeserializeOwned + Send + 'static {
-    type Reply: Serialize + DeserializeOwned + Send + 'static;
+/// Each call is declared in its crate's `format` module: see [`crate::codec`].
+pub trait Call: Message + Send + 'static {
+    type Reply: Format + Send + 'static;
     /// Unique among calls; it names the handler on the wire.
     const NAME: &'static str;
     const LANE: Lane;

@@ -94,8 +94,8 @@ pub struct HostConfig {
 
 /// A digest of the settings that decide where data lies. Addresses, ports and memory may differ between machines and
 /// between starts, but this may not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shape(u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape(pub(crate) u64);
 
 impl ClusterConfig {
     /// Many hosts played by one machine, on consecutive ports from `port`.

@@ -2,12 +2,10 @@
 
 use std::{fmt, io};
 
-use serde::{Deserialize, Serialize};
-
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SqlState([u8; 5]);
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct SqlState(pub(crate) [u8; 5]);
 
 /// PostgreSQL's codes, in its order.
 impl SqlState {
@@ -127,10 +125,10 @@ impl fmt::Debug for SqlState {
 }
 
 /// Boxed, so that a `Result` in an inner loop stays small.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SqlError(Box<Fields>);
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct SqlError(pub(crate) Box<Fields>);
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Fields {
     pub state: SqlState,
     pub message: String,
@@ -145,7 +143,7 @@ pub struct Fields {
 /// value that is too long for any process has that of a query with unlucky neighbours.
 ///
 /// The coordinators' log stores it, so new variants go last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Retry {
     Never,
     /// See [`SqlError::interrupted`].

@@ -10,6 +10,8 @@ macro_rules! id {
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
         pub struct $name(pub $inner);
 
+        crate::declare_format!(newtype $name($inner));
+
         impl $name {
             #[must_use]
             pub fn next(self) -> Self {
@@ -83,7 +85,7 @@ id! {
 }
 
 /// A transaction. It can commit only in the term in which it began.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TxnId {
     pub term: Term,
     /// The low bits count, and the high ones are a nonce that the term's leader drew at random.
@@ -108,7 +110,7 @@ impl TxnId {
 }
 
 /// One attempt at running a query. Rows of two attempts never meet, but people know both by one [`QueryId::number`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueryId {
     pub term: Term,
     pub sequence: u64,
@@ -123,7 +125,7 @@ impl QueryId {
 }
 
 /// Where a part of a plan runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Site {
     Coordinator,
     Segment(SegmentId),

@@ -1,7 +1,5 @@
 //! PostgreSQL's numbers for types, and the one integer, the modifier, in which it gives a length or a precision.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{Registry, Type};
 
 /// A row of `pg_type`, for a type that is not an array.
@@ -57,10 +55,10 @@ const MODIFIER_BASE: i32 = 4;
 const NO_MODIFIER: i32 = -1;
 
 /// The type of an array's elements. It goes by its numbers so that a [`Type`] can hold it and still be `Copy`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Element {
-    oid: u16,
-    modifier: i32,
+    pub(crate) oid: u16,
+    pub(crate) modifier: i32,
 }
 
 impl Element {

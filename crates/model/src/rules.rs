@@ -10,13 +10,12 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use serde::{Deserialize, Serialize};
-use strum::{Display, EnumMessage, EnumString, VariantArray};
+use strum::{Display, EnumMessage, EnumString, IntoStaticStr, VariantArray};
 
 use crate::{SqlError, SqlState};
 
 /// A rule's name is its variant's, in snake case. Its comment is its entry in `docs/rules.md`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, EnumMessage, EnumString, VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Display, EnumMessage, EnumString, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case", ascii_case_insensitive)]
 pub enum Rule {
     // Simplification of expressions, in `expr::simplify`.
@@ -202,7 +201,7 @@ impl Rule {
 const WORDS: usize = Rule::ALL.len().div_ceil(64);
 
 /// As text, it is a list of names with commas between them. The name `all` stands for every rule.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct RuleSet([u64; WORDS]);
 
 impl RuleSet {
@@ -264,11 +263,10 @@ impl fmt::Debug for RuleSet {
 }
 
 /// Which rules one statement may use, and which have fired in this process. Clones share what has fired.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Rules {
-    disabled: RuleSet,
-    #[serde(skip)]
-    fired: Arc<[AtomicU64; WORDS]>,
+    pub(crate) disabled: RuleSet,
+    pub(crate) fired: Arc<[AtomicU64; WORDS]>,
 }
 
 impl Rules {

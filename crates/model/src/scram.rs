@@ -10,7 +10,6 @@ use std::str::FromStr;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hmac::{Hmac, KeyInit, Mac};
-use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
@@ -27,12 +26,12 @@ const MOST_SALT_BYTES: usize = 256;
 pub type Key = [u8; 32];
 pub type Salt = [u8; 16];
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq)]
 pub struct Verifier {
     pub iterations: u32,
     pub salt: Vec<u8>,
-    stored_key: Key,
-    server_key: Key,
+    pub(crate) stored_key: Key,
+    pub(crate) server_key: Key,
 }
 
 impl Verifier {

@@ -1,12 +1,11 @@
 //! What a statement tells a segment about the data that it must see.
 
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 use crate::{CommitNumber, Epoch, StatementNumber, Term, TxnId};
 
 /// A snapshot as one segment needs it. A copy that cannot show exactly this refuses; it never shows less.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SegmentStamp {
     pub term: Term,
     pub epoch: Epoch,
@@ -19,7 +18,7 @@ pub struct SegmentStamp {
 }
 
 /// A transaction's uncommitted work on one segment.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct OwnWrites {
     pub txn: TxnId,
     /// The number under which the present statement writes. It does not see those writes itself.

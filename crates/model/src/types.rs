@@ -6,11 +6,10 @@
 use std::fmt;
 
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, IntervalUnit};
-use serde::{Deserialize, Serialize};
 
 use crate::Element;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Type {
     /// A quoted literal, NULL or parameter that has not met its context yet. No finished plan holds one.
     Unknown,
@@ -68,7 +67,7 @@ pub enum Type {
 }
 
 /// What an oid may stand for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Registry {
     Class,
     Type,
@@ -78,7 +77,7 @@ pub enum Registry {
     Role,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Layout {
     Bool,
     I16,

@@ -6,13 +6,12 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::datatypes::*;
-use serde::{Deserialize, Serialize};
 
 use crate::Layout;
 use crate::dictionary::TextDictionary;
 
 /// `mantissa / 10^scale`, with at most 38 digits and a scale of at most 38. `1.0` and `1.00` differ here.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Numeric {
     pub mantissa: i128,
     pub scale: u8,
@@ -69,7 +68,7 @@ impl Numeric {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Interval {
     pub months: i32,
     pub days: i32,
@@ -98,7 +97,7 @@ impl Interval {
 /// A value as it is held. Its [`crate::Type`] says what it means.
 ///
 /// `==` is identity, as plans need it: NULL equals NULL, and `1.0` is not `1.00`. SQL's order is [`Value::compare`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Value {
     Null,
     Bool(bool),

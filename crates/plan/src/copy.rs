@@ -3,16 +3,15 @@
 use std::time::SystemTime;
 
 use model::{ColumnNumber, HostId, Result, SegmentId, SqlError, SqlState, StorageId, Type};
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CopyFormat {
     Text,
     Csv,
     Binary,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct CopyOptions {
     pub format: CopyFormat,
     pub delimiter: u8,
@@ -46,7 +45,7 @@ impl CopyOptions {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum CopyOrigin {
     Client,
     /// The files that `pattern` names in the hosts' load folders. They are looked up just before planning.
@@ -58,7 +57,7 @@ pub enum CopyOrigin {
 }
 
 /// A file, as it was when it was listed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FileVersion {
     /// Its path inside the load folder.
     pub name: String,
@@ -66,7 +65,7 @@ pub struct FileVersion {
     pub modified: SystemTime,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct LoadFile {
     pub version: FileVersion,
     /// The only host that has it, unless all do.
@@ -76,13 +75,13 @@ pub struct LoadFile {
 }
 
 /// What a load does with rows that it cannot read, if not fail at the first.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct RejectPolicy {
     pub limit: RejectLimit,
     pub log: Option<RejectLog>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RejectLimit {
     Rows(u64),
     Percent(u64),
@@ -107,7 +106,7 @@ impl RejectLimit {
 }
 
 /// An ordinary table, distributed randomly, to which each segment adds the rows that it rejects.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct RejectLog {
     pub storage: StorageId,
     /// The numbers that [`RejectLog::COLUMNS`] have in it.

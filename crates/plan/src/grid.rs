@@ -17,18 +17,17 @@
 //! a stream with its own count of rows, so a receiver that has seen the end of its relays has seen every sender's.
 
 use model::{SegmentId, Site};
-use serde::{Deserialize, Serialize};
 
 use crate::physical::Gang;
 
 /// Up to this many segments, the messages that relays save are not worth copying every row twice.
 const MOST_DIRECT: u16 = 32;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grid {
-    segments: u16,
-    width: u16,
-    head: SegmentId,
+    pub(crate) segments: u16,
+    pub(crate) width: u16,
+    pub(crate) head: SegmentId,
 }
 
 /// One site's part in a motion.

@@ -5,6 +5,7 @@
 
 mod columns;
 mod copy;
+mod format;
 mod grid;
 pub mod logical;
 pub mod physical;

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::catalog::{Table, TableColumn};
 use model::{ObjectId, SqlError};
-use serde::{Deserialize, Serialize};
 
 use crate::{Columns, CopyOptions, CopyOrigin, RejectPolicy, Window};
 
@@ -126,7 +125,7 @@ pub enum Logical {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CteId(pub u32);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -138,7 +137,7 @@ pub struct Scan {
 }
 
 /// Reads a relation such as `pg_class`, whose rows the coordinator computes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct SystemScan {
     pub relation: ObjectId,
     pub name: String,
@@ -146,7 +145,7 @@ pub struct SystemScan {
     pub columns: Vec<(Column, usize)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum ScanColumn {
     Stored(TableColumn),
     /// `gp_segment_id`, an `Int4`.
@@ -155,7 +154,7 @@ pub enum ScanColumn {
     RowId,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct CopyIn {
     pub table_name: String,
     /// With their names, for error messages.
@@ -170,7 +169,7 @@ pub struct CopyIn {
 }
 
 /// `generate_series` of integers, decimals or timestamps. `start` and `stop` have the column's type.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Series {
     pub column: Column,
     pub start: Expr,
@@ -197,7 +196,7 @@ impl Series {
 }
 
 /// NOT NULL or CHECK: a row for which `violated` is true fails the statement.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Check {
     pub violated: Expr,
     pub error: SqlError,

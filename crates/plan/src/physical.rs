@@ -7,12 +7,11 @@
 use expr::system::Allowed;
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
 use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId};
-use serde::{Deserialize, Serialize};
 
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::{CopyOptions, Grid, LoadFile, Window};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Plan {
     /// Its columns are the statement's outputs, in order.
     pub root: Node,
@@ -22,10 +21,10 @@ pub struct Plan {
     pub cost: f64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId(pub u32);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Node {
     pub id: NodeId,
     pub operator: Operator,
@@ -37,7 +36,7 @@ pub struct Node {
 }
 
 /// Operators keep no order unless they say so. `Filter`, `Project` and `Limit` keep their input's.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Operator {
     Scan(Scan),
     /// On the coordinator. It may leave out rows whose values are not `allowed`.
@@ -133,13 +132,13 @@ pub enum Operator {
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct TableRef {
     pub name: String,
     pub storage: StorageId,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Scan {
     pub table: TableRef,
     pub alias: String,
@@ -151,7 +150,7 @@ pub struct Scan {
 }
 
 /// Drops some of the rows that cannot be among the first of their partition. It may let any row through.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Shortlist {
     pub partition_by: Vec<Expr>,
     /// The first of the keys that rows are ranked by.
@@ -164,10 +163,10 @@ pub struct Shortlist {
 
 /// A summary of a join's build keys, with which scans on its probe side drop rows that cannot match.
 /// It may let any row through, so a scan is free to ignore it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RuntimeFilterId(pub u16);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct RuntimeFilter {
     pub id: RuntimeFilterId,
     pub basis: FilterBasis,
@@ -178,7 +177,7 @@ pub struct RuntimeFilter {
 
 /// What a run-time filter is made from. A scanned column has the type of the value that it is tested against, or is a
 /// narrower integer; or, unless there are several, it is a timestamp that is tested by its date.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum FilterBasis {
     /// These of the join's keys, taken together. NULLs match in none of them.
     Keys(Vec<usize>),
@@ -196,7 +195,7 @@ impl FilterBasis {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Join {
     pub kind: JoinKind,
     /// With none, every pair of rows is a candidate.
@@ -209,7 +208,7 @@ pub struct Join {
 }
 
 /// Both sides have one layout.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct JoinKey {
     pub probe: Expr,
     pub build: Expr,
@@ -217,7 +216,7 @@ pub struct JoinKey {
 }
 
 /// As in [`crate::logical::JoinKind`]. The `Left` kinds keep the probe side, and the `Right` kinds the build side.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum JoinKind {
     Inner,
     Left,
@@ -239,7 +238,7 @@ impl JoinKind {
 }
 
 /// The sites that run a stage.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Gang {
     Coordinator,
     One(SegmentId),
@@ -248,7 +247,7 @@ pub enum Gang {
     All,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Motion {
     pub id: MotionId,
     pub senders: Gang,
@@ -256,7 +255,7 @@ pub struct Motion {
     pub routing: Routing,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Routing {
     /// To the one receiver. With keys, each sender's rows are in that order, and are merged into it.
     Gather {
@@ -276,7 +275,7 @@ pub enum Routing {
 
 /// What a redistribution for a join does with keys too common to give to one segment. Keys are known here by their
 /// [`model::distribution`] hash; both sides agree on the hashes, so a collision costs time and nothing else.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum HotKeys {
     None,
     /// The large side: these rows stay where they are.
@@ -360,7 +359,7 @@ impl Plan {
 }
 
 /// What one node did on one site, for EXPLAIN ANALYZE.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct NodeMetrics {
     pub node: NodeId,
     /// The rows that it output; for a motion, those that this site received.

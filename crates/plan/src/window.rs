@@ -1,24 +1,23 @@
 //! Window functions that share a partitioning and an order.
 
 use expr::{Aggregate, Column, Expr, SortKey};
-use serde::{Deserialize, Serialize};
 
 /// Adds one column to each row for each call.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Window {
     pub partition_by: Vec<Expr>,
     pub order_by: Vec<SortKey>,
     pub calls: Vec<(Column, WindowCall)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct WindowCall {
     pub function: WindowFunction,
     pub frame: Frame,
 }
 
 /// Counts and offsets are `Int4` expressions.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum WindowFunction {
     RowNumber,
     Rank,
@@ -43,7 +42,7 @@ pub enum WindowFunction {
     Aggregate(Aggregate),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
     pub units: FrameUnits,
     pub start: FrameBound,
@@ -51,14 +50,14 @@ pub struct Frame {
     pub exclusion: FrameExclusion,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameUnits {
     Rows,
     Range,
     Groups,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum FrameBound {
     /// The partition's first row as a start, and its last as an end.
     Unbounded,
@@ -69,7 +68,7 @@ pub enum FrameBound {
     Value(Expr),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FrameExclusion {
     NoOthers,
     CurrentRow,

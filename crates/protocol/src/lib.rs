@@ -14,6 +14,7 @@
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod format;
 mod lineage;
 mod membership;
 mod messages;

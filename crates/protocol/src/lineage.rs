@@ -9,10 +9,9 @@
 
 use imbl::OrdMap;
 use model::{CommitNumber, HostId, SegmentId, Term, TxnId};
-use serde::{Deserialize, Serialize};
 
 /// How far a copy has got.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Watermark {
     pub applied: CommitNumber,
     /// The newest that it has applied or prepared. A prepared one may have committed, and been acknowledged.
@@ -28,7 +27,7 @@ pub struct CopyAhead {
 }
 
 /// What the log keeps of a term, for good.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct TermRecord {
     pub term: Term,
     pub nonce: u32,

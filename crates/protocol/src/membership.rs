@@ -4,26 +4,25 @@
 //! process, so what a member has flushed is known to be there for as long as that process answers.
 
 use model::{CommitNumber, Epoch, HostId, Slot};
-use serde::{Deserialize, Serialize};
 
 /// Where a copy of a segment runs. A host has at most one copy of a segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Place {
     pub host: HostId,
     pub slot: Slot,
 }
 
 /// One run of a copy's process. Drawn at random when it starts, or starts over.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Incarnation(pub u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Member {
     pub place: Place,
     pub incarnation: Incarnation,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Membership {
     /// Drawn from one counter for the whole cluster, so a commit record needs one epoch however many segments it has.
     pub epoch: Epoch,

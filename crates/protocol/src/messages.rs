@@ -7,7 +7,6 @@ use model::call::{Call, Lane};
 use model::catalog::Table;
 use model::{CommitNumber, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Membership, TermRecord, Watermark};
 
@@ -15,7 +14,7 @@ use crate::{Incarnation, Membership, TermRecord, Watermark};
 ///
 /// It states only facts that stay true, so it does no harm late, twice, or from a deposed leader. One from a log
 /// that has gone back in time would, and is [`Declined`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Directive {
     pub segment: SegmentId,
     pub membership: Membership,
@@ -46,14 +45,14 @@ impl Call for Directive {
 }
 
 /// The copy changed nothing, because the [`Directive`] did not show that its log knows all that the copy holds.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Declined(pub Watermark);
 
 /// The transactions that may yet commit, according to a leader that has applied an entry of its own term.
 ///
 /// A transaction stays open from its beginning until it is given up *without* a commit record in flight, or until that
 /// record has been applied. One whose record has an unknown fate stays open for the rest of the term.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct OpenTransactions {
     pub term: Term,
     /// Every transaction that begins later has this sequence number or a higher one.
@@ -69,7 +68,7 @@ impl OpenTransactions {
 }
 
 /// The tables that some snapshot can still see.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct LiveStorages {
     /// Rises whenever the horizon passes a drop. The copy repeats it in [`Report::sweep`].
     pub sweep: u64,
@@ -77,7 +76,7 @@ pub struct LiveStorages {
 }
 
 /// A copy's state, just after it followed a [`Directive`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Report {
     pub incarnation: Incarnation,
     pub epoch: Epoch,
@@ -110,7 +109,7 @@ pub struct Report {
 }
 
 /// How a link carries bulk data. The gap between quick and slow is wide, so that no mere unevenness spans it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pace {
     Quick,
     Middling,
@@ -118,7 +117,7 @@ pub enum Pace {
 }
 
 /// Asks a primary to make a transaction's writes durable on both members. It may be repeated.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Prepare {
     pub segment: SegmentId,
     pub epoch: Epoch,
@@ -130,7 +129,7 @@ pub struct Prepare {
 }
 
 /// An error instead of a vote means that the transaction cannot commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Vote {
     Prepared,
     /// The epoch is over, or is about to be. Ask again under the next.
@@ -148,7 +147,7 @@ impl Call for Prepare {
 ///
 /// It needs no lock. The transaction must then commit under the lock that UPDATE takes; rows deleted in the meantime
 /// are deleted from the new files too. Each call does a bounded amount, and replies whether it wrote anything.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Compact {
     pub table: Arc<Table>,
     pub stamp: SegmentStamp,

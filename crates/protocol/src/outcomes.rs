@@ -4,7 +4,6 @@
 
 use imbl::OrdSet;
 use model::TxnId;
-use serde::{Deserialize, Serialize};
 
 use crate::OpenTransactions;
 
@@ -19,10 +18,10 @@ pub enum TxnStatus {
     Forgotten,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Outcomes {
-    committed: OrdSet<TxnId>,
-    forgotten_through: Option<TxnId>,
+    pub(crate) committed: OrdSet<TxnId>,
+    pub(crate) forgotten_through: Option<TxnId>,
 }
 
 impl Outcomes {

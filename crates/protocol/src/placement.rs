@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use model::config::ClusterConfig;
 use model::{HostId, SegmentId, Slot};
-use serde::{Deserialize, Serialize};
 
 use crate::{HEARTBEAT, Place};
 
@@ -17,7 +16,7 @@ const PROBES_A_HEARTBEAT: u16 = 8;
 /// Leaves most of the minute within which service must resume.
 const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(15);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {
     /// At least two.
     pub hosts: u16,

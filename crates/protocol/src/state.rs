@@ -12,7 +12,6 @@ use imbl::Vector;
 use model::catalog::{Catalog, CatalogChange, changed_meanwhile};
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
@@ -21,7 +20,7 @@ use crate::{
     TxnStatus, Watermark,
 };
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Command {
     Commit(CommitRecord),
     /// Ends the epoch `from` and begins one with these members.
@@ -58,19 +57,18 @@ pub enum Command {
 }
 
 /// A few dozen bytes besides any DDL, whether it touches one segment or all of them.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct CommitRecord {
     pub txn: TxnId,
     /// [`ClusterState::epoch`] of the state from which the [`Prepare`]s were made.
     pub prepared_in: Epoch,
-    #[serde(serialize_with = "as_runs")]
     pub segments: RoaringBitmap,
     pub storages: Vec<StorageId>,
     pub catalog: Vec<CatalogChange>,
 }
 
 /// Why a command changed nothing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Rejection {
     /// The membership that it assumed is gone. A transaction may prepare again.
     Superseded,
@@ -78,28 +76,28 @@ pub enum Rejection {
     Failed(SqlError),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Segment {
-    membership: Membership,
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Segment {
+    pub(crate) membership: Membership,
     /// The last link of the chain that was forgotten.
-    settled: CommitNumber,
-    chain: Vector<(CommitNumber, TxnId)>,
+    pub(crate) settled: CommitNumber,
+    pub(crate) chain: Vector<(CommitNumber, TxnId)>,
 }
 
 /// Cloning is cheap, so a snapshot is simply a clone.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ClusterState {
-    layout: Layout,
-    commit: CommitNumber,
-    epoch: Epoch,
-    horizon: CommitNumber,
-    catalog: Catalog,
-    segments: Vector<Segment>,
-    outcomes: Outcomes,
-    lineage: Lineage,
+    pub(crate) layout: Layout,
+    pub(crate) commit: CommitNumber,
+    pub(crate) epoch: Epoch,
+    pub(crate) horizon: CommitNumber,
+    pub(crate) catalog: Catalog,
+    pub(crate) segments: Vector<Segment>,
+    pub(crate) outcomes: Outcomes,
+    pub(crate) lineage: Lineage,
     /// Storages that have left the catalog but that an old snapshot can see, each with the commit that dropped it.
-    dropped: Vector<(CommitNumber, StorageId)>,
-    sweep: u64,
+    pub(crate) dropped: Vector<(CommitNumber, StorageId)>,
+    pub(crate) sweep: u64,
 }
 
 impl ClusterState {
@@ -381,12 +379,6 @@ impl ClusterState {
 
 fn require(assumption: bool) -> Result<(), Rejection> {
     if assumption { Ok(()) } else { Err(Rejection::Superseded) }
-}
-
-fn as_runs<S: serde::Serializer>(segments: &RoaringBitmap, serializer: S) -> Result<S::Ok, S::Error> {
-    let mut runs = segments.clone();
-    runs.optimize();
-    runs.serialize(serializer)
 }
 
 fn storages_of(catalog: &Catalog) -> BTreeSet<StorageId> {

@@ -6,17 +6,16 @@ use columnar::Sketch;
 use futures::{Stream, StreamExt};
 use model::call::{Address, Call, Lane};
 use model::{SegmentStamp, StorageId};
-use serde::{Deserialize, Serialize};
 
 /// The statistics of one segment's slice of a table, merged with those of as many of the `onward` ones as answer soon.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Describe {
     pub storage: StorageId,
     pub stamp: SegmentStamp,
     pub onward: Vec<(Address, SegmentStamp)>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Description {
     pub sketch: Sketch,
     /// How many slices the sketch covers.
@@ -46,7 +45,7 @@ impl Call for Describe {
 }
 
 /// The files that a path or a glob names in the load folder of the primary's host.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct ListFiles {
     pub pattern: String,
 }
@@ -58,13 +57,13 @@ impl Call for ListFiles {
 }
 
 /// The sizes of one segment's slices of these tables, in the same order.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Measure {
     pub storages: Vec<StorageId>,
     pub stamp: SegmentStamp,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct SliceSize {
     pub rows: u64,
     /// Rows that compaction has yet to remove.

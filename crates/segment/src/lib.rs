@@ -18,6 +18,7 @@
 mod calls;
 mod compaction;
 mod fetch;
+mod format;
 mod mirroring;
 mod peers;
 mod probes;

@@ -17,7 +17,6 @@ use model::call::{Call, Lane};
 use model::{Epoch, Result, SegmentId, SqlState};
 use parking_lot::Mutex;
 use protocol::{Member, Preparation, Prepare, Vote};
-use serde::{Deserialize, Serialize};
 use storage::{FileRecord, WriteSet};
 use tokio::time::{sleep, timeout};
 
@@ -31,14 +30,12 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks the mirror of an epoch to fetch and flush a prepared transaction.
-#[derive(Serialize, Deserialize)]
 pub struct Mirror {
-    segment: SegmentId,
-    epoch: Epoch,
-    writes: Arc<WriteSet>,
+    pub(crate) segment: SegmentId,
+    pub(crate) epoch: Epoch,
+    pub(crate) writes: Arc<WriteSet>,
 }
 
-#[derive(Serialize, Deserialize)]
 pub enum Mirrored {
     FlushedBy(Member),
     /// Ask again.
@@ -56,10 +53,9 @@ impl Call for Mirror {
 }
 
 /// Tells the mirror of a file that it will probably need.
-#[derive(Serialize, Deserialize)]
 pub struct Offer {
-    segment: SegmentId,
-    file: Arc<FileRecord>,
+    pub(crate) segment: SegmentId,
+    pub(crate) file: Arc<FileRecord>,
 }
 
 impl Call for Offer {

@@ -14,7 +14,6 @@ use model::config::ClusterConfig;
 use model::{Result, SegmentId, SqlError};
 use parking_lot::Mutex;
 use protocol::{Member, Place, Replica};
-use serde::{Deserialize, Serialize};
 use storage::{FileId, OtherCopy, Store};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -30,11 +29,10 @@ const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(30);
 
 /// Exactly `length` bytes of a data file.
-#[derive(Serialize, Deserialize)]
 pub struct ReadFile {
-    file: FileId,
-    offset: u64,
-    length: usize,
+    pub(crate) file: FileId,
+    pub(crate) offset: u64,
+    pub(crate) length: usize,
 }
 
 impl Call for ReadFile {
@@ -44,10 +42,9 @@ impl Call for ReadFile {
 }
 
 /// A chunk of the log, or less at its end.
-#[derive(Serialize, Deserialize)]
 pub struct ReadLog {
-    segment: SegmentId,
-    offset: u64,
+    pub(crate) segment: SegmentId,
+    pub(crate) offset: u64,
 }
 
 impl Call for ReadLog {

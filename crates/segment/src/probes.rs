@@ -19,7 +19,6 @@ use model::HostId;
 use model::call::{Call, Lane};
 use parking_lot::Mutex;
 use protocol::{HEARTBEAT, Layout, PROBE_SILENCE, Pace, Place};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::peers::Peers;
@@ -35,7 +34,6 @@ const QUICK_PARCEL: Duration = Duration::from_millis(150);
 const SLOW_PARCEL: Duration = Duration::from_millis(750);
 const OVERTAKES_THAT_ARE_SLOW: u32 = 3;
 
-#[derive(Serialize, Deserialize)]
 pub struct Probe;
 
 impl Call for Probe {
@@ -44,8 +42,7 @@ impl Call for Probe {
     const LANE: Lane = Lane::Control;
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Parcel(Bytes);
+pub struct Parcel(pub(crate) Bytes);
 
 impl Call for Parcel {
     type Reply = ();

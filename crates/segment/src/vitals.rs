@@ -4,11 +4,10 @@ use std::time::SystemTime;
 
 use memory::Broker;
 use model::call::{Call, Lane};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use storage::{Condition, Store};
 
 /// Any copy of a segment answers this, and so does any coordinator.
-#[derive(Serialize, Deserialize)]
 pub struct TakeVitals;
 
 impl Call for TakeVitals {
@@ -17,7 +16,7 @@ impl Call for TakeVitals {
     const LANE: Lane = Lane::Queries;
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Vitals {
     pub resident_bytes: u64,
     /// What the cap is on.
@@ -31,7 +30,7 @@ pub struct Vitals {
 }
 
 /// What a copy knows of damage to its folder.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Integrity {
     /// When it last finished reading back all that it stores.
     pub last_scrub: Option<SystemTime>,
@@ -41,7 +40,7 @@ pub struct Integrity {
     pub has_quarantine: bool,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize)]
 pub struct Backfill {
     pub missing_bytes: u64,
     pub total_bytes: u64,

@@ -255,7 +255,7 @@ impl Dispatch {
         // Each segment's message waits here until its socket has taken it.
         let is_long = job.plan_bytes > LONG_PLAN_BYTES;
         let _messages =
-            self.memory.require(if is_long { (segments.len() + 1) * interconnect::encoded_bytes(&job) } else { 0 })?;
+            self.memory.require(if is_long { (segments.len() + 1) * model::codec::encoded_size(&job) } else { 0 })?;
         let statement = view.next_statement();
         let stamped = |(&segment, route)| (segment, view.stamp(segment, route, statement));
         let recipients = segments.iter().zip(&routes).map(stamped).collect();

@@ -16,7 +16,6 @@ use futures::{StreamExt, TryStreamExt};
 use model::call::{Address, Call};
 use model::{ByteSize, CoordinatorId, HostId, Result, SegmentId, Site, SqlError, StorageId};
 use segment::{Measure, SliceSize, TakeVitals, Vitals};
-use serde::{Deserialize, Serialize};
 
 use crate::Warehouse;
 use crate::queries::{Course, State};
@@ -29,7 +28,7 @@ const CONCURRENT_MEASUREMENTS: usize = 32;
 const MEASUREMENT_ATTEMPTS: usize = 2;
 
 /// A coordinator, or a copy of a segment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Process {
     pub post: Post,
     pub host: HostId,
@@ -40,7 +39,7 @@ pub struct Process {
     pub vitals: Option<Vitals>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Post {
     Coordinator { id: CoordinatorId, leads: bool },
     Copy(CopyStatus),

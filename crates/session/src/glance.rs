@@ -5,7 +5,6 @@ use std::sync::Arc;
 use coordinator::Event;
 use model::call::{Call, Lane};
 use segment::{TakeVitals, Vitals};
-use serde::{Deserialize, Serialize};
 
 use crate::queries::State;
 use crate::{Process, Warehouse};
@@ -13,7 +12,6 @@ use crate::{Process, Warehouse};
 const EVENTS: usize = 6;
 
 /// For the leader, at its [`motion_address`](model::config::ClusterConfig::motion_address).
-#[derive(Serialize, Deserialize)]
 pub struct TakeGlance;
 
 impl Call for TakeGlance {
@@ -23,7 +21,6 @@ impl Call for TakeGlance {
     const CANCELLABLE: bool = true;
 }
 
-#[derive(Serialize, Deserialize)]
 pub struct Glance {
     pub processes: Vec<Process>,
     pub sessions: usize,

@@ -13,6 +13,7 @@ mod copy_in;
 mod dispatch;
 mod environment;
 mod figures;
+mod format;
 mod glance;
 mod identity;
 mod interrupt;

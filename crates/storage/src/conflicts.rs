@@ -12,7 +12,6 @@ use std::sync::Arc;
 use columnar::VisibleFile;
 use model::{CommitNumber, Result, SqlError, SqlState, StorageId};
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 use crate::manifest::{Entry, Manifest};
 use crate::write_set::TableWrites;
@@ -21,13 +20,13 @@ use crate::{FileId, FileRecord};
 type Rows = BTreeMap<FileId, RoaringBitmap>;
 
 /// Where compaction put one file's rows.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Move {
-    left_behind: Option<Arc<RoaringBitmap>>,
+    pub(crate) left_behind: Option<Arc<RoaringBitmap>>,
     /// The position of its first live row in `outputs`, taken end to end.
-    start: u64,
+    pub(crate) start: u64,
     /// With the number of rows of each.
-    outputs: Arc<[(FileId, u32)]>,
+    pub(crate) outputs: Arc<[(FileId, u32)]>,
 }
 
 impl Move {

@@ -19,6 +19,7 @@ mod compaction;
 mod conflicts;
 mod disk;
 mod files;
+mod format;
 mod log;
 mod log_writer;
 mod manifest;

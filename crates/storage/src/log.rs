@@ -1,6 +1,6 @@
 //! The log's format: a header, a checkpoint, and then the records that came after it.
 //!
-//! Each record is framed as its length, a hash, and its postcard encoding. The hash is seeded with the hash before it,
+//! Each record is framed as its length, a hash, and its encoding. The hash is seeded with the hash before it,
 //! so a record that is torn, damaged, out of place or spliced in from another log ends the log there.
 //! A record whose hash is right was written as it stands. If it cannot be decoded, the fault is this build's and not the
 //! log's, so that is an error and never the end of the log. So is a failure to read.
@@ -11,28 +11,27 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::sync::Arc;
 
-use model::{ClusterId, CommitNumber, SegmentId, StorageId, TxnId};
-use serde::{Deserialize, Serialize};
+use model::{ClusterId, CommitNumber, SegmentId, StorageId, TxnId, codec};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
 use crate::WriteSet;
 use crate::manifest::Entry;
 use crate::write_set::LARGEST_WRITE_SET_BYTES;
 
-pub(crate) const FORMAT_VERSION: u32 = 4;
+pub(crate) const FORMAT_VERSION: u32 = 5;
 const FRAME_HEADER_BYTES: u64 = 12;
 /// No record that is appended is longer. Those of a checkpoint may be.
 const LONGEST_APPENDED_BYTES: u64 = 2 * LARGEST_WRITE_SET_BYTES as u64;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// Whose folder this is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Identity {
     pub cluster: ClusterId,
     pub segment: SegmentId,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) enum Record {
     /// Comes first, and keeps this shape in every version.
     Header {
@@ -67,7 +66,7 @@ pub(crate) struct End {
 
 impl End {
     pub fn write(&mut self, out: &mut impl io::Write, record: &Record) -> io::Result<()> {
-        let payload = postcard::to_stdvec(record).map_err(io::Error::other)?;
+        let payload = codec::to_bytes(record)?;
         let length = u32::try_from(payload.len()).map_err(io::Error::other)?;
         self.hash = xxh3_64_with_seed(&payload, self.hash);
         self.offset += FRAME_HEADER_BYTES + u64::from(length);
@@ -108,10 +107,9 @@ impl Reader {
         self.input.seek_relative(-i64::from(length))?;
         let mut payload = vec![0; length as usize];
         self.input.read_exact(&mut payload)?;
-        match postcard::take_from_bytes(&payload) {
-            Ok((record, [])) => Ok(Some(record)),
-            _ => Err(io::Error::other(format!("the record at byte {start} is intact, but unknown to this build"))),
-        }
+        codec::from_bytes(&payload).map(Some).map_err(|error| {
+            io::Error::other(format!("the record at byte {start} is intact, but unknown to this build ({error})"))
+        })
     }
 
     /// Whether the log is sound up to `end`, which its writer has flushed. `pace` is told of each read.

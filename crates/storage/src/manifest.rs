@@ -13,13 +13,12 @@ use std::sync::Arc;
 use columnar::{Deleted, SettledDeletes, VisibleFile};
 use model::{CommitNumber, StorageId, TxnId};
 use roaring::{MultiOps, RoaringBitmap};
-use serde::{Deserialize, Serialize};
 
 use crate::conflicts::Move;
 use crate::write_set::TableWrites;
 use crate::{FileId, FileRecord, Files, WriteSet};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Entry {
     pub file: Arc<FileRecord>,
     pub added: CommitNumber,
@@ -33,7 +32,7 @@ pub(crate) struct Entry {
 }
 
 /// All of a file's deletes up to one that the horizon has passed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Settled {
     pub through: CommitNumber,
     pub rows: Arc<SettledDeletes>,

@@ -17,7 +17,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use model::Result;
-use serde::{Deserialize, Serialize};
+use model::codec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{FileId, Store};
@@ -25,7 +25,7 @@ use crate::{FileId, Store};
 const FILE: &str = "scrub";
 
 /// What the scrub remembers across a restart. It is not flushed, since losing it only makes a pass begin again.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct ScrubState {
     pub last_complete: Option<SystemTime>,
     /// The last file that the pass under way has checked.
@@ -38,13 +38,13 @@ impl ScrubState {
     pub fn read(folder: &Path) -> Option<ScrubState> {
         let bytes = fs::read(folder.join(FILE)).ok()?;
         let (hash, payload) = bytes.split_first_chunk()?;
-        let (state, rest) = postcard::take_from_bytes(payload).ok()?;
+        let (state, rest) = codec::from_prefix(payload).ok()?;
         (u64::from_le_bytes(*hash) == xxh3_64(&payload[..payload.len() - rest.len()])).then_some(state)
     }
 
     /// Overwrites it in place, which works on a full disk too. What is left of a longer state is ignored.
     pub fn write(&self, folder: &Path) -> io::Result<()> {
-        let payload = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        let payload = codec::to_bytes(self)?;
         let file = File::options().write(true).create(true).truncate(false).open(folder.join(FILE))?;
         file.write_all_at(&[&xxh3_64(&payload).to_le_bytes()[..], &payload].concat(), 0)
     }

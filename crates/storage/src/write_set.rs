@@ -9,15 +9,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use columnar::FileSummary;
-use model::{CommitNumber, Epoch, Result, SqlError, SqlState, StorageId, Term, TxnId};
+use model::{CommitNumber, Epoch, Result, SqlError, SqlState, StorageId, Term, TxnId, codec};
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 use crate::conflicts::Move;
 
 pub(crate) const LARGEST_WRITE_SET_BYTES: usize = 32 << 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FileId {
     /// Belongs to one process, which counts its files. That makes the name unique.
     pub tenure: Epoch,
@@ -41,7 +40,7 @@ impl FileId {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct FileRecord {
     pub id: FileId,
     pub length: u64,
@@ -52,7 +51,7 @@ pub struct FileRecord {
     pub inline: Option<Bytes>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct TableWrites {
     pub added: Vec<Arc<FileRecord>>,
     /// May name files in `added`.
@@ -90,7 +89,7 @@ impl TableWrites {
 }
 
 /// A prepared transaction.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct WriteSet {
     pub txn: TxnId,
     pub(crate) statements: RoaringBitmap,
@@ -100,7 +99,7 @@ pub struct WriteSet {
 impl WriteSet {
     /// It travels as one message and is held whole. The limit is a few hundred million scattered deletes.
     pub(crate) fn check_size(&self) -> Result<()> {
-        if postcard::experimental::serialized_size(self).is_ok_and(|bytes| bytes <= LARGEST_WRITE_SET_BYTES) {
+        if codec::encoded_size(self) <= LARGEST_WRITE_SET_BYTES {
             return Ok(());
         }
         Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction changes too many rows on one segment")

@@ -27,7 +27,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::{MemberTls, random_bytes};
 
 /// Changes whenever the encoding of this handshake, or of any frame or call after it, does.
-pub const WIRE_VERSION: u32 = 12;
+pub const WIRE_VERSION: u32 = 13;
 
 type Nonce = [u8; 32];
 type Proof = [u8; 32];

@@ -24,7 +24,6 @@ use model::call::{Call, Lane};
 use model::config::ClusterConfig;
 use model::{HostId, SegmentId, Slot};
 use nix::sys::stat::{Mode, umask};
-use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::child::Child;
@@ -37,7 +36,6 @@ const RETRY_DELETION_AFTER: Duration = Duration::from_secs(2);
 const LOOK_AT_LOGS_EVERY: Duration = Duration::from_secs(2);
 
 /// Lets `status` on one machine show the processes of another.
-#[derive(Serialize, Deserialize)]
 pub struct ListProcesses;
 
 impl Call for ListProcesses {

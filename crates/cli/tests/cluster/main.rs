@@ -12,6 +12,7 @@ mod many_segments;
 mod members;
 mod operating;
 mod random_faults;
+mod releases;
 mod restart;
 mod workload;
 

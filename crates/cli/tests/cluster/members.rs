@@ -11,8 +11,6 @@ use model::config::ClusterConfig;
 use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, Slot, Term, TxnId};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use protocol::{Declined, Directive, Membership, OpenTransactions, TermRecord, Watermark};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use testbed::{Cluster, Role, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -25,8 +23,9 @@ use crate::commands::{assert_refused, write_config};
 const CHALLENGE_BYTES: usize = 36;
 
 /// No process answers this, but any will tell a member so.
-#[derive(Serialize, Deserialize)]
 struct Knock;
+
+model::declare_format!(call Knock {});
 
 impl Call for Knock {
     type Reply = ();
@@ -211,11 +210,12 @@ async fn a_copy_that_is_ahead_of_the_leader_is_not_called_healthy_and_comes_back
     }
 }
 
-/// Whatever bytes `T` encodes to, under the name of [`CheckWatermark`].
-#[derive(Serialize, Deserialize)]
-struct Garbled<T>(T);
+/// Some bytes, under the name of [`CheckWatermark`].
+struct Garbled(Vec<u8>);
 
-impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Call for Garbled<T> {
+model::declare_format!(call Garbled(0 => bytes: Vec<u8>));
+
+impl Call for Garbled {
     type Reply = bool;
     const NAME: &'static str = CheckWatermark::NAME;
     const LANE: Lane = Lane::Control;
@@ -235,8 +235,8 @@ async fn leaders_address(cluster: &Cluster, config: &ClusterConfig) -> Address {
 async fn a_garbled_watermark_does_not_stop_the_cluster() {
     let (cluster, config, credentials) = start(&[]).await;
     let (leader, member) = (leaders_address(&cluster, &config).await, Network::new(credentials));
-    assert!(member.call(&leader, &Garbled([0u8; 5])).await.is_err());
-    assert!(member.call(&leader, &Garbled([0u8; 6])).await.is_err());
+    assert!(member.call(&leader, &Garbled(vec![0u8; 5])).await.is_err());
+    assert!(member.call(&leader, &Garbled(vec![0u8; 6])).await.is_err());
     assert!(member.call(&leader, &unknown_watermark(&config, HostId(3))).await.is_err());
     cluster.connect().await.run("CREATE TABLE t AS SELECT 1 AS n").await;
     cluster.assert_nothing_panicked();
@@ -254,14 +254,13 @@ async fn a_transaction_that_is_open_when_lost_commits_come_to_light_does_not_com
 }
 
 /// One of Raft's heartbeats, as it is on the wire.
-#[derive(Serialize, Deserialize)]
 struct Heartbeat {
-    term: u64,
-    leader: Option<CoordinatorId>,
-    is_elected: bool,
-    /// No previous entry, no entries and no commit.
-    rest: [u8; 3],
+    /// The term, the leader, and whether it has been elected.
+    vote: (u64, CoordinatorId, bool),
+    entries: Vec<()>,
 }
+
+model::declare_format!(call Heartbeat { 0 => vote: (u64, CoordinatorId, bool), 1 => entries: Vec<()> });
 
 impl Call for Heartbeat {
     type Reply = Result<Option<()>, ()>;
@@ -278,7 +277,7 @@ async fn a_raft_message_that_no_coordinator_could_have_sent_is_refused() {
     for (sender, is_elected, is_possible) in
         [(standby, true, false), (CoordinatorId(3), true, false), (leader, false, false), (leader, true, true)]
     {
-        let heartbeat = Heartbeat { term, leader: Some(sender), is_elected, rest: [0; 3] };
+        let heartbeat = Heartbeat { vote: (term, sender, is_elected), entries: Vec::new() };
         assert_eq!(member.call(&config.coordinator_address(standby), &heartbeat).await.is_ok(), is_possible);
     }
     cluster.await_status("that term has a leader", |status| status.healthy && status.term >= Some(term)).await;

@@ -16,7 +16,6 @@ use model::Layout;
 use model::copying::look_up;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::strings::{from_parts, offsets_of};
-use serde::{Deserialize, Serialize};
 
 use super::EncodedBlock;
 use super::integers::{self, FRAME_ROWS, take_below};
@@ -205,8 +204,7 @@ impl Dictionary {
 }
 
 /// FSST's substrings, padded to the 255 that its decoder wants.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(try_from = "Vec<(u64, u8)>", into = "Vec<(u64, u8)>")]
+#[derive(Clone)]
 pub(crate) struct SymbolTable {
     symbols: Box<[Symbol; 255]>,
     lengths: Box<[u8; 255]>,
@@ -253,8 +251,8 @@ impl TryFrom<Vec<(u64, u8)>> for SymbolTable {
     }
 }
 
-impl From<SymbolTable> for Vec<(u64, u8)> {
-    fn from(table: SymbolTable) -> Self {
+impl From<&SymbolTable> for Vec<(u64, u8)> {
+    fn from(table: &SymbolTable) -> Self {
         (0..table.count).map(|code| (table.symbols[code].to_u64(), table.lengths[code])).collect()
     }
 }

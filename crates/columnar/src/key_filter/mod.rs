@@ -5,7 +5,7 @@
 //!
 //! Invariant: it lets through every value that equals a key that was inserted in it or in one merged with it.
 
-mod sparse_words;
+mod format;
 
 use std::borrow::Cow;
 
@@ -13,7 +13,6 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{Int16Type, Int32Type};
 use model::Layout;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::Strings;
@@ -37,7 +36,7 @@ pub struct KeyFilterBuilder {
     waiting: Vec<i64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct KeyFilter {
     /// Whether a key's member is its hash, as a string's is, or its order key.
     hashed: bool,
@@ -53,18 +52,17 @@ pub struct KeyFilter {
     listed: Option<Vec<i64>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 enum Members {
     None,
     /// Member `m` is bit `m % 64` of word `m / 64 - first_word`.
     Bitmap {
         first_word: i64,
-        #[serde(with = "sparse_words")]
         words: Vec<u64>,
     },
     /// A member sets four bits of one word. The words number a power of two, and the low bits of a hash choose among
     /// them, so a filter can be halved by folding it and doubled by repeating it.
-    Bloom(#[serde(with = "sparse_words")] Vec<u64>),
+    Bloom(Vec<u64>),
     Any,
 }
 

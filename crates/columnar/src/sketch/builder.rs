@@ -101,7 +101,7 @@ impl SketchBuilder {
     }
 
     pub fn encode(&self) -> Result<Vec<u8>> {
-        postcard::to_stdvec(&self.sketch()).map_err(|error| SqlError::internal(error.to_string()))
+        model::codec::to_bytes(&self.sketch()).map_err(|error| SqlError::internal(error.to_string()))
     }
 
     pub(super) fn sketch(&self) -> Sketch {

@@ -3,7 +3,6 @@
 //! Its registers are stored in files, so the hash is part of the format and must never change.
 
 use model::Layout;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::{PlainBlock, Strings};
@@ -14,10 +13,9 @@ const REGISTERS: usize = 1 << INDEX_BITS;
 const NARROW_RANGE: usize = 1024;
 
 /// Each register holds the rarest pattern, counted in leading zeros, among the hashes that fell to it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(super) struct DistinctCounter {
-    #[serde(with = "serde_bytes")]
-    registers: Vec<u8>,
+    pub(super) registers: Vec<u8>,
 }
 
 impl Default for DistinctCounter {

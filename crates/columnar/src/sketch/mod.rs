@@ -4,6 +4,7 @@
 
 mod builder;
 mod distinct;
+mod format;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -11,7 +12,6 @@ use std::collections::BTreeMap;
 use foldhash::HashMap;
 use model::statistics::{ColumnStatistics, TableStatistics};
 use model::{Batch, ColumnNumber, Result, SqlError, Value};
-use serde::{Deserialize, Serialize};
 
 pub(crate) use builder::SketchBuilder;
 use distinct::DistinctCounter;
@@ -28,14 +28,14 @@ const MIN_FREQUENT_FRACTION: f64 = 0.001;
 const MAX_FILES_READ: usize = 128;
 
 /// Mergeable statistics of any number of files, of a size that does not grow with them.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Sketch {
     rows: f64,
     columns: BTreeMap<ColumnNumber, ColumnSketch>,
 }
 
 /// Its counts are of live rows.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 struct ColumnSketch {
     /// Fewer than the table's, if the column was added later.
     rows: f64,
@@ -83,7 +83,7 @@ impl Sketch {
     fn of_file(file: &VisibleFile) -> Result<Sketch> {
         let footer = Footer::load(file)?;
         if let Some(extent) = footer.sketch {
-            return postcard::from_bytes(&extent.read(&*file.bytes)?)
+            return model::codec::from_bytes(&extent.read(&*file.bytes)?)
                 .map_err(|error| SqlError::corrupted(format!("invalid statistics in a table's file: {error}")));
         }
         let (mut reader, stored) = (BlockReader::default(), file.summary.columns()?);

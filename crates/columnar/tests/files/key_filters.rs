@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::array::{Int32Array, Int64Array};
 use expr::ColumnId;
 use ledgerline_columnar::{KeyFilter, KeyFilterBuilder};
-use model::{Layout, Numeric, Type, Value};
+use model::{Layout, Numeric, Type, Value, codec};
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
 
@@ -32,7 +32,7 @@ fn build_on_sites(rng: &mut StdRng, layout: Layout, keys: &[Value]) -> KeyFilter
     let mut union = KeyFilterBuilder::new(layout, max_bytes).finish(3);
     while let Some((mut first, second)) = builders.pop().zip(builders.pop()) {
         first.merge(second);
-        union.merge(&postcard::from_bytes(&postcard::to_stdvec(&first.finish(3)).unwrap()).unwrap());
+        union.merge(&codec::from_bytes(&codec::to_bytes(&first.finish(3)).unwrap()).unwrap());
     }
     assert!(union.held_bytes() <= max_bytes + 8192);
     union
@@ -100,9 +100,8 @@ fn blocks_between_the_keys_are_not_read() {
 
 #[test]
 fn what_a_site_sends_does_not_grow_with_the_number_of_sites() {
-    let sent = |keys: i64, spacing: i64| {
-        postcard::to_stdvec(&filter_of((0..keys).map(|key| key * spacing), 192)).unwrap().len()
-    };
+    let sent =
+        |keys: i64, spacing: i64| codec::to_bytes(&filter_of((0..keys).map(|key| key * spacing), 192)).unwrap().len();
     assert!((1000..20_000).contains(&sent(1000, 1 << 30)), "a sparse Bloom filter is sent");
     assert!(sent(100_000, 1 << 30) < 100, "the union would be full");
 }

@@ -2,7 +2,7 @@
 
 use ledgerline_columnar::{Sketch, VisibleFile};
 use model::statistics::{ColumnStatistics, TableStatistics};
-use model::{ColumnNumber, Type, Value};
+use model::{ColumnNumber, Type, Value, codec};
 use rand::prelude::*;
 
 use crate::table::*;
@@ -37,8 +37,8 @@ fn assert_near(estimate: f64, truth: f64, tolerance: f64) {
 #[test]
 fn statistics_add_up_over_files_and_segments() {
     let mut sketch = Sketch::of_files(&files(0, 2, 100_000)).unwrap();
-    let other = postcard::to_stdvec(&Sketch::of_files(&files(200_000, 50, 2000)).unwrap()).unwrap();
-    sketch.merge(&postcard::from_bytes(&other).unwrap());
+    let other = codec::to_bytes(&Sketch::of_files(&files(200_000, 50, 2000)).unwrap()).unwrap();
+    sketch.merge(&codec::from_bytes(&other).unwrap());
     let table = sketch.statistics();
     let (key, reference, kind) = (column(&table, 0), column(&table, 1), column(&table, 2));
 

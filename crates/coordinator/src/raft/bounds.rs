@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use model::catalog::{Catalog, CatalogChange, Subject};
+use model::codec::encoded_size;
 use model::{Result, RoleId, SqlError, SqlState};
-use serde::Serialize;
 use tokio::sync::watch;
 
+use super::format::entry_size;
 use super::{Applied, Entry, Raft};
 
 const MOST_DDL_BYTES: usize = 8 << 20;
@@ -25,10 +26,6 @@ const LOG_BYTES_BETWEEN_SNAPSHOTS: usize = 8 << 20;
 /// Heartbeats share a connection with these messages.
 const APPEND_BYTES: usize = 1 << 20;
 
-pub fn encoded_size(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(0)
-}
-
 /// Refuses DDL that is too large, or that would make the catalog so. Dropping is always allowed.
 pub fn check_size(catalog: &Catalog, changes: &[CatalogChange]) -> Result<()> {
     if changes.iter().all(|change| {
@@ -39,7 +36,7 @@ pub fn check_size(catalog: &Catalog, changes: &[CatalogChange]) -> Result<()> {
     let too_large = |what: &str, limit: usize| {
         SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, format!("{what} would take more than {} MiB", limit >> 20))
     };
-    let added = encoded_size(&changes);
+    let added: usize = changes.iter().map(encoded_size).sum();
     if added > MOST_DDL_BYTES {
         return Err(too_large("the definitions made by one transaction", MOST_DDL_BYTES));
     }
@@ -62,8 +59,9 @@ pub fn check_size(catalog: &Catalog, changes: &[CatalogChange]) -> Result<()> {
 /// What each owner's temporary relations take, with their grants and comments.
 fn temporary_bytes(catalog: &Catalog) -> BTreeMap<RoleId, usize> {
     let definitions = catalog.relations().filter(|relation| relation.name().is_temporary());
-    let definitions =
-        definitions.map(|relation| (relation.id(), encoded_size(&(relation, catalog.access(relation.id())))));
+    let definitions = definitions.map(|relation| {
+        (relation.id(), encoded_size(relation) + catalog.access(relation.id()).map_or(0, encoded_size))
+    });
     let comments = catalog.comments().filter_map(|(subject, text)| match subject {
         Subject::Object(id, _) if catalog.get(id)?.name().is_temporary() => Some((id, text.len())),
         _ => None,
@@ -80,7 +78,7 @@ pub fn one_message_of<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<Entry
     let mut bytes = 0;
     let has_room = |entry: &&Entry| {
         let before = bytes;
-        bytes += encoded_size(entry);
+        bytes += entry_size(entry);
         before < APPEND_BYTES
     };
     entries.take_while(has_room).cloned().collect()

@@ -11,7 +11,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use model::call::{Call, Lane};
 use model::{CoordinatorId, Term};
-use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
 use super::store::Store;
@@ -19,8 +18,7 @@ use super::{Peers, Raft, ReplicatedLog, transport};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 
-#[derive(Serialize, Deserialize)]
-struct WhichTerm;
+pub(super) struct WhichTerm;
 
 impl Call for WhichTerm {
     type Reply = Term;

@@ -13,10 +13,11 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use model::ClusterId;
+use model::codec::{self, Format};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
+use super::Entry;
+use super::format::{EntryId, EntryRecord, SnapshotRecord, VoteRecord};
 use super::store::{Change, Image};
 
 const FILE: &str = "raft.redb";
@@ -24,7 +25,7 @@ const FILE: &str = "raft.redb";
 const DAMAGED_FILE: &str = "raft.redb.damaged-";
 /// So many are kept for diagnosis once the coordinator has a log again.
 const DAMAGED_FILES_KEPT: usize = 3;
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 /// Reads are served from the [`Image`], so the cache has only to hold the pages being written.
 const CACHE_BYTES: usize = 4 << 20;
 
@@ -117,15 +118,15 @@ fn load(path: &Path, cluster: ClusterId) -> Result<(Database, Image), redb::Erro
     let transaction = database.begin_read()?;
     let fields = transaction.open_table(FIELDS)?;
     let mut image = Image {
-        vote: field(&fields, "vote")?,
-        purged: field(&fields, "purged")?,
-        snapshot: field(&fields, "snapshot")?,
+        vote: field::<VoteRecord>(&fields, "vote")?.map(Into::into),
+        purged: field::<EntryId>(&fields, "purged")?.map(Into::into),
+        snapshot: field::<SnapshotRecord>(&fields, "snapshot")?.map(Into::into),
         lost: field(&fields, "lost")?,
         ..Image::default()
     };
     for row in transaction.open_table(ENTRIES)?.iter()? {
         let (index, entry) = row?;
-        image.entries.insert(index.value(), decode(entry.value())?);
+        image.entries.insert(index.value(), decode::<EntryRecord>(entry.value())?.into());
     }
     Ok((database, image))
 }
@@ -169,40 +170,42 @@ fn write_change(transaction: &WriteTransaction, change: &Change) -> Result<(), r
     let mut entries = transaction.open_table(ENTRIES)?;
     let mut fields = transaction.open_table(FIELDS)?;
     match change {
-        Change::Vote(vote) => set_field(&mut fields, "vote", &Some(vote))?,
+        Change::Vote(vote) => set_field(&mut fields, "vote", &Some(VoteRecord::from(*vote)))?,
         Change::Append(appended) => {
             for entry in appended {
-                entries.insert(entry.log_id.index, encode(entry)?.as_slice())?;
+                entries.insert(entry.log_id.index, encode_entry(entry)?.as_slice())?;
             }
         }
         Change::TruncateFrom(index) => entries.retain_in(*index.., |_, _| false)?,
         Change::PurgeThrough(id) => {
             entries.retain_in(..=id.index, |_, _| false)?;
-            set_field(&mut fields, "purged", &Some(id))?;
+            set_field(&mut fields, "purged", &Some(EntryId::from(*id)))?;
         }
-        Change::Snapshot(snapshot) => set_field(&mut fields, "snapshot", &Some(snapshot))?,
+        Change::Snapshot(snapshot) => {
+            set_field(&mut fields, "snapshot", &Some(SnapshotRecord::from(snapshot.clone())))?
+        }
         Change::Lost(lost) => set_field(&mut fields, "lost", lost)?,
         Change::Replace(image) => {
             entries.retain(|_, _| false)?;
             for (index, entry) in &image.entries {
-                entries.insert(index, encode(entry)?.as_slice())?;
+                entries.insert(index, encode_entry(entry)?.as_slice())?;
             }
-            set_field(&mut fields, "vote", &image.vote)?;
-            set_field(&mut fields, "purged", &image.purged)?;
-            set_field(&mut fields, "snapshot", &image.snapshot)?;
+            set_field(&mut fields, "vote", &image.vote.map(VoteRecord::from))?;
+            set_field(&mut fields, "purged", &image.purged.map(EntryId::from))?;
+            set_field(&mut fields, "snapshot", &image.snapshot.clone().map(SnapshotRecord::from))?;
         }
     }
     Ok(())
 }
 
-fn field<T: DeserializeOwned>(
+fn field<T: Format>(
     fields: &impl ReadableTable<&'static str, &'static [u8]>,
     name: &str,
 ) -> Result<Option<T>, redb::Error> {
     Ok(fields.get(name)?.map(|bytes| decode(bytes.value())).transpose()?.flatten())
 }
 
-fn set_field<T: Serialize>(
+fn set_field<T: Format>(
     fields: &mut redb::Table<&'static str, &'static [u8]>,
     name: &str,
     value: &Option<T>,
@@ -211,16 +214,18 @@ fn set_field<T: Serialize>(
     Ok(())
 }
 
-pub fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
-    postcard::to_stdvec(value).map_err(io::Error::other)
+fn encode_entry(entry: &Entry) -> io::Result<Vec<u8>> {
+    encode(&EntryRecord::from(entry.clone()))
+}
+
+pub fn encode(value: &impl Format) -> io::Result<Vec<u8>> {
+    Ok(codec::to_bytes(value)?)
 }
 
 /// Its input has passed a checksum, so a failure means another build and not damage.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        _ => Err(io::Error::other("a record is intact, but unknown to this build")),
-    }
+pub fn decode<T: Format>(bytes: &[u8]) -> io::Result<T> {
+    codec::from_bytes(bytes)
+        .map_err(|error| io::Error::other(format!("a record is intact, but unknown to this build ({error})")))
 }
 
 #[cfg(test)]

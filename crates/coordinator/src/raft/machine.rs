@@ -17,8 +17,8 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, StoredMembership, al
 use protocol::{ClusterState, Command, Layout};
 use tokio::sync::watch;
 
-use super::bounds::encoded_size;
 use super::disk::{decode, encode};
+use super::format::entry_size;
 use super::store::{Change, Store, StoredSnapshot};
 use super::{LogId, Outcome, Proposal, SnapshotMeta, Types};
 use crate::History;
@@ -112,7 +112,7 @@ impl RaftStateMachine<Types> for Machine {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.meta.last_log_id = Some(entry.log_id);
             next.term = term_of(entry.log_id);
-            next.log_bytes += encoded_size(&entry);
+            next.log_bytes += entry_size(&entry);
             let mut outcomes = Vec::new();
             match entry.payload {
                 EntryPayload::Blank => {}
@@ -154,8 +154,9 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
 
     async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Bytes>> {
         let applied = self.applied.clone();
-        let state =
-            Bytes::from(tokio::task::spawn_blocking(move || encode(&(&applied.state, &applied.history))).await??);
+        let state = Bytes::from(
+            tokio::task::spawn_blocking(move || encode(&(applied.state.clone(), applied.history.clone()))).await??,
+        );
         // The entries that it covers are purged as soon as this returns.
         keep(&self.store, StoredSnapshot { meta: self.meta.clone(), state: state.clone() }).await?;
         Ok(Snapshot { meta: self.meta.clone(), snapshot: state })

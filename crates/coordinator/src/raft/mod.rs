@@ -8,6 +8,7 @@
 mod bounds;
 mod confirm;
 mod disk;
+mod format;
 mod machine;
 mod rejoin;
 mod store;
@@ -25,7 +26,6 @@ use model::config::ClusterConfig;
 use model::{CommitNumber, CoordinatorId, Term};
 use openraft::{EmptyNode, SnapshotPolicy, alias};
 use protocol::{Command, Rejection};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
 
 pub use self::bounds::check_size;
@@ -62,7 +62,7 @@ type Vote = alias::VoteOf<Types>;
 pub type Outcome = Result<CommitNumber, Rejection>;
 
 /// One entry of the log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Proposal {
     commands: Vec<Command>,
     /// Who proposed it and when, for the [`History`](crate::History) alone.

@@ -25,8 +25,8 @@ use futures::future::join_all;
 use model::call::{Call, Lane};
 use model::config::Shape;
 use model::{CoordinatorId, SqlError, SqlState};
-use serde::{Deserialize, Serialize};
 
+use super::format::{ImageReply, InspectReply};
 use super::store::{Change, Image, Store};
 use super::{LogId, Peers, Vote};
 
@@ -36,18 +36,17 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// In attempts.
 const COMPLAINT_INTERVAL: u32 = 400;
 
-#[derive(Serialize, Deserialize)]
-struct Inspect {
-    from: CoordinatorId,
-    shape: Shape,
+pub(super) struct Inspect {
+    pub(super) from: CoordinatorId,
+    pub(super) shape: Shape,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Memory {
-    vote: Option<Vote>,
-    last: Option<LogId>,
+#[derive(Clone, Copy)]
+pub(super) struct Memory {
+    pub(super) vote: Option<Vote>,
+    pub(super) last: Option<LogId>,
     /// Whether it has no log, though its folder shows that it once had one.
-    has_lost_log: bool,
+    pub(super) has_lost_log: bool,
 }
 
 impl Memory {
@@ -69,22 +68,20 @@ enum Obstacle {
 }
 
 impl Call for Inspect {
-    type Reply = Memory;
+    type Reply = InspectReply;
     const NAME: &'static str = "raft.inspect";
     const LANE: Lane = Lane::Control;
 }
 
-#[derive(Serialize, Deserialize)]
-struct CopyImage;
+pub(super) struct CopyImage;
 
 impl Call for CopyImage {
-    type Reply = Image;
+    type Reply = ImageReply;
     const NAME: &'static str = "raft.copy";
     const LANE: Lane = Lane::Files;
 }
 
 /// An operator's word that this coordinator's process is gone, so that the others may restart without it.
-#[derive(Serialize, Deserialize)]
 pub struct DeclareLost(pub CoordinatorId);
 
 impl Call for DeclareLost {
@@ -104,11 +101,11 @@ pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool) {
                 return Err(SqlError::new(SqlState::CONFIG_FILE_ERROR, "the configuration files differ"));
             }
             store.save_if(|image| image.lost == Some(from), Change::Lost(None)).await?;
-            Ok(Memory::of(&store.image(), had_a_log))
+            Ok(Memory::of(&store.image(), had_a_log).into())
         }
     });
     let copied = store.clone();
-    peers.network.handle(move |CopyImage| std::future::ready(Ok(copied.image().clone())));
+    peers.network.handle(move |CopyImage| std::future::ready(Ok(copied.image().clone().into())));
     let (told, me) = (store.clone(), peers.me);
     peers.network.handle(move |DeclareLost(lost)| {
         let store = told.clone();
@@ -153,7 +150,7 @@ async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result
     let mut heard = Vec::new();
     for (peer, answer) in answers.await {
         match answer {
-            Ok(memory) => heard.push((peer, memory)),
+            Ok(memory) => heard.push((peer, Memory::from(memory))),
             Err(_) if store.image().lost == Some(peer) => {}
             Err(_) => return Err(Obstacle::Silent(peer)),
         }
@@ -165,7 +162,8 @@ async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result
     let mut votes: Vec<_> = heard.iter().filter_map(|(_, memory)| memory.vote).collect();
     match heard.iter().max_by_key(|(_, memory)| memory.last).filter(|(_, memory)| memory.last > mine.last) {
         Some((peer, _)) => {
-            let mut image = peers.call(*peer, &CopyImage, COPY_TIMEOUT).await.map_err(|_| Obstacle::Silent(*peer))?;
+            let copy = peers.call(*peer, &CopyImage, COPY_TIMEOUT).await.map_err(|_| Obstacle::Silent(*peer))?;
+            let mut image = Image::from(copy);
             if last_of(&image) < mine.last {
                 // A new leader has just cut the peer's log short.
                 return Err(Obstacle::Silent(*peer));

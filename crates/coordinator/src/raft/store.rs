@@ -17,14 +17,13 @@ use model::{ClusterId, CoordinatorId, Term};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::bounds::one_message_of;
 use super::disk::{Disk, OnFlush};
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Image {
     pub vote: Option<Vote>,
     /// The last entry that was dropped because a snapshot covers it.
@@ -35,7 +34,7 @@ pub struct Image {
     pub lost: Option<CoordinatorId>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct StoredSnapshot {
     pub meta: SnapshotMeta,
     pub state: Bytes,

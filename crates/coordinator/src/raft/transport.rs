@@ -20,55 +20,42 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2, Snapshot};
-use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
+use super::format::{
+    Append, AppendRefusal, AskForVote, EntryId, HandOver, HandOverRefusal, InstallSnapshot, VoteRecord, VoteReply,
+};
 use super::machine::Machine;
 use super::store::StoredSnapshot;
-use super::{LogId, Peers, Raft, Types, Vote};
+use super::{Peers, Raft, Types, Vote};
 
 /// Long enough for a follower's flush on a busy disk. Elections do not wait for it.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
 
-#[derive(Serialize, Deserialize)]
-struct Append(AppendEntriesRequest<Types>);
-
 impl Call for Append {
-    type Reply = Result<Option<LogId>, StreamAppendError<Types>>;
+    type Reply = Result<Option<EntryId>, AppendRefusal>;
     const NAME: &'static str = "raft.append";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
 }
 
-#[derive(Serialize, Deserialize)]
-enum AskForVote {
-    /// Whether the vote would be granted. It keeps a cut-off coordinator from raising the term when it returns.
-    Poll(VoteRequest<Types>),
-    Binding(VoteRequest<Types>),
-}
-
 impl Call for AskForVote {
-    type Reply = VoteResponse<Types>;
+    type Reply = VoteReply;
     const NAME: &'static str = "raft.vote";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
 }
 
-#[derive(Serialize, Deserialize)]
-struct HandOver(TransferLeaderRequest<Types>);
-
 impl Call for HandOver {
-    type Reply = TransferLeaderResponse<Types>;
+    type Reply = Result<(), HandOverRefusal>;
     const NAME: &'static str = "raft.hand_over";
     const LANE: Lane = Lane::Control;
 }
 
-#[derive(Serialize, Deserialize)]
-struct InstallSnapshot(Vote, StoredSnapshot);
-
 impl Call for InstallSnapshot {
-    type Reply = SnapshotResponse<Types>;
+    /// The follower's vote.
+    type Reply = VoteRecord;
     const NAME: &'static str = "raft.snapshot";
     const LANE: Lane = Lane::Files;
     const CANCELLABLE: bool = true;
@@ -76,26 +63,31 @@ impl Call for InstallSnapshot {
 
 pub fn serve(peers: &Peers, raft: &Arc<SetOnce<Raft>>) {
     let me = peers.me;
-    handle(peers, raft, move |raft, Append(request)| async move {
+    handle(peers, raft, move |raft, append: Append| async move {
+        let request = AppendEntriesRequest::from(append);
         check_sender(me, &request.vote, Sender::Leader)?;
-        Ok(raft.append_entries(request).await.map_err(stopped)?.map_err(StreamAppendError::from))
+        let reply = raft.append_entries(request).await.map_err(stopped)?;
+        Ok(reply.map(|last| last.map(Into::into)).map_err(|error| StreamAppendError::from(error).into()))
     });
-    handle(peers, raft, move |raft, ask| async move {
-        let (AskForVote::Poll(request) | AskForVote::Binding(request)) = &ask;
+    handle(peers, raft, move |raft, ask: AskForVote| async move {
+        let is_poll = ask.is_poll;
+        let request = VoteRequest::from(ask);
         check_sender(me, &request.vote, Sender::Candidate)?;
-        match ask {
-            AskForVote::Poll(request) => raft.pre_vote(request).await.map_err(stopped),
-            AskForVote::Binding(request) => raft.vote(request).await.map_err(stopped),
-        }
+        let reply = if is_poll { raft.pre_vote(request).await } else { raft.vote(request).await };
+        Ok(reply.map_err(stopped)?.into())
     });
-    handle(peers, raft, move |raft, HandOver(request)| async move {
+    handle(peers, raft, move |raft, hand_over: HandOver| async move {
+        let request = TransferLeaderRequest::from(hand_over);
         check_sender(me, request.from_leader(), Sender::Leader)?;
-        raft.handle_transfer_leader(request).await.map_err(stopped)
+        Ok(raft.handle_transfer_leader(request).await.map_err(stopped)?.map_err(Into::into))
     });
-    handle(peers, raft, move |raft, InstallSnapshot(vote, StoredSnapshot { meta, state })| async move {
+    handle(peers, raft, move |raft, InstallSnapshot { vote, snapshot }| async move {
+        let vote = Vote::from(vote);
+        let StoredSnapshot { meta, state } = snapshot.into();
         check_sender(me, &vote, Sender::Leader)?;
         Machine::check_snapshot(&state)?;
-        raft.install_full_snapshot(vote, Snapshot { meta, snapshot: state }).await.map_err(stopped)
+        let reply = raft.install_full_snapshot(vote, Snapshot { meta, snapshot: state }).await.map_err(stopped)?;
+        Ok(reply.vote.into())
     });
 }
 
@@ -162,7 +154,8 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self.call(Append(request), CALL_TIMEOUT).await?.map_err(Into::into))
+        let reply = self.call(Append::from(request), CALL_TIMEOUT).await?;
+        Ok(reply.map(|last| last.map(Into::into)).map_err(|refusal| StreamAppendError::from(refusal).into()))
     }
 
     async fn vote(
@@ -170,7 +163,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(AskForVote::Binding(request), CALL_TIMEOUT).await?)
+        Ok(self.call(AskForVote::binding(request), CALL_TIMEOUT).await?.into())
     }
 
     async fn pre_vote(
@@ -178,7 +171,7 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        Ok(self.call(AskForVote::Poll(request), CALL_TIMEOUT).await?)
+        Ok(self.call(AskForVote::poll(request), CALL_TIMEOUT).await?.into())
     }
 
     async fn transfer_leader(
@@ -186,7 +179,7 @@ impl RaftNetworkV2<Types> for Link {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.call(HandOver(request), CALL_TIMEOUT).await?)
+        Ok(self.call(HandOver::from(request), CALL_TIMEOUT).await?.map_err(Into::into))
     }
 
     async fn full_snapshot(
@@ -196,9 +189,10 @@ impl RaftNetworkV2<Types> for Link {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let install = InstallSnapshot(vote, StoredSnapshot { meta: snapshot.meta, state: snapshot.snapshot });
+        let snapshot = StoredSnapshot { meta: snapshot.meta, state: snapshot.snapshot };
+        let install = InstallSnapshot { vote: vote.into(), snapshot: snapshot.into() };
         tokio::select! {
-            reply = self.call(install, SNAPSHOT_TIMEOUT) => Ok(reply?),
+            reply = self.call(install, SNAPSHOT_TIMEOUT) => Ok(SnapshotResponse { vote: reply?.into() }),
             closed = cancel => Err(closed.into()),
         }
     }

@@ -11,7 +11,7 @@ use arrow::array::{AsArray, BinaryArray};
 use columnar::{KeyFilter, KeyFilterBuilder};
 use interconnect::{Channel, Leg};
 use memory::{Account, Reservation};
-use model::{Batch, MotionId, Result, Site, SqlError};
+use model::{Batch, MotionId, Result, Site, SqlError, codec};
 use plan::physical::{RuntimeFilter, RuntimeFilterId};
 
 use crate::run::Run;
@@ -61,7 +61,7 @@ async fn send(run: &Run, channel: Channel, to: &[Site], filter: &KeyFilter) -> R
     if to.is_empty() {
         return Ok(());
     }
-    let bytes = BinaryArray::from_iter_values([postcard::to_stdvec(filter).map_err(garbled)?]);
+    let bytes = BinaryArray::from_iter_values([codec::to_bytes(filter).map_err(garbled)?]);
     run.streams.sender(channel, to).broadcast(&Batch::new(vec![Arc::new(bytes)], 1), true).await
 }
 
@@ -71,12 +71,12 @@ async fn receive(run: &Run, channel: Channel, from: &[Site], mut take: impl FnMu
     }
     let receiver = run.streams.receiver(channel, from);
     while let Some(batch) = receiver.next().await? {
-        take(postcard::from_bytes(batch.column(0).as_binary::<i32>().value(0)).map_err(garbled)?);
+        take(codec::from_bytes(batch.column(0).as_binary::<i32>().value(0)).map_err(garbled)?);
     }
     Ok(())
 }
 
-fn garbled(error: postcard::Error) -> SqlError {
+fn garbled(error: codec::CodecError) -> SqlError {
     SqlError::internal(format!("a run-time filter is garbled: {error}"))
 }
 

@@ -6,12 +6,10 @@
 //! Invariant: only an owner grants, since there is no GRANT OPTION. A grant therefore needs no grantor, and revoking
 //! one never cascades.
 
-use serde::{Deserialize, Serialize};
-
 use super::{Catalog, Roles};
 use crate::{ObjectId, Result, RoleId, SqlError, SqlState};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Privileges(u16);
 
 bitflags::bitflags! {
@@ -51,7 +49,7 @@ impl Privileges {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ObjectClass {
     Database,
     Schema,
@@ -79,8 +77,8 @@ impl ObjectClass {
 }
 
 /// At most one entry for each grantee, in the order in which they were first granted anything.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Grants(Vec<(RoleId, Privileges)>);
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Grants(pub(super) Vec<(RoleId, Privileges)>);
 
 impl Grants {
     /// What an object has until something is granted or revoked.
@@ -125,7 +123,7 @@ impl Grants {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Access {
     pub class: ObjectClass,
     pub owner: RoleId,
@@ -164,7 +162,7 @@ impl Access {
 }
 
 /// The future objects to which an ALTER DEFAULT PRIVILEGES applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DefaultScope {
     pub creator: RoleId,
     pub class: ObjectClass,

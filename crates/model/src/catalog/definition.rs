@@ -7,11 +7,9 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{ColumnNumber, ObjectId, Type, Value};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Definition {
     /// One entry for each FROM item that reads a table or a view, as in PostgreSQL's range table.
     pub range_table: Arc<[RangeEntry]>,
@@ -20,7 +18,7 @@ pub struct Definition {
     pub dependencies: Arc<[ObjectId]>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RangeEntry {
     pub relation: ObjectId,
     /// Without one, the item goes by the relation's present name.
@@ -28,10 +26,10 @@ pub struct RangeEntry {
 }
 
 /// A position in [`Definition::range_table`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct RangeIndex(pub u32);
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Term {
     /// Keywords, punctuation, operators, types, and literals that mean the same in every session.
     Sql(String),

@@ -9,6 +9,7 @@
 mod access;
 mod comments;
 mod definition;
+mod format;
 mod numbering;
 mod roles;
 
@@ -21,7 +22,6 @@ pub use numbering::Numbering;
 pub use roles::{BOOTSTRAP_ROLE, Membership, Role, Roles, no_such_role};
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 
 use self::numbering::Newest;
 use crate::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
@@ -34,7 +34,7 @@ pub const DATABASE: ObjectId = ObjectId(5);
 /// PostgreSQL's own id for it.
 const DEFAULT_SCHEMA_ID: ObjectId = ObjectId(2200);
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Table {
     pub id: ObjectId,
     pub name: QualifiedName,
@@ -46,7 +46,7 @@ pub struct Table {
     pub checks: Vec<CheckConstraint>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct TableColumn {
     pub number: ColumnNumber,
     pub name: String,
@@ -59,14 +59,14 @@ pub struct TableColumn {
     pub missing: Value,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct CheckConstraint {
     pub id: ObjectId,
     pub name: String,
     pub condition: Definition,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Distribution {
     Hashed(Vec<ColumnNumber>),
     Replicated,
@@ -79,7 +79,7 @@ impl Distribution {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct View {
     pub id: ObjectId,
     pub name: QualifiedName,
@@ -88,7 +88,7 @@ pub struct View {
     pub query: Definition,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QualifiedName {
     pub schema: String,
     pub name: String,
@@ -100,7 +100,7 @@ impl QualifiedName {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Relation {
     Table(Arc<Table>),
     View(Arc<View>),
@@ -146,7 +146,7 @@ impl Relation {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum CatalogChange {
     CreateSchema {
         name: String,
@@ -183,7 +183,7 @@ pub enum CatalogChange {
     Comment(Subject, Option<Arc<str>>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Catalog {
     schemas: OrdMap<String, ObjectId>,
     relations: OrdMap<ObjectId, Relation>,

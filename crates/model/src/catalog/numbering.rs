@@ -10,8 +10,6 @@
 
 use std::sync::{Mutex, PoisonError};
 
-use serde::{Deserialize, Serialize};
-
 use super::{Catalog, CatalogChange};
 use crate::{ObjectId, Result, RoleId, SqlError, SqlState};
 
@@ -20,10 +18,10 @@ const FIRST_ID: u32 = 16_384;
 /// Many clients read an `oid` as a signed number.
 const LAST_ID: u32 = i32::MAX as u32;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Newest {
-    object: ObjectId,
-    role: RoleId,
+    pub(super) object: ObjectId,
+    pub(super) role: RoleId,
 }
 
 impl Newest {

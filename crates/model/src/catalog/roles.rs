@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 
 use crate::scram::Verifier;
 use crate::{Result, RoleId, SqlError, SqlState};
@@ -39,7 +38,7 @@ const PREDEFINED: [(RoleId, &str, Option<RoleId>); 6] = [
     (RoleId::WRITE_ALL_DATA, "pg_write_all_data", None),
 ];
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Role {
     pub id: RoleId,
     pub name: String,
@@ -58,7 +57,7 @@ pub struct Role {
     pub settings: Vec<(String, String)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Membership {
     pub role: RoleId,
     pub grantor: RoleId,
@@ -91,10 +90,10 @@ impl Role {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Roles {
-    by_id: OrdMap<RoleId, Arc<Role>>,
-    names: OrdMap<String, RoleId>,
+    pub(super) by_id: OrdMap<RoleId, Arc<Role>>,
+    pub(super) names: OrdMap<String, RoleId>,
 }
 
 impl Default for Roles {

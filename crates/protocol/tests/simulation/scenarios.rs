@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_protocol::{Command, CommitRecord, Layout, Place};
-use model::{Epoch, HostId, SegmentId, StorageId, Term, TxnId};
+use model::{Epoch, HostId, SegmentId, StorageId, Term, TxnId, codec};
 
 use crate::copy::Disk;
 use crate::world::{Bug, World};
@@ -310,6 +310,6 @@ fn a_commit_across_four_thousand_segments_is_a_small_record() {
     let (segments, storages) = ((0..4000).collect(), vec![StorageId(1 << 50)]);
     let mut record = CommitRecord { txn, prepared_in: Epoch(1 << 20), segments, storages, catalog: Vec::new() };
     record.segments.remove(17);
-    let bytes = postcard::to_stdvec(&Command::Commit(record)).unwrap().len();
+    let bytes = codec::to_bytes(&Command::Commit(record)).unwrap().len();
     assert!(bytes < 100, "{bytes} bytes");
 }

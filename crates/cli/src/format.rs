@@ -1,0 +1,21 @@
+//! The formats of what the commands ask of a host process.
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use model::{CoordinatorId, SegmentId};
+
+use crate::folder::{HostFolder, Notes, Process};
+use crate::host::ListProcesses;
+
+model::formats! {
+    enum Process {
+        0 => Host,
+        1 => Coordinator(0 => coordinator_id: CoordinatorId),
+        2 => Segment(0 => segment_id: SegmentId),
+    }
+
+    struct Notes { 0 => error: Option<String>, 1 => last_scrub: Option<SystemTime> }
+    newtype HostFolder(PathBuf)
+    call ListProcesses {}
+}

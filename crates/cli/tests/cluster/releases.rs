@@ -1,0 +1,69 @@
+//! Every release's data folder, in `tests/releases`, must open with this build. `scripts/make-release-folder` makes one.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use model::config::ClusterConfig;
+use testbed::{Cluster, Session};
+
+use crate::LEDGERLINE;
+
+#[tokio::test]
+async fn the_data_folder_of_every_release_opens_with_its_contents_and_takes_writes() {
+    let releases = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases")).unwrap();
+    let releases: Vec<_> = releases.map(|entry| entry.unwrap().path()).filter(|path| path.is_dir()).collect();
+    assert!(!releases.is_empty());
+    for release in releases {
+        let cluster = unpack(&release).await;
+        cluster.up().await;
+        cluster.await_health().await;
+        let session = cluster.connect().await;
+        check_contents(&session, &release).await;
+        check_writes(&session).await;
+
+        // The logs now hold the records of two builds.
+        let totals = session.rows("SELECT * FROM books.totals ORDER BY 1").await;
+        cluster.down().await;
+        cluster.up().await;
+        assert_eq!(cluster.connect().await.rows("SELECT * FROM books.totals ORDER BY 1").await, totals);
+        cluster.assert_nothing_panicked();
+    }
+}
+
+/// The folder gets this test's ports, as an operator would give them. It has no secrets, so `up` makes new ones.
+async fn unpack(release: &Path) -> Cluster {
+    let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    fs::create_dir(cluster.dir()).unwrap();
+    let tar = Command::new("tar").arg("-xJf").arg(release.join("cluster.tar.xz")).arg("-C").arg(cluster.dir()).status();
+    assert!(tar.unwrap().success());
+    let file = cluster.dir().join("cluster.toml");
+    let stored = ClusterConfig::from_toml(&fs::read_to_string(&file).unwrap()).unwrap();
+    let moved = ClusterConfig { hosts: cluster.config().hosts.clone(), ..stored };
+    fs::write(file, moved.to_toml().unwrap()).unwrap();
+    cluster
+}
+
+/// `answers.txt` has each query, and then the rows that the release itself gave.
+async fn check_contents(session: &Session, release: &Path) {
+    let answers = fs::read_to_string(release.join("answers.txt")).unwrap();
+    for paragraph in answers.trim_end().split("\n\n") {
+        let lines: Vec<_> = paragraph.lines().collect();
+        assert_eq!(session.rows(lines[0]).await, lines[1..], "{}: {}", release.display(), lines[0]);
+    }
+}
+
+async fn check_writes(session: &Session) {
+    session.run("INSERT INTO books.entries (id, account, amount) VALUES (0, 'account 0', 1)").await;
+    assert_eq!(session.value("SELECT booked, currency FROM books.entries WHERE id = 0").await, "2025-01-02|EUR");
+    assert!(session.error("INSERT INTO books.entries (id, amount) VALUES (0, -1)").await.starts_with("23514"));
+    assert!(session.error("INSERT INTO books.entries (amount) VALUES (1)").await.starts_with("23502"));
+    assert!(session.error("DROP TABLE books.accounts").await.starts_with("2BP01"));
+
+    session.run("DELETE FROM books.entries WHERE id > 20000").await;
+    session.run("VACUUM books.entries").await;
+    session.run("CREATE TABLE books.copied AS SELECT * FROM books.entries DISTRIBUTED BY (id)").await;
+    // Old rows and new ones must hash to the same segments, or this join would miss some.
+    assert_eq!(session.value("SELECT count(*) FROM books.entries JOIN books.copied USING (id)").await, "18001");
+    assert_eq!(session.value("SELECT has_table_privilege('alice', 'books.copied', 'select')").await, "t");
+}

@@ -1,0 +1,58 @@
+-- What scripts/make-release-folder puts in a release's data folder. Add to it whenever something new is stored.
+CREATE ROLE readers;
+CREATE ROLE alice LOGIN CONNECTION LIMIT 5 PASSWORD 'not a secret' VALID UNTIL '2999-01-01 00:00+00';
+GRANT readers TO alice WITH ADMIN OPTION;
+ALTER ROLE alice SET statement_timeout = '5s';
+CREATE SCHEMA books;
+GRANT USAGE ON SCHEMA books TO readers;
+ALTER DEFAULT PRIVILEGES IN SCHEMA books GRANT SELECT ON TABLES TO readers;
+
+-- Enough commits for a Raft snapshot, and enough bytes for a checkpoint in each segment's log.
+CREATE TABLE counter (n int) DISTRIBUTED RANDOMLY;
+CREATE TABLE filler (words text) DISTRIBUTED REPLICATED;
+
+CREATE TABLE every_type (
+    id int, a bool, b smallint, c bigint, d real, e double precision, f numeric(12, 2), g numeric(38, 10), h numeric,
+    i text, j varchar(8), k char(4), l date, m time, n timestamp(3), o timestamptz, p interval, q uuid, r bytea,
+    s oid, t name, u "char", v json, w int[], x text[]
+) DISTRIBUTED BY (id);
+INSERT INTO every_type VALUES
+    (1, true, -32768, 9223372036854775807, 1.5, '-Infinity', -1234567890.12, 1234567890123456789012345678.0123456789, 1.500,
+     'grüße', 'short', 'ab', '2024-02-29', '23:59:59.999999', '1999-12-31 23:59:59.123', '2024-06-01 12:00+02',
+     '1 year 2 days 3 seconds', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', '\x00ff', 4000000000, 'a_name', 'c', '{"k": [1]}',
+     '{1,NULL,3}', '{"a b",""}');
+INSERT INTO every_type (id) VALUES (2);
+
+-- Files of many blocks, with dictionaries, FSST symbols, sketches and deletes.
+CREATE TABLE books.entries (
+    id bigint NOT NULL, account text, memo text, amount numeric(12, 2) CONSTRAINT is_positive CHECK (amount > 0),
+    booked date DEFAULT date '2025-01-01' + 1, obsolete int
+) DISTRIBUTED BY (id);
+INSERT INTO books.entries
+SELECT n, 'account ' || n % 7, 'invoice number ' || n || ' of the month', n % 1000 + 0.25, date '2024-01-01' + n / 1000, n
+FROM generate_series(1, 40000) n;
+DELETE FROM books.entries WHERE id % 10 = 0;
+ALTER TABLE books.entries DROP COLUMN obsolete;
+ALTER TABLE books.entries ADD COLUMN currency text DEFAULT 'EUR';
+
+CREATE TABLE books.accounts (name text, owner text) DISTRIBUTED REPLICATED;
+INSERT INTO books.accounts SELECT 'account ' || n, 'owner ' || n % 2 FROM generate_series(0, 6) n;
+CREATE VIEW books.totals AS
+SELECT a.owner, count(*) AS entries, sum(e.amount) FILTER (WHERE e.booked > '2024-01-10') AS late
+FROM books.entries e JOIN books.accounts a ON a.name = e.account GROUP BY 1;
+COMMENT ON TABLE books.entries IS 'The journal';
+COMMENT ON COLUMN books.entries.amount IS 'Always positive';
+
+SELECT 'INSERT INTO filler SELECT md5(n::text) FROM generate_series(1, 2000) n' FROM generate_series(1, 130) \gexec
+DROP TABLE filler;
+SELECT format('INSERT INTO counter VALUES (%s)', n) FROM generate_series(1, 1100) n \gexec
+
+-- These come after the snapshot and the checkpoints, so they are replayed from the logs.
+UPDATE books.entries SET amount = amount + 1, currency = 'USD' WHERE id % 1000 = 1;
+DELETE FROM counter WHERE n <= 10;
+ALTER TABLE books.accounts RENAME COLUMN owner TO holder;
+CREATE TABLE late (n int DEFAULT 7 CHECK (n < 10));
+INSERT INTO late DEFAULT VALUES;
+CREATE VIEW late_view AS SELECT n + 1 AS successor FROM late;
+GRANT INSERT ON late TO alice;
+COMMENT ON VIEW late_view IS 'Made last';

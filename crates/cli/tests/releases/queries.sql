@@ -1,0 +1,13 @@
+SELECT * FROM every_type ORDER BY id;
+SELECT count(*), sum(id), sum(amount), max(booked), md5(string_agg(account || memo || currency, '' ORDER BY id)) FROM books.entries;
+SELECT * FROM books.entries WHERE id IN (10, 1001, 39999) ORDER BY id;
+SELECT * FROM books.totals ORDER BY 1;
+SELECT holder, count(*) FROM books.accounts GROUP BY 1 ORDER BY 1;
+SELECT count(*), sum(n) FROM counter;
+SELECT * FROM late_view;
+SELECT relname, relkind, relacl FROM pg_class WHERE oid >= 16384 ORDER BY 1;
+SELECT conname FROM pg_constraint WHERE contype = 'c' ORDER BY 1;
+SELECT obj_description('books.entries'::regclass), col_description('books.entries'::regclass, 4), obj_description('late_view'::regclass);
+SELECT rolname, rolcanlogin, rolconnlimit, rolvaliduntil, rolconfig FROM pg_roles WHERE rolname IN ('alice', 'readers') ORDER BY 1;
+SELECT rolpassword FROM pg_authid WHERE rolname = 'alice';
+SELECT pg_has_role('alice', 'readers', 'member'), has_table_privilege('alice', 'books.entries', 'select'), has_table_privilege('alice', 'every_type', 'select');

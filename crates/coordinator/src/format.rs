@@ -1,0 +1,67 @@
+//! The formats of the history in a snapshot, the roster's file, and the calls that a coordinator answers.
+
+use std::time::SystemTime;
+
+use imbl::Vector;
+use model::config::Shape;
+use model::{CoordinatorId, Epoch, HostId, SegmentId, Slot, SqlError, Term};
+use protocol::{Directive, Place, Watermark};
+
+use crate::handover::RelayDirectives;
+use crate::history::{Change, Event, Fate, History};
+use crate::survey::{AwaitAssignment, CheckWatermark, CopyStatus, Roster, Survey, TakeSurvey};
+
+model::formats! {
+    call RelayDirectives(0 => directives: Vec<(Place, Directive)>)
+    struct History { 0 => events: Vector<Event>, 1 => forgotten: u64, 2 => term: Term }
+    struct Event { 0 => at: SystemTime, 1 => term: Term, 2 => change: Change }
+
+    enum Change {
+        0 => Elected(0 => coordinator_id: CoordinatorId),
+        1 => Copy { 0 => segment: SegmentId, 1 => host: HostId, 2 => fate: Fate },
+    }
+
+    enum Fate {
+        0 => PrimaryLost,
+        1 => Promoted,
+        2 => MirrorLost,
+        3 => Mirroring,
+        4 => Added,
+        5 => Dropped,
+    }
+
+    call AwaitAssignment {
+        0 => host: HostId,
+        1 => shape: Shape,
+        2 => known: Option<Vec<(SegmentId, Slot)>>,
+    }
+
+    call CheckWatermark {
+        0 => shape: Shape,
+        1 => segment: SegmentId,
+        2 => host: HostId,
+        3 => watermark: Watermark,
+    }
+
+    call TakeSurvey {}
+
+    struct Survey {
+        0 => leader: CoordinatorId,
+        1 => term: model::Term,
+        2 => standbys: Vec<CoordinatorId>,
+        3 => roster: Roster,
+        4 => error: Option<SqlError>,
+    }
+
+    struct Roster { 0 => epoch: Epoch, 1 => copies: Vec<CopyStatus> }
+
+    struct CopyStatus {
+        0 => segment: SegmentId,
+        1 => place: Place,
+        2 => is_primary: bool,
+        3 => is_preferred: bool,
+        4 => is_member: bool,
+        5 => is_up: bool,
+        6 => is_in_sync: bool,
+    }
+}

@@ -1,0 +1,9 @@
+//! The formats of a listing of the load folder.
+
+use plan::FileVersion;
+
+use crate::folder::Listed;
+
+model::formats! {
+    struct Listed { 0 => version: FileVersion, 1 => inode: u64 }
+}

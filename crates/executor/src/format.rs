@@ -1,0 +1,54 @@
+//! The formats of jobs, and of their progress and reports.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use model::call::Address;
+use model::{QueryId, RuleSet, SegmentStamp, Site};
+use plan::physical::{NodeMetrics, Plan};
+
+use crate::job::{JobReport, Tuning};
+use crate::order::{Recipient, RunJob};
+use crate::progress::{JobProgress, ListJobs};
+use crate::{Job, LoadTally};
+
+model::formats! {
+    struct Job {
+        0 => query: QueryId,
+        1 => plan: Arc<Plan>,
+        2 => plan_bytes: usize,
+        3 => minimum: usize,
+        4 => most_workers: usize,
+        5 => routes: Arc<[(Site, Address)]>,
+        6 => context: expr::Context,
+        7 => tuning: Tuning,
+    }
+
+    struct Tuning {
+        0 => force_spill: bool,
+        1 => motion_buffer_bytes: usize,
+        2 => file_rows: u32,
+        3 => reencode: Option<NonZeroU32>,
+    }
+
+    struct JobReport {
+        0 => metrics: Vec<NodeMetrics>,
+        1 => wrote: bool,
+        2 => load: LoadTally,
+        3 => fired: RuleSet,
+    }
+
+    call RunJob { 0 => job: Job, 1 => stamp: SegmentStamp, 2 => onward: Vec<Recipient> }
+    call ListJobs { 0 => with_nodes: bool }
+
+    struct JobProgress {
+        0 => query: QueryId,
+        1 => done: f64,
+        2 => memory_bytes: u64,
+        3 => spilled_bytes: u64,
+        4 => load: LoadTally,
+        5 => nodes: Vec<NodeMetrics>,
+    }
+
+    struct LoadTally { 0 => file_bytes: u64, 1 => rows: u64, 2 => rejected: u64 }
+}

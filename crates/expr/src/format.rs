@@ -1,0 +1,67 @@
+//! The formats of expressions, as plans carry them. None of these is stored.
+
+use model::{Rules, Type, Value};
+
+use crate::Expr;
+use crate::aggregate::{Aggregate, AggregateFunction, SortKey};
+use crate::context::Context;
+use crate::system::SystemFunction;
+use crate::tree::{Column, ColumnId, CompareOp};
+
+model::formats! {
+    enum AggregateFunction {
+        0 => Count,
+        1 => Sum,
+        2 => Min,
+        3 => Max,
+        4 => AnyValue,
+        5 => BitAnd,
+        6 => BitOr,
+        7 => Moments,
+        8 => StringAgg,
+        9 => ArrayAgg,
+        10 => PercentileCont,
+        11 => PercentileDisc,
+        12 => Mode,
+    }
+
+    struct Aggregate {
+        0 => function: AggregateFunction,
+        1 => args: Vec<Expr>,
+        2 => distinct: bool,
+        3 => filter: Option<Expr>,
+        4 => order_by: Vec<SortKey>,
+        5 => ty: Type,
+    }
+
+    struct SortKey { 0 => expr: Expr, 1 => descending: bool, 2 => nulls_first: bool }
+
+    struct Context {
+        0 => time_zone: String,
+        1 => transaction_start: i64,
+        2 => statement_start: i64,
+        3 => rules: Rules; system, sleep, wanted
+    }
+
+    struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id }
+    newtype ColumnId(u32)
+    struct Column { 0 => id: ColumnId, 1 => ty: Type }
+    enum CompareOp { 0 => Eq, 1 => NotEq, 2 => Lt, 3 => LtEq, 4 => Gt, 5 => GtEq, 6 => NotDistinct }
+
+    enum Expr {
+        0 => Column(0 => column: Column),
+        1 => Literal(0 => value: Value, 1 => ty: Type),
+        2 => Parameter(0 => number: u16, 1 => ty: Type),
+        3 => Cast { 0 => input: Box<Expr>, 1 => to: Type, 2 => explicit: bool },
+        4 => Call { 0 => name: String, 1 => args: Vec<Expr>, 2 => ty: Type },
+        5 => Inquiry { 0 => function: Box<SystemFunction>, 1 => args: Vec<Expr>, 2 => ty: Type },
+        6 => Compare(0 => op: CompareOp, 1 => left: Box<Expr>, 2 => right: Box<Expr>),
+        7 => And(0 => parts: Vec<Expr>),
+        8 => Or(0 => parts: Vec<Expr>),
+        9 => Not(0 => expr: Box<Expr>),
+        10 => IsNull(0 => expr: Box<Expr>),
+        11 => InList(0 => sought: Box<Expr>, 1 => items: Vec<Expr>),
+        12 => Case { 0 => branches: Vec<(Expr, Expr)>, 1 => otherwise: Box<Expr> },
+        13 => Coalesce(0 => args: Vec<Expr>),
+    }
+}

@@ -1,0 +1,33 @@
+//! The formats of a frame's header, and of the watchdog's call.
+
+use model::{QueryId, Site};
+
+use crate::Channel;
+use crate::inbox::{Answer, Notice};
+use crate::link::{Header, StreamId};
+use crate::mailbox::MailboxKey;
+use crate::streams::Leg;
+use crate::watchdog::AtWork;
+
+model::formats! {
+    enum Notice {
+        0 => Rows { 0 => rows: u64, 1 => bytes: usize, 2 => granted: bool, 3 => total: Option<u64> },
+        1 => Want { 0 => bytes: usize },
+        2 => Hello,
+        3 => End { 0 => rows: u64 },
+    }
+
+    enum Answer { 0 => Refill { 0 => bytes: usize }, 1 => Grant, 2 => HangUp }
+
+    enum Header {
+        0 => Call { 0 => id: u64, 1 => name: String },
+        1 => Cancel { 0 => id: u64 },
+        2 => Reply { 0 => id: u64 },
+        3 => Notice(0 => stream_id: StreamId, 1 => notice: Notice),
+        4 => Answer(0 => stream_id: StreamId, 1 => answer: Answer),
+    }
+
+    struct StreamId { 0 => query: QueryId, 1 => channel: Channel, 2 => from: Site, 3 => to: Site }
+    enum Leg { 0 => First, 1 => Second }
+    call AtWork(0 => mailbox_keys: Vec<MailboxKey>)
+}

@@ -1,0 +1,160 @@
+//! The formats of the catalog and its changes, which the Raft log and its snapshots store.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+
+use crate::catalog::access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
+use crate::catalog::comments::{Part, Subject};
+use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
+use crate::catalog::numbering::Newest;
+use crate::catalog::roles::{Membership, Role, Roles};
+use crate::catalog::{
+    Catalog, CatalogChange, CheckConstraint, Distribution, QualifiedName, Relation, Table, TableColumn, View,
+};
+use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
+use crate::scram::Verifier;
+use crate::{ColumnNumber, ObjectId, RoleId, StorageId, Type, Value};
+
+crate::formats! {
+    custom Privileges {}
+    enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation }
+    newtype Grants(Vec<(RoleId, Privileges)>)
+    struct Access { 0 => class: ObjectClass, 1 => owner: RoleId, 2 => grants: Option<Grants> }
+
+    struct DefaultScope {
+        0 => creator: RoleId,
+        1 => class: ObjectClass,
+        2 => schema: Option<ObjectId>,
+    }
+
+    enum Subject {
+        0 => Object(0 => object_id: ObjectId, 1 => part: Part),
+        1 => Role(0 => role_id: RoleId),
+    }
+
+    enum Part {
+        0 => Whole,
+        1 => Column(0 => column_number: ColumnNumber),
+        2 => Constraint(0 => object_id: ObjectId),
+    }
+
+    struct Definition {
+        0 => range_table: Arc<[RangeEntry]>,
+        1 => terms: Arc<[Term]>,
+        2 => dependencies: Arc<[ObjectId]>,
+    }
+
+    struct RangeEntry { 0 => relation: ObjectId, 1 => alias: Option<String> }
+    newtype RangeIndex(u32)
+
+    enum Term {
+        0 => Sql(0 => value: String),
+        1 => Optional(0 => value: String),
+        2 => Name(0 => value: String),
+        3 => Alias(0 => value: String),
+        4 => Label(0 => value: String),
+        5 => Relation(0 => range_index: RangeIndex),
+        6 => Qualifier(0 => range_index: RangeIndex),
+        7 => Column(0 => range_index: Option<RangeIndex>, 1 => column_number: ColumnNumber),
+        8 => Constant(0 => value: Value, 1 => ty: Type),
+    }
+
+    struct Table {
+        0 => id: ObjectId,
+        1 => name: QualifiedName,
+        2 => storage: StorageId,
+        3 => columns: Vec<TableColumn>,
+        4 => next_column: ColumnNumber,
+        5 => distribution: Distribution,
+        6 => checks: Vec<CheckConstraint>,
+    }
+
+    struct TableColumn {
+        0 => number: ColumnNumber,
+        1 => name: String,
+        2 => ty: Type,
+        3 => second_digits: Option<u8>,
+        4 => not_null: bool,
+        5 => default: Option<Definition>,
+        6 => missing: Value,
+    }
+
+    struct CheckConstraint { 0 => id: ObjectId, 1 => name: String, 2 => condition: Definition }
+
+    enum Distribution {
+        0 => Hashed(0 => column_numbers: Vec<ColumnNumber>),
+        1 => Replicated,
+        2 => Random,
+    }
+
+    struct View {
+        0 => id: ObjectId,
+        1 => name: QualifiedName,
+        2 => columns: Vec<TableColumn>,
+        3 => query: Definition,
+    }
+
+    struct QualifiedName { 0 => schema: String, 1 => name: String }
+    enum Relation { 0 => Table(0 => table: Arc<Table>), 1 => View(0 => view: Arc<View>) }
+
+    enum CatalogChange {
+        0 => CreateSchema { 0 => name: String, 1 => id: ObjectId, 2 => access: Access },
+        1 => DropSchema { 0 => name: String },
+        2 => Create(0 => relation: Relation, 1 => access: Access),
+        3 => Replace { 0 => old: Relation, 1 => new: Relation },
+        4 => Drop(0 => object_id: ObjectId),
+        5 => CreateRole(0 => role: Arc<Role>),
+        6 => ReplaceRole { 0 => old: Arc<Role>, 1 => new: Arc<Role> },
+        7 => ReplaceAccess { 0 => object: ObjectId, 1 => old: Access, 2 => new: Access },
+        8 => ReplaceDefaultGrants { 0 => scope: DefaultScope, 1 => old: Grants, 2 => new: Grants },
+        9 => DropRole(0 => role_id: RoleId),
+        10 => Comment(0 => subject: Subject, 1 => value: Option<Arc<str>>),
+    }
+
+    struct Catalog {
+        0 => schemas: OrdMap<String, ObjectId>,
+        1 => relations: OrdMap<ObjectId, Relation>,
+        2 => names: OrdMap<QualifiedName, ObjectId>,
+        3 => roles: Roles,
+        4 => access: OrdMap<ObjectId, Access>,
+        5 => defaults: OrdMap<DefaultScope, Grants>,
+        6 => comments: OrdMap<Subject, Arc<str>>,
+        7 => newest: Newest,
+    }
+
+    struct Newest { 0 => object: ObjectId, 1 => role: RoleId }
+
+    struct Role {
+        0 => id: RoleId,
+        1 => name: String,
+        2 => is_superuser: bool,
+        3 => inherits: bool,
+        4 => can_create_roles: bool,
+        5 => can_create_databases: bool,
+        6 => can_log_in: bool,
+        7 => connection_limit: Option<u32>,
+        8 => password: Option<Verifier>,
+        9 => valid_until: Option<i64>,
+        10 => member_of: Vec<Membership>,
+        11 => settings: Vec<(String, String)>,
+    }
+
+    struct Membership { 0 => role: RoleId, 1 => grantor: RoleId, 2 => is_admin: bool }
+    struct Roles { 0 => by_id: OrdMap<RoleId, Arc<Role>>, 1 => names: OrdMap<String, RoleId> }
+}
+
+/// Privileges are bits. The sample has them all, so its bytes change when one is added.
+impl Format for Privileges {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        self.bits().encode(encoder)
+    }
+
+    fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
+        u16::decode(decoder, budget).map(Privileges::from_bits_retain)
+    }
+
+    fn sample(_: &mut Sampler) -> Self {
+        Privileges::all()
+    }
+}

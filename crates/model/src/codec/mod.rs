@@ -1,0 +1,184 @@
+//! The encoding of everything that is stored, or sent between processes: CBOR with numbered fields, by `minicbor`.
+//!
+//! Each crate declares its formats in a `format` module, with [`formats!`](crate::formats). A declaration stands apart
+//! from the live type, and spells out the number and the type of each field. So renaming or reordering the live type
+//! cannot change a byte, and adding to it does not compile until the addition has a number.
+//! `docs/formats.md` lists the formats and the rules for changing one.
+//!
+//! Invariant: decoding skips unknown fields and refuses unknown variants. Whatever the bytes, it ends without a panic,
+//! and within a [`Budget`] of depth and memory.
+
+mod containers;
+mod declare;
+mod samples;
+mod scalars;
+#[cfg(test)]
+mod tests;
+
+use std::convert::Infallible;
+use std::{fmt, io};
+
+pub use minicbor::decode::Error as DecodeError;
+pub use minicbor::encode::Write;
+pub use minicbor::{self, Decoder, Encoder};
+
+#[doc(hidden)]
+pub use self::declare::{Field, unknown_variant_is_fatal};
+pub use self::samples::{Sampler, Samples};
+
+pub type EncodeError<W> = minicbor::encode::Error<<W as Write>::Error>;
+
+/// A type that has an encoding. Implement it with [`formats!`](crate::formats) wherever that can express the type.
+pub trait Format: Sized {
+    /// Whether some value is encoded as null, which would make an `Option` of this type ambiguous.
+    const IS_NULLABLE: bool = false;
+
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>>;
+
+    fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError>;
+
+    /// Makes an arbitrary but repeatable value, for the tests of golden bytes.
+    fn sample(sampler: &mut Sampler) -> Self;
+
+    /// The value of a field that its writer left out. Only an optional field has one.
+    fn absent() -> Option<Self> {
+        None
+    }
+
+    /// Whether this is the value of [`Format::absent`], which is left out at the end of a record.
+    fn is_absent(&self) -> bool {
+        false
+    }
+
+    /// Encodes a list. `u8` overrides this and `decode_list`, so that bytes are copied in bulk.
+    fn encode_list<W: Write>(items: &[Self], encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        containers::encode_items(items.iter(), encoder)
+    }
+
+    fn decode_list(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Vec<Self>, DecodeError> {
+        containers::decode_items(decoder, budget)
+    }
+}
+
+/// Marks a call that [`formats!`](crate::formats) lists, so that its name and its reply have golden bytes too.
+pub trait Message: Format {}
+
+/// Limits what decoding one value may take, so that hostile bytes can exhaust neither the stack nor the heap.
+pub struct Budget {
+    bytes: usize,
+    depth: usize,
+}
+
+impl Budget {
+    /// The binder nests 1,000 levels at most, and planning turns each into a few operators or expressions.
+    const MAX_DEPTH: usize = 16_000;
+    /// The densest real input is a list of empty lists, in which each byte becomes 24.
+    const BYTES_PER_INPUT_BYTE: usize = 32;
+    const BYTES_FOR_ANY_INPUT: usize = 4 << 20;
+    const LEVELS_PER_STACK_CHECK: usize = 8;
+    const STACK_RED_ZONE_BYTES: usize = 256 << 10;
+
+    fn for_input(input: &[u8]) -> Budget {
+        Budget { bytes: Self::BYTES_FOR_ANY_INPUT + input.len().saturating_mul(Self::BYTES_PER_INPUT_BYTE), depth: 0 }
+    }
+
+    /// Accounts for `count` values on the heap, before they are allocated.
+    #[inline]
+    pub fn allocate<T>(&mut self, count: usize) -> Result<(), DecodeError> {
+        let left = self.bytes.checked_sub(count.saturating_mul(size_of::<T>()));
+        self.bytes = left.ok_or_else(|| DecodeError::message("the value would take too much memory"))?;
+        Ok(())
+    }
+
+    /// Decodes the contents of a list or a pointer. A recursive type has to pass through one of those.
+    #[inline]
+    fn descend<T>(&mut self, decode: impl FnOnce(&mut Budget) -> Result<T, DecodeError>) -> Result<T, DecodeError> {
+        if self.depth == Self::MAX_DEPTH {
+            return Err(DecodeError::message("the value is nested too deeply"));
+        }
+        self.depth += 1;
+        let decoded = if self.depth.is_multiple_of(Self::LEVELS_PER_STACK_CHECK) {
+            stacker::maybe_grow(Self::STACK_RED_ZONE_BYTES, 8 * Self::STACK_RED_ZONE_BYTES, || decode(self))
+        } else {
+            decode(self)
+        };
+        self.depth -= 1;
+        decoded
+    }
+}
+
+/// Says why a value could not be encoded or decoded.
+#[derive(Debug)]
+pub struct CodecError(String);
+
+impl fmt::Display for CodecError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for CodecError {}
+
+/// The kind is never `InvalidData`, which callers take for damage. Intact bytes may come from another build.
+impl From<CodecError> for io::Error {
+    fn from(error: CodecError) -> io::Error {
+        io::Error::other(error)
+    }
+}
+
+/// Fails if a part of the value is paged out and cannot be read back, or is a time before 1970.
+pub fn to_bytes(value: &impl Format) -> Result<Vec<u8>, CodecError> {
+    let mut bytes = Vec::with_capacity(128);
+    append(value, &mut bytes)?;
+    Ok(bytes)
+}
+
+pub fn append(value: &impl Format, bytes: &mut Vec<u8>) -> Result<(), CodecError> {
+    value.encode(&mut Encoder::new(bytes)).map_err(|error| CodecError(error.to_string()))
+}
+
+/// The length of the value's encoding, or of as much of it as can be encoded.
+pub fn encoded_size(value: &impl Format) -> usize {
+    struct Counter(usize);
+
+    impl Write for Counter {
+        type Error = Infallible;
+
+        #[inline]
+        fn write_all(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+            self.0 += bytes.len();
+            Ok(())
+        }
+    }
+
+    let mut encoder = Encoder::new(Counter(0));
+    // The same failure stops `to_bytes`, whose caller reports it.
+    let _ = value.encode(&mut encoder);
+    encoder.into_writer().0
+}
+
+/// Decodes a value that fills `bytes` exactly.
+pub fn from_bytes<T: Format>(bytes: &[u8]) -> Result<T, CodecError> {
+    match from_prefix(bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(CodecError("bytes are left over".to_owned())),
+    }
+}
+
+/// Decodes the value at the start of `bytes`, and returns what follows it too.
+pub fn from_prefix<T: Format>(bytes: &[u8]) -> Result<(T, &[u8]), CodecError> {
+    let mut decoder = Decoder::new(bytes);
+    let value =
+        T::decode(&mut decoder, &mut Budget::for_input(bytes)).map_err(|error| CodecError(error.to_string()))?;
+    Ok((value, &bytes[decoder.position()..]))
+}
+
+/// Reads the length of an array. Each item takes a byte at least, so a length beyond the input is refused.
+#[inline]
+pub fn array_length(decoder: &mut Decoder<'_>) -> Result<usize, DecodeError> {
+    match decoder.array()? {
+        Some(length) if length <= (decoder.input().len() - decoder.position()) as u64 => Ok(length as usize),
+        Some(_) => Err(DecodeError::end_of_input()),
+        None => Err(DecodeError::message("an array has no length")),
+    }
+}

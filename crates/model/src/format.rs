@@ -1,0 +1,148 @@
+//! The formats of ids, errors, types and values, which most other formats contain.
+
+use arrow::array::{Array, StringArray};
+use roaring::RoaringBitmap;
+
+use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write, array_length};
+use crate::config::Shape;
+use crate::dictionary::DictionaryValues;
+use crate::error::{Fields, Retry, SqlError, SqlState};
+use crate::ids::{QueryId, Site};
+use crate::rules::{Rule, RuleSet, Rules};
+use crate::scram::{Key, Verifier};
+use crate::snapshot::{OwnWrites, SegmentStamp};
+use crate::types::{Registry, Type};
+use crate::value::{Interval, Numeric, Value};
+use crate::{ByteSize, CommitNumber, Element, Epoch, SegmentId, StatementNumber, Term, TxnId};
+
+crate::formats! {
+    newtype ByteSize(u64)
+    newtype Shape(u64)
+    newtype SqlState([u8; 5])
+    newtype SqlError(Box<Fields>)
+
+    struct Fields {
+        0 => state: SqlState,
+        1 => message: String,
+        2 => detail: Option<String>,
+        3 => hint: Option<String>,
+        4 => context: Option<String>,
+        5 => retry: Retry,
+    }
+
+    enum Retry { 0 => Never, 1 => AfterInterruption, 2 => WithMoreMemory }
+    struct TxnId { 0 => term: Term, 1 => sequence: u64 }
+    struct QueryId { 0 => term: Term, 1 => sequence: u64, 2 => attempt: u32 }
+    enum Site { 0 => Coordinator, 1 => Segment(0 => segment_id: SegmentId) }
+    struct Element { 0 => oid: u16, 1 => modifier: i32 }
+    custom RuleSet {}
+    custom DictionaryValues {}
+    struct Rules { 0 => disabled: RuleSet; fired }
+
+    struct Verifier {
+        0 => iterations: u32,
+        1 => salt: Vec<u8>,
+        2 => stored_key: Key,
+        3 => server_key: Key,
+    }
+
+    struct SegmentStamp {
+        0 => term: Term,
+        1 => epoch: Epoch,
+        2 => snapshot: CommitNumber,
+        3 => last_commit: CommitNumber,
+        4 => own: Option<OwnWrites>,
+    }
+
+    struct OwnWrites { 0 => txn: TxnId, 1 => current: StatementNumber, 2 => earlier: RoaringBitmap }
+
+    enum Type {
+        0 => Unknown,
+        1 => Bool,
+        2 => Int2,
+        3 => Int4,
+        4 => Int8,
+        5 => Float4,
+        6 => Float8,
+        7 => Decimal { 0 => precision: u8, 1 => scale: u8 },
+        8 => Numeric,
+        9 => Text,
+        10 => Varchar(0 => length: Option<u32>),
+        11 => Char(0 => length: Option<u32>),
+        12 => Date,
+        13 => Time,
+        14 => Timestamp,
+        15 => TimestampTz,
+        16 => Interval,
+        17 => Uuid,
+        18 => Bytea,
+        19 => Oid,
+        20 => Name,
+        21 => InternalChar,
+        22 => Json,
+        23 => Void,
+        24 => Reg(0 => registry: Registry),
+        25 => Array(0 => element: Element),
+        26 => Int2Vector,
+        27 => OidVector,
+        28 => Numbered(0 => element: Element),
+        29 => ZeroBasedArray(0 => element: Element),
+    }
+
+    enum Registry { 0 => Class, 1 => Type, 2 => Proc, 3 => Procedure, 4 => Namespace, 5 => Role }
+
+    struct Numeric { 0 => mantissa: i128, 1 => scale: u8, 2 => is_approximate: bool }
+    struct Interval { 0 => months: i32, 1 => days: i32, 2 => micros: i64 }
+
+    enum Value {
+        0 => Null,
+        1 => Bool(0 => value: bool),
+        2 => Int(0 => value: i128),
+        3 => Float(0 => value: f64),
+        4 => Numeric(0 => numeric: Numeric),
+        5 => Interval(0 => interval: Interval),
+        6 => Text(0 => value: String),
+        7 => Bytes(0 => bytes: Vec<u8>),
+    }
+}
+
+/// Rules go by the names that `ledgerline.disabled_rules` takes, since their positions differ between builds.
+/// A name that this build does not know is dropped: there is no such rule here to disable or to report.
+impl Format for RuleSet {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        encoder.array(self.iter().count() as u64)?;
+        self.iter().try_for_each(|rule| encoder.str(rule.into()).map(drop))
+    }
+
+    fn decode(decoder: &mut Decoder<'_>, _: &mut Budget) -> Result<Self, DecodeError> {
+        let mut rules = RuleSet::default();
+        for _ in 0..array_length(decoder)? {
+            if let Ok(rule) = decoder.str()?.parse() {
+                rules.insert(rule);
+            }
+        }
+        Ok(rules)
+    }
+
+    fn sample(_: &mut Sampler) -> Self {
+        RuleSet::from_iter([Rule::ZoneMapPruning])
+    }
+}
+
+/// A dictionary's values are an array of strings.
+impl Format for DictionaryValues {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        let strings = self.strings();
+        encoder.array((strings.len() - strings.null_count()) as u64)?;
+        strings.iter().flatten().try_for_each(|string| encoder.str(string).map(drop))
+    }
+
+    fn decode(decoder: &mut Decoder<'_>, _: &mut Budget) -> Result<Self, DecodeError> {
+        let strings = (0..array_length(decoder)?).map(|_| decoder.str()).collect::<Result<Vec<_>, _>>()?;
+        Ok(DictionaryValues::new(&StringArray::from_iter_values(strings)))
+    }
+
+    fn sample(sampler: &mut Sampler) -> Self {
+        DictionaryValues::new(&StringArray::from_iter_values([String::sample(sampler)]))
+    }
+}

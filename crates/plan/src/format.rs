@@ -1,0 +1,245 @@
+//! The formats of physical plans, which are sent and never stored.
+
+use std::time::SystemTime;
+
+use expr::system::Allowed;
+use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
+use model::catalog::TableColumn;
+use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, StorageId};
+
+use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
+use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
+use crate::physical::{
+    FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, Plan, Routing,
+    RuntimeFilter, RuntimeFilterId, Scan, Shortlist, TableRef,
+};
+use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
+use crate::{CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Window};
+
+model::formats! {
+    enum CopyFormat { 0 => Text, 1 => Csv, 2 => Binary }
+
+    struct CopyOptions {
+        0 => format: CopyFormat,
+        1 => delimiter: u8,
+        2 => null: String,
+        3 => header: bool,
+        4 => quote: u8,
+        5 => escape: u8,
+        6 => may_mix_line_ends: bool,
+        7 => force_quote: Vec<usize>,
+        8 => force_not_null: Vec<usize>,
+        9 => force_null: Vec<usize>,
+    }
+
+    enum CopyOrigin {
+        0 => Client,
+        1 => Files { 0 => pattern: String, 1 => is_parquet: bool, 2 => files: Vec<LoadFile> },
+    }
+
+    struct FileVersion { 0 => name: String, 1 => bytes: u64, 2 => modified: SystemTime }
+
+    struct LoadFile {
+        0 => version: FileVersion,
+        1 => host: Option<HostId>,
+        2 => readers: Vec<SegmentId>,
+    }
+
+    struct RejectPolicy { 0 => limit: RejectLimit, 1 => log: Option<RejectLog> }
+    enum RejectLimit { 0 => Rows(0 => value: u64), 1 => Percent(0 => value: u64) }
+    struct RejectLog { 0 => storage: StorageId, 1 => columns: Vec<ColumnNumber> }
+    struct Grid { 0 => segments: u16, 1 => width: u16, 2 => head: SegmentId }
+    newtype CteId(u32)
+
+    struct SystemScan {
+        0 => relation: ObjectId,
+        1 => name: String,
+        2 => columns: Vec<(Column, usize)>,
+    }
+
+    enum ScanColumn { 0 => Stored(0 => table_column: TableColumn), 1 => SegmentId, 2 => RowId }
+
+    struct CopyIn {
+        0 => table_name: String,
+        1 => columns: Vec<(Column, String)>,
+        2 => not_null: Vec<usize>,
+        3 => second_digits: Vec<Option<u8>>,
+        4 => options: CopyOptions,
+        5 => origin: CopyOrigin,
+        6 => rejects: Option<RejectPolicy>,
+    }
+
+    struct Series {
+        0 => column: Column,
+        1 => start: Expr,
+        2 => stop: Expr,
+        3 => step: Expr,
+        4 => elements: Vec<(Column, Expr)>,
+    }
+
+    struct Check { 0 => violated: Expr, 1 => error: SqlError }
+    struct Plan { 0 => root: Node, 1 => grid: Grid, 2 => cost: f64 }
+    newtype NodeId(u32)
+
+    struct Node {
+        0 => id: NodeId,
+        1 => operator: Operator,
+        2 => inputs: Vec<Node>,
+        3 => columns: Vec<Column>,
+        4 => estimated_rows: f64,
+    }
+
+    enum Operator {
+        0 => Scan(0 => scan: Scan),
+        1 => SystemScan { 0 => scan: SystemScan, 1 => allowed: Allowed },
+        2 => Values { 0 => columns: Vec<Column>, 1 => rows: Vec<Vec<Expr>> },
+        3 => ClientData,
+        4 => SplitFiles { 0 => files: Vec<LoadFile>, 1 => options: CopyOptions },
+        5 => ParseCopy(0 => copy_in: CopyIn),
+        6 => ReadParquet { 0 => files: Vec<LoadFile>, 1 => copy: CopyIn },
+        7 => Series { 0 => series: Series, 1 => split: bool },
+        8 => Filter(0 => expr: Expr),
+        9 => Project(0 => columns: Vec<(Column, Expr)>),
+        10 => Join(0 => join: Join),
+        11 => Aggregate {
+            0 => keys: Vec<Column>,
+            1 => aggregates: Vec<(Column, Aggregate)>,
+            2 => partial: bool,
+        },
+        12 => Window(0 => window: Window),
+        13 => Shortlist(0 => shortlist: Shortlist),
+        14 => Sort { 0 => keys: Vec<SortKey>, 1 => limit: Option<u64> },
+        15 => Limit { 0 => offset: u64, 1 => limit: Option<u64> },
+        16 => UnionAll { 0 => columns: Vec<Column> },
+        17 => With { 0 => cte: CteId, 1 => sites: Gang },
+        18 => CteScan { 0 => cte: CteId, 1 => columns: Vec<(Column, ColumnId)> },
+        19 => Recursive { 0 => cte: CteId, 1 => columns: Vec<Column>, 2 => distinct: bool },
+        20 => Motion(0 => motion: Motion),
+        21 => OnlyOn(0 => segment_id: SegmentId),
+        22 => Delete { 0 => table: TableRef, 1 => row_id: Column },
+        23 => Insert {
+            0 => table: TableRef,
+            1 => values: Vec<(ColumnNumber, Column)>,
+            2 => checks: Vec<Check>,
+        },
+    }
+
+    struct TableRef { 0 => name: String, 1 => storage: StorageId }
+
+    struct Scan {
+        0 => table: TableRef,
+        1 => alias: String,
+        2 => columns: Vec<(Column, ScanColumn)>,
+        3 => filters: Vec<Expr>,
+        4 => runtime_filters: Vec<(RuntimeFilterId, Vec<ColumnId>)>,
+    }
+
+    struct Shortlist {
+        0 => partition_by: Vec<Expr>,
+        1 => sort_key: SortKey,
+        2 => last_rank: u8,
+        3 => is_dense: bool,
+    }
+
+    newtype RuntimeFilterId(u16)
+
+    struct RuntimeFilter {
+        0 => id: RuntimeFilterId,
+        1 => basis: FilterBasis,
+        2 => exchange: Option<MotionId>,
+    }
+
+    enum FilterBasis {
+        0 => Keys(0 => positions: Vec<usize>),
+        1 => Bound { 0 => probe: Expr, 1 => build: Expr, 2 => is_floor: bool },
+    }
+
+    struct Join {
+        0 => kind: JoinKind,
+        1 => keys: Vec<JoinKey>,
+        2 => residual: Option<Expr>,
+        3 => runtime_filters: Vec<RuntimeFilter>,
+        4 => emptiness_exchange: Option<MotionId>,
+    }
+
+    struct JoinKey { 0 => probe: Expr, 1 => build: Expr, 2 => nulls_equal: bool }
+
+    enum JoinKind {
+        0 => Inner,
+        1 => Left,
+        2 => Right,
+        3 => Full,
+        4 => LeftSemi,
+        5 => LeftAnti,
+        6 => RightSemi,
+        7 => RightAnti,
+        8 => Single,
+        9 => Mark(0 => column: Column),
+    }
+
+    enum Gang { 0 => Coordinator, 1 => One(0 => segment_id: SegmentId), 2 => Hubs, 3 => All }
+    struct Motion { 0 => id: MotionId, 1 => senders: Gang, 2 => routing: Routing }
+
+    enum Routing {
+        0 => Gather { 0 => merge: Vec<SortKey> },
+        1 => Broadcast,
+        2 => Redistribute { 0 => keys: Vec<Expr>, 1 => hot: HotKeys },
+        3 => Deal,
+        4 => Explicit(0 => column: Column),
+    }
+
+    enum HotKeys {
+        0 => None,
+        1 => Stay(0 => hashes: Vec<u64>),
+        2 => Broadcast(0 => hashes: Vec<u64>),
+    }
+
+    struct NodeMetrics {
+        0 => node: NodeId,
+        1 => rows: u64,
+        2 => busy_nanos: u64,
+        3 => peak_memory_bytes: u64,
+        4 => spilled_bytes: u64,
+    }
+
+    struct Window {
+        0 => partition_by: Vec<Expr>,
+        1 => order_by: Vec<SortKey>,
+        2 => calls: Vec<(Column, WindowCall)>,
+    }
+
+    struct WindowCall { 0 => function: WindowFunction, 1 => frame: Frame }
+
+    enum WindowFunction {
+        0 => RowNumber,
+        1 => Rank,
+        2 => DenseRank,
+        3 => PercentRank,
+        4 => CumeDist,
+        5 => Ntile(0 => expr: Expr),
+        6 => Lag { 0 => value: Expr, 1 => offset: Expr, 2 => default: Expr },
+        7 => Lead { 0 => value: Expr, 1 => offset: Expr, 2 => default: Expr },
+        8 => FirstValue(0 => expr: Expr),
+        9 => LastValue(0 => expr: Expr),
+        10 => NthValue(0 => value: Expr, 1 => position: Expr),
+        11 => Aggregate(0 => aggregate: Aggregate),
+    }
+
+    struct Frame {
+        0 => units: FrameUnits,
+        1 => start: FrameBound,
+        2 => end: FrameBound,
+        3 => exclusion: FrameExclusion,
+    }
+
+    enum FrameUnits { 0 => Rows, 1 => Range, 2 => Groups }
+
+    enum FrameBound {
+        0 => Unbounded,
+        1 => CurrentRow,
+        2 => Offset(0 => value: i64),
+        3 => Value(0 => expr: Expr),
+    }
+
+    enum FrameExclusion { 0 => NoOthers, 1 => CurrentRow, 2 => Group, 3 => Ties }
+}

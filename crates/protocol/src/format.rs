@@ -1,0 +1,163 @@
+//! The formats of the commands and the state in the Raft log, and of the commit protocol's messages.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::{OrdSet, Vector};
+use model::catalog::{Catalog, CatalogChange, Table};
+use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
+use model::{CommitNumber, Epoch, HostId, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
+use roaring::RoaringBitmap;
+
+use crate::lineage::Lineage;
+use crate::messages::{Compact, Declined, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
+use crate::outcomes::Outcomes;
+use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
+use crate::{Incarnation, Layout, Member, Membership, Place, TermRecord, Watermark};
+
+model::formats! {
+    struct Watermark { 0 => applied: CommitNumber, 1 => txn: TxnId }
+    struct TermRecord { 0 => term: Term, 1 => nonce: u32, 2 => last_commit: CommitNumber }
+    struct Place { 0 => host: HostId, 1 => slot: Slot }
+    newtype Incarnation(u64)
+    struct Member { 0 => place: Place, 1 => incarnation: Incarnation }
+
+    struct Membership {
+        0 => epoch: Epoch,
+        1 => base: CommitNumber,
+        2 => primary: Option<Member>,
+        3 => tenure: Epoch,
+        4 => mirror: Option<Member>,
+        5 => mirrors_tenure: Option<Epoch>,
+        6 => copies: Vec<Place>,
+    }
+
+    call Directive {
+        0 => segment: SegmentId,
+        1 => membership: Membership,
+        2 => after: CommitNumber,
+        3 => commits: Vec<(CommitNumber, TxnId)>,
+        4 => terms: Vec<TermRecord>,
+        5 => open: OpenTransactions,
+        6 => horizon: CommitNumber,
+        7 => live_storages: Option<LiveStorages>,
+    }
+
+    newtype Declined(Watermark)
+    struct OpenTransactions { 0 => term: Term, 1 => next: u64, 2 => sequences: Vec<u64> }
+    struct LiveStorages { 0 => sweep: u64, 1 => storages: Vec<StorageId> }
+
+    struct Report {
+        0 => incarnation: Incarnation,
+        1 => epoch: Epoch,
+        2 => applied: CommitNumber,
+        3 => durable: CommitNumber,
+        4 => missing_files: u64,
+        5 => is_suspect: bool,
+        6 => sweep: u64,
+        7 => disk_stall: Duration,
+        8 => slow_streak: Duration,
+        9 => slowest_flush: Option<Duration>,
+        10 => mirror_stall: Duration,
+        11 => unreachable: Vec<HostId>,
+        12 => links: Vec<(HostId, Pace)>,
+        13 => is_network_busy: bool,
+        14 => untidy: Vec<StorageId>,
+    }
+
+    enum Pace { 0 => Quick, 1 => Middling, 2 => Slow }
+
+    call Prepare {
+        0 => segment: SegmentId,
+        1 => epoch: Epoch,
+        2 => last_commit: CommitNumber,
+        3 => txn: TxnId,
+        4 => statements: RoaringBitmap,
+    }
+
+    enum Vote { 0 => Prepared, 1 => Superseded }
+    call Compact { 0 => table: Arc<Table>, 1 => stamp: SegmentStamp, 2 => thorough: bool }
+    struct Outcomes { 0 => committed: OrdSet<TxnId>, 1 => forgotten_through: Option<TxnId> }
+    struct Layout { 0 => hosts: u16, 1 => segments_per_host: u16, 2 => slots_per_host: u16 }
+
+    enum Command {
+        0 => Commit(0 => commit_record: CommitRecord),
+        1 => Reconfigure {
+            0 => segment: SegmentId,
+            1 => from: Epoch,
+            2 => primary: Option<Member>,
+            3 => whole_at: Option<CommitNumber>,
+            4 => mirror: Option<Member>,
+        },
+        2 => AddCopy { 0 => segment: SegmentId, 1 => host: HostId },
+        3 => DropCopy { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => place: Place },
+        4 => Tidy {
+            0 => horizon: CommitNumber,
+            1 => settled: CommitNumber,
+            2 => except: RoaringBitmap,
+        },
+        5 => BeginTerm { 0 => term: Term, 1 => nonce: u32 },
+    }
+
+    custom CommitRecord {}
+
+    struct StoredCommit {
+        0 => txn: TxnId,
+        1 => prepared_in: Epoch,
+        2 => segments: RoaringBitmap,
+        3 => storages: Vec<StorageId>,
+        4 => catalog: Vec<CatalogChange>,
+    }
+
+    enum Rejection { 0 => Superseded, 1 => Failed(0 => sql_error: SqlError) }
+
+    struct Segment {
+        0 => membership: Membership,
+        1 => settled: CommitNumber,
+        2 => chain: Vector<(CommitNumber, TxnId)>,
+    }
+
+    struct ClusterState {
+        0 => layout: Layout,
+        1 => commit: CommitNumber,
+        2 => epoch: Epoch,
+        3 => horizon: CommitNumber,
+        4 => catalog: Catalog,
+        5 => segments: Vector<Segment>,
+        6 => outcomes: Outcomes,
+        7 => lineage: Lineage,
+        8 => dropped: Vector<(CommitNumber, StorageId)>,
+        9 => sweep: u64,
+    }
+}
+
+/// A commit record whose segments are held as runs, which keeps it small however many of them wrote.
+struct StoredCommit {
+    txn: TxnId,
+    prepared_in: Epoch,
+    segments: RoaringBitmap,
+    storages: Vec<StorageId>,
+    catalog: Vec<CatalogChange>,
+}
+
+impl From<StoredCommit> for CommitRecord {
+    fn from(StoredCommit { txn, prepared_in, segments, storages, catalog }: StoredCommit) -> Self {
+        CommitRecord { txn, prepared_in, segments, storages, catalog }
+    }
+}
+
+impl Format for CommitRecord {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        let CommitRecord { txn, prepared_in, mut segments, storages, catalog } = self.clone();
+        segments.optimize();
+        StoredCommit { txn, prepared_in, segments, storages, catalog }.encode(encoder)
+    }
+
+    fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
+        StoredCommit::decode(decoder, budget).map(CommitRecord::from)
+    }
+
+    fn sample(sampler: &mut Sampler) -> Self {
+        StoredCommit::sample(sampler).into()
+    }
+}

@@ -1,0 +1,80 @@
+//! The formats of a segment's log, with its checkpoints and write sets, and of the scrub's state.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use columnar::{FileSummary, SettledDeletes};
+use model::{ClusterId, CommitNumber, Epoch, SegmentId, StorageId, TxnId};
+use roaring::RoaringBitmap;
+
+use crate::conflicts::Move;
+use crate::log::{Identity, Record};
+use crate::manifest::{Entry, Settled};
+use crate::scrub::ScrubState;
+use crate::write_set::TableWrites;
+use crate::{FileId, FileRecord, WriteSet};
+
+model::formats! {
+    struct Move {
+        0 => left_behind: Option<Arc<RoaringBitmap>>,
+        1 => start: u64,
+        2 => outputs: Arc<[(FileId, u32)]>,
+    }
+
+    struct Identity { 0 => cluster: ClusterId, 1 => segment: SegmentId }
+
+    enum Record {
+        0 => Header { 0 => version: u32, 1 => identity: Identity },
+        1 => Entry(0 => storage_id: StorageId, 1 => entry: Entry),
+        2 => CheckpointEnd {
+            0 => applied: CommitNumber,
+            1 => last_txn: Option<TxnId>,
+            2 => horizon: CommitNumber,
+        },
+        3 => Prepared(0 => write_set: Arc<WriteSet>),
+        4 => Committed { 0 => commit: CommitNumber, 1 => txn: TxnId, 2 => horizon: CommitNumber },
+        5 => Dropped { 0 => horizon: CommitNumber, 1 => storages: Vec<StorageId> },
+    }
+
+    struct Entry {
+        0 => file: Arc<FileRecord>,
+        1 => added: CommitNumber,
+        2 => removed: Option<CommitNumber>,
+        3 => moved: Option<Box<Move>>,
+        4 => settled: Option<Box<Settled>>,
+        5 => deletes: Vec<(CommitNumber, Arc<RoaringBitmap>)>,
+    }
+
+    struct Settled { 0 => through: CommitNumber, 1 => rows: Arc<SettledDeletes> }
+
+    struct ScrubState {
+        0 => last_complete: Option<SystemTime>,
+        1 => cursor: Option<FileId>,
+        2 => damaged: Vec<FileId>,
+    }
+
+    struct FileId { 0 => tenure: Epoch, 1 => number: u32, 2 => txn: TxnId }
+
+    struct FileRecord {
+        0 => id: FileId,
+        1 => length: u64,
+        2 => checksum: u32,
+        3 => summary: Arc<FileSummary>,
+        4 => inline: Option<Bytes>,
+    }
+
+    struct TableWrites {
+        0 => added: Vec<Arc<FileRecord>>,
+        1 => deleted: BTreeMap<FileId, RoaringBitmap>,
+        2 => replaced: BTreeMap<FileId, Move>,
+        3 => read_at: Option<CommitNumber>,
+    }
+
+    struct WriteSet {
+        0 => txn: TxnId,
+        1 => statements: RoaringBitmap,
+        2 => tables: BTreeMap<StorageId, TableWrites>,
+    }
+}
