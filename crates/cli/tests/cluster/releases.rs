@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use model::config::ClusterConfig;
-use testbed::{Cluster, Session};
+use testbed::{Cluster, Session, eventually};
 
 use crate::LEDGERLINE;
 
@@ -25,8 +25,11 @@ async fn the_data_folder_of_every_release_opens_with_its_contents_and_takes_writ
         // The logs now hold the records of two builds.
         let totals = session.rows("SELECT * FROM books.totals ORDER BY 1").await;
         cluster.down().await;
+        edit_config(&cluster, |config| config.authentication = Some(true));
         cluster.up().await;
-        assert_eq!(cluster.connect().await.rows("SELECT * FROM books.totals ORDER BY 1").await, totals);
+        let dsn = cluster.dsn().replace("ledgerline@", "alice:not_a_secret@");
+        let alice = eventually("the stored password is accepted", async || Session::open(&dsn).await.ok()).await;
+        assert_eq!(alice.rows("SELECT * FROM books.totals ORDER BY 1").await, totals);
         cluster.assert_nothing_panicked();
     }
 }
@@ -37,11 +40,15 @@ async fn unpack(release: &Path) -> Cluster {
     fs::create_dir(cluster.dir()).unwrap();
     let tar = Command::new("tar").arg("-xJf").arg(release.join("cluster.tar.xz")).arg("-C").arg(cluster.dir()).status();
     assert!(tar.unwrap().success());
-    let file = cluster.dir().join("cluster.toml");
-    let stored = ClusterConfig::from_toml(&fs::read_to_string(&file).unwrap()).unwrap();
-    let moved = ClusterConfig { hosts: cluster.config().hosts.clone(), ..stored };
-    fs::write(file, moved.to_toml().unwrap()).unwrap();
+    edit_config(&cluster, |config| config.hosts = cluster.config().hosts.clone());
     cluster
+}
+
+fn edit_config(cluster: &Cluster, edit: impl FnOnce(&mut ClusterConfig)) {
+    let file = cluster.dir().join("cluster.toml");
+    let mut config = ClusterConfig::from_toml(&fs::read_to_string(&file).unwrap()).unwrap();
+    edit(&mut config);
+    fs::write(file, config.to_toml().unwrap()).unwrap();
 }
 
 /// `answers.txt` has each query, and then the rows that the release itself gave.

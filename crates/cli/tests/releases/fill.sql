@@ -1,8 +1,8 @@
 -- What scripts/make-release-folder puts in a release's data folder. Add to it whenever something new is stored.
 CREATE ROLE readers;
-CREATE ROLE alice LOGIN CONNECTION LIMIT 5 PASSWORD 'not a secret' VALID UNTIL '2999-01-01 00:00+00';
+CREATE ROLE alice LOGIN CONNECTION LIMIT 5 PASSWORD 'not_a_secret' VALID UNTIL '2999-01-01 00:00+00';
 GRANT readers TO alice WITH ADMIN OPTION;
-ALTER ROLE alice SET statement_timeout = '5s';
+ALTER ROLE alice SET statement_timeout = '5min';
 CREATE SCHEMA books;
 GRANT USAGE ON SCHEMA books TO readers;
 ALTER DEFAULT PRIVILEGES IN SCHEMA books GRANT SELECT ON TABLES TO readers;

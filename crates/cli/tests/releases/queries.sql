@@ -9,5 +9,4 @@ SELECT relname, relkind, relacl FROM pg_class WHERE oid >= 16384 ORDER BY 1;
 SELECT conname FROM pg_constraint WHERE contype = 'c' ORDER BY 1;
 SELECT obj_description('books.entries'::regclass), col_description('books.entries'::regclass, 4), obj_description('late_view'::regclass);
 SELECT rolname, rolcanlogin, rolconnlimit, rolvaliduntil, rolconfig FROM pg_roles WHERE rolname IN ('alice', 'readers') ORDER BY 1;
-SELECT rolpassword FROM pg_authid WHERE rolname = 'alice';
 SELECT pg_has_role('alice', 'readers', 'member'), has_table_privilege('alice', 'books.entries', 'select'), has_table_privilege('alice', 'every_type', 'select');
