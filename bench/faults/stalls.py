@@ -4,18 +4,22 @@ The random faults judge only whether *some* client is served, and their clients 
 client, which has no time-out and no keepalive of its own.
 """
 
+import itertools
 import json
 import os
 import re
 import threading
 import time
+from collections import Counter
 from concurrent.futures import Future, wait
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
 from promises.check import PROMISED_RECOVERY
 
 from .rig import HOSTS, PORT, Rig, Stuck, address, paused, wait_for
+from .soak import Office, meanwhile
 
 # How soon a peer that has vanished must be found.
 DETECTION_SECONDS = 30
@@ -23,6 +27,9 @@ DETECTION_SECONDS = 30
 NOT_READING_SECONDS = 30
 # What a former leader may keep. With the code that it has run, this is about the soak's allowance.
 KEPT_MEBIBYTES = 8
+CONGESTED_SECONDS = 45
+# By then, every statement that the failure itself interrupted has been started again.
+FAILOVER_SECONDS = 10
 LARGE_RESULT = "SELECT n, repeat('x', 1000) FROM generate_series(1, 100000) n"
 
 
@@ -217,6 +224,48 @@ def roles_go_home_under_writers(rig):
     require(connect(rig).execute("SELECT count(*) FROM t").fetchone() == (200 * len(committed),), "rows are missing")
 
 
+def host_dies_while_every_link_is_full(rig):
+    """The close fills the links. Commits and reads of every segment are timed from the failure, and no mirror is to blame."""
+    office, finished = Office(rig), {"commits": [], "reads": []}
+    connect(rig).execute("CREATE TABLE t (n int) DISTRIBUTED BY (n)")
+
+    def repeat(kind, statement):
+        def work(done):
+            session = connect(rig)
+            while not done.wait(0.2):
+                with suppress(psycopg.errors.SerializationFailure):
+                    session.execute(statement)
+                    finished[kind].append(time.monotonic())
+
+        return work
+
+    def count_in_logs(pattern):
+        return sum(len(re.findall(pattern, log.read_text())) for host in HOSTS for log in rig.disk(host).glob("logs/coordinator*"))
+
+    def setbacks():
+        return Counter({"statements were run again": count_in_logs("running a statement again"), "roles changed": count_in_logs("proposing Reconfigure")})
+
+    probes = repeat("commits", "INSERT INTO t SELECT generate_series(1, 100)"), repeat("reads", "SELECT count(*) FROM t")
+    with meanwhile(office.keep_analysing, *office.bookkeeping([]), *office.loading(), *probes):
+        time.sleep(3)
+        with rig.throttled(HOSTS, "12mbit"):
+            rig.kill_hosts(HOSTS[-1])
+            failed = time.monotonic()
+            time.sleep(FAILOVER_SECONDS)
+            of_the_failover = setbacks()
+            time.sleep(CONGESTED_SECONDS - FAILOVER_SECONDS)
+            needless, ended = setbacks() - of_the_failover, time.monotonic()
+    problems = [f"{count} {what} after the failover" for what, count in needless.items()]
+    for kind, moments in finished.items():
+        moments = [moment for moment in moments if failed < moment < ended]
+        gap = max(later - earlier for earlier, later in itertools.pairwise([failed, *moments, ended]))
+        print(f"{len(moments)} {kind} on full links, which stopped for at most {gap:.1f} s", flush=True)
+        if gap > PROMISED_RECOVERY / 2:
+            problems.append(f"{kind} stopped for {gap:.1f} s")
+    problems += [f"{answer['name']} failed: {answer['error']}" for answer in office.answers.values() if "error" in answer]
+    require(not problems + office.problems, "; ".join(problems + office.problems))
+
+
 def a_former_leader_gives_back_its_connections(rig):
     """So does a former primary. The allowance is the soak's."""
     query = "SELECT count(*) FROM t a JOIN t b ON a.n = b.n + 1"
@@ -271,6 +320,7 @@ SCENARIOS = {
         leader_is_cut_from_a_segment,
         clients_vanish,
         roles_go_home_under_writers,
+        host_dies_while_every_link_is_full,
         a_former_leader_gives_back_its_connections,
         a_former_leader_gives_back_its_memory,
     ]
