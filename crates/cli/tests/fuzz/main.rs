@@ -20,6 +20,7 @@
 mod aggregate;
 mod dice;
 mod errors;
+mod fallible;
 mod from;
 mod kind;
 mod patterns;
@@ -63,7 +64,7 @@ async fn random_statements_give_postgresqls_answers() {
     let statements = rounds * round::STATEMENTS;
     let answers = tally.total("agreed: queries") + tally.total("agreed: writes");
     assert!(answers >= statements * 8 / 10, "too few answers were compared");
-    // This includes the statements that failed only while some rules were disabled.
+    // Only a failure that goes away when every rule is enabled is ever tolerated.
     assert!(tally.total("tolerated") <= statements / 100, "too many statements failed on Ledgerline alone");
     if rounds >= ROUNDS_TO_REACH_EVERY_RULE {
         assert_eq!(tally.unreached_rules(), model::RuleSet::default(), "these rules never fired");

@@ -25,10 +25,6 @@ const LONGEST_STATEMENT: usize = 5000;
 const EXPLAINED_PERCENT: usize = 10;
 const MOST_FINDINGS: usize = 5;
 
-/// The only errors that Ledgerline may give where PostgreSQL answers. SQL leaves open for which rows an expression is
-/// evaluated, so one system may meet an overflow or a subquery's second row that the other never looks at.
-const TOLERATED: [&str; 2] = ["22003", "21000"];
-
 pub struct Round {
     seed: u64,
     ours: Wire,
@@ -78,7 +74,8 @@ enum Outcome {
     Refused(String),
     /// Ledgerline alone failed, but only while some rules were disabled, so that it evaluated something for more rows.
     NeedsRules,
-    Tolerated(String),
+    /// Ledgerline met a value that PostgreSQL did not. [`Round::compare`] makes another outcome of this.
+    FailedAlone(String),
     Differed(String),
 }
 
@@ -159,11 +156,7 @@ impl Round {
             }
             Outcome::Refused(message) => tally.count(&format!("refused: {message}")),
             Outcome::Unanswered(code) => tally.count(&format!("skipped, since PostgreSQL gave {code}")),
-            Outcome::Tolerated(error) => {
-                println!("FUZZ_SEED={}: tolerated {error} from {}", self.seed, statement.sql);
-                tally.count(&format!("tolerated: {error}"));
-            }
-            Outcome::Differed(how) => {
+            Outcome::Differed(how) | Outcome::FailedAlone(how) => {
                 let (sql, how) = self.shrink(seed, statement, how).await;
                 let script = format!("{}/fuzz-{}-{seed}.sql", crate::scripts_folder(), self.seed);
                 std::fs::write(&script, format!("{};\n{switches};\n{sql};\n", self.history.join(";\n"))).unwrap();
@@ -217,7 +210,7 @@ impl Round {
 
     async fn compare(&mut self, statement: &Statement, commits: bool) -> Outcome {
         let mut outcome = self.compare_once(statement, commits).await;
-        if matches!(outcome, Outcome::Tolerated(_)) && self.disabled != RuleSet::default() {
+        if matches!(outcome, Outcome::FailedAlone(_)) && self.disabled != RuleSet::default() {
             must(&mut self.ours, "RESET ledgerline.disabled_rules").await;
             outcome = match self.compare_once(statement, false).await {
                 Outcome::Agreed { .. } | Outcome::FailedAlike(_) => Outcome::NeedsRules,
@@ -227,7 +220,7 @@ impl Round {
             };
             must(&mut self.ours, &format!("SET ledgerline.disabled_rules = '{}'", self.disabled)).await;
         }
-        outcome
+        if let Outcome::FailedAlone(how) = outcome { Outcome::Differed(how) } else { outcome }
     }
 
     async fn compare_once(&mut self, statement: &Statement, commits: bool) -> Outcome {
@@ -259,7 +252,9 @@ impl Round {
             return self.compare_errors(sql, expected, error(&got), purpose).await;
         }
         match error(&got) {
-            Some((code, message)) if TOLERATED.contains(&code) => Outcome::Tolerated(format!("{code} {message}")),
+            Some((code, message)) if is_caused_by_data(code) => {
+                Outcome::FailedAlone(format!("Ledgerline: {code} {message}"))
+            }
             Some((code, message)) => Outcome::Differed(format!("Ledgerline: {code} {message}")),
             None => {
                 let has_rows = expected.iter().any(|reply| matches!(reply, Reply::Row(_)));
@@ -302,9 +297,9 @@ impl Round {
             }
             // On the way to the trap, Ledgerline may meet an error that PostgreSQL does not.
             Some((ours, message))
-                if matches!(purpose, Purpose::Trap { premise: Some(_) }) && TOLERATED.contains(&ours) =>
+                if matches!(purpose, Purpose::Trap { premise: Some(_) }) && is_caused_by_data(ours) =>
             {
-                Outcome::Tolerated(format!("{ours} {message}"))
+                Outcome::FailedAlone(format!("PostgreSQL: {code}\nLedgerline: {ours} {message}"))
             }
             _ => {
                 let ours = got.map_or("no error".to_owned(), |(code, message)| format!("{code} {message}"));
@@ -344,6 +339,7 @@ fn settings(dice: &Dice, disabled: RuleSet) -> String {
         ("early_aggregation", 85),
         ("hot_keys", 85),
         ("runtime_filters", 85),
+        ("speculative_subqueries", 85),
     ];
     let mut values =
         percents_on.map(|(name, percent)| format!("ledgerline.{name} = {}", dice.chance(percent))).to_vec();

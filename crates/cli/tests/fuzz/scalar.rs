@@ -1,6 +1,7 @@
 //! Values and conditions, with subqueries in any position.
 //!
-//! Invariant: only an overflow, or a subquery's second row, can make one fail. Divisors are guarded.
+//! Invariant: only an overflow can make one fail. Divisors are guarded,
+//! here and in [`crate::fallible`].
 
 use crate::kind::Kind::{self, *};
 use crate::scope::{NESTED_LOOP_ROWS, Scope, list};
@@ -19,6 +20,7 @@ impl Scope<'_> {
             _ if let Some(mistake) = mistake => Column::computed(self.mistake(mistake, kind), kind),
             70..75 => Column::computed(kind.literal(self.dice), kind),
             75..94 => Column::computed(self.operation(kind), kind),
+            98.. if self.depth > 0 => Column::computed(self.fallible_subquery(kind), kind),
             94.. if self.depth > 0 => Column::computed(self.scalar_subquery(kind), kind),
             _ => self.leaf(kind),
         })
@@ -130,7 +132,7 @@ impl Scope<'_> {
         if self.dice.chance(70) { self.correlated() } else { self.correlated().without_outer() }
     }
 
-    fn scalar_subquery(&self, kind: Kind) -> String {
+    pub fn scalar_subquery(&self, kind: Kind) -> String {
         let inner = self.subquery_scope();
         match self.dice.below(12) {
             0..8 => format!("({})", inner.total(kind)),
@@ -140,7 +142,10 @@ impl Scope<'_> {
             _ => {
                 let (table, id) = (inner.stored_table(), self.without_subqueries().value(Integer));
                 let value = inner.over(&table).value(kind);
-                format!("(SELECT {value} FROM {} WHERE {} = {id})", table.sql, table.columns[0].sql)
+                // Writes can repeat an id. Whether a second row is an error depends on how early a reader stops.
+                let (from, key) = (&table.sql, &table.columns[0].sql);
+                let unique = format!("SELECT {key} FROM {from} GROUP BY 1 HAVING count(*) = 1");
+                format!("(SELECT {value} FROM {from} WHERE {key} = {id} AND {key} IN ({unique}))")
             }
         }
     }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    ClusterState, Command, CommitRecord, HEARTBEAT, OpenTransactions, Place, Rejection, Vote, Watch, WriteGate,
+    ClusterState, Command, CommitRecord, CopyAhead, HEARTBEAT, OpenTransactions, Place, Rejection, Report, Vote, Watch,
+    WriteGate,
 };
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, StatementNumber, Term, TxnId};
 use rand::Rng;
@@ -63,7 +64,11 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(term: Term, host: HostId, state: ClusterState, now: Duration) -> Leader {
+    /// Begins its term in the log. The time serves as a nonce.
+    pub fn new(term: Term, host: HostId, log: &mut ClusterState, now: Duration) -> Leader {
+        let nonce = now.as_millis() as u32;
+        log.apply(term, &Command::BeginTerm { term, nonce }).unwrap();
+        let state = log.clone();
         let (watch, heartbeats, transactions) = Default::default();
         let (elected_at, next_decision) = (now, now);
         Leader {
@@ -77,7 +82,7 @@ impl Leader {
             writes_lost: 0,
             heartbeats,
             transactions,
-            next_sequence: 0,
+            next_sequence: TxnId::new(term, nonce, 0).sequence,
             next_decision,
             is_deposed: false,
         }
@@ -96,6 +101,14 @@ impl Leader {
         self.watch.has_two_whole_copies(now - self.elected_at, &self.state, segment)
     }
 
+    pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {
+        self.watch.last_report(segment, place)
+    }
+
+    pub fn copy_ahead(&self) -> Option<CopyAhead> {
+        self.watch.copy_ahead()
+    }
+
     pub fn finds_limping(&self, host: HostId) -> bool {
         self.watch.limps(host)
     }
@@ -112,7 +125,7 @@ impl Leader {
                 context.send(self.node(), Node::Log, Message::Propose(command));
             }
         }
-        if !self.is_deposed && context.random.random_bool(0.1) {
+        if !self.is_deposed && self.copy_ahead().is_none() && context.random.random_bool(0.1) {
             self.begin_statement(context);
         }
         for (sequence, mut transaction) in std::mem::take(&mut self.transactions) {
@@ -131,7 +144,15 @@ impl Leader {
     pub fn receive(&mut self, context: &mut Context, envelope: Envelope) {
         let Node::Copy(segment, place) = envelope.from else { unreachable!("only copies answer") };
         match envelope.message {
-            Message::Report(call, mut report) => {
+            Message::Report(call, Err(declined)) => {
+                let heartbeat = self.heartbeats.entry((segment, place)).or_default();
+                if heartbeat.sent_at == call && std::mem::take(&mut heartbeat.is_outstanding) {
+                    heartbeat.told = Default::default();
+                }
+                // Even a late or repeated answer is believed, to show that none raises a false alarm.
+                self.watch.declined(&self.state, segment, place, declined);
+            }
+            Message::Report(call, Ok(mut report)) => {
                 let heartbeat = self.heartbeats.entry((segment, place)).or_default();
                 if heartbeat.sent_at == call && std::mem::take(&mut heartbeat.is_outstanding) {
                     if context.bug == Some(Bug::PromoteAStaleCopy) {
@@ -199,7 +220,7 @@ impl Leader {
                 *heartbeat = Heartbeat { sent_at: context.now, is_outstanding: true, told: news };
                 let sequences = self.transactions.keys().copied().collect();
                 let open = OpenTransactions { term: self.term, next: self.next_sequence, sequences };
-                let directive = self.state.directive(segment, open, self.watch.last_report(segment, place));
+                let directive = self.watch.directive(&self.state, segment, place, open);
                 context.send(node, Node::Copy(segment, place), Message::Directive(context.now, directive));
             }
         }

@@ -308,7 +308,8 @@ impl Binder<'_> {
             }
             // A count from a subquery or an outer row, or WITH TIES: number the rows, and compare.
             _ => {
-                let offset = Expr::Coalesce(vec![offset, Expr::bigint(0)]);
+                let offset = Expr::Coalesce(vec![expr::call("(offset)", vec![offset])?, Expr::bigint(0)]);
+                let limit = expr::call("(limit)", vec![limit])?;
                 let (plan, number) = self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), keys.clone());
                 let (plan, place) = match ordering.with_ties {
                     true => self.number_rows(plan, WindowFunction::Rank, Vec::new(), keys.clone()),
@@ -316,13 +317,31 @@ impl Binder<'_> {
                 };
                 let is_within =
                     expr::compare(CompareOp::LtEq, expr::call("-", vec![place, offset.clone()])?, limit.clone())?;
-                let is_kept = Expr::And(vec![
-                    expr::compare(CompareOp::Gt, number, offset)?,
-                    Expr::Or(vec![is_null(limit), is_within]),
-                ]);
-                Ok(sorted(self.filter(plan, is_kept)?))
+                if known_offset.is_some() && known_limit.is_some() {
+                    let is_past_offset = expr::compare(CompareOp::Gt, number, offset)?;
+                    let is_kept = Expr::And(vec![is_past_offset, Expr::Or(vec![is_null(limit), is_within])]);
+                    return Ok(sorted(self.filter(plan, is_kept)?));
+                }
+                // A bad count is an error even if there are no rows. So there is always a row without a number,
+                // which is dropped only after both counts have been evaluated for it.
+                let plan = self.with_row_of_nulls(&plan);
+                let is_past_offset =
+                    expr::compare(CompareOp::Gt, Expr::Coalesce(vec![number, Expr::bigint(0)]), offset)?;
+                let branches = vec![(Expr::Coalesce(vec![is_within, Expr::TRUE]), is_past_offset)];
+                Ok(sorted(self.filter(plan, Expr::Case { branches, otherwise: Box::new(Expr::FALSE) })?))
             }
         }
+    }
+
+    /// The same columns, with one more row. An outer join could make it too, but would gather the rows on one site.
+    fn with_row_of_nulls(&mut self, plan: &Logical) -> Logical {
+        let columns = plan.outputs();
+        let (copy, renamed) = plan.duplicate(&mut self.columns);
+        let copied = columns.iter().map(|column| renamed[&column.id]).collect();
+        let nulls: Vec<_> = columns.iter().map(|column| self.columns.add_like(*column)).collect();
+        let row = nulls.iter().map(|column| Expr::null(column.ty)).collect();
+        let extra = Logical::Values { columns: nulls.clone(), rows: vec![row] };
+        Logical::UnionAll { columns, inputs: vec![(copy, copied), (extra, nulls)] }
     }
 
     /// The value of LIMIT or OFFSET, if it is known now. NULL means that there is none.
