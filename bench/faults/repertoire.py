@@ -355,11 +355,13 @@ class Fault:
                 self.await_refusal()
 
     def second_failure_in_backfill(self, second):
-        self.is_multiple()
+        """Until the second failure there is only one, so service must resume within the promised time of the first."""
+        self.line["spares_readers"] = False
         first = self.hit_host(self.having("primary")["host"])
         with self.rig.throttled(HOSTS, "12mbit"):
             self.rig.kill_hosts(first)
             self.await_line(is_acknowledged)
+            self.line |= {"limit": None, "single_until": now()}
             left = [it for it in self.rig.status()["processes"] if it["pid"]]
             copies = [it for it in left if it["segment"] == self.segment]
             self.line["missed"] = len(copies) < 2 or all(copy["state"] != "syncing" for copy in copies)

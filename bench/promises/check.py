@@ -266,6 +266,9 @@ def check_outages(record, faults, verdict):
         limit = fault.get("limit", PROMISED_RECOVERY)
         since, limit = (fault["until"], PROMISED_RECOVERY) if limit is None else (fault["at"], limit)
         longest = [max([0, *(min(to, next_at) - max(last, since) for last, to in each)]) for each in gaps]
+        if "single_until" in fault:
+            first = [max([0, *(min(to, fault["single_until"]) - max(last, fault["at"]) for last, to in each)]) for each in gaps]
+            longest = list(map(max, longest, first))
         verdict.outages.append((fault, *longest))
         if max(longest) > limit:
             verdict.breach("service resumes in time", fault, f"it stopped for {max(longest):.1f} s, against {limit}")

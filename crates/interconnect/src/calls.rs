@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use model::call::Call;
+use model::call::{Call, Lane};
 use model::{Result, SqlError, SqlState};
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
@@ -72,7 +72,12 @@ impl Network {
 
     /// Has no time limit but on connecting: a caller that needs one drops the future. At most 64 MiB each way.
     pub async fn call<C: Call>(self: &Arc<Self>, to: &str, call: &C) -> Result<C::Reply, CallError> {
-        let connection = self.connect(to, C::LANE).await;
+        self.call_on(C::LANE, to, call).await
+    }
+
+    /// The same on another lane, for a call that is more urgent than most of its kind.
+    pub async fn call_on<C: Call>(self: &Arc<Self>, lane: Lane, to: &str, call: &C) -> Result<C::Reply, CallError> {
+        let connection = self.connect(to, lane).await;
         let connection = connection.map_err(|reason| CallError::NotSent(format!("cannot reach {to}: {reason}")))?;
         let lost = || CallError::Lost(format!("the connection to {to} was lost"));
         let (id, reply) = connection.pending.expect_reply().ok_or_else(lost)?;

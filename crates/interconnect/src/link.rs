@@ -9,11 +9,13 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use model::{QueryId, Site};
+use nix::libc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, BufReader};
@@ -28,6 +30,8 @@ use crate::inbox::{Answer, Notice};
 const MAX_FRAME_BYTES: usize = 65 << 20;
 /// Heartbeats, votes and most batches of rows are no longer than this.
 const SHORT_FRAME_BYTES: usize = 64 << 10;
+/// A frame that is longer than this carries data, and is no mere acknowledgement.
+const BULK_FRAME_BYTES: usize = 1 << 10;
 /// A peer that stops for this long in the middle of a long frame is hung up on, if others are waiting for its room.
 const STALL: Duration = Duration::from_secs(2);
 const ROOM_POLL: Duration = Duration::from_millis(10);
@@ -92,6 +96,7 @@ impl Arrivals {
 pub struct FrameReader {
     source: Box<dyn AsyncRead + Send + Unpin>,
     arrivals: Arrivals,
+    link: Arc<Link>,
 }
 
 impl FrameReader {
@@ -123,7 +128,11 @@ impl FrameReader {
                     if self.arrivals.0.available_permits() == 0 {
                         return Err(io::Error::other("the peer has stalled in the middle of a long frame"));
                     }
+                    continue;
                 }
+            }
+            if length > BULK_FRAME_BYTES {
+                *self.link.last_data_arrival.lock() = Some(Instant::now());
             }
         }
         Ok(body)
@@ -138,6 +147,7 @@ pub struct Link {
     backlog: Mutex<VecDeque<(Bytes, oneshot::Sender<()>)>>,
     has_backlog: Notify,
     closed: watch::Sender<bool>,
+    last_data_arrival: Mutex<Option<Instant>>,
 }
 
 impl Link {
@@ -152,10 +162,16 @@ impl Link {
             Some(cipher) => Box::new(cipher.reader(reader)),
             None => Box::new(BufReader::with_capacity(4096, reader)),
         };
-        let closed = watch::Sender::new(false);
-        let link = Arc::new(Link { socket, cipher, backlog: Mutex::default(), has_backlog: Notify::new(), closed });
+        let link = Arc::new(Link {
+            socket,
+            cipher,
+            backlog: Mutex::default(),
+            has_backlog: Notify::new(),
+            closed: watch::Sender::new(false),
+            last_data_arrival: Mutex::default(),
+        });
         tokio::spawn(link.clone().write_backlog());
-        Ok((link, FrameReader { source, arrivals }))
+        Ok((link.clone(), FrameReader { source, arrivals, link }))
     }
 
     /// Writes on the caller's thread if the socket has room, which saves waking another. If it has not, the frame
@@ -228,6 +244,20 @@ impl Link {
 
     pub fn has_backlog(&self) -> bool {
         !self.backlog.lock().is_empty()
+    }
+
+    /// Whether something that was sent has yet to reach the peer's kernel. If none of it does for [`SILENCE`], the
+    /// link closes.
+    pub fn is_sending(&self) -> bool {
+        let mut unacknowledged: libc::c_int = 0;
+        // SAFETY: this request writes one integer, and the pointer is to a live one. If it fails, it writes nothing.
+        unsafe { libc::ioctl(self.socket.as_ref().as_raw_fd(), libc::TIOCOUTQ, &raw mut unacknowledged) };
+        !self.is_closed() && (unacknowledged > 0 || self.has_backlog())
+    }
+
+    /// When a part of a frame with data in it was last read.
+    pub fn last_data_arrival(&self) -> Option<Instant> {
+        *self.last_data_arrival.lock()
     }
 
     pub fn is_closed(&self) -> bool {

@@ -187,6 +187,11 @@ impl Mailboxes {
         self.0.lock().live.get(&key).cloned()
     }
 
+    /// Whether the query has ended here, and not so long ago that it has been forgotten.
+    pub fn has_ended(&self, key: MailboxKey) -> bool {
+        self.0.lock().ended.iter().any(|ended| ended.contains(&key))
+    }
+
     pub fn all(&self) -> Vec<Arc<Mailbox>> {
         self.0.lock().live.values().cloned().collect()
     }

@@ -43,6 +43,12 @@ struct Dialled {
     last_used: Instant,
 }
 
+impl Dialled {
+    fn link(&self) -> Option<Arc<Link>> {
+        Some(self.dial.peek()?.as_ref().ok()?.link.clone())
+    }
+}
+
 pub struct Network {
     credentials: Credentials,
     lobby: Lobby,
@@ -155,6 +161,23 @@ impl Network {
             }
         };
         dial.await
+    }
+
+    /// Whether data has been arriving within the last `period` in reply to calls on this lane. On a full network, this
+    /// tells a reply that is on its way from one that will never come.
+    pub fn is_receiving(&self, from: &str, lane: Lane, period: Duration) -> bool {
+        self.link_to(from, lane).and_then(|link| link.last_data_arrival()).is_some_and(|at| at.elapsed() < period)
+    }
+
+    pub(crate) fn link_to(&self, to: &str, lane: Lane) -> Option<Arc<Link>> {
+        self.dials.lock().get(&lane)?.get(to)?.link()
+    }
+
+    /// Whether any rows that this process has sent have yet to arrive.
+    pub(crate) fn is_sending_rows(&self) -> bool {
+        let links: Vec<_> =
+            self.dials.lock().get(&Lane::Rows).into_iter().flat_map(HashMap::values).filter_map(Dialled::link).collect();
+        links.iter().any(|link| link.is_sending())
     }
 
     /// Only the dialler closes a connection, under the lock that hands it out, so no call or row is ever lost to this.

@@ -11,7 +11,7 @@ pub type Address = String;
 pub enum Lane {
     /// Heartbeats, votes and commits: small and urgent.
     Control,
-    /// A primary's log, on its way to the mirror.
+    /// What commits wait for: a primary's log and its small new files, on their way to the mirror.
     Log,
     /// Whole files.
     Files,

@@ -97,7 +97,9 @@ pub struct Report {
     pub slow_streak: Duration,
     /// `None` if it has not flushed lately.
     pub slowest_flush: Option<Duration>,
-    /// How long commits have been waiting for a mirror that makes no progress.
+    /// How long commits have been waiting for a mirror that fetches more slowly than a sound network allows.
+    pub mirror_lag: Duration,
+    /// How long they have been waiting for one that receives nothing at all.
     pub mirror_stall: Duration,
     /// The hosts that it probes, and that have not answered for [`PROBE_SILENCE`](crate::PROBE_SILENCE).
     pub unreachable: Vec<HostId>,

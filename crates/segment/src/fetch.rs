@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use model::call::Lane;
 use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use protocol::Place;
@@ -27,6 +28,13 @@ const SMALL_FILE_BYTES: u64 = 4 << 20;
 
 /// Carries on if it is dropped.
 pub type Transfer = Shared<BoxFuture<'static, Result<()>>>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Urgency {
+    /// A commit is waiting for the file, or soon will be.
+    Commit,
+    Background,
+}
 
 pub struct Fetcher {
     store: Arc<Store>,
@@ -56,11 +64,11 @@ impl Fetcher {
     }
 
     /// Starts to fetch a file, or joins the transfer that already has.
-    pub fn fetch(self: &Arc<Self>, file: &Arc<FileRecord>) -> Transfer {
+    pub fn fetch(self: &Arc<Self>, file: &Arc<FileRecord>, urgency: Urgency) -> Transfer {
         let start = || {
             let (fetcher, file) = (self.clone(), file.clone());
             let task = tokio::spawn(async move {
-                let result = fetcher.fetch_from_any(&file).await;
+                let result = fetcher.fetch_from_any(&file, urgency).await;
                 fetcher.under_way.lock().remove(&file.id);
                 result
             });
@@ -83,15 +91,18 @@ impl Fetcher {
         }
     }
 
-    async fn fetch_from_any(&self, file: &FileRecord) -> Result<()> {
-        let turns = if file.length <= SMALL_FILE_BYTES { &self.small_turns } else { &self.large_turns };
+    async fn fetch_from_any(&self, file: &FileRecord, urgency: Urgency) -> Result<()> {
+        let is_small = file.length <= SMALL_FILE_BYTES;
+        let turns = if is_small { &self.small_turns } else { &self.large_turns };
+        // On the lane for files, a small commit would wait behind the chunks of a load or a backfill.
+        let lane = if is_small && urgency == Urgency::Commit { Lane::Log } else { Lane::Files };
         let _turn = turns.acquire().await;
         if !self.store.files().wants(file) {
             return Ok(());
         }
         let mut result = Err(SqlError::interrupted("no other copy is known"));
         for place in self.peers.places() {
-            result = self.fetch_from(place, file).await;
+            result = self.fetch_from(place, lane, file).await;
             if result.as_ref().map_or_else(|error| error.state == SqlState::DISK_FULL, |()| true) {
                 break;
             }
@@ -99,10 +110,10 @@ impl Fetcher {
         result
     }
 
-    async fn fetch_from(&self, place: Place, file: &FileRecord) -> Result<()> {
+    async fn fetch_from(&self, place: Place, lane: Lane, file: &FileRecord) -> Result<()> {
         let mut draft = self.new_draft().await?;
         while draft.length() < file.length {
-            let chunk = self.peers.file_chunk(place, file.id, draft.length(), file.length).await?;
+            let chunk = self.peers.file_chunk(place, lane, file.id, draft.length(), file.length).await?;
             draft = self.append(draft, chunk).await?;
         }
         let (id, checksum) = (file.id, file.checksum);

@@ -21,11 +21,13 @@ use serde::{Deserialize, Serialize};
 use storage::{FileRecord, WriteSet};
 use tokio::time::{sleep, timeout};
 
+use crate::fetch::Urgency;
 use crate::server::{Server, check_segment};
 
 /// A mirror that is still fetching says so this often.
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
-/// A mirror that takes longer than the leader's patience to fetch this many chunks is too slow to keep.
+/// A mirror that takes longer than the leader's patience to fetch this many chunks lags. A quicker one is sought,
+/// unless the whole network is slow.
 const CHUNKS_THAT_ARE_PROGRESS: u64 = 8;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,6 +46,8 @@ pub enum Mirrored {
     /// Ask again.
     Fetching {
         chunks_fetched: u64,
+        /// Whether any data has reached it since it was asked.
+        is_receiving: bool,
     },
     NotTheMirror,
 }
@@ -77,7 +81,7 @@ pub async fn offer(server: Arc<Server>, file: Arc<FileRecord>) {
 
 pub fn take_offer(server: &Server, offer: Offer) -> Result<()> {
     check_segment(server.segment, offer.segment)?;
-    drop(server.fetcher.fetch(&offer.file));
+    drop(server.fetcher.fetch(&offer.file, Urgency::Commit));
     Ok(())
 }
 
@@ -109,14 +113,18 @@ pub async fn prepare(server: Arc<Server>, call: Prepare) -> Result<Vote> {
 
 /// Tries until the mirror has flushed, or its disk is full.
 async fn send_to_mirror(server: &Server, mirror: Member, request: &Mirror) -> Result<Member> {
+    let lag = server.lags.begin(request.epoch);
     let stall = server.stalls.begin(request.epoch);
     let mut last_progress = None;
     loop {
         match server.peers.call(mirror.place, request).await {
             Ok(Mirrored::FlushedBy(process)) => return Ok(process),
-            Ok(Mirrored::Fetching { chunks_fetched }) => {
+            Ok(Mirrored::Fetching { chunks_fetched, is_receiving }) => {
                 if chunks_fetched >= *last_progress.get_or_insert(chunks_fetched) + CHUNKS_THAT_ARE_PROGRESS {
                     last_progress = Some(chunks_fetched);
+                    lag.restart();
+                    stall.restart();
+                } else if is_receiving {
                     stall.restart();
                 }
             }
@@ -133,11 +141,12 @@ pub async fn mirror(server: Arc<Server>, call: Mirror) -> Result<Mirrored> {
     let ready = async {
         let admitted = server.admit(|replica| replica.may_mirror(writes.txn, epoch, server.store.applied())).await;
         let lacking = writes.files().filter(|file| admitted.is_some() && !server.store.files().has(file));
-        let transfers: Vec<_> = lacking.map(|file| server.fetcher.fetch(file)).collect();
+        let transfers: Vec<_> = lacking.map(|file| server.fetcher.fetch(file, Urgency::Commit)).collect();
         try_join_all(transfers).await.map(|_| admitted)
     };
     let Ok(admitted) = timeout(PROGRESS_EVERY, ready).await else {
-        return Ok(Mirrored::Fetching { chunks_fetched: server.fetcher.chunks_fetched() });
+        let is_receiving = server.peers.is_receiving(PROGRESS_EVERY);
+        return Ok(Mirrored::Fetching { chunks_fetched: server.fetcher.chunks_fetched(), is_receiving });
     };
     let Some(replica) = admitted? else { return Ok(Mirrored::NotTheMirror) };
     server.store.accept(writes)?;

@@ -18,14 +18,15 @@ use serde::{Deserialize, Serialize};
 use storage::{FileId, OtherCopy, Store};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::blocking;
 use crate::server::check_segment;
 
 /// The most that one call reads.
 pub const CHUNK_BYTES: usize = 1 << 20;
-const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// A read is given up after this long without any data, however long the whole of it takes.
+const READ_SILENCE: Duration = Duration::from_secs(5);
 const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(30);
 
@@ -111,15 +112,23 @@ impl Peers {
         self.network.call(&self.config.slot_address(place.host, place.slot), call).await
     }
 
+    /// Whether any part of a file or a manifest has arrived within the last `period`.
+    pub fn is_receiving(&self, period: Duration) -> bool {
+        self.places().into_iter().any(|place| {
+            let address = self.config.slot_address(place.host, place.slot);
+            [Lane::Log, Lane::Files].into_iter().any(|lane| self.network.is_receiving(&address, lane, period))
+        })
+    }
+
     /// As much of `offset..end` as one call reads.
-    pub async fn file_chunk(&self, place: Place, file: FileId, offset: u64, end: u64) -> Result<Bytes> {
+    pub async fn file_chunk(&self, place: Place, lane: Lane, file: FileId, offset: u64, end: u64) -> Result<Bytes> {
         let length = (end - offset).min(CHUNK_BYTES as u64) as usize;
-        let bytes = self.read(place, &ReadFile { file, offset, length }).await?;
+        let bytes = self.read(place, lane, &ReadFile { file, offset, length }).await?;
         if bytes.len() == length { Ok(bytes) } else { Err(SqlError::corrupted(format!("a short read of {file}"))) }
     }
 
     pub async fn log_chunk(&self, place: Place, offset: u64) -> Result<Bytes> {
-        self.read(place, &ReadLog { segment: self.segment, offset }).await
+        self.read(place, ReadLog::LANE, &ReadLog { segment: self.segment, offset }).await
     }
 
     /// For a scan that meets a damaged block. Scans run on the executor's threads, which may block.
@@ -137,7 +146,7 @@ impl Peers {
         for place in self.places() {
             while bytes.len() < length
                 && let Ok(chunk) =
-                    self.file_chunk(place, file, offset + bytes.len() as u64, offset + length as u64).await
+                    self.file_chunk(place, Lane::Files, file, offset + bytes.len() as u64, offset + length as u64).await
             {
                 bytes.extend_from_slice(&chunk);
             }
@@ -159,9 +168,18 @@ impl Peers {
     }
 
     /// A peer's own errors, such as a full disk, are not this copy's: they all come back as an interruption.
-    async fn read<C: Call<Reply = Bytes>>(&self, place: Place, call: &C) -> Result<Bytes> {
+    async fn read<C: Call<Reply = Bytes>>(&self, place: Place, lane: Lane, call: &C) -> Result<Bytes> {
+        let address = self.config.slot_address(place.host, place.slot);
+        // A reply that is given up still crosses the link, and would hold up the next attempt in its turn.
+        let silence = async {
+            sleep(READ_SILENCE).await;
+            while self.network.is_receiving(&address, lane, READ_SILENCE) {
+                sleep(READ_SILENCE / 10).await;
+            }
+        };
         let answer = tokio::select! {
-            answer = timeout(READ_TIMEOUT, self.call(place, call)) => answer.ok(),
+            answer = self.network.call_on(lane, &address, call) => Some(answer),
+            () = silence => None,
             () = self.dismissal(place) => None,
         };
         let problem = match answer {

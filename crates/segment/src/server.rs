@@ -29,6 +29,9 @@ pub struct Server {
     pub fetcher: Arc<Fetcher>,
     pub probes: Probes,
     pub traffic: Traffic,
+    /// The prepares whose mirror is fetching too slowly, or not at all.
+    pub lags: Stalls,
+    /// The prepares whose mirror is receiving nothing.
     pub stalls: Stalls,
     pub load_folder: copy::LoadFolder,
     /// Bytes a second.
@@ -54,7 +57,7 @@ impl Server {
         let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
         let fetcher = Fetcher::new(store.clone(), peers.clone());
         let probes = Probes::of(place, Layout::from(&**config));
-        let (traffic, stalls, sample_is_sound, untidy) = Default::default();
+        let (traffic, lags, stalls, sample_is_sound, untidy) = Default::default();
         let load_folder =
             copy::LoadFolder { host: place.host, path: config.load_folder_of(place.host).map(Into::into) };
         Ok(Arc::new(Server {
@@ -65,6 +68,7 @@ impl Server {
             fetcher,
             probes,
             traffic,
+            lags,
             stalls,
             load_folder,
             backfill_rate: config.backfill_rate,
@@ -116,6 +120,7 @@ impl Server {
             disk_stall: self.store.disk_stall(),
             slow_streak: disk.slow_streak(),
             slowest_flush,
+            mirror_lag: self.lags.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             mirror_stall: self.stalls.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             unreachable: self.probes.unreachable(),
             links: self.probes.paces(),

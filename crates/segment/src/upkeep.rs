@@ -15,6 +15,7 @@ use storage::Condition;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::blocking;
+use crate::fetch::Urgency;
 use crate::server::Server;
 
 /// A pass of the scrub begins this often, or as soon as the last has ended if that took longer.
@@ -93,7 +94,7 @@ async fn fetch_all(server: &Server, condition: Condition) -> bool {
     let mut fetched = 0;
     for file in &wanted {
         let due = Instant::now() + time_for(server, file.length);
-        match server.fetcher.fetch(file).await {
+        match server.fetcher.fetch(file, Urgency::Background).await {
             Ok(()) => {
                 fetched += 1;
                 sleep_until(due).await;

@@ -27,6 +27,7 @@ pub(super) struct Limps {
     last_seen: BTreeMap<HostId, Duration>,
     /// Since when a host's links have been slow while the others' were quick.
     contrast_since: BTreeMap<HostId, Duration>,
+    links: Links,
 }
 
 impl Limps {
@@ -52,6 +53,16 @@ impl Limps {
             }
         }
         self.last_seen.retain(|_, seen| now < *seen + REMEMBERED);
+        self.links = links;
+    }
+
+    /// Whether most links are not quick, even leaving out this host's. Its own count only if no others are known.
+    pub fn is_network_slow_without(&self, host: HostId) -> bool {
+        let (quick, all) = match self.links.count(Pace::Quick, |ends| !ends.contains(&host)) {
+            (_, 0) => self.links.count(Pace::Quick, |_| true),
+            others => others,
+        };
+        2 * quick < all
     }
 
     pub fn has(&self, host: HostId) -> bool {
@@ -68,6 +79,7 @@ fn most_disks_are_quick_without(host: HostId, reports: &ReportsByHost) -> bool {
 }
 
 /// The worse of what its two ends say of each link. The lower host comes first.
+#[derive(Debug, Default)]
 struct Links(BTreeMap<[HostId; 2], Pace>);
 
 impl Links {

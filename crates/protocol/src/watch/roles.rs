@@ -20,11 +20,9 @@ pub(super) const PRIMARY_SILENCE: Duration = Duration::from_secs(4);
 const MIRROR_SILENCE: Duration = Duration::from_secs(3);
 /// A stall is reported up to a heartbeat late, whereas a silence is counted from the heartbeat before it.
 const MIRROR_STALL: Duration = MIRROR_SILENCE.saturating_sub(super::HEARTBEAT);
-/// When two mirrors in a row stall with no commit between, any mirror may be slow, as on a full network. Each new one
-/// has to start afresh, so from then on a mirror is given this long ...
+/// On a full network another mirror would be as slow, and would have to start afresh. So one is kept while it receives
+/// anything, and through the gaps that lost packets cause.
 const CONGESTED_MIRROR_STALL: Duration = Duration::from_secs(10);
-/// ... until none has been slow for this long.
-const CONGESTION_MEMORY: Duration = Duration::from_secs(30);
 const DISK_STALL: Duration = Duration::from_secs(5);
 /// A commit takes several flushes in a row, so a disk need not be stuck to hold it for long.
 const SLOW_STREAK: Duration = Duration::from_secs(4);
@@ -40,7 +38,6 @@ pub(super) struct Trouble {
     stalled_mirror: Option<(Place, CommitNumber)>,
     /// The mirrors that have been shunned for stalling.
     blamed: BTreeSet<Place>,
-    congested_until: Duration,
     handover_due_since: Option<Duration>,
 }
 
@@ -74,7 +71,7 @@ impl<'a> Roles<'a> {
             std::mem::take(&mut self.trouble.blamed).into_iter().for_each(|it| self.sightings.pardon(self.segment, it));
         }
         let mirror_is_stalled =
-            report.epoch == self.membership().epoch && !self.limps(primary) && self.judge_stall(report.mirror_stall);
+            report.epoch == self.membership().epoch && !self.limps(primary) && self.has_waited_too_long(&report);
         let mirrors = mirror.and_then(|mirror| self.answer_of(mirror));
         let mirror_has_bad_disk = mirrors.is_some_and(|mirrors| has_worse_disk(mirrors, &report));
         let is_at_fault = self.limps(primary)
@@ -179,16 +176,11 @@ impl<'a> Roles<'a> {
         Some(Command::DropCopy { segment: self.segment, epoch: membership.epoch, place })
     }
 
-    /// Returns whether commits have waited too long for the mirror, and notes any sign of congestion.
-    fn judge_stall(&mut self, stall: Duration) -> bool {
-        if stall <= MIRROR_STALL {
-            return false;
-        }
-        let was_congested = self.now < self.trouble.congested_until;
-        if was_congested || self.has_stalled_another_mirror() {
-            self.trouble.congested_until = self.now + CONGESTION_MEMORY;
-        }
-        !was_congested || stall > CONGESTED_MIRROR_STALL
+    /// Whether the primary's commits have waited so long that another mirror is likely to serve them sooner.
+    fn has_waited_too_long(&self, primarys: &Report) -> bool {
+        let is_congested = |mirror: Member| self.limps.is_network_slow_without(mirror.place.host);
+        primarys.mirror_lag > MIRROR_STALL
+            && (primarys.mirror_stall > CONGESTED_MIRROR_STALL || !self.membership().mirror.is_some_and(is_congested))
     }
 
     /// When two mirrors in a row stall with no commit between, the fault is more likely the primary's.

@@ -200,6 +200,7 @@ impl Process {
         self.has_gaps = missing_files > 0;
         let out_of_reach = self.probed.iter().filter(|(_, at)| context.now > **at + PROBE_SILENCE);
         let here = self.replica.me().place.host;
+        let longest_wait = waits.map(|preparing| context.now - preparing.began).max().unwrap_or_default();
         let within_reach = self.probed.keys().filter(|host| context.links(here, **host));
         Ok(Report {
             incarnation: self.replica.me().incarnation,
@@ -212,7 +213,8 @@ impl Process {
             disk_stall: self.stuck_since.map_or(Duration::ZERO, |since| context.now - since),
             slow_streak: self.slow_since.map_or(Duration::ZERO, |since| context.now - since),
             slowest_flush: Some(Duration::from_millis(if self.slow_since.is_some() { 1000 } else { 50 })),
-            mirror_stall: waits.map(|preparing| context.now - preparing.began).max().unwrap_or_default(),
+            mirror_lag: longest_wait,
+            mirror_stall: longest_wait.saturating_sub(context.mirroring_delay()),
             unreachable: out_of_reach.map(|(host, _)| *host).collect(),
             links: within_reach.map(|host| (*host, context.pace(here, *host))).collect(),
             is_network_busy: context.busy_networks.contains(&here),

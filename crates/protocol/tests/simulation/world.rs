@@ -45,7 +45,12 @@ impl Context<'_> {
     }
 
     pub fn pace(&self, a: HostId, b: HostId) -> Pace {
-        if self.network.is_slow(a, b) { Pace::Slow } else { Pace::Quick }
+        if self.network.is_slow(a, b) || !self.mirroring_delay().is_zero() { Pace::Slow } else { Pace::Quick }
+    }
+
+    /// How long a write to a mirror spends arriving, bit by bit.
+    pub fn mirroring_delay(&self) -> Duration {
+        self.network.mirroring_delay
     }
 
     pub fn send(&mut self, from: Node, to: Node, message: Message) {
