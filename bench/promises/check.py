@@ -10,7 +10,8 @@ A list of faults is optional. Each is a line of JSON, with Unix times by the rec
 
 `until` is when it was undone. `spares_readers` says that it is a single failure and not on the leader's host, so that no
 reader may see an error, except those connected to a coordinator in `drops`. `limit` is the longest that reads or writes
-may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. With
+may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. If such a fault
+began as a single failure, `single_until` is when that ended, and the 60 seconds apply until then. With
 `"refuses": {"segment": 3, "from": 2.0, "to": 8.0}`, both copies of that segment were down for that time. Only a
 fault with `"fills_a_disk": true` explains a 53100.
 """

@@ -175,8 +175,14 @@ impl Network {
 
     /// Whether any rows that this process has sent have yet to arrive.
     pub(crate) fn is_sending_rows(&self) -> bool {
-        let links: Vec<_> =
-            self.dials.lock().get(&Lane::Rows).into_iter().flat_map(HashMap::values).filter_map(Dialled::link).collect();
+        let links: Vec<_> = self
+            .dials
+            .lock()
+            .get(&Lane::Rows)
+            .into_iter()
+            .flat_map(HashMap::values)
+            .filter_map(Dialled::link)
+            .collect();
         links.iter().any(|link| link.is_sending())
     }
 

@@ -99,6 +99,23 @@ async fn a_sender_that_goes_away_without_finishing_is_an_error_and_not_an_end() 
     assert_eq!(receiver.next().await.unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
 }
 
+#[tokio::test]
+async fn a_sender_whose_plan_is_late_is_not_taken_for_one_that_has_gone() {
+    let sites = [0, 1].map(|segment| Site::Segment(SegmentId(segment)));
+    let peers = [peer(1).await, peer(1).await];
+    let routes: Vec<_> = sites.iter().zip(&peers).map(|(&site, (_, address))| (site, address.clone())).collect();
+    let id = QueryId { term: Term(1), sequence: 1, attempt: 0 };
+    let open = |n: usize| peers[n].0.streams(id, sites[n], routes.clone(), 1 << 20, 2, Account::standalone(1 << 30));
+    let receiver = open(0).receiver(MOTION, &sites[1..]);
+    let send_late = async {
+        // Longer than a sender that has gone is waited for.
+        tokio::time::sleep(std::time::Duration::from_secs(14)).await;
+        open(1).sender(MOTION, &sites[..1]).send(0, &numbers(0..10), true).await
+    };
+    let (batch, ()) = tokio::try_join!(receiver.next(), send_late).unwrap();
+    assert_eq!(batch.unwrap().rows(), 10);
+}
+
 #[derive(Serialize, Deserialize)]
 struct Halve(u32);
 

@@ -118,6 +118,17 @@ fn commits_go_on_after_a_failover_though_every_mirror_is_slow() {
 }
 
 #[test]
+fn on_a_full_network_a_mirror_that_is_receiving_is_kept_however_long_it_takes() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 4, 1);
+        let epoch = world.state.epoch();
+        world.network.mirroring_delay = seconds(15);
+        wait(&mut world, 40);
+        assert_eq!(world.state.epoch(), epoch);
+    }
+}
+
+#[test]
 fn a_primary_whose_disk_is_stuck_is_replaced_and_stays_out_until_it_works() {
     for seed in SEEDS {
         let (mut world, [primary, _]) = busy_cluster(seed, 4, 1);
