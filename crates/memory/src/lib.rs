@@ -49,4 +49,4 @@ pub use paging::{PageFile, Pageable};
 pub use refusal::{refusable, sharing_state};
 pub use spill::{SpillFile, SpillPages, SpillReader, SpillWriter};
 pub use step::{OVERSIZE_BYTES, make_room};
-pub use weighing::checkpoint;
+pub use weighing::{checkpoint, reserve_ahead};

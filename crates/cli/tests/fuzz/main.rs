@@ -28,6 +28,7 @@ mod query;
 mod round;
 mod scalar;
 mod scope;
+mod syntax;
 mod tables;
 mod tally;
 mod window;
