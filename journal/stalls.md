@@ -70,13 +70,34 @@ One transaction of the soak took 95 s. Four failures in a row each rolled it bac
 got five new mirrors in turn, dropped each after 2.5 s without progress, and spent the time between with none while they served their penalties. No commit of every segment was seen for 61 s. The checker missed it, because
 it times a staged double failure only from its end.
 
-The simulation shows the same when every write to a mirror takes 4 s. Waiting 10 s once two mirrors have stalled, but only until the next commit, still left one seed of 20 without a commit for 82 s, since each commit began the circle
-again. The longer wait now lasts until no mirror has been slow for 30 s, and all 20 commit within 50 s. The price is that a mirror that hangs in such a time, yet answers heartbeats, holds commits for 10 s.
+Our first answer (951ea52) gave a mirror 10 s once two in a row had stalled. It cured the simulation and not the real case: in a short soak the fault was dealt twice, nothing committed for 64 and 65 s, and 7 queries gave up.
+It has been removed. We then guessed that commits queue behind rows, or that the shorter keepalives break live connections. `--stalls every_link` stages the fault, and `ss`, `tc` and `nstat` on the leader's host showed neither.
+No connection there timed out, and each of about 20 busy ones carried some 60 KB/s. Three clocks took that slowness for death:
 
-**That did not cure the real case.** In a short soak the same fault was dealt twice, and nothing committed for 64 and 65 s. A new mirror there made no progress even in 10 s. Its writes probably queue behind the
-close's rows and the backfill on the full link, which is not proven. That soak failed: 7 of the close's queries gave up, though no answer was wrong. To repeat it: `python bench/faults --soak 2 --only 'pause_process coordinator|second_failure_in_backfill source$'`, and read the record.
+| What was timed | What happened at 60 KB/s | Now |
+| --- | --- | --- |
+| A read of up to 1 MiB from another copy had 5 s | A manifest of 384 KB needs 6.4 s. The reply that was given up still crossed the link, ahead of the next attempt, so no later one could succeed either. Backfill failed likewise. | It ends only after 5 s in which no data arrives. |
+| A mirror had to fetch 8 chunks in 2.5 s | None could, and each successor began with the manifest again. | That holds only while most other links are quick. Otherwise it is kept while it receives anything. |
+| A site had 2 s to say that it was at work | The question queued behind 100 to 280 KB of rows, so live queries failed with "lost contact". | The question stays open while its link is sending. A plan or last rows that may be on their way get 60 s. |
+
+Small files that a commit waits for also moved to the log's connection, away from the 1 MiB chunks of loads and backfill. That was not measured by itself.
+
+| One run each | Before | After |
+| --- | --- | --- |
+| The scenario: longest time without a commit | 25.2 s | 10.4 s, most of it in the queue for admission |
+| The scenario: roles changed, and statements run again, once the failover was over | 3 and 14 | none |
+| The soak: time without a commit, in its two faults | 64 and 65 s | 23 and 17 s, of which manifests took up to 14.5 s |
+| The soak: failed queries | 7 | none |
+
+The soak is `python bench/faults --soak 2 --only 'pause_process coordinator|second_failure_in_backfill source$'`. The checker now holds that fault to 60 s from its first failure, and rejects the old record.
+How long commits stop in the scenario depends on whether the manifests get through before the rows fill the link. On 2ae11d2 they did, and it failed only because 7 statements were run again.
+
+Commits get a connection's fair share and no priority, and backfill does not yield beyond its rate. Marking packets would do nothing in a plain first-in, first-out queue such as this one, and backfill was about 4 flows in 20, so neither was built.
+So a manifest of several megabytes on such a link would still hold commits for over a minute. The other price is that a query whose last message is really lost may take 60 s to fail on a busy cluster, where it took 10.
 
 ## Not changed: a full disk
 
 One full disk fails small writes with `53100` until its roles have moved, which takes at least the 5 s for which a disk must have been unfit. That is by reading. The transaction is rolled back, as the code promises, but a
 client that retries only on `40001` gives up. A copy cannot tell by itself whether every disk is full, so the leader would have to choose the code.
+That is not a small change. The error names no segment, spilling shares its code, and the leader hears of a full disk up to 1.5 s later. A load that is too large also fills one disk first: given `40001` it would be repeated
+for ever, and made to wait it would keep the disk full and drive the roles off it. The code could be chosen safely only after the rollback has freed what it can.
