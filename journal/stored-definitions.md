@@ -50,6 +50,9 @@ the stored text must go on being read in the first.
 - The first version bound the form with every parenthesis, and a sum of 950 terms became too deep for the grammar. It now binds the pretty form.
 - It printed moments in UTC, and made a view temporary if it named a temporary table as a `regclass`. The round trip showed that PostgreSQL does neither.
 - It matched the literals of window functions across the whole query. That would have refused the same `lead(at, 1, '2099-12-31')` written twice.
+- It guessed from the syntax how often a comparison uses an operand, and guessed too low for rows and for IN lists. So in
+  `'2025-02-01' IN (at, date '2025-02-01')` both uses became a `timestamptz`, and the answer depended on the reader's time zone.
+  An independent review found that. Now the binder notes each copy as it makes it, and a count that is too high can only refuse.
 
 ## How it is checked
 

@@ -332,6 +332,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn copy_of(&mut self, expr: &Expr) -> Result<Expr> {
+        self.record_copy(expr);
         expr.visit(&mut |_| self.copied_nodes += 1);
         if self.copied_nodes > MAX_COPIED_NODES { Err(too_complex()) } else { Ok(expr.clone()) }
     }

@@ -139,6 +139,7 @@ impl Binder<'_> {
             self.apply(symbol, vec![value], vec![item])
         };
         let tests = items.into_iter().map(test).try_collect()?;
+        self.record_unused([&value]);
         Ok(if all { Expr::all(tests) } else { any(tests) })
     }
 

@@ -108,11 +108,13 @@ impl Binder<'_> {
             })
         };
         let forwards = within(&low, &high)?;
-        Ok(match (symmetric, negated) {
+        let test = match (symmetric, negated) {
             (false, _) => forwards,
             (true, false) => Expr::Or(vec![forwards, within(&high, &low)?]),
             (true, true) => Expr::And(vec![forwards, within(&high, &low)?]),
-        })
+        };
+        self.record_unused(value.iter().chain(&low).chain(&high));
+        Ok(test)
     }
 
     pub(super) fn membership(&mut self, value: &ast::Expr, items: &[ast::Expr]) -> Result<Expr> {
@@ -127,7 +129,9 @@ impl Binder<'_> {
             let item = self.row(item)?;
             self.compare_rows(CompareOp::Eq, value, item)
         };
-        Ok(any(items.iter().map(equal).try_collect()?))
+        let tests = items.iter().map(equal).try_collect()?;
+        self.record_unused(&value);
+        Ok(any(tests))
     }
 
     /// The constants make a list, and each other item an equality, which the planner can join on.
@@ -143,6 +147,7 @@ impl Binder<'_> {
         for item in others {
             tests.push(expr::compare(CompareOp::Eq, self.copy_of(&value)?, item)?);
         }
+        self.record_unused([&value]);
         Ok(any(tests))
     }
 
@@ -188,10 +193,11 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         // `a op ALL (...)` is `NOT (NOT (a op b) for ANY b)`.
         let columns = columns.into_iter().map(Expr::Column).collect();
-        let test = match compare_op(symbol).filter(|_| all) {
+        let mut test = match compare_op(symbol).filter(|_| all) {
             Some(op) => self.compare_rows(opposite(op), value, columns)?,
             None => not_if(all, self.apply(symbol, value, columns)?),
         };
+        self.record_operand(&mut test)?;
         Ok(not_if(all, self.mark(plan, test)))
     }
 
@@ -211,8 +217,11 @@ impl Binder<'_> {
             // As in PostgreSQL, a period with one NULL end starts at the other.
             let ends = [start, end];
             let both_known = not(Expr::Or(self.copy_of_row(&ends)?.into_iter().map(is_null).collect()));
-            let (first, last) =
-                (expr::call("least", self.copy_of_row(&ends)?)?, expr::call("greatest", ends.to_vec())?);
+            self.record_unused(&ends);
+            let mut first = expr::call("least", self.copy_of_row(&ends)?)?;
+            let mut last = expr::call("greatest", ends.to_vec())?;
+            self.record_operand(&mut first)?;
+            self.record_operand(&mut last)?;
             let otherwise = Box::new(Expr::null(last.ty()));
             Ok::<_, SqlError>((first, Expr::Case { branches: vec![(both_known, last)], otherwise }))
         };

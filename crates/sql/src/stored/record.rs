@@ -4,7 +4,8 @@
 //!
 //! A quoted literal takes its type from the construct around it. If reading it then needs the session, `expr` leaves a
 //! cast of the untyped text. So when such a construct has been bound, the casts in it are evaluated, and matched by
-//! their text with the literals that were still untyped.
+//! their text with the literals that were still untyped. Each use of a text, copies included, must have a cast to one
+//! and the same type. Otherwise there is no telling which literal is the moment, and the definition is refused.
 
 use std::collections::HashMap;
 use std::ptr::from_ref;
@@ -52,6 +53,8 @@ struct Untyped {
     text: String,
     /// Whether it is a whole output of the query that is being bound, which gives it no type but text.
     is_output: bool,
+    /// Whether it only counts one more use of a literal that has an entry of its own.
+    is_copy: bool,
 }
 
 /// How much had been noted when a construct began to be bound.
@@ -68,38 +71,21 @@ type Reading = (String, (Value, Type));
 /// The text and the type, if this is a literal that cannot be read without the session.
 fn session_literal(expr: &Expr) -> Option<(&str, Type)> {
     let Expr::Cast { input, to, .. } = expr else { return None };
-    let Expr::Literal(Value::Text(text), Type::Unknown) = &**input else { return None };
+    let text = untyped_text(input)?;
     let is_moment =
         matches!(to.element().unwrap_or(*to), Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz);
     (is_moment || *to == Type::Reg(Registry::Class)).then_some((text, *to))
 }
 
-/// The operands that a comparison reads more than once, each as many times as it is read again at least.
-fn repeated_operands(node: &ast::Expr) -> Vec<&ast::Expr> {
-    // In ordering two rows, each field but the last is compared twice.
-    fn leading_fields(row: &ast::Expr) -> &[ast::Expr] {
-        if let ast::Expr::Row(fields) = row { &fields[..fields.len().saturating_sub(1)] } else { &[] }
-    }
-    match node {
-        ast::Expr::Between { value, low, high, symmetric, .. } => {
-            let mut repeated = if *symmetric { vec![&**value, value, value, low, high] } else { vec![&**value] };
-            repeated.extend([value, low, high].into_iter().flat_map(|row| leading_fields(row)));
-            repeated
-        }
-        ast::Expr::InList { value, items, .. } => {
-            items.iter().filter(|item| matches!(item, ast::Expr::Column(_))).skip(1).map(|_| &**value).collect()
-        }
-        ast::Expr::Infix(left, operator, right) if matches!(operator.as_str(), "<" | "<=" | ">" | ">=") => {
-            leading_fields(left).iter().chain(leading_fields(right)).collect()
-        }
-        _ => Vec::new(),
-    }
+/// The text, if this is a quoted literal that has no type yet.
+fn untyped_text(expr: &Expr) -> Option<&str> {
+    if let Expr::Literal(Value::Text(text), Type::Unknown) = expr { Some(text) } else { None }
 }
 
 impl Untyped {
     fn of(node: &ast::Expr) -> Option<Self> {
         let ast::Expr::Literal(ast::Literal::Text(text)) = node else { return None };
-        Some(Self { node, text: text.clone(), is_output: false })
+        Some(Self { node, text: text.clone(), is_output: false, is_copy: false })
     }
 }
 
@@ -107,7 +93,7 @@ impl Untyped {
 fn has_operands_in_plan(node: &ast::Expr) -> bool {
     match node {
         ast::Expr::Call(call) => returns_set(&call.name),
-        ast::Expr::Quantified { .. } => true,
+        ast::Expr::Quantified { set: ast::QuantifiedSet::Array(_), .. } => true,
         _ => false,
     }
 }
@@ -181,9 +167,27 @@ impl Binder<'_> {
         self.recorder().settle(literals, start.readings).map(drop)
     }
 
-    /// Notes the literals in an operand that has its type, and that is about to move into the plan.
+    /// Notes the literals in an operand that has its type, before it is cloned or moves into the plan.
     pub fn record_operand(&mut self, operand: &mut Expr) -> Result<()> {
         if self.recorder.is_some() { self.read_literals(operand) } else { Ok(()) }
+    }
+
+    /// Notes that an operand is used once more. If it is an untyped literal, each use may give it another type.
+    pub fn record_copy(&mut self, operand: &Expr) {
+        let (Some(recorder), Some(text)) = (&mut self.recorder, untyped_text(operand)) else { return };
+        if let Some(&Untyped { node, .. }) = recorder.untyped.iter().rfind(|literal| literal.text == text) {
+            recorder.untyped.push(Untyped { node, text: text.to_owned(), is_output: false, is_copy: true });
+        }
+    }
+
+    /// Takes back one use of each operand: only its copies are given a type.
+    pub fn record_unused<'e>(&mut self, operands: impl IntoIterator<Item = &'e Expr>) {
+        let Some(recorder) = &mut self.recorder else { return };
+        for text in operands.into_iter().filter_map(untyped_text) {
+            if let Some(copy) = recorder.untyped.iter().rposition(|literal| literal.is_copy && literal.text == text) {
+                recorder.untyped.remove(copy);
+            }
+        }
     }
 
     pub fn record_using(
@@ -219,8 +223,7 @@ impl Binder<'_> {
         if bound.ty() == Type::Unknown || recorder.untyped.len() == start.untyped {
             return Ok(bound);
         }
-        let mut literals = recorder.untyped.split_off(start.untyped);
-        literals.extend(repeated_operands(node).into_iter().filter_map(Untyped::of));
+        let literals = recorder.untyped.split_off(start.untyped);
         self.read_literals(&mut bound)?;
         let recorder = self.recorder();
         let others = recorder.settle(literals, start.readings)?;
@@ -253,10 +256,8 @@ impl Binder<'_> {
         literals.extend(recorder.in_plan.split_off(start.in_plan));
         others.extend(recorder.settle(literals, start.readings)?);
         // A set operation around the query gives these their types.
-        let is_still_untyped = |literal: &Untyped| {
-            let untyped = Expr::Literal(Value::Text(literal.text.clone()), Type::Unknown);
-            rows.outputs.iter().any(|(_, output)| *output == untyped)
-        };
+        let is_still_untyped =
+            |literal: &Untyped| rows.outputs.iter().any(|(_, output)| untyped_text(output) == Some(&literal.text));
         recorder
             .untyped
             .extend(others.into_iter().filter(is_still_untyped).map(|literal| Untyped { is_output: false, ..literal }));

@@ -46,6 +46,21 @@ SELECT (at, amount) IN (('2025-01-31 20:00', 100), ('2025-01-31 20:00', 10)), (a
 CREATE VIEW two_types AS SELECT (at, due) < ('2025-02-01', '2025-02-01') FROM bill;
 -- expect: 0A000
 CREATE VIEW two_types AS SELECT CASE at WHEN '2025-02-01' THEN '2025-02-01' END FROM bill;
+-- A comparison may use a literal more than once, and each use counts.
+SELECT '2025-02-01' IN (at, at + interval '4 hours', now(), now()), '2025-02-01' BETWEEN SYMMETRIC at AND now() FROM bill;
+SELECT ('2025-02-01', 100) IN ((at, amount), (at + interval '4 hours', amount)), ('2025-02-01', 1) BETWEEN (at, 0) AND (now(), 0) FROM bill;
+SELECT ('2025-02-01 03:00', 10) >= ALL (SELECT at, amount FROM bill), '2025-02-01 03:00' IN (SELECT due FROM bill);
+SELECT (at, '2025-01-31 21:00') OVERLAPS (timestamptz '2025-01-31 22:00', '2025-01-31 23:00') FROM bill;
+-- expect: 0A000
+CREATE VIEW two_types AS SELECT '2025-02-01' IN (at, date '2025-02-01') FROM bill;
+-- expect: 0A000
+CREATE VIEW two_types AS SELECT ('2025-02-01', '2025-02-01') IN ((at, due), (at, due)) FROM bill;
+-- expect: 0A000
+CREATE VIEW two_types AS SELECT ('2025-02-01', '2025-02-01') BETWEEN (at, due) AND (at, due) FROM bill;
+-- expect: 0A000
+CREATE VIEW two_types AS SELECT ('2025-02-01', '2025-02-01') >= ALL (SELECT at, due FROM bill);
+-- expect: 0A000
+CREATE VIEW two_types AS SELECT (at, '2025-02-01') OVERLAPS (due, '2025-02-01') FROM bill;
 CREATE VIEW invalid AS SELECT amount FROM bill WHERE at < 'never';
 
 -- 'now' is the time of the definition, and now() that of the reader.
