@@ -53,6 +53,8 @@ the stored text must go on being read in the first.
 - It guessed from the syntax how often a comparison uses an operand, and guessed too low for rows and for IN lists. So in
   `'2025-02-01' IN (at, date '2025-02-01')` both uses became a `timestamptz`, and the answer depended on the reader's time zone.
   An independent review found that. Now the binder notes each copy as it makes it, and a count that is too high can only refuse.
+- It matched the literals of all the columns of a UNION or VALUES together, and so refused a row that gives `'1900-01-01'` to both a
+  `date` and a `timestamptz`. Each column is now matched by itself.
 
 ## How it is checked
 

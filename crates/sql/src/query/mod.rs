@@ -70,12 +70,15 @@ impl Binder<'_> {
     }
 
     fn values(&mut self, values: &[Vec<ast::Expr>]) -> Result<Rows> {
-        let mut rows = self.value_rows(values, |binder, _, value| binder.scalar(value))?;
+        let mut rows = self.value_rows(values, |binder, position, value| {
+            binder.scalar(value).inspect(|_| binder.record_position(value, position))
+        })?;
         let mut fields = Vec::new();
         for position in 0..rows[0].len() {
             let ty = unify_in_place("VALUES", rows.iter_mut().map(|row| &mut row[position]).collect())?;
             fields.push(self.field(format!("column{}", position + 1), ty));
         }
+        rows.iter_mut().try_for_each(|row| self.record_row(row))?;
         Ok(Rows::new(self.plan_values(columns_of(&fields), rows)?, fields))
     }
 

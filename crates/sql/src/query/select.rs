@@ -74,7 +74,7 @@ impl Binder<'_> {
             } else {
                 let bound = self.output(item, outputs.len())?;
                 let name = alias.clone().unwrap_or_else(|| self.output_name(item));
-                self.record_label(item, &name);
+                self.record_label(item, outputs.len(), &name);
                 outputs.push((name, bound));
             }
             if outputs.len() > MAX_OUTPUTS {

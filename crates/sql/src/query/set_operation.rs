@@ -69,6 +69,7 @@ impl Binder<'_> {
         for ((_, output), field) in arm.outputs.into_iter().zip(fields) {
             exprs.push((field.name.as_str(), expr::coerce(output, field.column.ty, Coercion::Implicit)?));
         }
+        self.record_row(exprs.iter_mut().map(|(_, output)| output))?;
         self.project(arm.plan, exprs)
     }
 

@@ -51,6 +51,8 @@ pub(super) struct Using {
 struct Untyped {
     node: *const ast::Expr,
     text: String,
+    /// Its position, if it is a whole value in a row of VALUES or a whole output. Each column has a type of its own.
+    column: Option<usize>,
     /// Whether it is a whole output of the query that is being bound, which gives it no type but text.
     is_output: bool,
     /// Whether it only counts one more use of a literal that has an entry of its own.
@@ -65,8 +67,8 @@ pub(crate) struct Mark {
     readings: usize,
 }
 
-/// A text, and the value and type that it was read as.
-type Reading = (String, (Value, Type));
+/// A text with its column, as in [`Untyped`], and the value and type that it was read as.
+type Reading = ((String, Option<usize>), (Value, Type));
 
 /// The text and the type, if this is a literal that cannot be read without the session.
 fn session_literal(expr: &Expr) -> Option<(&str, Type)> {
@@ -85,7 +87,11 @@ fn untyped_text(expr: &Expr) -> Option<&str> {
 impl Untyped {
     fn of(node: &ast::Expr) -> Option<Self> {
         let ast::Expr::Literal(ast::Literal::Text(text)) = node else { return None };
-        Some(Self { node, text: text.clone(), is_output: false, is_copy: false })
+        Some(Self { node, text: text.clone(), column: None, is_output: false, is_copy: false })
+    }
+
+    fn key(&self) -> (String, Option<usize>) {
+        (self.text.clone(), self.column)
     }
 }
 
@@ -102,16 +108,22 @@ impl Recorder {
     /// Gives the readings since `first` to these literals, and returns the literals that got none.
     fn settle(&mut self, literals: Vec<Untyped>, first: usize) -> Result<Vec<Untyped>> {
         let readings = self.readings.split_off(first).into_iter().into_group_map();
-        let (read, others): (Vec<_>, Vec<_>) = literals.into_iter().partition(|it| readings.contains_key(&it.text));
-        for (text, nodes) in read.into_iter().map(|literal| (literal.text, literal.node)).into_group_map() {
-            let readings = &readings[&text];
+        let (read, others): (Vec<_>, Vec<_>) = literals.into_iter().partition(|it| readings.contains_key(&it.key()));
+        for (key, nodes) in read.into_iter().map(|literal| (literal.key(), literal.node)).into_group_map() {
+            let readings = &readings[&key];
             if readings.len() < nodes.len() || !readings.iter().all_equal() {
+                let (text, _) = key;
                 let feature = format!("storing an expression that reads the literal '{text}' as more than one type");
                 return Err(SqlError::unsupported(feature).hint("Cast each use of the literal to its type."));
             }
             self.constants.extend(nodes.into_iter().map(|node| (node, readings[0].clone())));
         }
         Ok(others)
+    }
+
+    /// The entry of a node that has just been bound, if it is an untyped literal.
+    fn just_bound(&mut self, node: &ast::Expr) -> Option<&mut Untyped> {
+        self.untyped.last_mut().filter(|literal| literal.node == from_ref(node))
     }
 }
 
@@ -130,12 +142,28 @@ impl Binder<'_> {
         self.record(|recorder| drop(recorder.stars.insert(star, fields.to_vec())));
     }
 
-    pub fn record_label(&mut self, output: &ast::Expr, label: &str) {
+    pub fn record_label(&mut self, output: &ast::Expr, position: usize, label: &str) {
         let Some(recorder) = &mut self.recorder else { return };
         recorder.labels.insert(output, label.to_owned());
-        if let Some(literal) = recorder.untyped.last_mut().filter(|literal| literal.node == from_ref(output)) {
+        if let Some(literal) = recorder.just_bound(output) {
+            literal.column = Some(position);
             literal.is_output = true;
         }
+    }
+
+    /// Notes where a value stands in its row of VALUES.
+    pub fn record_position(&mut self, value: &ast::Expr, position: usize) {
+        if let Some(literal) = self.recorder.as_mut().and_then(|recorder| recorder.just_bound(value)) {
+            literal.column = Some(position);
+        }
+    }
+
+    /// Notes the literals in a row of VALUES, or in the outputs of a set operation's arm, once they have their types.
+    pub fn record_row<'e>(&mut self, row: impl IntoIterator<Item = &'e mut Expr>) -> Result<()> {
+        if self.recorder.is_none() {
+            return Ok(());
+        }
+        row.into_iter().enumerate().try_for_each(|(position, value)| self.read_literals_of(Some(position), value))
     }
 
     pub fn record_output(&mut self, item: &ast::Expr, position: usize) {
@@ -176,7 +204,13 @@ impl Binder<'_> {
     pub fn record_copy(&mut self, operand: &Expr) {
         let (Some(recorder), Some(text)) = (&mut self.recorder, untyped_text(operand)) else { return };
         if let Some(&Untyped { node, .. }) = recorder.untyped.iter().rfind(|literal| literal.text == text) {
-            recorder.untyped.push(Untyped { node, text: text.to_owned(), is_output: false, is_copy: true });
+            recorder.untyped.push(Untyped {
+                node,
+                text: text.to_owned(),
+                column: None,
+                is_output: false,
+                is_copy: true,
+            });
         }
     }
 
@@ -256,8 +290,10 @@ impl Binder<'_> {
         literals.extend(recorder.in_plan.split_off(start.in_plan));
         others.extend(recorder.settle(literals, start.readings)?);
         // A set operation around the query gives these their types.
-        let is_still_untyped =
-            |literal: &Untyped| rows.outputs.iter().any(|(_, output)| untyped_text(output) == Some(&literal.text));
+        let is_still_untyped = |literal: &Untyped| {
+            let output = literal.column.and_then(|position| rows.outputs.get(position));
+            output.is_some_and(|(_, output)| untyped_text(output) == Some(&literal.text))
+        };
         recorder
             .untyped
             .extend(others.into_iter().filter(is_still_untyped).map(|literal| Untyped { is_output: false, ..literal }));
@@ -286,14 +322,18 @@ impl Binder<'_> {
         outcome
     }
 
-    /// Replaces each literal that needs the session by its value, so that it is noted only once.
     fn read_literals(&mut self, expr: &mut Expr) -> Result<()> {
+        self.read_literals_of(None, expr)
+    }
+
+    /// Replaces each literal that needs the session by its value, so that it is noted only once.
+    fn read_literals_of(&mut self, column: Option<usize>, expr: &mut Expr) -> Result<()> {
         let mut outcome = Ok(());
         expr.replace(&mut |part| {
             let (text, ty) = session_literal(part)?;
             let value = expr::evaluate_constant(part, self.environment.context());
             let value = value.map_err(|error| outcome = Err(error)).ok()?;
-            self.recorder().readings.push((text.to_owned(), (value.clone(), ty)));
+            self.recorder().readings.push(((text.to_owned(), column), (value.clone(), ty)));
             Some(Expr::Literal(value, ty))
         });
         outcome
