@@ -9,6 +9,7 @@ use model::oids::TYPES;
 use model::{ColumnNumber, ObjectId, Registry, Result, SqlError, Type, Value};
 use plan::{FrameExclusion, FrameUnits};
 
+use super::record::without_collation;
 use super::writer::{Writer, recorded};
 use crate::scalar::INTERVAL_FIELDS;
 use crate::syntax::ast::{self, Access, Expr, FrameBound, Literal, QuantifiedSet};
@@ -150,7 +151,8 @@ impl Writer {
             Expr::Cast(operand, target) => self.cast(operand, target)?,
             Expr::Collate(operand) => {
                 self.operand(operand, Precedence::Atom)?;
-                self.sql(" COLLATE \"C\"");
+                // No type that is stored as a constant has collations.
+                self.sql_if(!self.is_constant(without_collation(operand)), " COLLATE \"C\"");
             }
             Expr::Prefix(operator, operand) => {
                 self.sql(&format!("{operator} "));

@@ -84,6 +84,14 @@ fn untyped_text(expr: &Expr) -> Option<&str> {
     if let Expr::Literal(Value::Text(text), Type::Unknown) = expr { Some(text) } else { None }
 }
 
+/// COLLATE leaves a literal untyped.
+pub(super) fn without_collation(mut node: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Collate(operand) = node {
+        node = operand;
+    }
+    node
+}
+
 impl Untyped {
     fn of(node: &ast::Expr) -> Option<Self> {
         let ast::Expr::Literal(ast::Literal::Text(text)) = node else { return None };
@@ -123,7 +131,7 @@ impl Recorder {
 
     /// The entry of a node that has just been bound, if it is an untyped literal.
     fn just_bound(&mut self, node: &ast::Expr) -> Option<&mut Untyped> {
-        self.untyped.last_mut().filter(|literal| literal.node == from_ref(node))
+        self.untyped.last_mut().filter(|literal| literal.node == from_ref(without_collation(node)))
     }
 }
 

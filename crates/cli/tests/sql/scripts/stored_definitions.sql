@@ -51,6 +51,7 @@ SELECT at, due, 'text' FROM bill UNION ALL SELECT '1900-01-01', '1900-01-01', '1
 SELECT '2025-01-01', bill.*, '2025-01-01' FROM bill EXCEPT SELECT due, at, amount, due, wall, at FROM bill;
 SELECT * FROM (VALUES ('2025-06-01', '2025-06-01'), (date '2025-08-01', timestamptz '2025-08-01')) v;
 WITH RECURSIVE r(at, due) AS (SELECT at, due FROM bill UNION SELECT '2025-06-01', '2025-06-01' FROM r) SELECT * FROM r;
+SELECT at, at = '2025-01-31 20:00' COLLATE "C" FROM bill UNION SELECT '2025-06-01' COLLATE "C", true;
 -- A comparison may use a literal more than once, and each use counts.
 SELECT '2025-02-01' IN (at, at + interval '4 hours', now(), now()), '2025-02-01' BETWEEN SYMMETRIC at AND now() FROM bill;
 SELECT ('2025-02-01', 100) IN ((at, amount), (at + interval '4 hours', amount)), ('2025-02-01', 1) BETWEEN (at, 0) AND (now(), 0) FROM bill;
