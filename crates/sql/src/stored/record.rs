@@ -1,0 +1,349 @@
+//! What the names and literals of a syntax tree turned out to mean, noted while it is bound.
+//!
+//! Nodes are told apart by their addresses, so the tree must stay where it is until it has been written.
+//!
+//! A quoted literal takes its type from the construct around it. If reading it then needs the session, `expr` leaves a
+//! cast of the untyped text. So when such a construct has been bound, the casts in it are evaluated, and matched by
+//! their text with the literals that were still untyped. Each use of a text, copies included, must have a cast to one
+//! and the same type. Otherwise there is no telling which literal is the moment, and the definition is refused.
+
+use std::collections::HashMap;
+use std::ptr::from_ref;
+
+use expr::{Column, Expr};
+use itertools::Itertools;
+use model::{Registry, Result, SqlError, Type, Value};
+use plan::logical::Logical;
+
+use crate::binder::Binder;
+use crate::query::{Rows, returns_set};
+use crate::scope::{Field, Source};
+use crate::syntax::ast;
+
+#[derive(Default)]
+pub(crate) struct Recorder {
+    pub(super) columns: HashMap<*const ast::Expr, Column>,
+    /// The columns that each `*` stands for.
+    pub(super) stars: HashMap<*const ast::Expr, Vec<Field>>,
+    pub(super) labels: HashMap<*const ast::Expr, String>,
+    /// The items of ORDER BY, DISTINCT ON and GROUP BY that mean an output, with its position.
+    pub(super) outputs: HashMap<*const ast::Expr, usize>,
+    /// Each FROM item, before its alias is applied.
+    pub(super) sources: HashMap<*const ast::FromItem, Source>,
+    pub(super) usings: HashMap<*const ast::JoinConstraint, Using>,
+    /// Each OVER clause, with what it takes from named windows filled in.
+    pub(super) windows: HashMap<*const ast::Window, ast::Window>,
+    pub(super) constants: HashMap<*const ast::Expr, (Value, Type)>,
+    /// The literals that the expression around them may yet give a type.
+    untyped: Vec<Untyped>,
+    /// The literals whose casts are in the plan of their query rather than in the expression around them.
+    in_plan: Vec<Untyped>,
+    readings: Vec<Reading>,
+}
+
+/// What USING or NATURAL stands for.
+pub(super) struct Using {
+    pub equal: Vec<(Column, Column)>,
+    /// The merged columns that are not simply one side's.
+    pub computed: Vec<(Column, Expr)>,
+}
+
+struct Untyped {
+    node: *const ast::Expr,
+    text: String,
+    /// Its position, if it is a whole value in a row of VALUES or a whole output. Each column has a type of its own.
+    column: Option<usize>,
+    /// Whether it is a whole output of the query that is being bound, which gives it no type but text.
+    is_output: bool,
+    /// Whether it only counts one more use of a literal that has an entry of its own.
+    is_copy: bool,
+}
+
+/// How much had been noted when a construct began to be bound.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mark {
+    untyped: usize,
+    in_plan: usize,
+    readings: usize,
+}
+
+/// A text with its column, as in [`Untyped`], and the value and type that it was read as.
+type Reading = ((String, Option<usize>), (Value, Type));
+
+/// The text and the type, if this is a literal that cannot be read without the session.
+fn session_literal(expr: &Expr) -> Option<(&str, Type)> {
+    let Expr::Cast { input, to, .. } = expr else { return None };
+    let text = untyped_text(input)?;
+    let is_moment =
+        matches!(to.element().unwrap_or(*to), Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz);
+    (is_moment || *to == Type::Reg(Registry::Class)).then_some((text, *to))
+}
+
+/// The text, if this is a quoted literal that has no type yet.
+fn untyped_text(expr: &Expr) -> Option<&str> {
+    if let Expr::Literal(Value::Text(text), Type::Unknown) = expr { Some(text) } else { None }
+}
+
+/// COLLATE leaves a literal untyped.
+pub(super) fn without_collation(mut node: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Collate(operand) = node {
+        node = operand;
+    }
+    node
+}
+
+impl Untyped {
+    fn of(node: &ast::Expr) -> Option<Self> {
+        let ast::Expr::Literal(ast::Literal::Text(text)) = node else { return None };
+        Some(Self { node, text: text.clone(), column: None, is_output: false, is_copy: false })
+    }
+
+    fn key(&self) -> (String, Option<usize>) {
+        (self.text.clone(), self.column)
+    }
+}
+
+/// Whether binding moves the node's operands out of its expression, into the plan.
+fn has_operands_in_plan(node: &ast::Expr) -> bool {
+    match node {
+        ast::Expr::Call(call) => returns_set(&call.name),
+        ast::Expr::Quantified { set: ast::QuantifiedSet::Array(_), .. } => true,
+        _ => false,
+    }
+}
+
+impl Recorder {
+    /// Gives the readings since `first` to these literals, and returns the literals that got none.
+    fn settle(&mut self, literals: Vec<Untyped>, first: usize) -> Result<Vec<Untyped>> {
+        let readings = self.readings.split_off(first).into_iter().into_group_map();
+        let (read, others): (Vec<_>, Vec<_>) = literals.into_iter().partition(|it| readings.contains_key(&it.key()));
+        for (key, nodes) in read.into_iter().map(|literal| (literal.key(), literal.node)).into_group_map() {
+            let readings = &readings[&key];
+            if readings.len() < nodes.len() || !readings.iter().all_equal() {
+                let (text, _) = key;
+                let feature = format!("storing an expression that reads the literal '{text}' as more than one type");
+                return Err(SqlError::unsupported(feature).hint("Cast each use of the literal to its type."));
+            }
+            self.constants.extend(nodes.into_iter().map(|node| (node, readings[0].clone())));
+        }
+        Ok(others)
+    }
+
+    /// The entry of a node that has just been bound, if it is an untyped literal.
+    fn just_bound(&mut self, node: &ast::Expr) -> Option<&mut Untyped> {
+        self.untyped.last_mut().filter(|literal| literal.node == from_ref(without_collation(node)))
+    }
+}
+
+impl Binder<'_> {
+    fn recorder(&mut self) -> &mut Recorder {
+        self.recorder.as_mut().expect("a definition is being bound")
+    }
+
+    fn record(&mut self, note: impl FnOnce(&mut Recorder)) {
+        if let Some(recorder) = &mut self.recorder {
+            note(recorder);
+        }
+    }
+
+    pub fn record_star(&mut self, star: &ast::Expr, fields: &[Field]) {
+        self.record(|recorder| drop(recorder.stars.insert(star, fields.to_vec())));
+    }
+
+    pub fn record_label(&mut self, output: &ast::Expr, position: usize, label: &str) {
+        let Some(recorder) = &mut self.recorder else { return };
+        recorder.labels.insert(output, label.to_owned());
+        if let Some(literal) = recorder.just_bound(output) {
+            literal.column = Some(position);
+            literal.is_output = true;
+        }
+    }
+
+    /// Notes where a value stands in its row of VALUES.
+    pub fn record_position(&mut self, value: &ast::Expr, position: usize) {
+        if let Some(literal) = self.recorder.as_mut().and_then(|recorder| recorder.just_bound(value)) {
+            literal.column = Some(position);
+        }
+    }
+
+    /// Notes the literals in a row of VALUES, or in the outputs of a set operation's arm, once they have their types.
+    pub fn record_row<'e>(&mut self, row: impl IntoIterator<Item = &'e mut Expr>) -> Result<()> {
+        if self.recorder.is_none() {
+            return Ok(());
+        }
+        row.into_iter().enumerate().try_for_each(|(position, value)| self.read_literals_of(Some(position), value))
+    }
+
+    pub fn record_output(&mut self, item: &ast::Expr, position: usize) {
+        self.record(|recorder| recorder.outputs.extend([(from_ref(item), position)]));
+    }
+
+    pub fn recorded_so_far(&self) -> Mark {
+        self.recorder.as_ref().map_or_else(Mark::default, |recorder| Mark {
+            untyped: recorder.untyped.len(),
+            in_plan: recorder.in_plan.len(),
+            readings: recorder.readings.len(),
+        })
+    }
+
+    /// Notes a FROM item that was begun at `start`. No literal in it is left untyped.
+    pub fn record_source(
+        &mut self,
+        start: Mark,
+        item: &ast::FromItem,
+        plan: &mut Logical,
+        source: &Source,
+    ) -> Result<()> {
+        let Some(recorder) = &mut self.recorder else { return Ok(()) };
+        recorder.sources.insert(item, source.clone());
+        let literals = recorder.untyped.split_off(start.untyped);
+        if !literals.is_empty() {
+            self.read_literals_in_plan(plan)?;
+        }
+        self.recorder().settle(literals, start.readings).map(drop)
+    }
+
+    /// Notes the literals in an operand that has its type, before it is cloned or moves into the plan.
+    pub fn record_operand(&mut self, operand: &mut Expr) -> Result<()> {
+        if self.recorder.is_some() { self.read_literals(operand) } else { Ok(()) }
+    }
+
+    /// Notes that an operand is used once more. If it is an untyped literal, each use may give it another type.
+    pub fn record_copy(&mut self, operand: &Expr) {
+        let (Some(recorder), Some(text)) = (&mut self.recorder, untyped_text(operand)) else { return };
+        if let Some(&Untyped { node, .. }) = recorder.untyped.iter().rfind(|literal| literal.text == text) {
+            recorder.untyped.push(Untyped {
+                node,
+                text: text.to_owned(),
+                column: None,
+                is_output: false,
+                is_copy: true,
+            });
+        }
+    }
+
+    /// Takes back one use of each operand: only its copies are given a type.
+    pub fn record_unused<'e>(&mut self, operands: impl IntoIterator<Item = &'e Expr>) {
+        let Some(recorder) = &mut self.recorder else { return };
+        for text in operands.into_iter().filter_map(untyped_text) {
+            if let Some(copy) = recorder.untyped.iter().rposition(|literal| literal.is_copy && literal.text == text) {
+                recorder.untyped.remove(copy);
+            }
+        }
+    }
+
+    pub fn record_using(
+        &mut self,
+        join: &ast::JoinConstraint,
+        equal: &[(Column, Column)],
+        computed: &[(Column, Expr)],
+    ) {
+        let using = || Using { equal: equal.to_vec(), computed: computed.to_vec() };
+        self.record(|recorder| drop(recorder.usings.insert(join, using())));
+    }
+
+    pub fn record_window(&mut self, written: &ast::Window, complete: &ast::Window) {
+        self.record(|recorder| drop(recorder.windows.insert(written, complete.clone())));
+    }
+
+    /// Notes the literals in an expression that binding is about to replace by its value.
+    pub fn record_evaluation(&mut self, expr: &Expr) -> Result<()> {
+        if self.recorder.is_some() { self.read_literals(&mut expr.clone()) } else { Ok(()) }
+    }
+
+    pub fn record_scalar(&mut self, node: &ast::Expr, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
+        if self.recorder.is_none() {
+            return bind(self);
+        }
+        let start = self.recorded_so_far();
+        let mut bound = bind(self)?;
+        let recorder = self.recorder();
+        if let (ast::Expr::Column(_), Expr::Column(column)) = (node, &bound) {
+            recorder.columns.insert(node, *column);
+        }
+        recorder.untyped.extend(Untyped::of(node));
+        if bound.ty() == Type::Unknown || recorder.untyped.len() == start.untyped {
+            return Ok(bound);
+        }
+        let literals = recorder.untyped.split_off(start.untyped);
+        self.read_literals(&mut bound)?;
+        let recorder = self.recorder();
+        let others = recorder.settle(literals, start.readings)?;
+        if has_operands_in_plan(node) {
+            recorder.in_plan.extend(others);
+        }
+        Ok(bound)
+    }
+
+    /// Binds an expression together with the coercion that its place applies to it.
+    pub(super) fn record_literals(&mut self, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<()> {
+        let mut bound = bind(self)?;
+        self.read_literals(&mut bound)?;
+        let recorder = self.recorder();
+        let literals = std::mem::take(&mut recorder.untyped);
+        recorder.settle(literals, 0).map(drop)
+    }
+
+    pub fn record_query(&mut self, bind: impl FnOnce(&mut Self) -> Result<Rows>) -> Result<Rows> {
+        if self.recorder.is_none() {
+            return bind(self);
+        }
+        let start = self.recorded_so_far();
+        let mut rows = bind(self)?;
+        self.read_literals_in_plan(&mut rows.plan)?;
+        rows.outputs.iter_mut().try_for_each(|(_, output)| self.read_literals(output))?;
+        let recorder = self.recorder();
+        let (mut others, mut literals): (Vec<_>, Vec<_>) =
+            recorder.untyped.drain(start.untyped..).partition(|literal| literal.is_output);
+        literals.extend(recorder.in_plan.split_off(start.in_plan));
+        others.extend(recorder.settle(literals, start.readings)?);
+        // A set operation around the query gives these their types.
+        let is_still_untyped = |literal: &Untyped| {
+            let output = literal.column.and_then(|position| rows.outputs.get(position));
+            output.is_some_and(|(_, output)| untyped_text(output) == Some(&literal.text))
+        };
+        recorder
+            .untyped
+            .extend(others.into_iter().filter(is_still_untyped).map(|literal| Untyped { is_output: false, ..literal }));
+        Ok(rows)
+    }
+
+    /// Binds a view that the definition reads. Its names and literals are not the definition's.
+    pub fn unrecorded<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<(Logical, T)>) -> Result<(Logical, T)> {
+        let Some(recorder) = self.recorder.take() else { return bind(self) };
+        let bound = bind(self);
+        let first_reading = recorder.readings.len();
+        self.recorder = Some(recorder);
+        let (mut plan, rest) = bound?;
+        self.read_literals_in_plan(&mut plan)?;
+        self.recorder().readings.truncate(first_reading);
+        Ok((plan, rest))
+    }
+
+    fn read_literals_in_plan(&mut self, plan: &mut Logical) -> Result<()> {
+        let mut outcome = Ok(());
+        plan.visit_mut(&mut |node| {
+            if outcome.is_ok() {
+                outcome = node.exprs_mut().into_iter().try_for_each(|expr| self.read_literals(expr));
+            }
+        });
+        outcome
+    }
+
+    fn read_literals(&mut self, expr: &mut Expr) -> Result<()> {
+        self.read_literals_of(None, expr)
+    }
+
+    /// Replaces each literal that needs the session by its value, so that it is noted only once.
+    fn read_literals_of(&mut self, column: Option<usize>, expr: &mut Expr) -> Result<()> {
+        let mut outcome = Ok(());
+        expr.replace(&mut |part| {
+            let (text, ty) = session_literal(part)?;
+            let value = expr::evaluate_constant(part, self.environment.context());
+            let value = value.map_err(|error| outcome = Err(error)).ok()?;
+            self.recorder().readings.push(((text.to_owned(), column), (value.clone(), ty)));
+            Some(Expr::Literal(value, ty))
+        });
+        outcome
+    }
+}
