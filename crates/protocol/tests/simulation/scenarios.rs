@@ -118,7 +118,7 @@ fn commits_go_on_after_a_failover_though_every_mirror_is_slow() {
 }
 
 #[test]
-fn on_a_full_network_a_mirror_that_is_receiving_is_kept_however_long_it_takes() {
+fn on_a_full_network_a_mirror_that_is_receiving_is_kept() {
     for seed in SEEDS {
         let (mut world, _) = busy_cluster(seed, 4, 1);
         let epoch = world.state.epoch();
