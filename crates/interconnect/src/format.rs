@@ -8,6 +8,7 @@ use crate::link::{Header, StreamId};
 use crate::mailbox::MailboxKey;
 use crate::streams::Leg;
 use crate::watchdog::AtWork;
+use crate::watchdog::Status;
 
 model::formats! {
     enum Notice {
@@ -30,4 +31,6 @@ model::formats! {
     struct StreamId { 0 => query: QueryId, 1 => channel: Channel, 2 => from: Site, 3 => to: Site }
     enum Leg { 0 => First, 1 => Second }
     call AtWork(0 => mailbox_keys: Vec<MailboxKey>)
+
+    enum Status { 0 => AtWork, 1 => InDoubt, 2 => Gone }
 }

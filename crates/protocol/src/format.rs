@@ -63,6 +63,7 @@ model::formats! {
         12 => links: Vec<(HostId, Pace)>,
         13 => is_network_busy: bool,
         14 => untidy: Vec<StorageId>,
+        15 => mirror_lag: Duration,
     }
 
     enum Pace { 0 => Quick, 1 => Middling, 2 => Slow }

@@ -31,7 +31,7 @@ model::formats! {
 
     enum Mirrored {
         0 => FlushedBy(0 => member: Member),
-        1 => Fetching { 0 => chunks_fetched: u64 },
+        1 => Fetching { 0 => chunks_fetched: u64, 1 => is_receiving: bool },
         2 => NotTheMirror,
     }
 

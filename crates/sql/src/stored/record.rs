@@ -4,7 +4,8 @@
 //!
 //! A quoted literal takes its type from the construct around it. If reading it then needs the session, `expr` leaves a
 //! cast of the untyped text. So when such a construct has been bound, the casts in it are evaluated, and matched by
-//! their text with the literals that were still untyped.
+//! their text with the literals that were still untyped. Each use of a text, copies included, must have a cast to one
+//! and the same type. Otherwise there is no telling which literal is the moment, and the definition is refused.
 
 use std::collections::HashMap;
 use std::ptr::from_ref;
@@ -50,8 +51,12 @@ pub(super) struct Using {
 struct Untyped {
     node: *const ast::Expr,
     text: String,
+    /// Its position, if it is a whole value in a row of VALUES or a whole output. Each column has a type of its own.
+    column: Option<usize>,
     /// Whether it is a whole output of the query that is being bound, which gives it no type but text.
     is_output: bool,
+    /// Whether it only counts one more use of a literal that has an entry of its own.
+    is_copy: bool,
 }
 
 /// How much had been noted when a construct began to be bound.
@@ -62,44 +67,39 @@ pub(crate) struct Mark {
     readings: usize,
 }
 
-/// A text, and the value and type that it was read as.
-type Reading = (String, (Value, Type));
+/// A text with its column, as in [`Untyped`], and the value and type that it was read as.
+type Reading = ((String, Option<usize>), (Value, Type));
 
 /// The text and the type, if this is a literal that cannot be read without the session.
 fn session_literal(expr: &Expr) -> Option<(&str, Type)> {
     let Expr::Cast { input, to, .. } = expr else { return None };
-    let Expr::Literal(Value::Text(text), Type::Unknown) = &**input else { return None };
+    let text = untyped_text(input)?;
     let is_moment =
         matches!(to.element().unwrap_or(*to), Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz);
     (is_moment || *to == Type::Reg(Registry::Class)).then_some((text, *to))
 }
 
-/// The operands that a comparison reads more than once, each as many times as it is read again at least.
-fn repeated_operands(node: &ast::Expr) -> Vec<&ast::Expr> {
-    // In ordering two rows, each field but the last is compared twice.
-    fn leading_fields(row: &ast::Expr) -> &[ast::Expr] {
-        if let ast::Expr::Row(fields) = row { &fields[..fields.len().saturating_sub(1)] } else { &[] }
+/// The text, if this is a quoted literal that has no type yet.
+fn untyped_text(expr: &Expr) -> Option<&str> {
+    if let Expr::Literal(Value::Text(text), Type::Unknown) = expr { Some(text) } else { None }
+}
+
+/// COLLATE leaves a literal untyped.
+pub(super) fn without_collation(mut node: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Collate(operand) = node {
+        node = operand;
     }
-    match node {
-        ast::Expr::Between { value, low, high, symmetric, .. } => {
-            let mut repeated = if *symmetric { vec![&**value, value, value, low, high] } else { vec![&**value] };
-            repeated.extend([value, low, high].into_iter().flat_map(|row| leading_fields(row)));
-            repeated
-        }
-        ast::Expr::InList { value, items, .. } => {
-            items.iter().filter(|item| matches!(item, ast::Expr::Column(_))).skip(1).map(|_| &**value).collect()
-        }
-        ast::Expr::Infix(left, operator, right) if matches!(operator.as_str(), "<" | "<=" | ">" | ">=") => {
-            leading_fields(left).iter().chain(leading_fields(right)).collect()
-        }
-        _ => Vec::new(),
-    }
+    node
 }
 
 impl Untyped {
     fn of(node: &ast::Expr) -> Option<Self> {
         let ast::Expr::Literal(ast::Literal::Text(text)) = node else { return None };
-        Some(Self { node, text: text.clone(), is_output: false })
+        Some(Self { node, text: text.clone(), column: None, is_output: false, is_copy: false })
+    }
+
+    fn key(&self) -> (String, Option<usize>) {
+        (self.text.clone(), self.column)
     }
 }
 
@@ -107,7 +107,7 @@ impl Untyped {
 fn has_operands_in_plan(node: &ast::Expr) -> bool {
     match node {
         ast::Expr::Call(call) => returns_set(&call.name),
-        ast::Expr::Quantified { .. } => true,
+        ast::Expr::Quantified { set: ast::QuantifiedSet::Array(_), .. } => true,
         _ => false,
     }
 }
@@ -116,16 +116,22 @@ impl Recorder {
     /// Gives the readings since `first` to these literals, and returns the literals that got none.
     fn settle(&mut self, literals: Vec<Untyped>, first: usize) -> Result<Vec<Untyped>> {
         let readings = self.readings.split_off(first).into_iter().into_group_map();
-        let (read, others): (Vec<_>, Vec<_>) = literals.into_iter().partition(|it| readings.contains_key(&it.text));
-        for (text, nodes) in read.into_iter().map(|literal| (literal.text, literal.node)).into_group_map() {
-            let readings = &readings[&text];
+        let (read, others): (Vec<_>, Vec<_>) = literals.into_iter().partition(|it| readings.contains_key(&it.key()));
+        for (key, nodes) in read.into_iter().map(|literal| (literal.key(), literal.node)).into_group_map() {
+            let readings = &readings[&key];
             if readings.len() < nodes.len() || !readings.iter().all_equal() {
+                let (text, _) = key;
                 let feature = format!("storing an expression that reads the literal '{text}' as more than one type");
                 return Err(SqlError::unsupported(feature).hint("Cast each use of the literal to its type."));
             }
             self.constants.extend(nodes.into_iter().map(|node| (node, readings[0].clone())));
         }
         Ok(others)
+    }
+
+    /// The entry of a node that has just been bound, if it is an untyped literal.
+    fn just_bound(&mut self, node: &ast::Expr) -> Option<&mut Untyped> {
+        self.untyped.last_mut().filter(|literal| literal.node == from_ref(without_collation(node)))
     }
 }
 
@@ -144,12 +150,28 @@ impl Binder<'_> {
         self.record(|recorder| drop(recorder.stars.insert(star, fields.to_vec())));
     }
 
-    pub fn record_label(&mut self, output: &ast::Expr, label: &str) {
+    pub fn record_label(&mut self, output: &ast::Expr, position: usize, label: &str) {
         let Some(recorder) = &mut self.recorder else { return };
         recorder.labels.insert(output, label.to_owned());
-        if let Some(literal) = recorder.untyped.last_mut().filter(|literal| literal.node == from_ref(output)) {
+        if let Some(literal) = recorder.just_bound(output) {
+            literal.column = Some(position);
             literal.is_output = true;
         }
+    }
+
+    /// Notes where a value stands in its row of VALUES.
+    pub fn record_position(&mut self, value: &ast::Expr, position: usize) {
+        if let Some(literal) = self.recorder.as_mut().and_then(|recorder| recorder.just_bound(value)) {
+            literal.column = Some(position);
+        }
+    }
+
+    /// Notes the literals in a row of VALUES, or in the outputs of a set operation's arm, once they have their types.
+    pub fn record_row<'e>(&mut self, row: impl IntoIterator<Item = &'e mut Expr>) -> Result<()> {
+        if self.recorder.is_none() {
+            return Ok(());
+        }
+        row.into_iter().enumerate().try_for_each(|(position, value)| self.read_literals_of(Some(position), value))
     }
 
     pub fn record_output(&mut self, item: &ast::Expr, position: usize) {
@@ -181,9 +203,33 @@ impl Binder<'_> {
         self.recorder().settle(literals, start.readings).map(drop)
     }
 
-    /// Notes the literals in an operand that has its type, and that is about to move into the plan.
+    /// Notes the literals in an operand that has its type, before it is cloned or moves into the plan.
     pub fn record_operand(&mut self, operand: &mut Expr) -> Result<()> {
         if self.recorder.is_some() { self.read_literals(operand) } else { Ok(()) }
+    }
+
+    /// Notes that an operand is used once more. If it is an untyped literal, each use may give it another type.
+    pub fn record_copy(&mut self, operand: &Expr) {
+        let (Some(recorder), Some(text)) = (&mut self.recorder, untyped_text(operand)) else { return };
+        if let Some(&Untyped { node, .. }) = recorder.untyped.iter().rfind(|literal| literal.text == text) {
+            recorder.untyped.push(Untyped {
+                node,
+                text: text.to_owned(),
+                column: None,
+                is_output: false,
+                is_copy: true,
+            });
+        }
+    }
+
+    /// Takes back one use of each operand: only its copies are given a type.
+    pub fn record_unused<'e>(&mut self, operands: impl IntoIterator<Item = &'e Expr>) {
+        let Some(recorder) = &mut self.recorder else { return };
+        for text in operands.into_iter().filter_map(untyped_text) {
+            if let Some(copy) = recorder.untyped.iter().rposition(|literal| literal.is_copy && literal.text == text) {
+                recorder.untyped.remove(copy);
+            }
+        }
     }
 
     pub fn record_using(
@@ -219,8 +265,7 @@ impl Binder<'_> {
         if bound.ty() == Type::Unknown || recorder.untyped.len() == start.untyped {
             return Ok(bound);
         }
-        let mut literals = recorder.untyped.split_off(start.untyped);
-        literals.extend(repeated_operands(node).into_iter().filter_map(Untyped::of));
+        let literals = recorder.untyped.split_off(start.untyped);
         self.read_literals(&mut bound)?;
         let recorder = self.recorder();
         let others = recorder.settle(literals, start.readings)?;
@@ -254,8 +299,8 @@ impl Binder<'_> {
         others.extend(recorder.settle(literals, start.readings)?);
         // A set operation around the query gives these their types.
         let is_still_untyped = |literal: &Untyped| {
-            let untyped = Expr::Literal(Value::Text(literal.text.clone()), Type::Unknown);
-            rows.outputs.iter().any(|(_, output)| *output == untyped)
+            let output = literal.column.and_then(|position| rows.outputs.get(position));
+            output.is_some_and(|(_, output)| untyped_text(output) == Some(&literal.text))
         };
         recorder
             .untyped
@@ -285,14 +330,18 @@ impl Binder<'_> {
         outcome
     }
 
-    /// Replaces each literal that needs the session by its value, so that it is noted only once.
     fn read_literals(&mut self, expr: &mut Expr) -> Result<()> {
+        self.read_literals_of(None, expr)
+    }
+
+    /// Replaces each literal that needs the session by its value, so that it is noted only once.
+    fn read_literals_of(&mut self, column: Option<usize>, expr: &mut Expr) -> Result<()> {
         let mut outcome = Ok(());
         expr.replace(&mut |part| {
             let (text, ty) = session_literal(part)?;
             let value = expr::evaluate_constant(part, self.environment.context());
             let value = value.map_err(|error| outcome = Err(error)).ok()?;
-            self.recorder().readings.push((text.to_owned(), (value.clone(), ty)));
+            self.recorder().readings.push(((text.to_owned(), column), (value.clone(), ty)));
             Some(Expr::Literal(value, ty))
         });
         outcome
