@@ -134,7 +134,20 @@ pub fn to_bytes(value: &impl Format) -> Result<Vec<u8>, CodecError> {
 }
 
 pub fn append(value: &impl Format, bytes: &mut Vec<u8>) -> Result<(), CodecError> {
-    value.encode(&mut Encoder::new(bytes)).map_err(|error| CodecError(error.to_string()))
+    /// `minicbor`'s own writer for a vector is not inlined, which makes a call of each byte or two.
+    struct Appender<'a>(&'a mut Vec<u8>);
+
+    impl Write for Appender<'_> {
+        type Error = Infallible;
+
+        #[inline(always)]
+        fn write_all(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+            self.0.extend_from_slice(bytes);
+            Ok(())
+        }
+    }
+
+    value.encode(&mut Encoder::new(Appender(bytes))).map_err(|error| CodecError(error.to_string()))
 }
 
 /// The length of the value's encoding, or of as much of it as can be encoded.
