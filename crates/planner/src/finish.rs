@@ -9,7 +9,7 @@ use plan::physical::{Gang, Node, NodeId, Operator, Plan, Routing};
 
 use crate::path::Path;
 use crate::scalar::{columns_of, ids};
-use crate::{Environment, dataflow, runtime_filter};
+use crate::{Environment, dataflow, empty_build, runtime_filter};
 
 pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<Plan> {
     let mut finisher = Finisher {
@@ -22,6 +22,7 @@ pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> R
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
     runtime_filter::connect(&mut root, &mut finisher.motions, environment.rules())?;
     finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
+    empty_build::mark(&mut root, &mut finisher.motions, environment.rules())?;
     Ok(Plan { root, grid: finisher.grid, cost: finisher.cost })
 }
 

@@ -8,6 +8,7 @@
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
 //!    Both go by [`estimate`] and [`cost`].
 //! 4. [`finish`] turns the best path into a physical plan, and [`runtime_filter`] wires joins to scans.
+//!    [`empty_build`] marks the joins whose probe side may be skipped.
 //! 5. [`validate`] checks the result.
 //!
 //! Whatever is optional in steps 2 to 4 is a [`model::Rule`].
@@ -15,6 +16,7 @@
 mod cost;
 mod dataflow;
 mod decorrelate;
+mod empty_build;
 mod estimate;
 mod explain;
 mod finish;
@@ -37,6 +39,7 @@ use plan::logical::Query;
 use plan::physical::Plan;
 use plan::{Columns, Grid};
 
+pub use decorrelate::may_fail_needlessly;
 pub use explain::explain;
 pub use outline::{OutlineNode, outline};
 
@@ -60,9 +63,11 @@ impl Environment<'_> {
     }
 }
 
-/// Ways for tests to get the plans of large tables and clusters from small ones. None may change an answer.
+/// Most of these let tests get the plans of large tables and clusters from small ones. None may change an answer.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
+    /// Whether a speculative plan has just failed, so that subqueries must be exact. See [`may_fail_needlessly`].
+    pub exact_subqueries: bool,
     /// Moves rows even where they already lie as they should.
     pub force_motions: bool,
     /// Unless zero, seeds an exaggeration of each table's size, so that small tables get the plans of large ones.
@@ -82,8 +87,9 @@ pub struct Planned {
 pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
     let Query { root, outputs, mut columns } = query;
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
-    let root = decorrelate::decorrelate(root, &mut columns)?;
-    let root = rewrite::rewrite(root, &scalar::ids(&outputs), &mut columns, environment.context);
+    let wanted = scalar::ids(&outputs);
+    let root = decorrelate::decorrelate(root, &wanted, &mut columns, environment.context, environment.options)?;
+    let root = rewrite::rewrite(root, &wanted, &mut columns, environment.context);
     let path = place::place(root, &outputs, &mut columns, environment)?;
     let plan = finish::finish(&path, outputs, environment)?;
     validate::validate(&plan)?;

@@ -214,7 +214,8 @@ impl Session {
         let list = |fired: RuleSet| Vec::from_iter(rules.then(|| format!("Rules: {fired}")));
         let finished = match statement {
             Statement::Query(query) | Statement::Write(Write { query, .. }) if !analyze => {
-                let (planned, _memory) = self.dispatch(query, view).plan().await?;
+                let dispatch = self.dispatch(query, view);
+                let (planned, _memory) = dispatch.plan(dispatch.options).await?;
                 return Ok(explanation([planner::explain(&planned, costs, None), list(planned.fired)].concat()));
             }
             Statement::Query(query) => self.dispatch(query, view).run(&Delivery::Discard, None).await?,

@@ -2,7 +2,7 @@
 
 use expr::{CompareOp, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type, Value};
-use plan::logical::Logical;
+use plan::logical::{JoinKind, Logical};
 use plan::{Frame, Window, WindowCall, WindowFunction};
 
 use super::Rows;
@@ -223,7 +223,8 @@ impl Binder<'_> {
             }
             // A count from a subquery or an outer row, or WITH TIES: number the rows, and compare.
             _ => {
-                let offset = Expr::Coalesce(vec![offset, Expr::bigint(0)]);
+                let offset = Expr::Coalesce(vec![expr::call("(offset)", vec![offset])?, Expr::bigint(0)]);
+                let limit = expr::call("(limit)", vec![limit])?;
                 let (plan, number) = self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), keys.clone());
                 let (plan, place) = match ordering.with_ties {
                     true => self.number_rows(plan, WindowFunction::Rank, Vec::new(), keys.clone()),
@@ -231,11 +232,18 @@ impl Binder<'_> {
                 };
                 let is_within =
                     expr::compare(CompareOp::LtEq, expr::call("-", vec![place, offset.clone()])?, limit.clone())?;
-                let is_kept = Expr::And(vec![
-                    expr::compare(CompareOp::Gt, number, offset)?,
-                    Expr::Or(vec![is_null(limit), is_within]),
-                ]);
-                Ok(sorted(self.filter(plan, is_kept)?))
+                if known_offset.is_some() && known_limit.is_some() {
+                    let is_past_offset = expr::compare(CompareOp::Gt, number, offset)?;
+                    let is_kept = Expr::And(vec![is_past_offset, Expr::Or(vec![is_null(limit), is_within])]);
+                    return Ok(sorted(self.filter(plan, is_kept)?));
+                }
+                // A bad count is an error even if there are no rows. The outer join then makes a row without a number,
+                // which is dropped only after both counts have been evaluated for it.
+                let plan = Logical::unit().join(JoinKind::Left, plan, Expr::TRUE);
+                let is_past_offset =
+                    expr::compare(CompareOp::Gt, Expr::Coalesce(vec![number, Expr::bigint(0)]), offset)?;
+                let branches = vec![(Expr::Coalesce(vec![is_within, Expr::TRUE]), is_past_offset)];
+                Ok(sorted(self.filter(plan, Expr::Case { branches, otherwise: Box::new(Expr::FALSE) })?))
             }
         }
     }
