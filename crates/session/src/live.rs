@@ -27,7 +27,7 @@ impl Session {
         let asker = Asker {
             role,
             database: self.database.clone(),
-            search_path: self.settings.search_path(&view.catalog.roles().name_of(role)),
+            search_path: self.settings.search_path(&view.catalog.roles().name_of(role), &self.temp_schema),
             temp_schema: self.temp_schema.clone(),
             segments: view.leader.segments(),
         };

@@ -262,13 +262,18 @@ impl Settings {
         milliseconds(self.text(name)).filter(|&ms| ms > 0).map(Duration::from_millis)
     }
 
-    pub(crate) fn search_path(&self, user: &str) -> Vec<String> {
+    pub(crate) fn search_path(&self, user: &str, temp_schema: &str) -> Vec<String> {
         let schema = |item: &str| match item.trim().strip_prefix('"').and_then(|quoted| quoted.strip_suffix('"')) {
             Some(quoted) => quoted.replace("\"\"", "\""),
             None => item.trim().to_lowercase(),
         };
         let schemas = self.text("search_path").split(',').map(schema).filter(|schema| !schema.is_empty());
-        schemas.map(|schema| if schema == "$user" { user.to_owned() } else { schema }).collect()
+        let resolve = |schema: String| match schema.as_str() {
+            "$user" => user.to_owned(),
+            "pg_temp" => temp_schema.to_owned(),
+            _ => schema,
+        };
+        schemas.map(resolve).collect()
     }
 
     pub(crate) fn disabled_rules(&self) -> RuleSet {

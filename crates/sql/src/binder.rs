@@ -14,6 +14,7 @@ use crate::relation::Usage;
 use crate::scalar::Deferred;
 use crate::scope::{Clause, Level};
 use crate::syntax::{Command, Name, Parsed, ast, too_complex};
+use crate::write::column_positions;
 use crate::{Environment, Statement};
 
 /// The planner and the executor recurse over expressions and plans, so neither may be deeper than this.
@@ -65,6 +66,8 @@ pub(crate) struct Binder<'a> {
     /// Those in scope, outermost first.
     pub ctes: Vec<Cte>,
     pub deferred: HashMap<ColumnId, Deferred>,
+    /// The value of each column that USING makes by a cast, or from both sides of a full join.
+    pub merged_columns: HashMap<ColumnId, Expr>,
     /// The name of the column of each scalar subquery that has been bound.
     pub subquery_names: HashMap<*const ast::Query, String>,
     /// The views that are being expanded, outermost first.
@@ -96,6 +99,7 @@ impl<'a> Binder<'a> {
             referenced_levels: Vec::new(),
             ctes: Vec::new(),
             deferred: HashMap::new(),
+            merged_columns: HashMap::new(),
             subquery_names: HashMap::new(),
             views: Vec::new(),
             usage: Usage::default(),
@@ -216,10 +220,15 @@ impl<'a> Binder<'a> {
     }
 
     /// As in PostgreSQL, a table that is another's is passed over, with a warning if it was named.
-    fn tables_to_maintain(&mut self, names: &[Name], verb: &str) -> Result<Vec<Arc<Table>>> {
+    fn tables_to_maintain(&mut self, names: &[(Name, Vec<String>)], verb: &str) -> Result<Vec<Arc<Table>>> {
+        let named = |(name, columns): &(Name, Vec<String>)| {
+            let table = self.table(name)?;
+            column_positions(&table, columns)?;
+            Ok(table)
+        };
         let tables: Vec<_> = match names {
             [] => self.catalog.tables().cloned().collect(),
-            _ => names.iter().map(|name| self.table(name)).collect::<Result<_>>()?,
+            _ => names.iter().map(named).collect::<Result<_>>()?,
         };
         let (own, others): (Vec<_>, _) = tables.into_iter().partition(|table| self.catalog.owns(self.user(), table.id));
         for table in others.iter().filter(|_| !names.is_empty()) {
@@ -299,10 +308,21 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Binds an expression that cannot see the rows of the query around it, as a `bigint`.
+    /// Binds an expression that may not use the rows of the query around it, as a `bigint`.
     pub fn count(&mut self, clause: Clause, count: &ast::Expr) -> Result<Expr> {
-        let count = self.standalone(clause, count)?;
+        let count = self.without_variables(clause, count)?;
         crate::scalar::argument_of(clause.name(), count, Type::Int8, Coercion::Assignment)
+    }
+
+    /// Binds an expression that may use the rows of outer queries, but not those of its own.
+    pub fn without_variables(&mut self, clause: Clause, expr: &ast::Expr) -> Result<Expr> {
+        let first_reference = self.referenced_levels.len();
+        let bound = self.standalone(clause, expr)?;
+        if self.referenced_levels[first_reference..].contains(&(self.levels.len() - 1)) {
+            let message = format!("a limit or an offset in {} must not contain variables", clause.name());
+            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        }
+        Ok(bound)
     }
 
     /// Goes one level deeper into the statement.

@@ -12,10 +12,11 @@ pub trait Environment {
     fn current_role(&self) -> RoleId;
     /// The role that the session is of: `session_user`.
     fn session_role(&self) -> RoleId;
-    /// Schema names in order, `$user` resolved, less those that the current user may not use. They need not exist.
+    /// Schema names in order, `$user` and `pg_temp` resolved, less those that the current user may not use.
+    /// They need not exist.
     fn search_path(&self) -> Vec<String>;
-    /// This session's schema for temporary tables, which `pg_temp` also names. It is searched first. It may not
-    /// exist yet, and then the statement that needs it creates it.
+    /// This session's schema for temporary tables, which `pg_temp` also names. It is searched first, unless the
+    /// search path names it. It may not exist yet, and then the statement that needs it creates it.
     fn temp_schema(&self) -> String;
     /// A number that the cluster has never used, for a `StorageId`.
     fn fresh_id(&self) -> u64;

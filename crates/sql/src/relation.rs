@@ -64,7 +64,10 @@ impl Binder<'_> {
         let (schema, name) = self.split_name(name)?;
         schema.iter().try_for_each(|schema| self.require_on_schema(self.user(), schema, Privileges::USAGE))?;
         let schemas = schema.map(|schema| vec![schema]).unwrap_or_else(|| {
-            [vec![self.environment.temp_schema(), "pg_catalog".to_owned()], self.environment.search_path()].concat()
+            let named = self.environment.search_path();
+            let mut implicit = vec![self.environment.temp_schema(), "pg_catalog".to_owned()];
+            implicit.retain(|schema| !named.contains(schema));
+            [implicit, named].concat()
         });
         Ok(schemas.into_iter().map(move |schema| QualifiedName { schema, name: name.clone() }))
     }

@@ -4,12 +4,14 @@
 //! innermost level first. A column found further out makes the inner query correlated, and that needs no marking:
 //! its plan just uses a column that it does not make.
 
-use expr::{Aggregate, Column, Expr};
+use std::collections::BTreeSet;
+
+use expr::{Aggregate, Column, ColumnId, Expr};
 use model::{Result, SqlError, SqlState};
 use plan::Window;
 
 use crate::binder::Binder;
-use crate::query::Set;
+use crate::query::{Set, WrittenKey};
 use crate::syntax::{Name, ast};
 
 #[derive(Clone)]
@@ -86,13 +88,24 @@ pub(crate) struct Level {
     pub clause: Clause,
     /// Equal subqueries are bound to different columns, so an output that has one is recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
+    pub written_keys: Vec<WrittenKey>,
     pub aggregates: Vec<(Column, Aggregate)>,
+    /// The arguments of ordered-set aggregates that precede WITHIN GROUP.
+    pub direct_arguments: Vec<Expr>,
     /// The calls of `GROUPING()`.
     pub groupings: Vec<(Column, Vec<Expr>)>,
     pub named_windows: Vec<(String, ast::Window)>,
     pub windows: Vec<Window>,
     /// The functions in the select list that return sets.
     pub sets: Vec<Set>,
+}
+
+impl Level {
+    /// Whether any of these columns is the result of one of its aggregates, or of `GROUPING()`.
+    pub fn aggregates_any(&self, columns: &BTreeSet<ColumnId>) -> bool {
+        let results = self.aggregates.iter().map(|call| call.0);
+        results.chain(self.groupings.iter().map(|call| call.0)).any(|result| columns.contains(&result.id))
+    }
 }
 
 impl Source {

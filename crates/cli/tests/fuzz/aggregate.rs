@@ -15,8 +15,7 @@ impl Scope<'_> {
         let (mut columns, mut clauses) = match dice.below(100) {
             _ if has_sets => self.grouping_sets(dice.several(3, column)),
             0..84 => {
-                let plain = self.without_subqueries();
-                let computed = |kind| Column::computed(plain.operation(kind), kind);
+                let computed = |kind| Column::computed(self.operation(kind), kind);
                 let keys = dice.several(3, || if dice.chance(15) { computed(self.kind()) } else { column() });
                 let clause = format!(" GROUP BY {}", list(&keys));
                 (keys, clause)

@@ -65,7 +65,7 @@ impl Binder<'_> {
             }
             Some(schema) => schema,
             None if temporary => temp_schema.clone(),
-            None => (self.environment.search_path().into_iter().find(|schema| self.catalog.has_schema(schema)))
+            None => (self.environment.search_path().into_iter().find(|schema| *schema == temp_schema || self.catalog.has_schema(schema)))
                 .ok_or_else(|| {
                     SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
                 })?,

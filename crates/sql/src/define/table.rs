@@ -24,7 +24,7 @@ pub(super) fn plain_column(name: String, ty: Type, second_digits: Option<u8>) ->
 
 pub(super) fn check_column_name(name: &str) -> Result<()> {
     let message = || format!("column name \"{name}\" conflicts with a system column name");
-    if name == SEGMENT_ID { Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message())) } else { Ok(()) }
+    if [SEGMENT_ID, "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) { Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message())) } else { Ok(()) }
 }
 
 impl Binder<'_> {

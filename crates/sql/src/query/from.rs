@@ -3,7 +3,7 @@
 //! While FROM is bound, the level's sources are the items to the left, which LATERAL and function arguments can see.
 
 use expr::{CompareOp, Expr};
-use model::Result;
+use model::{Result, SqlError, SqlState};
 use plan::logical::{JoinKind, Logical};
 
 use super::sets::{Set, column_names, returns_set};
@@ -19,9 +19,16 @@ pub(super) struct FromItem {
 impl Binder<'_> {
     /// Cross-joins the items, after the target of an UPDATE or DELETE, and leaves them visible in the level.
     pub fn cross_join_items(&mut self, target: Option<Logical>, items: &[ast::FromItem]) -> Result<Logical> {
+        let target_columns = target.as_ref().map(Logical::outputs);
         let mut plan = target;
         for item in items {
             let item = self.table_reference(item)?;
+            if let Some(columns) = &target_columns
+                && item.plan.free_columns().iter().any(|column| columns.contains(column))
+            {
+                let message = "invalid reference to FROM-clause entry for the table that is being changed";
+                return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+            }
             check_distinct_names(&self.level().sources, &item.sources)?;
             self.level().sources.extend(item.sources);
             plan = Some(match plan {

@@ -6,14 +6,14 @@
 use std::collections::HashSet;
 
 use expr::{Aggregate, AggregateFunction, Coercion, Column, ColumnId, CompareOp, Expr};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
 
 use super::ordering::Targets;
 use crate::binder::Binder;
-use crate::scalar::{Deferred, is_null, resolve_unknown};
-use crate::scope::{Clause, unqualified_fields};
+use crate::scalar::{Deferred, comparable, is_null};
+use crate::scope::{Clause, refuse, unqualified_fields};
 use crate::syntax::ast;
 
 const MAX_SETS: usize = 4096;
@@ -22,8 +22,16 @@ const MAX_CUBE_ELEMENTS: usize = 12;
 /// Positions among the keys.
 type Set = Vec<usize>;
 
+/// As in PostgreSQL, two outputs with equal expressions are different keys, so a set may hold one without the other.
+#[derive(PartialEq)]
+struct Key {
+    expr: Expr,
+    /// The target that shows it, if any does.
+    target: Option<usize>,
+}
+
 pub(super) struct GroupBy {
-    keys: Vec<Expr>,
+    keys: Vec<Key>,
     sets: Vec<Set>,
 }
 
@@ -35,6 +43,9 @@ impl Default for GroupBy {
 
 /// What became of the columns of FROM.
 pub(super) struct Grouped {
+    /// The targets that are keys, with what stands for each.
+    pub key_targets: Vec<(usize, Expr)>,
+    has_several_sets: bool,
     /// What stands for each key, and for each call of `GROUPING()`.
     replacements: Vec<(Expr, Expr)>,
     lost: HashSet<ColumnId>,
@@ -48,7 +59,68 @@ fn integer(value: usize) -> Expr {
     Expr::Literal(Value::Int(value as i128), Type::Int4)
 }
 
+/// A key of GROUP BY as it was written. Equal subqueries are bound to different columns, so a key that holds one is
+/// bound only once, and is recognised elsewhere in its query by its syntax.
+pub(crate) struct WrittenKey {
+    syntax: ast::Expr,
+    /// Its value, and the levels of the columns that it names.
+    bound: Option<(Expr, Vec<usize>)>,
+}
+
 impl Binder<'_> {
+    pub(super) fn note_written_keys(&mut self, select: &ast::Select) {
+        let mut items: Vec<_> = select.group_by.iter().collect();
+        let mut keys = Vec::new();
+        while let Some(item) = items.pop() {
+            match item {
+                ast::GroupingItem::Keys(key) => keys.push(key),
+                ast::GroupingItem::Rollup(listed) | ast::GroupingItem::Cube(listed) => keys.extend(listed),
+                ast::GroupingItem::Sets(listed) => items.extend(listed),
+            }
+        }
+        let is_star = |output: &&ast::Output| matches!(output.expr, ast::Expr::Star(_));
+        while let Some(key) = keys.pop() {
+            let output = match key {
+                ast::Expr::Row(fields) => {
+                    keys.extend(fields);
+                    continue;
+                }
+                ast::Expr::Column(_) if self.is_input_column(key) => None,
+                ast::Expr::Column(name) => select.outputs.iter().find(|output| output.alias.as_slice() == *name),
+                ast::Expr::Literal(ast::Literal::Number(digits)) if let Ok(number @ 1..) = digits.parse::<usize>() => {
+                    select.outputs.iter().take_while(|output| !is_star(output)).nth(number - 1)
+                }
+                _ => None,
+            };
+            let syntax = output.map_or(key, |output| &output.expr);
+            if !matches!(syntax, ast::Expr::Column(_) | ast::Expr::Literal(_)) {
+                self.level().written_keys.push(WrittenKey { syntax: syntax.clone(), bound: None });
+            }
+        }
+    }
+
+    /// Binds an expression, unless it is a key with a subquery that has been bound already.
+    pub fn sharing_keys(&mut self, node: &ast::Expr, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
+        let position = self.levels.last().and_then(|level| level.written_keys.iter().position(|key| key.syntax == *node));
+        let Some(position) = position else { return bind(self) };
+        if let Some((value, levels)) = self.level().written_keys[position].bound.clone() {
+            self.referenced_levels.extend(levels);
+            return self.copy_of(&value);
+        }
+        let first_reference = self.referenced_levels.len();
+        let value = bind(self)?;
+        if self.has_deferred(&value) {
+            let levels = self.referenced_levels[first_reference..].iter().copied().unique().collect();
+            self.level().written_keys[position].bound = Some((value.clone(), levels));
+        }
+        Ok(value)
+    }
+
+    fn is_input_column(&mut self, item: &ast::Expr) -> bool {
+        matches!(item, ast::Expr::Column(name)
+            if unqualified_fields(&self.level().sources).any(|field| *name == [field.name.as_str()]))
+    }
+
     pub(super) fn group_by(
         &mut self,
         items: &[ast::GroupingItem],
@@ -75,7 +147,7 @@ impl Binder<'_> {
     fn grouping_sets(
         &mut self,
         item: &ast::GroupingItem,
-        keys: &mut Vec<Expr>,
+        keys: &mut Vec<Key>,
         targets: &mut Targets,
     ) -> Result<Vec<Set>> {
         let (is_cube, elements) = match item {
@@ -106,7 +178,7 @@ impl Binder<'_> {
         })
     }
 
-    fn grouping_set(&mut self, item: &ast::Expr, keys: &mut Vec<Expr>, targets: &mut Targets) -> Result<Set> {
+    fn grouping_set(&mut self, item: &ast::Expr, keys: &mut Vec<Key>, targets: &mut Targets) -> Result<Set> {
         if let ast::Expr::Row(items) = item {
             return items.iter().map(|item| self.grouping_set(item, keys, targets)).flatten_ok().collect();
         }
@@ -118,24 +190,22 @@ impl Binder<'_> {
     }
 
     /// Here, unlike in ORDER BY, a column of FROM wins over an output of the same name.
-    fn grouping_key(&mut self, item: &ast::Expr, targets: &mut Targets) -> Result<Expr> {
-        let is_input = matches!(item, ast::Expr::Column(name)
-            if unqualified_fields(&self.level().sources).any(|field| *name == [field.name.as_str()]));
-        let named = if is_input { None } else { targets.output(item, "GROUP BY")? };
+    fn grouping_key(&mut self, item: &ast::Expr, targets: &mut Targets) -> Result<Key> {
+        let named = if self.is_input_column(item) { None } else { targets.output(item, "GROUP BY")? };
         let Some(output) = named.or_else(|| self.output_spelled_like(item)) else {
-            return resolve_unknown(self.in_clause(Clause::GroupBy, |binder| binder.scalar(item))?);
+            let expr = comparable(self.in_clause(Clause::GroupBy, |binder| binder.scalar(item))?)?;
+            let target = targets.exprs.iter().position(|target| *target == expr);
+            return self.check_key(Key { expr, target });
         };
         targets.settle_type(output)?;
-        let key = targets.exprs[output].clone();
-        let used = self.columns_needed_by(&key);
+        self.check_key(Key { expr: targets.exprs[output].clone(), target: Some(output) })
+    }
+
+    /// A key may have been bound in the select list, where more is allowed.
+    fn check_key(&mut self, key: Key) -> Result<Key> {
+        let used = self.columns_needed_by(&key.expr);
         let level = self.level();
-        if level
-            .aggregates
-            .iter()
-            .map(|call| call.0)
-            .chain(level.groupings.iter().map(|call| call.0))
-            .any(|column| used.contains(&column.id))
-        {
+        if level.aggregates_any(&used) {
             Err(grouping_error("aggregate functions are not allowed in GROUP BY"))
         } else if level.windows.iter().flat_map(|window| &window.calls).any(|call| used.contains(&call.0.id)) {
             Err(SqlError::new(SqlState::WINDOWING_ERROR, "window functions are not allowed in GROUP BY"))
@@ -153,6 +223,7 @@ impl Binder<'_> {
         mut aggregates: Vec<(Column, Aggregate)>,
         groupings: Vec<(Column, Vec<Expr>)>,
     ) -> Result<(Logical, Grouped)> {
+        let (keys, targets): (Vec<_>, Vec<_>) = keys.into_iter().map(|key| (key.expr, key.target)).unzip();
         let mut collecting = aggregates
             .iter_mut()
             .map(|(_, aggregate)| aggregate)
@@ -166,8 +237,9 @@ impl Binder<'_> {
         let plan = self.attach(plan, keys.iter().chain(arguments))?;
         let mut lost: HashSet<_> = plan.outputs().into_iter().map(|column| column.id).collect();
         let mut computed = Vec::new();
+        let mut unclaimed = lost.clone();
         let mut as_column = |key: &Expr| {
-            key.as_column().filter(|column| lost.contains(&column.id)).unwrap_or_else(|| {
+            key.as_column().filter(|column| unclaimed.remove(&column.id)).unwrap_or_else(|| {
                 let column = self.columns.add(key.to_sql(&|id| self.columns.name(id).to_owned()), key.ty());
                 computed.push((column, key.clone()));
                 column
@@ -196,13 +268,19 @@ impl Binder<'_> {
         for (column, args) in groupings {
             replacements.push((column.into(), grouping_function(&args, &keys, &sets, set_number)?));
         }
-        for ((key, &output), padded) in keys.iter().zip(&outputs).zip(padded) {
+        let mut key_targets = Vec::new();
+        // Of equal keys, the first in the select list stands for the expression wherever else it is used.
+        let in_select_order = izip!(targets, &keys, &outputs, padded).sorted_by_key(|(target, ..)| *target);
+        for (target, key, &output, padded) in in_select_order {
             // A grouping set that leaves the key out shows NULL.
             let shown = padded.map_or(output.into(), |padded| Expr::Case {
                 branches: vec![(is_null(output.into()), Expr::null(padded.ty))],
                 otherwise: Box::new(padded.into()),
             });
-            replacements.push((key.clone(), shown));
+            key_targets.extend(target.map(|target| (target, shown.clone())));
+            replacements.push((key.clone(), shown.clone()));
+            let definition = key.as_column().and_then(|column| self.merged_columns.get(&column.id));
+            replacements.extend(definition.map(|definition| (definition.clone(), shown)));
         }
         for (key, output) in keys.iter().zip(outputs) {
             for form in other_forms(key) {
@@ -210,7 +288,7 @@ impl Binder<'_> {
                 replacements.push((form, value));
             }
         }
-        Ok((plan, Grouped { replacements, lost }))
+        Ok((plan, Grouped { key_targets, has_several_sets: sets.len() > 1, replacements, lost }))
     }
 
     /// Groups by all of `columns`. One that needs a key is grouped by that, and replaced by a member of its group.
@@ -241,6 +319,17 @@ impl Binder<'_> {
         column
     }
 
+    /// The fraction of a percentile is computed with each row, but must be the same for a whole group.
+    pub(super) fn check_direct_arguments(&mut self, grouped: &Grouped, arguments: Vec<Expr>) -> Result<()> {
+        for argument in arguments {
+            let mut over_groups = argument.clone();
+            self.rewrite_over_groups(grouped, [&mut over_groups])?;
+            let is_key = over_groups != argument && !argument.columns().is_empty();
+            refuse(is_key && grouped.has_several_sets, "a key of grouping sets as the fraction of a percentile")?;
+        }
+        Ok(())
+    }
+
     pub(super) fn rewrite_over_groups<'e>(
         &mut self,
         grouped: &Grouped,
@@ -255,7 +344,10 @@ impl Binder<'_> {
                 None => expr.replace(&mut |part| replacement(part).filter(|_| !matches!(part, Expr::Literal(..)))),
             }
             for id in expr.columns() {
-                if grouped.lost.contains(&id) {
+                if grouped.lost.contains(&id) && let Some(mut value) = self.merged_columns.get(&id).cloned() {
+                    self.nested(|binder| binder.rewrite_over_groups(grouped, [&mut value]))?;
+                    expr.replace(&mut |part| part.as_column().filter(|column| column.id == id).map(|_| value.clone()));
+                } else if grouped.lost.contains(&id) {
                     let name = self.columns.name(id);
                     return Err(grouping_error(format!(
                         "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"

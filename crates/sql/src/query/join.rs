@@ -54,11 +54,10 @@ impl Binder<'_> {
             sources.retain(|source| !source.name.is_empty());
             sources.iter_mut().for_each(|source| source.needs_qualifier = true);
             if let JoinConstraint::Using { alias: Some(alias), .. } = constraint {
-                sources.push(Source {
-                    name: vec![alias.clone()],
-                    needs_qualifier: true,
-                    ..Source::anonymous(merged.clone())
-                });
+                let named =
+                    Source { name: vec![alias.clone()], needs_qualifier: true, ..Source::anonymous(merged.clone()) };
+                check_distinct_names(&sources, std::slice::from_ref(&named))?;
+                sources.push(named);
             }
             sources.push(Source::anonymous([merged, rest].concat()));
         }
@@ -84,8 +83,10 @@ impl Binder<'_> {
                 Preserved::Both => Expr::Coalesce(vec![coerced(left)?, coerced(right)?]),
             };
             let column = value.as_column().unwrap_or_else(|| {
-                computed.push((self.columns.add(name, ty), value));
-                computed[computed.len() - 1].0
+                let column = self.columns.add(name, ty);
+                self.merged_columns.insert(column.id, value.clone());
+                computed.push((column, value));
+                column
             });
             merged.push(Field { name: name.clone(), column });
         }

@@ -15,6 +15,7 @@ mod sets;
 use std::collections::HashSet;
 
 pub(crate) use cte::Cte;
+pub(crate) use grouping::WrittenKey;
 use expr::{Column, Expr};
 use model::{Result, Type};
 use plan::logical::{Logical, Query};

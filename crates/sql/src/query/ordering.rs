@@ -5,9 +5,9 @@ use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{JoinKind, Logical};
 use plan::{Frame, Window, WindowCall, WindowFunction};
 
-use super::Rows;
+use super::{Rows, Set};
 use crate::binder::Binder;
-use crate::scalar::{is_null, resolve_unknown};
+use crate::scalar::{comparable, is_null};
 use crate::scope::Clause;
 use crate::syntax::ast::{self, Ordering};
 use crate::syntax::syntax_error;
@@ -26,6 +26,13 @@ struct TargetKey {
     target: usize,
     descending: bool,
     nulls_first: bool,
+}
+
+impl TargetKey {
+    fn sort_key(&self, targets: &[Expr]) -> SortKey {
+        let expr = expr::key_of(targets[self.target].clone());
+        SortKey { expr, descending: self.descending, nulls_first: self.nulls_first }
+    }
 }
 
 enum Distinct {
@@ -70,7 +77,7 @@ impl Targets {
 
     /// Values cannot be compared until they have a type.
     pub fn settle_type(&mut self, target: usize) -> Result<()> {
-        self.exprs[target] = resolve_unknown(std::mem::replace(&mut self.exprs[target], Expr::TRUE))?;
+        self.exprs[target] = comparable(std::mem::replace(&mut self.exprs[target], Expr::TRUE))?;
         Ok(())
     }
 }
@@ -79,7 +86,7 @@ impl Binder<'_> {
     /// The ORDER BY of a window or an aggregate, in which numbers and names do not mean outputs.
     pub fn sort_keys(&mut self, keys: &[ast::OrderKey]) -> Result<Vec<SortKey>> {
         let bind = |&ast::OrderKey { ref expr, descending, nulls_first }| {
-            Ok(SortKey { expr: resolve_unknown(self.scalar(expr)?)?, descending, nulls_first })
+            Ok(SortKey { expr: comparable(self.scalar(expr)?)?, descending, nulls_first })
         };
         keys.iter().map(bind).collect()
     }
@@ -184,22 +191,42 @@ impl Binder<'_> {
         }
         typed.into_iter().zip(&columns).for_each(|(target, column)| exprs[target] = Expr::Column(*column));
 
-        let sort_key = |key: &TargetKey| SortKey {
-            expr: expr::key_of(exprs[key.target].clone()),
-            descending: key.descending,
-            nulls_first: key.nulls_first,
-        };
-        let keys: Vec<_> = order_by.iter().map(sort_key).collect();
-        match distinct {
-            Distinct::No | Distinct::Rows => {}
-            Distinct::On(on) => {
-                let within = order_by.iter().filter(|key| !on.contains(&key.target)).map(sort_key).collect();
-                let partition_by = on.iter().map(|target| expr::key_of(exprs[*target].clone())).collect();
-                let (numbered, place) = self.number_rows(plan, WindowFunction::RowNumber, partition_by, within);
-                plan = numbered.filter(expr::compare(CompareOp::LtEq, place, Expr::bigint(1))?);
-            }
+        if let Distinct::On(on) = distinct {
+            plan = self.distinct_on(plan, &exprs, &on, &order_by)?;
         }
+        let keys = order_by.iter().map(|key| key.sort_key(&exprs)).collect();
         Ok(Rows { plan: self.sort_and_limit(plan, keys, ordering)?, outputs: names.into_iter().zip(exprs).collect() })
+    }
+
+    fn distinct_on(&mut self, plan: Logical, exprs: &[Expr], on: &[usize], order_by: &[TargetKey]) -> Result<Logical> {
+        let within = order_by.iter().filter(|key| !on.contains(&key.target)).map(|key| key.sort_key(exprs)).collect();
+        let partition_by = on.iter().map(|target| expr::key_of(exprs[*target].clone())).collect();
+        let (numbered, place) = self.number_rows(plan, WindowFunction::RowNumber, partition_by, within);
+        Ok(numbered.filter(expr::compare(CompareOp::LtEq, place, Expr::bigint(1))?))
+    }
+
+    /// As in PostgreSQL, a query with ORDER BY expands its sets after DISTINCT ON, unless a key needs their values.
+    pub(super) fn distinct_on_before_sets(
+        &mut self,
+        plan: Logical,
+        targets: &mut Targets,
+        sets: &[Set],
+    ) -> Result<Logical> {
+        let Distinct::On(on) = &targets.distinct else { return Ok(plan) };
+        let keys: Vec<_> = (0..targets.exprs.len()).filter(|target| targets.is_key(*target)).collect();
+        let needed: Vec<_> = keys.iter().flat_map(|key| self.columns_needed_by(&targets.exprs[*key])).collect();
+        if targets.order_by.is_empty() || sets.iter().any(|set| needed.contains(&set.column().id)) {
+            return Ok(plan);
+        }
+        let plan = self.attach(plan, keys.iter().map(|key| &targets.exprs[*key]))?;
+        let mut computed = Vec::new();
+        for key in keys {
+            let column = self.column_for("key", &targets.exprs[key]);
+            computed.push((column, std::mem::replace(&mut targets.exprs[key], column.into())));
+        }
+        let plan = self.distinct_on(plan.extend(computed), &targets.exprs, on, &targets.order_by)?;
+        targets.distinct = Distinct::No;
+        Ok(plan)
     }
 
     fn sort_and_limit(&mut self, plan: Logical, keys: Vec<SortKey>, ordering: &Ordering) -> Result<Logical> {

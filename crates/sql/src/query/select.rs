@@ -22,6 +22,7 @@ impl Binder<'_> {
             let mut plan = binder.where_clause(plan, select.condition.as_ref())?;
 
             binder.level().clause = Clause::Select;
+            binder.note_written_keys(select);
             binder.define_windows(&select.windows)?;
             let outputs = binder.select_list(&select.outputs)?;
             let having = select.having.as_ref().map(|having| binder.condition(Clause::Having, having));
@@ -29,7 +30,9 @@ impl Binder<'_> {
             let mut targets = binder.targets(outputs, ordering, select.distinct.as_ref())?;
             let group_by = binder.group_by(&select.group_by, select.distinct_sets, &mut targets)?;
 
-            let Level { aggregates, groupings, mut windows, mut sets, .. } = std::mem::take(binder.level());
+            let Level { sources, aggregates, direct_arguments, groupings, mut windows, mut sets, .. } =
+                std::mem::take(binder.level());
+            binder.level().sources = sources;
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
                 let grouped;
                 (plan, grouped) = binder.group(plan, group_by.unwrap_or_default(), aggregates, groupings)?;
@@ -37,12 +40,17 @@ impl Binder<'_> {
                     .chain(windows.iter_mut().flat_map(|window| window.exprs_mut()))
                     .chain(sets.iter_mut().flat_map(Set::exprs_mut));
                 binder.rewrite_over_groups(&grouped, later)?;
+                binder.check_direct_arguments(&grouped, direct_arguments)?;
+                for (target, value) in grouped.key_targets {
+                    targets.exprs[target] = value;
+                }
             }
             plan = binder.filter(plan, having.unwrap_or(Expr::TRUE))?;
             for window in windows {
                 plan = Logical::Window { input: Box::new(binder.attach(plan, window.exprs())?), window };
             }
             if !sets.is_empty() {
+                plan = binder.distinct_on_before_sets(plan, &mut targets, &sets)?;
                 (plan, _) = binder.plan_sets(plan, sets, false)?;
             }
             binder.deliver(plan, targets, ordering)

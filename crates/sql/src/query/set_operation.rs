@@ -1,7 +1,8 @@
 //! UNION, INTERSECT and EXCEPT, all built from `UnionAll` and grouping.
 //!
 //! INTERSECT and EXCEPT tag each row with its side and count the tags of each distinct row. The ALL forms then repeat
-//! the row as often as those counts say. A chain of UNIONs becomes one node, however long it is.
+//! the row as often as those counts say. A chain of UNIONs becomes one node, however long it is, but
+//! its types are resolved pair by pair, so a new node begins wherever an arm changes the type of those before it.
 
 use expr::{Aggregate, AggregateFunction, Coercion, Column, CompareOp, Expr};
 use itertools::Itertools;
@@ -10,7 +11,7 @@ use plan::logical::{Logical, Series};
 
 use super::{Rows, columns_of};
 use crate::binder::Binder;
-use crate::scalar::unify_in_place;
+use crate::scalar::{check_comparable, resolve_unknown, unify_in_place};
 use crate::scope::Field;
 use crate::syntax::ast::{self, SetOperator};
 use crate::syntax::syntax_error;
@@ -19,15 +20,18 @@ impl Binder<'_> {
     pub(super) fn set_operations(&mut self, first: &ast::Query, operations: &[ast::SetOperation]) -> Result<Rows> {
         // The operations so far are the union of `arms`.
         let (mut arms, mut distinct) = (vec![self.query(first)?], false);
+        let mut types: Vec<_> = arms[0].outputs.iter().map(|(_, output)| output.ty().unconstrained()).collect();
         for &ast::SetOperation { operator, all, ref right } in operations {
-            let right = self.query(right)?;
-            if operator == SetOperator::Union && !(all && distinct) {
+            let mut right = self.query(right)?;
+            let is_retyped = resolve_pair(operator, &mut types, &mut right)? && arms.len() > 1;
+            if operator == SetOperator::Union && !(all && distinct) && !is_retyped {
                 distinct = !all;
                 arms.push(right);
                 continue;
             }
             self.count_join()?;
-            let left = self.union(std::mem::take(&mut arms), std::mem::take(&mut distinct))?;
+            let left = self.union(std::mem::take(&mut arms), distinct)?;
+            distinct = operator == SetOperator::Union && !all;
             arms = match operator {
                 SetOperator::Union => vec![left, right],
                 _ => vec![self.compare_counts(left, right, operator, all)?],
@@ -45,6 +49,7 @@ impl Binder<'_> {
             return Ok(Rows::new(Logical::Limit { input: Box::new(plan), offset: 0, limit: Some(1) }, fields));
         }
         if distinct {
+            fields.iter().try_for_each(|field| check_comparable(field.column.ty))?;
             plan = self.distinct_rows(plan, fields.iter_mut().map(|field| &mut field.column), Vec::new());
         }
         Ok(Rows::new(plan, fields))
@@ -75,8 +80,8 @@ impl Binder<'_> {
     fn compare_counts(&mut self, mut left: Rows, mut right: Rows, operator: SetOperator, all: bool) -> Result<Rows> {
         left.outputs.push(("side".to_owned(), Expr::TRUE));
         right.outputs.push(("side".to_owned(), Expr::Literal(Value::Null, Type::Bool)));
-        let operation = if operator == SetOperator::Intersect { "INTERSECT" } else { "EXCEPT" };
-        let (plan, mut fields) = self.concatenate(vec![left, right], operation)?;
+        let (plan, mut fields) = self.concatenate(vec![left, right], operator.name())?;
+        fields.iter().try_for_each(|field| check_comparable(field.column.ty))?;
         let side = fields.pop().expect("a tag was added").column;
 
         let (in_both, in_left) = (self.columns.add("rows", Type::Int8), self.columns.add("left_rows", Type::Int8));
@@ -96,6 +101,32 @@ impl Binder<'_> {
         }
         Ok(Rows::new(plan, fields))
     }
+}
+
+impl SetOperator {
+    fn name(self) -> &'static str {
+        match self {
+            SetOperator::Union => "UNION",
+            SetOperator::Intersect => "INTERSECT",
+            SetOperator::Except => "EXCEPT",
+        }
+    }
+}
+
+/// Advances `types`, those of the arms so far, over one more arm, and says whether any changed.
+fn resolve_pair(operator: SetOperator, types: &mut [Type], right: &mut Rows) -> Result<bool> {
+    if types.len() != right.outputs.len() {
+        return Err(syntax_error(format!("each {} query must have the same number of columns", operator.name())));
+    }
+    let mut has_changed = false;
+    for (ty, (_, output)) in types.iter_mut().zip(&mut right.outputs) {
+        if *ty == Type::Unknown {
+            *output = resolve_unknown(std::mem::replace(output, Expr::TRUE))?;
+        }
+        let common = expr::common_type(operator.name(), &[*ty, output.ty()])?.unconstrained();
+        has_changed |= std::mem::replace(ty, common) != common;
+    }
+    Ok(has_changed)
 }
 
 fn only_left(in_left: Expr, in_right: Expr) -> Result<Expr> {

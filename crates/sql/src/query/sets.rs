@@ -169,6 +169,19 @@ impl Binder<'_> {
         }
     }
 
+    /// A set is expanded for every row, so it cannot be one branch of a choice.
+    pub fn without_sets(&mut self, construct: &str, choice: Expr) -> Result<Expr> {
+        let sets = self.levels.last().map_or(&[][..], |level| &level.sets);
+        if !sets.is_empty() {
+            let used = self.columns_needed_by(&choice);
+            if sets.iter().any(|set| used.contains(&set.column().id)) {
+                let message = format!("set-returning functions are not allowed in {construct}");
+                return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+            }
+        }
+        Ok(choice)
+    }
+
     /// Repeats each row for each value of the sets. If `is_numbered`, also gives a column that counts those from 1.
     pub fn plan_sets(
         &mut self,

@@ -3,6 +3,8 @@
 //! `avg(x)` becomes `sum(x) / count(x)`. Each of those is requested through a [`Request`], which adds it to the
 //! query's grouping or window unless an equal one is there already, and answers with the column that will hold it.
 
+use std::ops::Range;
+
 use expr::{Aggregate, AggregateFunction, Coercion, CompareOp, Expr, SortKey};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::WindowFunction;
@@ -10,9 +12,9 @@ use plan::WindowFunction;
 use super::array::array_agg;
 use super::function::{no_such_function, wrong_use};
 use super::window::Over;
-use super::{coerce_or, resolve_unknown, statistics};
+use super::{check_comparable, coerce_or, resolve_unknown, statistics};
 use crate::binder::Binder;
-use crate::scope::{Clause, refuse};
+use crate::scope::{Clause, refuse, unqualified_fields};
 use crate::syntax::ast::{self, Call};
 
 const PLAIN: [&str; 12] = [
@@ -233,9 +235,13 @@ impl Binder<'_> {
         let first_reference = self.referenced_levels.len();
         let clause = if call.over.is_some() { Clause::WindowArgument } else { Clause::AggregateArgument };
         let keys = if call.within_group.is_empty() { &call.order_by } else { &call.within_group };
-        let (args, mut order_by) =
-            self.in_clause(clause, |binder| Ok((binder.aggregate_arguments(call)?, binder.sort_keys(keys)?)))?;
+        let args = self.in_clause(clause, |binder| binder.aggregate_arguments(call))?;
         let args: Vec<_> = args.into_iter().map(expr::fixed_scale).collect();
+        let after_arguments = self.referenced_levels.len();
+        let mut order_by = self.in_clause(clause, |binder| binder.sort_keys(keys))?;
+        if call.distinct {
+            args.iter().try_for_each(|arg| check_comparable(arg.ty()))?;
+        }
         let filter = call.filter.as_ref().map(|filter| self.condition(Clause::Filter, filter)).transpose()?;
         if call.distinct && order_by.iter().any(|key| !args.contains(&expr::fixed_scale(key.expr.clone()))) {
             let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
@@ -244,8 +250,18 @@ impl Binder<'_> {
         let filter = filter.map(|filter| self.evaluated_once(filter));
         let place = match &call.over {
             Some(over) => Place::Window(self.over(over)?),
-            None => Place::Group(self.aggregate_level(first_reference, "aggregate functions")?),
+            None if call.within_group.is_empty() => {
+                Place::Group(self.aggregate_level(first_reference, "aggregate functions")?)
+            }
+            None => {
+                let level = self.aggregate_level(after_arguments, "aggregate functions")?;
+                self.note_direct_arguments(level, first_reference..after_arguments, &args)?;
+                Place::Group(level)
+            }
         };
+        if let Place::Group(level) = place {
+            self.check_not_nested(level, args.iter().chain(&filter).chain(order_by.iter().map(|key| &key.expr)))?;
+        }
         let float_order = order_by.iter().cloned().map(SortKey::by_key).collect();
         let mut request = Request { binder: self, distinct: call.distinct, filter, float_order, place };
         match call.within_group.as_slice() {
@@ -282,12 +298,42 @@ impl Binder<'_> {
         let first_reference = self.referenced_levels.len();
         let args = self.in_clause(Clause::AggregateArgument, |binder| binder.scalars(args))?;
         let level = self.aggregate_level(first_reference, "grouping operations")?;
+        self.check_not_nested(level, &args)?;
         let groupings = &mut self.levels[level].groupings;
         let existing = groupings.iter().find(|(_, other)| *other == args).map(|(column, _)| *column);
         Ok(Expr::Column(existing.unwrap_or_else(|| {
             groupings.push((self.columns.add("grouping", Type::Int4), args));
             groupings[groupings.len() - 1].0
         })))
+    }
+
+    /// Finds what the clause alone does not show: an aggregate of an outer query within another of the same query.
+    fn check_not_nested<'e>(&self, level: usize, inputs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
+        let used = inputs.into_iter().flat_map(|input| self.columns_needed_by(input)).collect();
+        if self.levels[level].aggregates_any(&used) {
+            return Err(SqlError::new(SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested"));
+        }
+        Ok(())
+    }
+
+    fn note_direct_arguments(&mut self, level: usize, references: Range<usize>, args: &[Expr]) -> Result<()> {
+        let lower_levels = level + 1..self.levels.len();
+        if self.referenced_levels[references].iter().any(|referenced| lower_levels.contains(referenced)) {
+            let message = "outer-level aggregate cannot contain a lower-level variable in its direct arguments";
+            return Err(SqlError::new(SqlState::GROUPING_ERROR, message));
+        }
+        for arg in args {
+            // A subquery's own column is made beneath the grouping, so what counts is the columns that it reads.
+            if self.has_deferred(arg) {
+                let needed = self.columns_needed_by(arg);
+                let read = unqualified_fields(&self.levels[level].sources).map(|field| field.column);
+                let read: Vec<_> = read.filter(|column| needed.contains(&column.id)).map(Expr::Column).collect();
+                self.levels[level].direct_arguments.extend(read);
+            } else {
+                self.levels[level].direct_arguments.push(arg.clone());
+            }
+        }
+        Ok(())
     }
 
     /// An aggregate belongs to the innermost query whose columns it uses, which need not be the one that it is in.

@@ -94,7 +94,7 @@ impl Binder<'_> {
 
     pub fn scalar_function(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         match (name, args.as_slice()) {
-            ("coalesce", [_, ..]) => return Ok(Expr::Coalesce(unify("COALESCE", args)?)),
+            ("coalesce", [_, ..]) => return self.without_sets("COALESCE", Expr::Coalesce(unify("COALESCE", args)?)),
             ("pg_typeof", [arg]) => {
                 let ty = arg.ty();
                 return Ok(Expr::Literal(expr::reg_value(ty.oid(), &ty.to_string()), Type::Reg(Registry::Type)));

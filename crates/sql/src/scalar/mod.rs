@@ -24,6 +24,20 @@ pub(crate) fn resolve_unknown(expr: Expr) -> Result<Expr> {
     if expr.ty() == Type::Unknown { expr::coerce(expr, Type::Text, Coercion::Implicit) } else { Ok(expr) }
 }
 
+/// A value by which rows are to be sorted, grouped or told apart.
+pub(crate) fn comparable(expr: Expr) -> Result<Expr> {
+    check_comparable(expr.ty())?;
+    resolve_unknown(expr)
+}
+
+pub(crate) fn check_comparable(ty: Type) -> Result<()> {
+    if matches!(ty.element().unwrap_or(ty), Type::Json | Type::Void) {
+        let message = format!("could not identify an equality operator for type {ty}");
+        return Err(SqlError::new(SqlState::UNDEFINED_FUNCTION, message));
+    }
+    Ok(())
+}
+
 pub(crate) fn is_null(expr: Expr) -> Expr {
     Expr::IsNull(Box::new(expr))
 }
@@ -36,10 +50,9 @@ fn not_if(negated: bool, expr: Expr) -> Expr {
     if negated { not(expr) } else { expr }
 }
 
-fn check_collatable(expr: Expr) -> Result<Expr> {
-    let ty = expr.ty();
+pub(crate) fn check_collatable(ty: Type) -> Result<()> {
     match ty.element().unwrap_or(ty) {
-        Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => Ok(expr),
+        Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => Ok(()),
         _ => Err(SqlError::new(SqlState::DATATYPE_MISMATCH, format!("collations are not supported by type {ty}"))),
     }
 }
@@ -76,7 +89,7 @@ pub(crate) fn unify_in_place(construct: &str, mut exprs: Vec<&mut Expr>) -> Resu
 
 impl Binder<'_> {
     pub fn scalar(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        self.nested(|binder| binder.scalar_node(expr))
+        self.nested(|binder| binder.sharing_keys(expr, |binder| binder.scalar_node(expr)))
     }
 
     pub fn scalars<'e>(&mut self, exprs: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Vec<Expr>> {
@@ -108,7 +121,7 @@ impl Binder<'_> {
             Node::Literal(value) => literal::literal(value),
             Node::Parameter(number) => self.parameter(*number),
             Node::Cast(operand, target) => self.cast(operand, target),
-            Node::Collate(operand) => self.scalar(operand).and_then(check_collatable),
+            Node::Collate(operand) => self.scalar(operand).and_then(|value| check_collatable(value.ty()).map(|()| value)),
             Node::Prefix(operator, operand) => self.call(operator, [&**operand]),
             Node::Infix(left, operator, right) => self.binary(left, operator, right),
             Node::And(operands) => self.booleans("AND", operands).map(Expr::And),
@@ -202,6 +215,6 @@ impl Binder<'_> {
         }
         let mut results = unify("CASE", results)?;
         let otherwise = Box::new(results.remove(0));
-        Ok(Expr::Case { branches: conditions.into_iter().zip(results).collect(), otherwise })
+        self.without_sets("CASE", Expr::Case { branches: conditions.into_iter().zip(results).collect(), otherwise })
     }
 }

@@ -5,7 +5,7 @@ use model::{Result, SqlError, SqlState, Type, Value};
 use plan::{Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 
 use super::function::{no_such_function, wrong_use};
-use super::{coerce_or, resolve_unknown, unify};
+use super::{coerce_or, comparable, unify};
 use crate::binder::Binder;
 use crate::scope::{Clause, refuse};
 use crate::syntax::ast::{self, Call};
@@ -89,7 +89,13 @@ impl Binder<'_> {
         let args = self.in_clause(Clause::WindowArgument, |binder| binder.scalars(&call.args))?;
         let missing = no_such_function(name, &args);
         let integer = |arg: &Expr| coerce_or(arg.clone(), Type::Int4, Coercion::Implicit, |_| missing.clone());
-        let typed = |arg: &Expr| resolve_unknown(arg.clone()).map(|arg| (arg.ty(), arg));
+        let typed = |arg: &Expr| match arg.ty() {
+            Type::Unknown => Err(SqlError::new(
+                SqlState::DATATYPE_MISMATCH,
+                "could not determine polymorphic type because input has type unknown",
+            )),
+            ty => Ok((ty, arg.clone())),
+        };
         let (ty, function) = match (name, args.as_slice()) {
             ("row_number", []) => (Type::Int8, WindowFunction::RowNumber),
             ("rank", []) => (Type::Int8, WindowFunction::Rank),
@@ -105,7 +111,7 @@ impl Binder<'_> {
             }
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
                 let offset = rest.first().map_or_else(|| expr::number_literal("1"), integer)?;
-                let default = rest.get(1).cloned().unwrap_or_else(|| Expr::null(value.ty()));
+                let default = rest.get(1).cloned().map_or_else(|| typed(value).map(|(ty, _)| Expr::null(ty)), Ok)?;
                 let both = unify(name, vec![value.clone(), default])?;
                 let [value, default] = <[Expr; 2]>::try_from(both).map_err(|_| missing.clone())?;
                 match name {
@@ -160,7 +166,7 @@ impl Binder<'_> {
             _ => self.inherit(over)?,
         };
         self.in_clause(Clause::WindowDefinition, |binder| {
-            let partition_by = binder.scalars(&window.partition_by)?.into_iter().map(resolve_unknown);
+            let partition_by = binder.scalars(&window.partition_by)?.into_iter().map(comparable);
             let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;
             let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::by_key).collect();
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
@@ -209,7 +215,8 @@ impl Binder<'_> {
     }
 
     fn range_bound(&mut self, key: &SortKey, offset: &ast::Expr, is_before: bool, which: &str) -> Result<Expr> {
-        let (key_type, offset) = (key.expr.ty(), self.standalone(Clause::WindowDefinition, offset)?);
+        let key_type = key.expr.ty();
+        let offset = self.without_variables(Clause::WindowDefinition, offset)?;
         let unsupported = |rest: String| {
             SqlError::unsupported(format!("RANGE with offset PRECEDING/FOLLOWING for column type {key_type}{rest}"))
         };

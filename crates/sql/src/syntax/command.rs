@@ -35,8 +35,9 @@ pub(crate) enum Command {
     /// To a file, or to or from a program. It is refused, but how depends on who asks.
     CopyOnServer,
     /// No names means every table.
-    Analyze(Vec<Name>),
-    Vacuum(Vec<Name>),
+    /// Each table, with the columns that were listed for it.
+    Analyze(Vec<(Name, Vec<String>)>),
+    Vacuum(Vec<(Name, Vec<String>)>),
     /// Any one of the privileges allows it.
     Lock(Vec<Name>, Option<LockMode>, Privileges),
     CreateSchema {

@@ -6,6 +6,7 @@ use model::{Result, SqlError};
 use super::expression::type_name;
 use super::roles::role_name;
 use super::{Kind, Lowering, contents, items, kind, malformed, non_empty, relation_name, required, string, strings};
+use crate::scalar::check_collatable;
 use crate::scope::refuse;
 use crate::syntax::ast::Query;
 use crate::syntax::{
@@ -143,12 +144,13 @@ impl Lowering<'_> {
         refuse(!definition.compression.is_empty(), "COMPRESSION")?;
         refuse(!definition.storage_name.is_empty(), "STORAGE")?;
         refuse(!definition.fdwoptions.is_empty(), "OPTIONS")?;
-        if let Some(collate) = &definition.coll_clause {
-            check_collation(&strings(&collate.collname)?)?;
-        }
         let name = definition.colname.clone();
         let conflict = |problem: &str| Err(syntax_error(format!("{problem} for column \"{}\"", definition.colname)));
         let NamedType { ty, second_digits } = resolve(&type_name(required(&definition.type_name)?)?)?;
+        if let Some(collate) = &definition.coll_clause {
+            check_collation(&strings(&collate.collname)?)?;
+            check_collatable(ty)?;
+        }
         let mut column =
             ColumnDefinition { name, ty, second_digits, not_null: false, default: None, checks: Vec::new() };
         let mut nullable = false;

@@ -98,10 +98,33 @@ pub(super) fn lock(lock: &raw::LockStmt) -> Result<Command> {
     Ok(Command::Lock(relation_names(&lock.relations)?, mode, privileges))
 }
 
-/// VACUUM or ANALYZE. Their options and column lists change no answer.
+/// VACUUM or ANALYZE. Their options and column lists are checked, but change no answer.
 pub(super) fn vacuum(vacuum: &raw::VacuumStmt) -> Result<Command> {
-    let name = |node: &Node| required(&contents!(node, VacuumRelation)?.relation).map(relation_name);
-    let tables = vacuum.rels.iter().map(name).collect::<Result<_>>()?;
+    let command = if vacuum.is_vacuumcmd { "VACUUM" } else { "ANALYZE" };
+    let unrecognized = |name: &str| Err(syntax_error(format!("unrecognized {command} option \"{name}\"")));
+    let mut analyzes = !vacuum.is_vacuumcmd;
+    let mut is_full = false;
+    let mut processes_toast = true;
+    for (name, value) in option_values(&vacuum.options)? {
+        match name.as_str() {
+            "verbose" | "skip_locked" => drop(value.boolean(&name)?),
+            _ if !vacuum.is_vacuumcmd => return unrecognized(&name),
+            "analyze" => analyzes = value.boolean(&name)?,
+            "full" => is_full = value.boolean(&name)?,
+            "process_toast" => processes_toast = value.boolean(&name)?,
+            "freeze" | "disable_page_skipping" | "truncate" => drop(value.boolean(&name)?),
+            "index_cleanup" => {}
+            "parallel" => refuse(!matches!(&value, OptionValue::One(count) if count == "0"), "VACUUM with workers")?,
+            _ => return unrecognized(&name),
+        }
+    }
+    refuse(is_full && !processes_toast, "VACUUM FULL without PROCESS_TOAST")?;
+    let table = |node: &Node| {
+        let table = contents!(node, VacuumRelation)?;
+        refuse(!analyzes && !table.va_cols.is_empty(), "a list of columns without the option ANALYZE")?;
+        Ok((relation_name(required(&table.relation)?), strings(&table.va_cols)?))
+    };
+    let tables = vacuum.rels.iter().map(table).collect::<Result<_>>()?;
     Ok(if vacuum.is_vacuumcmd { Command::Vacuum(tables) } else { Command::Analyze(tables) })
 }
 

@@ -1,0 +1,48 @@
+-- Which table, type or column a statement means, and what it may not name.
+CREATE TABLE t (a int, b int);
+INSERT INTO t VALUES (1, 10), (1, 20), (2, 30);
+
+-- Set operations resolve their types pair by pair.
+SELECT 'x' AS v UNION SELECT 'x' UNION SELECT 'x'::name;
+SELECT NULL UNION SELECT NULL UNION SELECT 4;
+SELECT NULL UNION SELECT 3 UNION SELECT 4.5;
+SELECT 16777217 UNION ALL SELECT 1::real UNION ALL SELECT 2::float8;
+SELECT 'a '::char(2) UNION SELECT 'a' UNION ALL SELECT 'b'::text;
+SELECT 1 UNION ALL SELECT 1 UNION SELECT 2.5 UNION ALL SELECT 1;
+
+-- With ORDER BY, sets are expanded after DISTINCT ON, unless they are among its keys.
+SELECT * FROM (SELECT DISTINCT ON (a) a, unnest(ARRAY[b, b + 1]) FROM t ORDER BY a, b) q;
+SELECT count(*) FROM (SELECT DISTINCT ON (a) a, generate_series(1, 3) FROM t ORDER BY a LIMIT 4) q;
+SELECT count(*) FROM (SELECT DISTINCT ON (a) a, generate_series(1, 3) FROM t) q;
+SELECT DISTINCT ON (a) a, generate_series(1, 3) AS g FROM t ORDER BY a, g DESC;
+SELECT CASE WHEN a > 5 THEN generate_series(1, 2) ELSE 0 END FROM t;
+SELECT coalesce(generate_series(1, 2), 0) FROM t;
+
+UPDATE t SET b = x FROM LATERAL (SELECT t.a AS x) s;
+DELETE FROM t USING generate_series(1, t.a) g;
+SELECT * FROM t x JOIN t y USING (a) AS x;
+SELECT a FROM t LIMIT a;
+SELECT (SELECT 1 FROM t LIMIT b) FROM t;
+SELECT count(*) OVER (ORDER BY a ROWS b PRECEDING) FROM t;
+SELECT count(*) OVER (ORDER BY a RANGE b PRECEDING) FROM t;
+SELECT first_value(NULL) OVER () FROM t;
+SELECT lag('x') OVER () FROM t;
+CREATE TABLE c (a int COLLATE "C");
+ALTER TABLE t ADD xmin int;
+ANALYZE t (nope);
+ANALYZE t (a, a);
+ANALYZE (full) t;
+ANALYZE t (a);
+
+-- pg_temp is searched, and created in, where the search path names it.
+CREATE TABLE place AS SELECT 'permanent' AS name;
+CREATE TEMP TABLE place AS SELECT 'temporary' AS name;
+SELECT set_config('search_path', current_schema() || ', pg_temp', false) IS NULL;
+INSERT INTO place VALUES ('added');
+SELECT name FROM place;
+SELECT relpersistence FROM pg_class WHERE oid = 'place'::regclass;
+SET search_path = pg_temp;
+SELECT current_schema() LIKE 'pg\_temp\_%';
+CREATE TABLE scratch (a int);
+SELECT * FROM pg_temp.scratch;
+SELECT name FROM place;
