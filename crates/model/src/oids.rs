@@ -97,7 +97,9 @@ impl Type {
 
     pub fn oid(self) -> u32 {
         match self {
-            Type::Array(element) | Type::ZeroBasedArray(element) => element.ty().known().map_or(0, |known| known.array_oid),
+            Type::Array(element) | Type::ZeroBasedArray(element) => {
+                element.ty().known().map_or(0, |known| known.array_oid)
+            }
             _ => self.known().map_or(0, |known| known.oid),
         }
     }
@@ -129,7 +131,9 @@ impl Type {
             (Type::Decimal { .. }, None) => Type::Numeric,
             (Type::Varchar(_), length) => Type::Varchar(length),
             (Type::Char(_), length) => Type::Char(length),
-            (Type::Array(element) | Type::ZeroBasedArray(element), _) => element.ty().with_modifier(modifier).array().unwrap_or(self),
+            (Type::Array(element) | Type::ZeroBasedArray(element), _) => {
+                element.ty().with_modifier(modifier).array().unwrap_or(self)
+            }
             _ => self,
         }
     }

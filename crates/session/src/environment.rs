@@ -37,7 +37,8 @@ impl sql::Environment for Environment<'_> {
         let temp_schema = &self.session.temp_schema;
         let mut schemas = self.session.settings.search_path(&catalog.roles().name_of(user), temp_schema);
         schemas.retain(|name| {
-            name == temp_schema || catalog.schema_id(name).is_none_or(|id| catalog.privileges(user, id).contains(Privileges::USAGE))
+            name == temp_schema
+                || catalog.schema_id(name).is_none_or(|id| catalog.privileges(user, id).contains(Privileges::USAGE))
         });
         schemas
     }
@@ -76,7 +77,9 @@ impl sql::Environment for Environment<'_> {
             ("current_database" | "current_catalog", []) => identifier(Some(session.database.clone())),
             ("current_schema", []) => {
                 let is_system = |schema: &str| matches!(schema, "pg_catalog" | "information_schema");
-                let exists = |schema: &String| is_system(schema) || *schema == session.temp_schema || self.catalog().has_schema(schema);
+                let exists = |schema: &String| {
+                    is_system(schema) || *schema == session.temp_schema || self.catalog().has_schema(schema)
+                };
                 identifier(self.search_path().into_iter().find(exists))
             }
             ("pg_backend_pid", []) => (Value::Int(session.handle().pid.into()), Type::Int4),

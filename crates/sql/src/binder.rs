@@ -195,7 +195,7 @@ impl<'a> Binder<'a> {
             Command::Vacuum(names) => Statement::Vacuum(self.tables_to_maintain(names, "vacuum")?),
             Command::Lock(names, mode, privileges) => {
                 for name in names {
-                    let table = self.table(name)?;
+                    let table = self.table_for("LOCK", name)?;
                     self.require_on_rows(table.id, *privileges);
                     self.locks.extend(mode.map(|mode| (table.id, mode)));
                 }
@@ -222,13 +222,14 @@ impl<'a> Binder<'a> {
     /// As in PostgreSQL, a table that is another's is passed over, with a warning if it was named.
     fn tables_to_maintain(&mut self, names: &[(Name, Vec<String>)], verb: &str) -> Result<Vec<Arc<Table>>> {
         let named = |(name, columns): &(Name, Vec<String>)| {
-            let table = self.table(name)?;
+            let table = self.table_for(&verb.to_uppercase(), name)?;
             column_positions(&table, columns)?;
             Ok(table)
         };
         let tables: Vec<_> = match names {
             [] => self.catalog.tables().cloned().collect(),
-            _ => names.iter().map(named).collect::<Result<_>>()?,
+            // A system relation is computed when it is read, so there is nothing to do for it.
+            _ => names.iter().filter(|(name, _)| !self.is_system_relation(name)).map(named).collect::<Result<_>>()?,
         };
         let (own, others): (Vec<_>, _) = tables.into_iter().partition(|table| self.catalog.owns(self.user(), table.id));
         for table in others.iter().filter(|_| !names.is_empty()) {

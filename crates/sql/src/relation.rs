@@ -92,6 +92,20 @@ impl Binder<'_> {
         }
     }
 
+    /// For a statement in which PostgreSQL would take a view too.
+    pub fn table_for(&self, statement: &str, name: &[String]) -> Result<Arc<Table>> {
+        self.table(name).map_err(|error| match error.state {
+            SqlState::WRONG_OBJECT_TYPE => SqlError::unsupported(format!("{statement} of a view")),
+            _ => error,
+        })
+    }
+
+    pub fn is_system_relation(&self, name: &[String]) -> bool {
+        let exists = |name: &QualifiedName| self.catalog.find(name).is_some() || self.system_relation(name).is_some();
+        let first = self.candidates(name).ok().and_then(|mut candidates| candidates.find(exists));
+        first.is_some_and(|name| self.catalog.find(&name).is_none())
+    }
+
     /// Reads a table, view or system relation.
     pub fn read_relation(&mut self, name: &[String], alias: Option<&str>) -> Result<(Logical, Source)> {
         let enclosing = self.views.last().cloned();

@@ -296,6 +296,9 @@ impl Binder<'_> {
         let mismatch = || Err(syntax_error("number of columns does not match number of values"));
         let columns = positions.iter().map(|position| &table.columns[*position]);
         let values: Vec<_> = match fields {
+            Some(fields) if fields.iter().any(|field| matches!(field, ast::Expr::Star(_))) => {
+                return Err(SqlError::unsupported("assigning from a whole row"));
+            }
             Some(fields) if fields.len() != positions.len() => return mismatch(),
             Some(fields) => {
                 fields.iter().zip(columns).map(|(field, column)| self.assigned(field, column)).try_collect()?

@@ -58,7 +58,12 @@ pub struct Signature {
 impl Signature {
     pub fn of(aggregate: &Aggregate) -> Self {
         let argument = aggregate.args.first().map(|argument| argument.ty().layout());
-        Self { function: aggregate.function, argument, result: aggregate.ty.layout(), is_ordered: !aggregate.order_by.is_empty() }
+        Self {
+            function: aggregate.function,
+            argument,
+            result: aggregate.ty.layout(),
+            is_ordered: !aggregate.order_by.is_empty(),
+        }
     }
 
     pub fn any_value(layout: Layout) -> Self {

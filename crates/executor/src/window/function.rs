@@ -115,7 +115,10 @@ impl Call {
                     (AggregateFunction::StringAgg | AggregateFunction::ArrayAgg, &[value, delimiter]) => {
                         Function::Concatenation { inputs, value, delimiter }
                     }
-                    _ => Function::Fold(Signature { is_ordered: !order_by.is_empty(), ..Signature::of(aggregate) }, inputs),
+                    _ => Function::Fold(
+                        Signature { is_ordered: !order_by.is_empty(), ..Signature::of(aggregate) },
+                        inputs,
+                    ),
                 }
             }
         };

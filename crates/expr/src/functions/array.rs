@@ -64,7 +64,13 @@ pub const FUNCTIONS: &[Overload] = &[
         array::push(r.cell(1), Int4, &mut record)?;
         ok(record)
     })
-    .refined(|args| if let Type::Array(element) | Type::ZeroBasedArray(element) = args[0].ty() { Some(Type::Numbered(element)) } else { None }),
+    .refined(|args| {
+        if let Type::Array(element) | Type::ZeroBasedArray(element) = args[0].ty() {
+            Some(Type::Numbered(element))
+        } else {
+            None
+        }
+    }),
     function("(x)", &[ANY], ANY, |r| field(r, 0))
         .refined(|args| if let Type::Numbered(element) = args[0].ty() { Some(element.ty()) } else { None }),
     function("(n)", &[ANY], Int4, |r| field(r, 1)),

@@ -79,7 +79,9 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
             Ok(convert(texts, from, to, explicit, clock)?.into_owned())
         }
         (Cell::Text(spelled), _) => Ok(text::read(&spelled, to, clock)?.into_owned()),
-        (Cell::Bytes(bytes), _) if moves_subscripts(from, to) && !bytes.is_empty() => Err(crate::array::other_lower_bound()),
+        (Cell::Bytes(bytes), _) if moves_subscripts(from, to) && !bytes.is_empty() => {
+            Err(crate::array::other_lower_bound())
+        }
         (Cell::Bytes(bytes), _) if let Some(element) = to.element() => {
             let elements = Elements::of(&bytes, from);
             let from = elements.ty;

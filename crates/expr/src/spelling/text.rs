@@ -27,7 +27,9 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
             Some(oid) => reg::nameless(oid).into(),
             None => return Err(SqlError::unsupported(format_args!("giving a {ty} by its name here"))),
         },
-        Type::Array(_) | Type::ZeroBasedArray(_) | Type::Int2Vector | Type::OidVector => array::read_text(text, ty, clock)?,
+        Type::Array(_) | Type::ZeroBasedArray(_) | Type::Int2Vector | Type::OidVector => {
+            array::read_text(text, ty, clock)?
+        }
         Type::Numbered(_) => return Err(SqlError::unsupported("input of a record")),
         Type::Bool => read_bool(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
         Type::Int2 | Type::Int4 | Type::Int8 => read_integer(text, ty)?.into(),

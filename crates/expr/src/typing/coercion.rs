@@ -50,7 +50,9 @@ pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
     let ((from_category, from_rank), (to_category, to_rank)) = (classify(from), classify(to));
     match (from, to) {
         (Type::Unknown, _) | (Type::Time, Type::Interval) => Some(Coercion::Implicit),
-        _ if let (Some(from), Type::Array(to) | Type::ZeroBasedArray(to)) = (from.element(), to) => required(from, to.ty()),
+        _ if let (Some(from), Type::Array(to) | Type::ZeroBasedArray(to)) = (from.element(), to) => {
+            required(from, to.ty())
+        }
         (Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid, Type::Oid | Type::Reg(_)) => Some(Coercion::Implicit),
         (Type::Text | Type::Varchar(_), Type::Reg(Registry::Class)) => Some(Coercion::Implicit),
         (Type::Oid | Type::Reg(_), Type::Int4 | Type::Int8) => Some(Coercion::Assignment),
@@ -84,7 +86,9 @@ pub fn is_lossless_cast(from: Type, to: Type) -> bool {
 pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
     let from = expr.ty();
     let to = match to {
-        Type::Array(element) if coercion == Coercion::Explicit && from.lower_bound() == 0 => Type::ZeroBasedArray(element),
+        Type::Array(element) if coercion == Coercion::Explicit && from.lower_bound() == 0 => {
+            Type::ZeroBasedArray(element)
+        }
         other => other,
     };
     if from == to {

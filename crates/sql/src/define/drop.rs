@@ -41,6 +41,12 @@ impl Binder<'_> {
                     match kind {
                         _ if if_exists => self.notice(SqlState::SUCCESSFUL_COMPLETION, format!("{message}, skipping")),
                         ObjectKind::Schema => return Err(no_such_schema(&spelling)),
+                        _ if let [schema, _] = name.as_slice()
+                            && !["pg_temp", "pg_catalog", "information_schema"].contains(&schema.as_str())
+                            && !self.catalog.has_schema(schema) =>
+                        {
+                            return Err(no_such_schema(schema));
+                        }
                         _ => return Err(SqlError::new(SqlState::UNDEFINED_TABLE, message)),
                     }
                 }

@@ -65,10 +65,12 @@ impl Binder<'_> {
             }
             Some(schema) => schema,
             None if temporary => temp_schema.clone(),
-            None => (self.environment.search_path().into_iter().find(|schema| *schema == temp_schema || self.catalog.has_schema(schema)))
-                .ok_or_else(|| {
-                    SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in")
-                })?,
+            None => (self
+                .environment
+                .search_path()
+                .into_iter()
+                .find(|schema| *schema == temp_schema || self.catalog.has_schema(schema)))
+            .ok_or_else(|| SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in"))?,
         };
         if schema != temp_schema && is_reserved(&schema) {
             return Err(SqlError::new(

@@ -24,7 +24,11 @@ pub(super) fn plain_column(name: String, ty: Type, second_digits: Option<u8>) ->
 
 pub(super) fn check_column_name(name: &str) -> Result<()> {
     let message = || format!("column name \"{name}\" conflicts with a system column name");
-    if [SEGMENT_ID, "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) { Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message())) } else { Ok(()) }
+    if [SEGMENT_ID, "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) {
+        Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message()))
+    } else {
+        Ok(())
+    }
 }
 
 impl Binder<'_> {
@@ -130,7 +134,7 @@ impl Binder<'_> {
                 }
                 TableElement::Check(check) => checks.push(check),
                 TableElement::Like { table: model, defaults, constraints } => {
-                    let model = self.table(model)?;
+                    let model = self.table_for("LIKE", model)?;
                     self.require_on_rows(model.id, Privileges::SELECT);
                     for column in &model.columns {
                         let (not_null, default) = (column.not_null, column.default.clone().filter(|_| *defaults));

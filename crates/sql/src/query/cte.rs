@@ -112,6 +112,14 @@ impl Binder<'_> {
                     }
                 })
             }
+            ast::Body::SetOperations(..) if !query.ordering.is_empty() => {
+                self.query(query).map_err(|error| match error.state {
+                    SqlState::INVALID_RECURSION => {
+                        SqlError::unsupported("ORDER BY, LIMIT or OFFSET in a recursive query")
+                    }
+                    _ => error,
+                })
+            }
             _ => self.query(query),
         };
         self.ctes.truncate(position);

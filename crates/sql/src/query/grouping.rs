@@ -101,7 +101,8 @@ impl Binder<'_> {
 
     /// Binds an expression, unless it is a key with a subquery that has been bound already.
     pub fn sharing_keys(&mut self, node: &ast::Expr, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
-        let position = self.levels.last().and_then(|level| level.written_keys.iter().position(|key| key.syntax == *node));
+        let position =
+            self.levels.last().and_then(|level| level.written_keys.iter().position(|key| key.syntax == *node));
         let Some(position) = position else { return bind(self) };
         if let Some((value, levels)) = self.level().written_keys[position].bound.clone() {
             self.referenced_levels.extend(levels);
@@ -344,7 +345,9 @@ impl Binder<'_> {
                 None => expr.replace(&mut |part| replacement(part).filter(|_| !matches!(part, Expr::Literal(..)))),
             }
             for id in expr.columns() {
-                if grouped.lost.contains(&id) && let Some(mut value) = self.merged_columns.get(&id).cloned() {
+                if grouped.lost.contains(&id)
+                    && let Some(mut value) = self.merged_columns.get(&id).cloned()
+                {
                     self.nested(|binder| binder.rewrite_over_groups(grouped, [&mut value]))?;
                     expr.replace(&mut |part| part.as_column().filter(|column| column.id == id).map(|_| value.clone()));
                 } else if grouped.lost.contains(&id) {

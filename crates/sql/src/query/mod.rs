@@ -15,8 +15,8 @@ mod sets;
 use std::collections::HashSet;
 
 pub(crate) use cte::Cte;
-pub(crate) use grouping::WrittenKey;
 use expr::{Column, Expr};
+pub(crate) use grouping::WrittenKey;
 use model::{Result, Type};
 use plan::logical::{Logical, Query};
 pub(crate) use sets::{Set, natural_order, returns_set};

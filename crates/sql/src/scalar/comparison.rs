@@ -54,7 +54,8 @@ impl Binder<'_> {
     }
 
     fn compare_rows(&mut self, op: CompareOp, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
-        if left.len() != right.len() || left.is_empty() {
+        crate::scope::refuse(left.is_empty() && right.is_empty(), "comparing rows without fields")?;
+        if left.len() != right.len() {
             return Err(syntax_error("unequal number of entries in row expressions"));
         }
         let mut pairs = left.into_iter().zip(right);

@@ -74,7 +74,11 @@ fn interval_with_fields(text: &str, mask: i32) -> Result<Expr> {
         true if unit == "hour" && text.split(' ').count() == 2 => read(format!("{text}:00"))?,
         true => read(format!("{text} {unit}"))?,
         false if fields == ["second", "minute"] && text.matches(':').count() == 1 => {
-            read(text.strip_prefix('-').map_or_else(|| format!("0:{text}"), |rest| format!("-0:{rest}")))?
+            let with_hours = |word: &str| match word.find(|digit: char| digit.is_ascii_digit()) {
+                Some(start) if word.contains(':') => format!("{}0:{}", &word[..start], &word[start..]),
+                _ => word.to_owned(),
+            };
+            read(text.split(' ').map(with_hours).collect::<Vec<_>>().join(" "))?
         }
         false => read(text.to_owned())?,
     };

@@ -113,6 +113,9 @@ impl Binder<'_> {
         use ast::Expr as Node;
         match node {
             Node::Default => Err(syntax_error("DEFAULT is not allowed in this context")),
+            Node::Column(_) if self.level().clause == Clause::Default => {
+                Err(SqlError::unsupported("a column reference in a DEFAULT expression"))
+            }
             Node::Column(name) => {
                 let (name, qualifier) = name.split_last().expect("a name has a part");
                 self.column(qualifier, name).map(Expr::Column)
@@ -121,7 +124,9 @@ impl Binder<'_> {
             Node::Literal(value) => literal::literal(value),
             Node::Parameter(number) => self.parameter(*number),
             Node::Cast(operand, target) => self.cast(operand, target),
-            Node::Collate(operand) => self.scalar(operand).and_then(|value| check_collatable(value.ty()).map(|()| value)),
+            Node::Collate(operand) => {
+                self.scalar(operand).and_then(|value| check_collatable(value.ty()).map(|()| value))
+            }
             Node::Prefix(operator, operand) => self.call(operator, [&**operand]),
             Node::Infix(left, operator, right) => self.binary(left, operator, right),
             Node::And(operands) => self.booleans("AND", operands).map(Expr::And),

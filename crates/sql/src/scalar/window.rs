@@ -46,6 +46,12 @@ impl Binder<'_> {
                 return Err(windowing_error(format!("window \"{name}\" is already defined")));
             }
             let window = self.inherit(definition)?;
+            // A mistake in a definition is reported before one in a call, and even if there is no call.
+            for bound in window.frame.iter().flat_map(|frame| [&frame.start, &frame.end]) {
+                if let ast::FrameBound::Preceding(offset) | ast::FrameBound::Following(offset) = bound {
+                    self.without_variables(Clause::WindowDefinition, offset)?;
+                }
+            }
             self.level().named_windows.push((name.clone(), window));
         }
         Ok(())
@@ -144,7 +150,7 @@ impl Binder<'_> {
         column.into()
     }
 
-    pub(super) fn over(&mut self, over: &ast::Window) -> Result<Over> {
+    pub(super) fn over(&mut self, over: &ast::Over) -> Result<Over> {
         match self.level().clause {
             Clause::Select => self.count_join()?,
             Clause::WindowArgument => return Err(windowing_error("window function calls cannot be nested")),
@@ -157,13 +163,8 @@ impl Binder<'_> {
             clause => return Err(windowing_error(format!("window functions are not allowed in {}", clause.name()))),
         }
         let window = match over {
-            // PostgreSQL lets only `OVER w` take a frame from its window. Greenplum lets `OVER (w)` too.
-            ast::Window { base: Some(name), partition_by, order_by, frame: None }
-                if partition_by.is_empty() && order_by.is_empty() =>
-            {
-                self.named_window(name)?
-            }
-            _ => self.inherit(over)?,
+            ast::Over::Named(name) => self.named_window(name)?,
+            ast::Over::Defined(window) => self.inherit(window)?,
         };
         self.in_clause(Clause::WindowDefinition, |binder| {
             let partition_by = binder.scalars(&window.partition_by)?.into_iter().map(comparable);

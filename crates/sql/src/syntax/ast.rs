@@ -121,7 +121,14 @@ pub(crate) struct Call {
     pub order_by: Vec<OrderKey>,
     pub within_group: Vec<OrderKey>,
     pub filter: Option<Expr>,
-    pub over: Option<Window>,
+    pub over: Option<Over>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum Over {
+    /// `OVER w`, which unlike `OVER (w)` takes the window's frame too.
+    Named(String),
+    Defined(Window),
 }
 
 #[derive(Clone, PartialEq)]

@@ -144,7 +144,15 @@ fn distribution(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> 
         DistributedBy::Replicated
     } else {
         reader.expect("by")?;
-        DistributedBy::Columns(reader.list(Reader::identifier)?)
+        let column = |reader: &mut Reader| {
+            let name = reader.identifier()?;
+            if [",", ")"].iter().any(|next| reader.text.has_words(reader.position, next)) {
+                return Ok(name);
+            }
+            reader.name()?;
+            Err(SqlError::unsupported("an operator class in DISTRIBUTED BY"))
+        };
+        DistributedBy::Columns(reader.list(column)?)
     });
     if reader.text.has_words(reader.position, "partition by") { Ok(()) } else { reader.expect_end() }
 }

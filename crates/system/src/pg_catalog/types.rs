@@ -57,7 +57,9 @@ pub fn type_name(ty: Type) -> String {
 /// As SQL spells it. A modifier of -1 says that there is no limit, whereas `None` says nothing.
 pub fn spell_type(ty: Type, modifier: Option<i32>) -> String {
     match (ty.with_modifier(modifier.unwrap_or(-1)), modifier) {
-        (Type::Array(element) | Type::ZeroBasedArray(element), _) => format!("{}[]", spell_type(element.ty(), modifier)),
+        (Type::Array(element) | Type::ZeroBasedArray(element), _) => {
+            format!("{}[]", spell_type(element.ty(), modifier))
+        }
         (Type::Decimal { precision, scale }, _) => format!("{ty}({precision},{scale})"),
         (Type::Varchar(Some(length)) | Type::Char(Some(length)), _) => format!("{ty}({length})"),
         // `character` would be read back as `character(1)`.

@@ -33,6 +33,25 @@ ANALYZE t (nope);
 ANALYZE t (a, a);
 ANALYZE (full) t;
 ANALYZE t (a);
+SELECT * FROM (SELECT 1);
+SELECT sum(b) OVER w FROM t WINDOW w AS (ORDER BY b ROWS 1 PRECEDING);
+SELECT sum(b) OVER (w) FROM t WINDOW w AS (ORDER BY b ROWS 1 PRECEDING);
+SELECT sum(b) OVER (w) FROM t WINDOW w AS (ORDER BY b ROWS a PRECEDING);
+SELECT interval '3 4:05' minute to second, interval '-4:05.5' minute to second;
+CREATE TABLE c (a int DEFAULT (a));
+CREATE UNLOGGED TABLE pg_temp.c (a int);
+DROP TABLE nowhere.t;
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r ORDER BY 1) TABLE r;
+ANALYZE pg_class;
+CREATE VIEW v AS TABLE t;
+-- expect: 0A000
+CREATE TABLE c (LIKE v);
+-- expect: 0A000
+CREATE TABLE c (a xid8);
+-- expect: 0A000
+CREATE TABLE c (a int) DISTRIBUTED BY (a int4_ops);
+-- expect: 0A000
+SELECT 'a' COLLATE "C" < 'b' COLLATE "POSIX";
 
 -- pg_temp is searched, and created in, where the search path names it.
 CREATE TABLE place AS SELECT 'permanent' AS name;

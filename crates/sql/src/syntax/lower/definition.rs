@@ -92,6 +92,10 @@ impl Lowering<'_> {
         content: TableContent,
     ) -> Result<Command> {
         refuse(on_commit == OnCommitAction::OncommitDeleteRows, "CREATE TABLE ... ON COMMIT DELETE ROWS")?;
+        if relation.relpersistence == "u" && relation.schemaname == "pg_temp" {
+            let message = "only temporary relations may be created in temporary schemas";
+            return Err(SqlError::new(model::SqlState::INVALID_TABLE_DEFINITION, message));
+        }
         Ok(Command::CreateTable(CreateTable {
             name: relation_name(relation),
             temporary: is_temporary(relation),
@@ -146,7 +150,10 @@ impl Lowering<'_> {
         refuse(!definition.fdwoptions.is_empty(), "OPTIONS")?;
         let name = definition.colname.clone();
         let conflict = |problem: &str| Err(syntax_error(format!("{problem} for column \"{}\"", definition.colname)));
-        let NamedType { ty, second_digits } = resolve(&type_name(required(&definition.type_name)?)?)?;
+        let written = type_name(required(&definition.type_name)?)?;
+        // In a cast this name stands for bigint, for the sake of `pg_xact_status`.
+        refuse(written.name == "xid8", "a column of type xid8")?;
+        let NamedType { ty, second_digits } = resolve(&written)?;
         if let Some(collate) = &definition.coll_clause {
             check_collation(&strings(&collate.collname)?)?;
             check_collatable(ty)?;

@@ -9,7 +9,9 @@ use plan::{FrameExclusion, FrameUnits};
 
 use super::{Kind, Lowering, builtin_name, contents, items, kind, malformed, non_empty, required, string, strings};
 use crate::scope::refuse;
-use crate::syntax::ast::{Access, Call, Expr, Frame, FrameBound, Literal, OrderKey, QuantifiedSet, TypeName, Window};
+use crate::syntax::ast::{
+    Access, Call, Expr, Frame, FrameBound, Literal, OrderKey, Over, QuantifiedSet, TypeName, Window,
+};
 use crate::syntax::syntax_error;
 use crate::type_name::{by_name, check_collation};
 
@@ -196,9 +198,10 @@ impl Lowering<'_> {
             lowered.within_group = std::mem::take(&mut lowered.order_by);
         }
         if let Some(over) = &call.over {
-            // The name is in one field for `OVER w`, and in another for `OVER (w)`.
-            let window = self.window(over)?;
-            lowered.over = Some(Window { base: non_empty(&over.name).or(window.base), ..window });
+            lowered.over = Some(match non_empty(&over.name) {
+                Some(name) => Over::Named(name),
+                None => Over::Defined(self.window(over)?),
+            });
         }
         Ok(Expr::Call(Box::new(lowered)))
     }

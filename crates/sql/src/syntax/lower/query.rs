@@ -195,6 +195,9 @@ impl Lowering<'_> {
                 self.mentions.relations.push((self.mention(&name, relation.location), takes_alias));
                 (FromSource::Named(name), &relation.alias)
             }
+            Kind::RangeSubselect(subquery) if subquery.alias.is_none() => {
+                return Err(syntax_error("subquery in FROM must have an alias"));
+            }
             Kind::RangeSubselect(subquery) => {
                 let query = Box::new(self.query(required(&subquery.subquery)?)?);
                 (FromSource::Subquery { query, lateral: subquery.lateral }, &subquery.alias)

@@ -1,7 +1,7 @@
 //! Statements about the session itself: transactions, settings, cursors and prepared statements.
 
 use grammar::raw::{self, Node, TransactionStmtKind, VariableSetKind};
-use model::{Result, SqlError, SqlState};
+use model::{Result, SqlError};
 
 use super::expression::type_name;
 use super::{Kind, Lowering, contents, malformed, options, required, value_text};
@@ -110,9 +110,8 @@ pub(super) fn discard(discard: &raw::DiscardStmt) -> Result<Statement> {
 pub(super) fn fetch(fetch: &raw::FetchStmt) -> Result<Fetch> {
     const ALL: i64 = i64::MAX;
     // FETCH 0 asks for the current row again.
-    if fetch.direction() != raw::FetchDirection::FetchForward || fetch.how_many <= 0 {
-        return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward"));
-    }
+    let is_forward = fetch.direction() == raw::FetchDirection::FetchForward && fetch.how_many > 0;
+    refuse(!is_forward, "moving a cursor in any way but forward")?;
     let rows = (fetch.how_many != ALL).then_some(fetch.how_many as u64);
     Ok(Fetch { cursor: fetch.portalname.clone(), rows, skip: fetch.ismove })
 }
