@@ -111,7 +111,11 @@ they are guarded, showed within a minute that windows, grouping sets, WITH, UPDA
 Two of the fuzzer's three open findings ([right answers](right-answers.md)) had no subquery in an expression at all. One side of a join had no
 row that could match, and the other side's phases ran first regardless, over 100 million rows or more. A site cannot skip them on its own, since
 other sites take part. So after such a build phase the sites tell each other, up and down the grid's tree, whether any has a row. One that has
-does not wait for the answer. That costs two small messages a segment for each such join, which has not been measured on a large cluster. A CTE that only the probe side reads is moved there, if the hash tables that are then held meanwhile are small.
+does not wait for the answer. A CTE that only the probe side reads is moved there, if the hash tables that are then held meanwhile are small.
+
+That costs two small messages a segment for each such join, even when nothing is skipped. On 16 segments of one busy machine, in a development
+build, a join of 100 groups with one row took 27 ms of processor time with `probe_side_skipping` and 24 ms without (the mean of 900 runs each).
+It has not been measured on a large cluster. Small plans are not exempt, because skipping also spares them errors that PostgreSQL does not raise.
 
 Moving those CTEs first gave wrong answers, which the fuzzer found before it was committed: the node that took the CTE's place at the top of the
 plan had its columns in another order.
@@ -137,7 +141,8 @@ to keep a row from the subquery, so the row did reach it. The generator's guard 
 - A correlated LIMIT under `<>`, or under two inequalities, still pairs each outer row with every inner row that matches. It needs a join that
   stops at its first match and returns it.
 - A subquery that PostgreSQL stops reading early can fail here on a later row. So can one whose guard is volatile, or has over 2,000 nodes.
-- A join whose *probe* side is empty still computes its build side.
+- A join whose *probe* side is empty still computes its build side. So `empty_join_over_a_cte.sql` depends on the planner's choice of sides,
+  and still times out under `ledgerline.force_motions`, which reverses that choice. The script turns that setting off.
 - NOT IN on several columns compares each row that has a NULL field with all rows of the other side.
 
 `subqueries.sql` and `unreached_subqueries.sql`, in `crates/cli/tests/sql/scripts`, compare the answers with PostgreSQL's.
