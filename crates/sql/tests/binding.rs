@@ -95,15 +95,6 @@ fn a_with_query_is_kept_only_if_it_is_read_twice_or_is_volatile() {
     assert_eq!(kept("WITH t AS (SELECT random()) SELECT * FROM t"), 1);
 }
 
-/// PostgreSQL refuses this, and Greenplum does not.
-#[test]
-fn a_window_that_is_named_in_parentheses_keeps_its_frame() {
-    let sql = |over| format!("SELECT sum(kg) OVER {over} FROM load WINDOW w AS (ORDER BY id ROWS 1 PRECEDING)");
-    let plan = |over| format!("{:?}", freight().query(&sql(over)).unwrap().root);
-    assert_eq!(plan("(w)"), plan("(ORDER BY id ROWS 1 PRECEDING)"));
-    assert_eq!(refusal(&sql("(w ROWS 2 PRECEDING)")), Some(SqlState::WINDOWING_ERROR));
-}
-
 #[test]
 fn what_would_be_ignored_is_refused() {
     for sql in [

@@ -280,8 +280,12 @@ impl Binder<'_> {
             });
             key_targets.extend(target.map(|target| (target, shown.clone())));
             replacements.push((key.clone(), shown.clone()));
-            let definition = key.as_column().and_then(|column| self.merged_columns.get(&column.id));
-            replacements.extend(definition.map(|definition| (definition.clone(), shown)));
+            if let Some(definition) = key.as_column().and_then(|column| self.merged_columns.get(&column.id)) {
+                if let Expr::Cast { input, to, .. } = definition {
+                    replacements.push((expr::coerce(Expr::clone(input), *to, Coercion::Explicit)?, shown.clone()));
+                }
+                replacements.push((definition.clone(), shown));
+            }
         }
         for (key, output) in keys.iter().zip(outputs) {
             for form in other_forms(key) {

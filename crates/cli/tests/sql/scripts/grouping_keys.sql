@@ -16,7 +16,8 @@ SELECT b / 3.0 AS x, b / 3.0 AS y FROM t WHERE b = 30 GROUP BY x, ROLLUP (y);
 -- A key that holds a subquery.
 SELECT abs(a + (SELECT max(a) FROM u)) FROM t GROUP BY a + (SELECT max(a) FROM u);
 SELECT a + (SELECT 1), -(a + (SELECT 1)), sum(a + (SELECT 1)) FROM t GROUP BY 1 HAVING a + (SELECT 1) > 2;
-SELECT a IN (TABLE u) AS known, NOT a IN (TABLE u), grouping(a IN (TABLE u)) FROM t GROUP BY ROLLUP (known);
+SELECT a IN (TABLE u) AS known, NOT a IN (TABLE u) FROM t GROUP BY known;
+SELECT a IN (TABLE u) AS known, grouping(a IN (TABLE u)) FROM t GROUP BY ROLLUP (known);
 SELECT count(*) FROM t GROUP BY (SELECT min(u.a) FROM u WHERE u.a > t.a) ORDER BY -(SELECT min(u.a) FROM u WHERE u.a > t.a);
 SELECT a + (SELECT 2) FROM t GROUP BY a + (SELECT 1);
 SELECT a + (SELECT count(*)) FROM t GROUP BY a + (SELECT count(*));
