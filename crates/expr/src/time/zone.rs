@@ -95,7 +95,7 @@ impl Zone {
             return Some(Zone::Fixed(minutes * MINUTE));
         }
         let (abbreviation, zone) = CHANGING_ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name))?;
-        Some(Zone::Abbreviation(abbreviation, DATABASE.get(zone).ok()?))
+        Some(Zone::Abbreviation(abbreviation, memory::on_the_house(|| DATABASE.get(zone)).ok()?))
     }
 
     pub fn named_or_abbreviated(name: &str) -> Result<Self> {
