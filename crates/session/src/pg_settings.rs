@@ -125,6 +125,22 @@ pub(crate) fn order_reads(statement: &mut Statement) -> Result<()> {
     if written.is_empty() || !names_passed_to("current_setting", root).iter().any(may_be_written) {
         return Ok(());
     }
+    // A WITH query is computed once, so if it holds every call, the rest of the statement does not matter.
+    let count_calls = |plan: &Logical| ["set_config", "current_setting"].map(|name| names_passed_to(name, plan).len());
+    let all_calls = count_calls(root);
+    let mut ordered = None;
+    root.visit_mut(&mut |node| {
+        if let Logical::With { definition, .. } = node
+            && count_calls(definition) == all_calls
+            && definition.free_columns().is_empty()
+        {
+            ordered = Some(order_reads_of_one_row(definition));
+        }
+    });
+    ordered.unwrap_or_else(|| order_reads_of_one_row(root))
+}
+
+fn order_reads_of_one_row(root: &mut Logical) -> Result<()> {
     let unsupported = || SqlError::unsupported("calling set_config and current_setting for the rows of a relation");
     let mut node = root;
     while let Logical::Project { input, exprs } = node {

@@ -145,7 +145,7 @@ fn deep_or_exploding_statements_are_refused_without_exhausting_stack_or_memory()
         format!("SELECT rank() OVER (ORDER BY 1{})", " + 1".repeat(90_000)),
         nest("", " EXCEPT SELECT 1", 10_000),
         nest("(", "::int BETWEEN 1 AND 2)", 60),
-        format!("SELECT 1 FROM load{}", ", (SELECT)".repeat(10_000)),
+        format!("SELECT 1 FROM load{}", (0..10_000).map(|n| format!(", (SELECT) t{n}")).collect::<String>()),
     ] {
         assert_eq!(refusal(&sql), Some(SqlState::STATEMENT_TOO_COMPLEX), "{}", &sql[..40]);
     }

@@ -39,6 +39,23 @@ fn windowing_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::WINDOWING_ERROR, message)
 }
 
+fn offsets(frame: &ast::Frame) -> impl Iterator<Item = &ast::Expr> {
+    [&frame.start, &frame.end].into_iter().filter_map(|bound| match bound {
+        ast::FrameBound::Preceding(offset) | ast::FrameBound::Following(offset) => Some(offset),
+        ast::FrameBound::CurrentRow | ast::FrameBound::Unbounded => None,
+    })
+}
+
+fn check_sort_keys(frame: &ast::Frame, count: usize) -> Result<()> {
+    match frame.units {
+        FrameUnits::Groups if count == 0 => Err(windowing_error("GROUPS mode requires an ORDER BY clause")),
+        FrameUnits::Range if count != 1 && offsets(frame).next().is_some() => {
+            Err(windowing_error("RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column"))
+        }
+        _ => Ok(()),
+    }
+}
+
 impl Binder<'_> {
     pub fn define_windows(&mut self, definitions: &[(String, ast::Window)]) -> Result<()> {
         for (name, definition) in definitions {
@@ -47,14 +64,17 @@ impl Binder<'_> {
             }
             let window = self.inherit(definition)?;
             // A mistake in a definition is reported before one in a call, and even if there is no call.
-            for bound in window.frame.iter().flat_map(|frame| [&frame.start, &frame.end]) {
-                if let ast::FrameBound::Preceding(offset) | ast::FrameBound::Following(offset) = bound {
-                    self.without_variables(Clause::WindowDefinition, offset)?;
-                }
+            if let Some(frame) = &window.frame {
+                self.check_frame(frame, window.order_by.len())?;
             }
             self.level().named_windows.push((name.clone(), window));
         }
         Ok(())
+    }
+
+    fn check_frame(&mut self, frame: &ast::Frame, sort_keys: usize) -> Result<()> {
+        check_sort_keys(frame, sort_keys)?;
+        offsets(frame).try_for_each(|offset| self.without_variables(Clause::WindowDefinition, offset).map(drop))
     }
 
     fn named_window(&mut self, name: &str) -> Result<ast::Window> {
@@ -177,9 +197,7 @@ impl Binder<'_> {
 
     fn frame(&mut self, frame: &ast::Frame, order_by: &mut [SortKey]) -> Result<Frame> {
         let &ast::Frame { units, ref start, ref end, exclusion } = frame;
-        if units == FrameUnits::Groups && order_by.is_empty() {
-            return Err(windowing_error("GROUPS mode requires an ORDER BY clause"));
-        }
+        check_sort_keys(frame, order_by.len())?;
         let mut bind = |bound: &ast::FrameBound, which: &str| match bound {
             ast::FrameBound::CurrentRow => Ok(FrameBound::CurrentRow),
             ast::FrameBound::Unbounded => Ok(FrameBound::Unbounded),
@@ -189,9 +207,6 @@ impl Binder<'_> {
                     (FrameUnits::Range, [key]) => {
                         self.range_bound(key, offset, is_before, which).map(FrameBound::Value)
                     }
-                    (FrameUnits::Range, _) => Err(windowing_error(
-                        "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column",
-                    )),
                     _ => {
                         let count = self.count(Clause::WindowDefinition, offset)?;
                         let count = self.frame_offset(&count, which)?.as_int().unwrap_or(0) as i64;
