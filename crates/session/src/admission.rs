@@ -10,6 +10,7 @@
 //! locks, so loads go first, and room for one like the last is kept free. Long queries are sorted into classes by their
 //! work, each class four times the last, and a few of each class run at once: enough to keep the processors busy, and
 //! few enough to spill little. So a query waits only for others of its own size, and first come is first served.
+//! One that holds a lock for which others are waiting goes first in its lane, since they would all wait with it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,6 +27,8 @@ const CLASS_RATIO: u128 = 4;
 const RUNNING_IN_A_CLASS: usize = 4;
 /// A query that has run this many times longer than its work was misjudged, and moves up out of its class.
 const OVERSTAY: u32 = 16;
+/// A query that blocks others does not pass one that came this many arrivals before it, which could otherwise starve.
+const MOST_PASSED: u64 = 1000;
 const RECHECK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +38,8 @@ pub(crate) struct Demand {
     pub work: Duration,
     /// Whether it is a COPY FROM, which goes at the pace of its client or of the disks that hold its files.
     pub is_load: bool,
+    /// Whether another transaction is waiting for a lock that this query's transaction holds.
+    pub blocks_others: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +85,11 @@ impl<T> Queue<T> {
     /// Starts the first query whose turn it is. If that lacks only memory, none may pass it, or a large one would starve.
     fn start_next(&mut self, now: Instant) -> Option<T> {
         let first_in = |lane: Lane| {
-            self.waiting.iter().find(|(_, (demand, _))| self.lane(demand) == lane && self.has_turn(demand, now))
+            let mut due =
+                self.waiting.iter().filter(|(_, (demand, _))| self.lane(demand) == lane && self.has_turn(demand, now));
+            let first = due.next()?;
+            let mut near = std::iter::once(first).chain(due).take_while(|(place, _)| *place - first.0 <= MOST_PASSED);
+            Some(near.find(|(_, (demand, _))| demand.blocks_others).unwrap_or(first))
         };
         let firsts = [first_in(Lane::Short), first_in(Lane::Load).or_else(|| first_in(Lane::Long))];
         let (&place, _) = firsts.into_iter().flatten().find(|(_, (demand, _))| self.has_memory(demand))?;
@@ -108,7 +117,7 @@ impl<T> Queue<T> {
                 let class_now = |(other, since): &(Demand, Instant)| class(other.work.max((now - *since) / OVERSTAY));
                 let peers = self.running_in(Lane::Long).filter(|running| class_now(running) == class(demand.work));
                 // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
-                peers.count() < RUNNING_IN_A_CLASS
+                (demand.blocks_others || peers.count() < RUNNING_IN_A_CLASS)
                     && self.held_by(Lane::Load) + demand.memory.minimum <= self.main_pool()
             }
         }
@@ -203,7 +212,12 @@ mod tests {
     use super::*;
 
     fn demand(minimum: usize, work_ms: u64) -> Demand {
-        Demand { memory: MemoryNeed { minimum, wanted: minimum }, work: Duration::from_millis(work_ms), is_load: false }
+        Demand {
+            memory: MemoryNeed { minimum, wanted: minimum },
+            work: Duration::from_millis(work_ms),
+            is_load: false,
+            blocks_others: false,
+        }
     }
 
     fn queue_of(demands: &[(Demand, &'static str)]) -> Queue<&'static str> {
@@ -251,6 +265,26 @@ mod tests {
         assert_eq!(started(&mut queue, Instant::now()), ["long", "long"]);
         queue.join(load, "next load");
         assert_eq!(started(&mut queue, Instant::now()), ["next load"]);
+    }
+
+    #[test]
+    fn a_query_that_blocks_others_goes_first_but_cannot_starve_a_large_one() {
+        let update = Demand { blocks_others: true, ..demand(30, 1000) };
+        let mut queue = queue_of(&[(demand(70, 1000), "large")]);
+        for _ in 0..MOST_PASSED {
+            let place = queue.join(update, "update");
+            assert_eq!(started(&mut queue, Instant::now()), ["update"]);
+            queue.leave(place);
+        }
+        queue.join(update, "update");
+        assert_eq!(started(&mut queue, Instant::now()), ["large"]);
+    }
+
+    #[test]
+    fn a_short_query_that_blocks_others_passes_the_short_ones_that_wait() {
+        let mut queue = queue_of(&[(demand(10, 1), "lookup"); 10]);
+        queue.join(Demand { blocks_others: true, ..demand(10, 1) }, "update");
+        assert_eq!(started(&mut queue, Instant::now()), ["update", "lookup"]);
     }
 
     #[test]
