@@ -105,16 +105,31 @@ sizes, statistics, locks, settings or the version are excused now. The other 417
 **Safety.** The suites run shell commands and load C functions. Backslash commands are only read, only listed kinds of statement are sent, and PostgreSQL's role has no privileges.
 That last costs 485 statements. Roles and grants are not run at all, nor the 261 statements that need a variable from `\gset`.
 
-| Of 150,335 statements | 2ae11d2 | After the fixes to types, functions and sessions |
-| --- | ---: | ---: |
-| different rows, with the four ties | 105 | 18 |
-| different names, types or tag | 116 | 81 |
-| answered where PostgreSQL fails | 173 | 139 |
-| blames a query that PostgreSQL answers | 1,002 | 629 |
-| another SQLSTATE | 1,672 | 1,600 |
-| internal error | 6 | 6 |
+| Of 150,335 statements | 2ae11d2 | After the fixes to types, functions and sessions | With PostgreSQL's grammar | After the fixes to the binder |
+| --- | ---: | ---: | ---: | ---: |
+| different rows, with the four ties | 105 | 18 | 15 | 0 |
+| different names, types or tag | 116 | 81 | 44 | 42 |
+| answered where PostgreSQL fails | 173 | 139 | 1,956 | 30 |
+| blames a query that PostgreSQL answers | 1,002 | 629 | 144 | 59 |
+| another SQLSTATE | 1,672 | 1,600 | 183 | 51 |
+| internal error | 6 | 6 | 6 | 0 |
 
-Most of the fall in the fourth row is honesty and not function: JSON's operators, for one, now give 0A000. Most of what remains lies in the parser and binder.
+Most of the fall in the fourth row is honesty and not function: JSON's operators, for one, now give 0A000.
+Only the last column's runner shuffles subqueries, so the ties left the first row without a change to Ledgerline. That runner also reports 421 differences
+in the catalogs' rows, which the others excused and this table leaves out. Those and the 42 types are **not mended**.
+
+### Mending the binder
+
+- **`OVER (w)` on a window with a frame** is the 1,956. Greenplum takes it and PostgreSQL does not. We first followed Greenplum, and now follow PostgreSQL, which is the reference.
+  The price is that some 1,900 of Cloudberry's window queries compare only an error.
+- **A grouping key is an expression and an output**, not an expression alone. Two outputs with one expression can be in different grouping sets.
+- **A key that holds a subquery** was not recognised inside a larger expression, because each copy of the subquery is bound to a column of its own.
+  Comparing plans would need an equality that ignores column ids. Instead the keys' syntax is noted first, and such a key is bound once. So `t.a + (SELECT 1)` still
+  does not match `a + (SELECT 1)`, and gets 42803. The fuzzer now generates such keys.
+- **A chain of UNIONs** was typed all at once. PostgreSQL goes pair by pair, which changes values too: an integer that meets a `real` and then a double is rounded.
+  A node for each pair would make a chain of 10,000 too deep, so a new node begins only where a type changes.
+- **The collation POSIX** is refused. It sorts as C does, but PostgreSQL fails when the two meet, and tracking collations only to fail seemed the worse choice.
+- **The catalogs' types** could be refused as outputs, but then so would `SELECT * FROM pg_class` be. They need to become types of their own.
 
 ### Mending the class
 
