@@ -29,16 +29,18 @@ use crate::{HeldLocks, Leader};
 const REPREPARE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The transactions of this term that may yet commit.
-#[derive(Default)]
 pub struct OpenSet(Mutex<Sequences>);
 
-#[derive(Default)]
 struct Sequences {
     next: u64,
     open: BTreeSet<u64>,
 }
 
 impl OpenSet {
+    pub fn starting_at(first: TxnId) -> OpenSet {
+        OpenSet(Mutex::new(Sequences { next: first.sequence, open: BTreeSet::new() }))
+    }
+
     pub fn note(&self, term: Term) -> OpenTransactions {
         let sequences = self.0.lock();
         OpenTransactions { term, next: sequences.next, sequences: sequences.open.iter().copied().collect() }
@@ -70,6 +72,11 @@ impl Leader {
     /// Whether another transaction is waiting for a lock that this one holds.
     pub fn blocks_others(&self, txn: TxnId) -> bool {
         self.locks.blocks_others(txn)
+    }
+
+    /// The transaction that began after `count` others of its term.
+    pub fn txn_id(&self, term: Term, count: u64) -> TxnId {
+        TxnId::new(term, self.applied().state.term_record(term).map_or(0, |record| record.nonce), count)
     }
 
     /// What became of a transaction of any term. `None` if no such transaction has begun yet.
@@ -168,6 +175,11 @@ impl Transaction {
                 storages: changes.storages.clone(),
                 catalog: changes.catalog.clone(),
             };
+            if leader.heartbeats.copy_ahead().is_some()
+                && let Some(lost_commits) = leader.confirm_and_check_log().await?
+            {
+                return Err(lost_commits);
+            }
             self.is_in_doubt = true;
             let mut proposal = std::pin::pin!(leader.log.propose(self.id.term, vec![Command::Commit(record)]));
             let outcomes = match leader.while_in_office(async { Ok(proposal.as_mut().await) }).await {
