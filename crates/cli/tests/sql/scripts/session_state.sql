@@ -52,6 +52,7 @@ SELECT current_setting('app.step') AS before, set_config('app.step', 'b', false)
 SELECT set_config('app.step', current_setting('app.step') || 'c', false) || current_setting('app.step');
 SELECT set_config('app.fresh', 'x', true), current_setting('app.fresh');
 SELECT current_setting('app.step'), x FROM (SELECT set_config('app.step', 'd', false) AS x) s;
+WITH step AS (SELECT set_config('app.step', current_setting('app.step') || 'e', false) AS x) SELECT x FROM step, kept;
 SELECT set_config('app.other', n::text, false), current_setting('app.step') FROM kept;
 -- expect: 0A000
 SELECT set_config('app.step', n::text, false), current_setting('app.step') FROM kept;
