@@ -198,6 +198,7 @@ impl Binder<'_> {
             let target = targets.exprs.iter().position(|target| *target == expr);
             return self.check_key(Key { expr, target });
         };
+        self.record_output(item, output);
         targets.settle_type(output)?;
         self.check_key(Key { expr: targets.exprs[output].clone(), target: Some(output) })
     }
