@@ -124,7 +124,7 @@ in the catalogs' rows, which the others excused and this table leaves out. Those
   The price is that some 1,900 of Cloudberry's window queries compare only an error.
 - **A grouping key is an expression and an output**, not an expression alone. Two outputs with one expression can be in different grouping sets.
 - **A key that holds a subquery** was not recognised inside a larger expression, because each copy of the subquery is bound to a column of its own.
-  Comparing plans would need an equality that ignores column ids. Instead the keys' syntax is noted first, and such a key is bound once. So `t.a + (SELECT 1)` still
+  Comparing plans would need an equality that ignores column ids. Instead the keys' syntax is noted first, and every copy takes the first one's value. So `t.a + (SELECT 1)` still
   does not match `a + (SELECT 1)`, and gets 42803. The fuzzer now generates such keys.
 - **A chain of UNIONs** was typed all at once. PostgreSQL goes pair by pair, which changes values too: an integer that meets a `real` and then a double is rounded.
   A node for each pair would make a chain of 10,000 too deep, so a new node begins only where a type changes.

@@ -60,11 +60,10 @@ fn integer(value: usize) -> Expr {
 }
 
 /// A key of GROUP BY as it was written. Equal subqueries are bound to different columns, so a key that holds one is
-/// bound only once, and is recognised elsewhere in its query by its syntax.
+/// recognised elsewhere in its query by its syntax.
 pub(crate) struct WrittenKey {
     syntax: ast::Expr,
-    /// Its value, and the levels of the columns that it names.
-    bound: Option<(Expr, Vec<usize>)>,
+    value: Option<Expr>,
 }
 
 impl Binder<'_> {
@@ -94,27 +93,19 @@ impl Binder<'_> {
             };
             let syntax = output.map_or(key, |output| &output.expr);
             if !matches!(syntax, ast::Expr::Column(_) | ast::Expr::Literal(_)) {
-                self.level().written_keys.push(WrittenKey { syntax: syntax.clone(), bound: None });
+                self.level().written_keys.push(WrittenKey { syntax: syntax.clone(), value: None });
             }
         }
     }
 
-    /// Binds an expression, unless it is a key with a subquery that has been bound already.
-    pub fn sharing_keys(&mut self, node: &ast::Expr, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
-        let position =
-            self.levels.last().and_then(|level| level.written_keys.iter().position(|key| key.syntax == *node));
-        let Some(position) = position else { return bind(self) };
-        if let Some((value, levels)) = self.level().written_keys[position].bound.clone() {
-            self.referenced_levels.extend(levels);
-            return self.copy_of(&value);
+    /// Gives every copy of a key that holds a subquery the value of the first. The others are bound all the same,
+    /// since output names and stored definitions are made from what binding notes about each node.
+    pub fn sharing_keys(&mut self, node: &ast::Expr, value: Expr) -> Expr {
+        let keys = self.levels.last().map_or(&[][..], |level| &level.written_keys);
+        match keys.iter().position(|key| key.syntax == *node) {
+            Some(key) if self.has_deferred(&value) => self.level().written_keys[key].value.get_or_insert(value).clone(),
+            _ => value,
         }
-        let first_reference = self.referenced_levels.len();
-        let value = bind(self)?;
-        if self.has_deferred(&value) {
-            let levels = self.referenced_levels[first_reference..].iter().copied().unique().collect();
-            self.level().written_keys[position].bound = Some((value.clone(), levels));
-        }
-        Ok(value)
     }
 
     fn is_input_column(&mut self, item: &ast::Expr) -> bool {

@@ -89,8 +89,8 @@ pub(crate) fn unify_in_place(construct: &str, mut exprs: Vec<&mut Expr>) -> Resu
 
 impl Binder<'_> {
     pub fn scalar(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        let bind = |binder: &mut Self| binder.record_scalar(expr, |binder| binder.scalar_node(expr));
-        self.nested(|binder| binder.sharing_keys(expr, bind))
+        let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))?;
+        Ok(self.sharing_keys(expr, value))
     }
 
     pub fn scalars<'e>(&mut self, exprs: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Vec<Expr>> {

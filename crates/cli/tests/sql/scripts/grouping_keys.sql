@@ -19,6 +19,7 @@ SELECT a + (SELECT 1), -(a + (SELECT 1)), sum(a + (SELECT 1)) FROM t GROUP BY 1 
 SELECT a IN (TABLE u) AS known, NOT a IN (TABLE u) FROM t GROUP BY known;
 SELECT a IN (TABLE u) AS known, grouping(a IN (TABLE u)) FROM t GROUP BY ROLLUP (known);
 SELECT count(*) FROM t GROUP BY (SELECT min(u.a) FROM u WHERE u.a > t.a) ORDER BY -(SELECT min(u.a) FROM u WHERE u.a > t.a);
+SELECT (SELECT max(a) FROM u), (SELECT max(a) FROM u), count(*) FROM t GROUP BY 1;
 SELECT a + (SELECT 2) FROM t GROUP BY a + (SELECT 1);
 SELECT a + (SELECT count(*)) FROM t GROUP BY a + (SELECT count(*));
 SELECT (SELECT count(a)) + 1 FROM t GROUP BY (SELECT count(a));
