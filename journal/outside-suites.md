@@ -128,7 +128,8 @@ in the catalogs' rows, which the others excused and this table leaves out. Those
   does not match `a + (SELECT 1)`, and gets 42803. The fuzzer now generates such keys.
 - **A chain of UNIONs** was typed all at once. PostgreSQL goes pair by pair, which changes values too: an integer that meets a `real` and then a double is rounded.
   A node for each pair would make a chain of 10,000 too deep, so a new node begins only where a type changes.
-- **The collation POSIX** is refused. It sorts as C does, but PostgreSQL fails when the two meet, and tracking collations only to fail seemed the worse choice.
+- **The collation POSIX, a subquery in FROM without an alias and `VACUUM (PARALLEL n)`** were refused when the last column was counted, because PostgreSQL 15 fails on some
+  or all of their uses. That broke working queries and corrected no answer, so they are accepted again, and the 30 is now somewhat higher.
 - **The catalogs' types** could be refused as outputs, but then so would `SELECT * FROM pg_class` be. They need to become types of their own.
 
 ### Mending the class

@@ -87,11 +87,10 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
     Ok(NamedType { ty, second_digits })
 }
 
-/// Text is always compared as bytes, so only names for that are accepted. PostgreSQL takes "POSIX" for a collation
-/// that conflicts with "C", and nothing here tracks which of them a value has.
+/// Text is always compared as bytes, so only the names for that are accepted.
 pub(crate) fn check_collation(name: &[String]) -> Result<()> {
     match name.last().map(String::as_str) {
-        Some("C" | "default" | "ucs_basic") => Ok(()),
+        Some("C" | "POSIX" | "default" | "ucs_basic") => Ok(()),
         _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join(".")))),
     }
 }

@@ -95,6 +95,14 @@ fn a_with_query_is_kept_only_if_it_is_read_twice_or_is_volatile() {
     assert_eq!(kept("WITH t AS (SELECT random()) SELECT * FROM t"), 1);
 }
 
+/// PostgreSQL 15 refuses the first, and 16 does not.
+#[test]
+fn what_changes_no_answer_is_accepted() {
+    for sql in ["SELECT * FROM (SELECT id FROM load), (VALUES (1))", "VACUUM (PARALLEL 2) load"] {
+        assert_eq!(refusal(sql), None, "{sql}");
+    }
+}
+
 #[test]
 fn what_would_be_ignored_is_refused() {
     for sql in [
@@ -145,7 +153,7 @@ fn deep_or_exploding_statements_are_refused_without_exhausting_stack_or_memory()
         format!("SELECT rank() OVER (ORDER BY 1{})", " + 1".repeat(90_000)),
         nest("", " EXCEPT SELECT 1", 10_000),
         nest("(", "::int BETWEEN 1 AND 2)", 60),
-        format!("SELECT 1 FROM load{}", (0..10_000).map(|n| format!(", (SELECT) t{n}")).collect::<String>()),
+        format!("SELECT 1 FROM load{}", ", (SELECT)".repeat(10_000)),
     ] {
         assert_eq!(refusal(&sql), Some(SqlState::STATEMENT_TOO_COMPLEX), "{}", &sql[..40]);
     }

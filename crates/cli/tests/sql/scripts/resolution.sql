@@ -33,7 +33,6 @@ ANALYZE t (nope);
 ANALYZE t (a, a);
 ANALYZE (full) t;
 ANALYZE t (a);
-SELECT * FROM (SELECT 1);
 SELECT sum(b) OVER w FROM t WINDOW w AS (ORDER BY b ROWS 1 PRECEDING);
 SELECT sum(b) OVER (w) FROM t WINDOW w AS (ORDER BY b ROWS 1 PRECEDING);
 SELECT sum(b) OVER (w) FROM t WINDOW w AS (ORDER BY b ROWS a PRECEDING);
@@ -51,8 +50,9 @@ CREATE TABLE c (LIKE v);
 CREATE TABLE c (a xid8);
 -- expect: 0A000
 CREATE TABLE c (a int) DISTRIBUTED BY (a int4_ops);
+SELECT 'a' < 'B' COLLATE "POSIX";
 -- expect: 0A000
-SELECT 'a' COLLATE "C" < 'b' COLLATE "POSIX";
+SELECT 'a' < 'B' COLLATE "en_US";
 
 -- pg_temp is searched, and created in, where the search path names it.
 CREATE TABLE place AS SELECT 'permanent' AS name;

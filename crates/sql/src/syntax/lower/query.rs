@@ -212,9 +212,6 @@ impl Lowering<'_> {
     pub(super) fn table_reference(&mut self, node: &Node) -> Result<FromItem> {
         let (source, given) = match kind(node)? {
             Kind::RangeVar(relation) => (FromSource::Named(relation_name(relation)), &relation.alias),
-            Kind::RangeSubselect(subquery) if subquery.alias.is_none() => {
-                return Err(syntax_error("subquery in FROM must have an alias"));
-            }
             Kind::RangeSubselect(subquery) => {
                 let query = Box::new(self.query(required(&subquery.subquery)?)?);
                 (FromSource::Subquery { query, lateral: subquery.lateral }, &subquery.alias)

@@ -113,8 +113,7 @@ pub(super) fn vacuum(vacuum: &raw::VacuumStmt) -> Result<Command> {
             "full" => is_full = value.boolean(&name)?,
             "process_toast" => processes_toast = value.boolean(&name)?,
             "freeze" | "disable_page_skipping" | "truncate" => drop(value.boolean(&name)?),
-            "index_cleanup" => {}
-            "parallel" => refuse(!matches!(&value, OptionValue::One(count) if count == "0"), "VACUUM with workers")?,
+            "index_cleanup" | "parallel" => {}
             _ => return unrecognized(&name),
         }
     }
