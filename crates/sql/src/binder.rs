@@ -285,13 +285,15 @@ impl<'a> Binder<'a> {
             }
             Parameters::Types(types) => {
                 self.inferred_types.resize(self.inferred_types.len().max(index + 1), Type::Unknown);
-                Ok(Expr::Parameter(index as u16 + 1, types.get(index).copied().unwrap_or(Type::Unknown)))
+                let given = types.get(index).copied().filter(|ty| *ty != Type::Unknown);
+                let inferred = Some(self.inferred_types[index]).filter(|ty| *ty != Type::Text);
+                Ok(Expr::Parameter(index as u16 + 1, given.or(inferred).unwrap_or(Type::Unknown)))
             }
         }
     }
 
     /// Notes the types that parameters took. Text is what one takes for want of a context, so any other type wins.
-    fn infer_from(&mut self, expr: &Expr) {
+    pub fn infer_from(&mut self, expr: &Expr) {
         expr.visit(&mut |part| {
             if let Expr::Parameter(number, ty) = part
                 && let inferred @ (Type::Unknown | Type::Text) = &mut self.inferred_types[usize::from(*number) - 1]

@@ -95,6 +95,7 @@ impl Binder<'_> {
 
     fn output(&mut self, item: &ast::Expr, position: usize) -> Result<Expr> {
         let bound = self.scalar(item)?;
+        self.infer_from(&bound);
         if self.has_deferred(&bound) {
             self.level().outputs_with_subqueries.push((item.clone(), position));
         }

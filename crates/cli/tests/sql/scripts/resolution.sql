@@ -54,6 +54,10 @@ SELECT 'a' < 'B' COLLATE "POSIX";
 -- expect: 0A000
 SELECT 'a' < 'B' COLLATE "en_US";
 
+-- A parameter keeps the type that an earlier output gave it.
+PREPARE shifted AS SELECT f, g FROM (SELECT a + $1 AS f, $1 AS g FROM t) s WHERE g > 1;
+EXECUTE shifted(2);
+
 -- pg_temp is searched, and created in, where the search path names it.
 CREATE TABLE place AS SELECT 'permanent' AS name;
 CREATE TEMP TABLE place AS SELECT 'temporary' AS name;
