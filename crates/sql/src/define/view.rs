@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use model::catalog::{Relation, TableColumn, View};
-use model::{ColumnNumber, Result, SqlError, SqlState, Value};
+use model::{ColumnNumber, Result, SqlError, SqlState, Type, Value};
 
 use crate::Statement;
 use crate::binder::Binder;
@@ -50,8 +50,9 @@ impl Binder<'_> {
             Some(Relation::Table(_)) => return Err(wrong_kind(&name, "view")),
             Some(Relation::View(old)) => {
                 self.require_owner(old.id)?;
-                self.check_replacement(&old, &fields)?;
                 let new = view(old.id);
+                self.check_replacement(&old, &fields)?;
+                check_same_digits(&old, &new)?;
                 // This fails if the view would now read itself.
                 self.for_stored_text().expand_view(&new)?;
                 refuse(self.depends_on_itself(&new), "a view that depends on itself through a regclass")?;
@@ -90,4 +91,15 @@ impl Binder<'_> {
         }
         Ok(())
     }
+}
+
+/// Only limits that both views declare are compared, since PostgreSQL keeps them through more expressions than we do.
+fn check_same_digits(old: &View, new: &View) -> Result<()> {
+    for (old, new) in old.columns.iter().zip(&new.columns) {
+        if matches!((old.ty, new.ty), (Type::Decimal { .. }, Type::Decimal { .. })) && old.ty != new.ty {
+            let message = format!("cannot change the precision or scale of view column \"{}\"", old.name);
+            return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
+    }
+    Ok(())
 }

@@ -3,7 +3,7 @@
 //! Each definition is bound once, and each use becomes a `CteScan`. When the query that they belong to is complete,
 //! their uses have been counted: one used once takes the place of its scan, so that the planner can see through it.
 
-use expr::Column;
+use expr::{Column, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type};
 use plan::logical::{CteId, JoinKind, Logical};
@@ -162,6 +162,14 @@ impl Binder<'_> {
                 );
                 return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message)
                     .hint("Cast the output of the non-recursive term to the correct type."));
+            }
+        }
+        let declares_digits =
+            |output: &Expr| matches!(output.ty(), Type::Decimal { .. }) && self.declared_places.contains_key(output);
+        for ((column, first), (_, later)) in seed.outputs.iter().zip(&step.outputs) {
+            if declares_digits(first) && declares_digits(later) && first.ty() != later.ty() {
+                let message = format!("recursive query \"{name}\" changes the precision or scale of \"{column}\"");
+                return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
             }
         }
         let boxed = |(plan, columns): (Logical, Vec<Column>)| (Box::new(plan), columns);

@@ -58,6 +58,13 @@ SELECT 'a' < 'B' COLLATE "en_US";
 PREPARE shifted AS SELECT f, g FROM (SELECT a + $1 AS f, $1 AS g FROM t) s WHERE g > 1;
 EXECUTE shifted(2);
 
+-- Neither a replaced view nor a recursive query may declare other digits.
+CREATE VIEW money AS SELECT b::numeric(10, 1) FROM t;
+CREATE OR REPLACE VIEW money AS SELECT b::numeric(10, 2) FROM t;
+CREATE OR REPLACE VIEW money AS SELECT b::numeric(10, 1) FROM t UNION ALL SELECT a::numeric(10, 1) FROM t;
+WITH RECURSIVE r(n) AS (SELECT 1::numeric(3, 0) UNION ALL SELECT (n + 1)::numeric(5, 1) FROM r WHERE n < 3) TABLE r;
+WITH RECURSIVE r(n) AS (SELECT 1::numeric(5, 1) UNION ALL SELECT (n + 1)::numeric(5, 1) FROM r WHERE n < 3) TABLE r;
+
 -- pg_temp is searched, and created in, where the search path names it.
 CREATE TABLE place AS SELECT 'permanent' AS name;
 CREATE TEMP TABLE place AS SELECT 'temporary' AS name;
