@@ -162,10 +162,14 @@ fn storage_options(reader: &mut Reader, _: &mut Extensions) -> Result<()> {
     reader.next()?;
     let option = |reader: &mut Reader| {
         let name = reader.identifier()?;
+        let mut is_off = false;
         if reader.eat("=") {
             reader.eat("-");
-            reader.next()?;
+            let value = reader.next()?;
+            let value = reader.text.sql[value.range()].trim_matches(['\'', '"']).to_lowercase();
+            is_off = matches!(value.as_str(), "false" | "off" | "0");
         }
+        crate::scope::refuse(name == "oids" && !is_off, "a table WITH OIDS")?;
         if STORAGE_OPTIONS.contains(&name.as_str()) {
             return Ok(());
         }
