@@ -336,10 +336,7 @@ impl Binder<'_> {
             |part: &Expr| grouped.replacements.iter().find(|(key, _)| key == part).map(|(_, new)| new.clone());
         for expr in exprs {
             // `GROUP BY 1` may name a constant. Others that happen to equal it are not keys.
-            match replacement(expr) {
-                Some(whole) => *expr = whole,
-                None => expr.replace(&mut |part| replacement(part).filter(|_| !matches!(part, Expr::Literal(..)))),
-            }
+            expr.replace(&mut |part| replacement(part).filter(|_| !matches!(part, Expr::Literal(..))));
             for id in expr.columns() {
                 if grouped.lost.contains(&id)
                     && let Some(mut value) = self.merged_columns.get(&id).cloned()

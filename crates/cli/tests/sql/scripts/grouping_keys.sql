@@ -11,6 +11,7 @@ SELECT a + 1 AS x, a + 1 AS y, count(*) FROM t GROUP BY y, CUBE (x);
 SELECT s AS x, s AS y, s || '!' FROM t GROUP BY GROUPING SETS ((2), (1));
 SELECT a AS x, a AS y, count(*) FROM t GROUP BY ROLLUP (a);
 SELECT a AS x, a AS y, count(*) FROM t GROUP BY 1, 2;
+SELECT 1 AS x, 1 AS y, count(*) FROM t GROUP BY ROLLUP (1), a;
 SELECT b / 3.0 AS x, b / 3.0 AS y FROM t WHERE b = 30 GROUP BY x, ROLLUP (y);
 
 -- A key that holds a subquery.
