@@ -276,11 +276,13 @@ impl Binder<'_> {
                 if let Expr::Cast { input, to, .. } = definition {
                     replacements.push((expr::coerce(Expr::clone(input), *to, Coercion::Explicit)?, shown.clone()));
                 }
-                replacements.push((definition.clone(), shown));
+                if !is_widened_key(definition, &keys) {
+                    replacements.push((definition.clone(), shown));
+                }
             }
         }
         for (key, output) in keys.iter().zip(outputs) {
-            for form in other_forms(key) {
+            for form in other_forms(key).into_iter().filter(|form| !is_widened_key(form, &keys)) {
                 let value = expr::coerce(output.into(), form.ty(), Coercion::Explicit)?;
                 replacements.push((form, value));
             }
@@ -392,6 +394,19 @@ fn other_forms(key: &Expr) -> Vec<Expr> {
     }
     forms.retain(|form| form != key && !form.columns().is_empty());
     forms
+}
+
+/// Whether this is a key under a cast that we add for an operator, and PostgreSQL does not because its operators take
+/// both types. It then stands for that key, even if another key spells out the cast.
+fn is_widened_key(expr: &Expr, keys: &[Expr]) -> bool {
+    let Expr::Cast { input, to, .. } = expr else { return false };
+    let has_mixed_operators = matches!(
+        (input.ty(), to),
+        (Type::Int2 | Type::Int4, Type::Int4 | Type::Int8)
+            | (Type::Float4, Type::Float8)
+            | (Type::Date | Type::Timestamp, Type::Timestamp | Type::TimestampTz)
+    );
+    has_mixed_operators && keys.contains(input)
 }
 
 /// `GROUPING(args)`: a bit for each argument, set where the row's set leaves it out.

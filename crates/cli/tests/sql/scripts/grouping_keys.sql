@@ -30,6 +30,8 @@ SELECT a FROM t LEFT JOIN u USING (a) GROUP BY t.a;
 SELECT a, count(*) FROM t FULL JOIN u USING (a) GROUP BY ROLLUP (t.a, u.a);
 SELECT a FROM t FULL JOIN u USING (a) GROUP BY t.a;
 SELECT t.a::bigint FROM t LEFT JOIN u USING (a) GROUP BY a;
+SELECT a, t.a = u.a FROM t LEFT JOIN u USING (a) GROUP BY GROUPING SETS ((1), (t.a, u.a));
+SELECT a::bigint, a + 1::bigint FROM t GROUP BY GROUPING SETS ((1), (t.a));
 
 -- The fraction of a percentile is one value for a group.
 SELECT percentile_cont(b / 100.0) WITHIN GROUP (ORDER BY a) FROM t;
