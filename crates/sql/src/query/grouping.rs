@@ -63,7 +63,8 @@ fn integer(value: usize) -> Expr {
 /// recognised elsewhere in its query by its syntax.
 pub(crate) struct WrittenKey {
     syntax: ast::Expr,
-    value: Option<Expr>,
+    /// The copy that was bound first, and its value.
+    first: Option<(*const ast::Expr, Expr)>,
 }
 
 impl Binder<'_> {
@@ -93,7 +94,7 @@ impl Binder<'_> {
             };
             let syntax = output.map_or(key, |output| &output.expr);
             if !matches!(syntax, ast::Expr::Column(_) | ast::Expr::Literal(_)) {
-                self.level().written_keys.push(WrittenKey { syntax: syntax.clone(), value: None });
+                self.level().written_keys.push(WrittenKey { syntax: syntax.clone(), first: None });
             }
         }
     }
@@ -103,7 +104,11 @@ impl Binder<'_> {
     pub fn sharing_keys(&mut self, node: &ast::Expr, value: Expr) -> Expr {
         let keys = self.levels.last().map_or(&[][..], |level| &level.written_keys);
         match keys.iter().position(|key| key.syntax == *node) {
-            Some(key) if self.has_deferred(&value) => self.level().written_keys[key].value.get_or_insert(value).clone(),
+            Some(key) if self.has_deferred(&value) => {
+                let (first, value) = self.level().written_keys[key].first.get_or_insert((node, value)).clone();
+                self.record_shared_key(node, first);
+                value
+            }
             _ => value,
         }
     }

@@ -28,6 +28,8 @@ pub(crate) struct Recorder {
     pub(super) labels: HashMap<*const ast::Expr, String>,
     /// The items of ORDER BY, DISTINCT ON and GROUP BY that mean an output, with its position.
     pub(super) outputs: HashMap<*const ast::Expr, usize>,
+    /// Each copy of a grouping key that holds a subquery, with the first of them.
+    pub(super) shared_keys: HashMap<*const ast::Expr, *const ast::Expr>,
     /// Each FROM item, before its alias is applied.
     pub(super) sources: HashMap<*const ast::FromItem, Source>,
     pub(super) usings: HashMap<*const ast::JoinConstraint, Using>,
@@ -140,6 +142,10 @@ impl Binder<'_> {
 
     pub fn record_output(&mut self, item: &ast::Expr, position: usize) {
         self.record(|recorder| recorder.outputs.extend([(from_ref(item), position)]));
+    }
+
+    pub fn record_shared_key(&mut self, copy: &ast::Expr, first: *const ast::Expr) {
+        self.record(|recorder| recorder.shared_keys.extend([(from_ref(copy), first)]));
     }
 
     pub fn recorded_so_far(&self) -> Mark {

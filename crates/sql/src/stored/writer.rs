@@ -12,7 +12,7 @@ use super::Recorder;
 use super::expression::spell_type;
 use super::print::UniqueNames;
 use crate::binder::Binder;
-use crate::syntax::too_complex;
+use crate::syntax::{ast, too_complex};
 
 /// Named windows and merged columns are written out at each use. This bounds what a definition may grow to.
 const MAX_TERMS: usize = 2_000_000;
@@ -25,6 +25,8 @@ pub(super) struct Writer {
     pub aliases: UniqueNames,
     /// How to refer to each column of the FROM items that have been written.
     pub references: HashMap<ColumnId, Vec<Term>>,
+    /// How each grouping key that holds a subquery was written.
+    shared_keys: HashMap<*const ast::Expr, Vec<Term>>,
     terms: Vec<Term>,
     written: usize,
 }
@@ -43,6 +45,7 @@ impl Writer {
             dependencies: BTreeSet::new(),
             aliases: UniqueNames::default(),
             references: HashMap::new(),
+            shared_keys: HashMap::new(),
             terms: Vec::new(),
             written: 0,
         }
@@ -112,7 +115,21 @@ impl Writer {
     }
 
     pub fn reference(&mut self, column: ColumnId) -> Result<()> {
-        let terms = recorded(&self.references, column)?.clone();
+        self.repeat(recorded(&self.references, column)?.clone())
+    }
+
+    /// Writes all copies of a grouping key that holds a subquery alike, down to their aliases, since the binder
+    /// recognises them by their syntax.
+    pub fn sharing_keys(&mut self, node: &ast::Expr, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let Some(&key) = self.recorded.shared_keys.get(&std::ptr::from_ref(node)) else { return write(self) };
+        if !self.shared_keys.contains_key(&key) {
+            let terms = self.aside(write)?;
+            self.shared_keys.insert(key, terms);
+        }
+        self.repeat(self.shared_keys[&key].clone())
+    }
+
+    fn repeat(&mut self, terms: Vec<Term>) -> Result<()> {
         self.written += terms.len();
         self.append(terms);
         if self.written > MAX_TERMS { Err(too_complex()) } else { Ok(()) }
