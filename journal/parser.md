@@ -33,7 +33,7 @@ We chose pg_query, because it is the only one that is right by construction. Eac
 | `SET (a, b) = value` repeats the value for each column, so nested ones grow exponentially. | The estimate counts the repeats. |
 | It recurses, and so does the decoder. | It checks its own stack. Ours is sized from the tokens. Lowering stops at 1,000 levels, so our tree is safe to clone and drop anywhere. |
 | It is version 18. | `1_000`, `0x10` and `$1a` are refused from the tokens. `system_user` and `\v` are respelled. Newer syntax is refused when it is lowered. |
-| It knows nothing of Greenplum. | One table of clauses (`syntax/extensions.rs`). Each is read from the tokens and blanked out. |
+| It knows nothing of Greenplum. | One table of clauses (`syntax/extensions.rs`). Each is read from the tokens and blanked out. Where the two disagree, as on `OVER (w)` for a window with a frame, we follow PostgreSQL (42P20). |
 | Its errors have no SQLSTATE. | A short table of phrases; the rest are 42601. |
 
 ## A tree of our own
