@@ -119,12 +119,13 @@ impl Writer {
 
     /// Writes it in a place where anything looser than `loosest` needs parentheses.
     fn operand(&mut self, expr: &Expr, loosest: Precedence) -> Result<()> {
+        let write = |w: &mut Self| w.sharing_keys(expr, |w| w.node(expr));
         self.nested(|w| match precedence(expr) {
-            Precedence::Atom => w.node(expr),
-            own if own < loosest => w.between("(", ")", |w| w.node(expr)),
+            Precedence::Atom => write(w),
+            own if own < loosest => w.between("(", ")", write),
             _ => {
                 w.term(Term::Optional("(".to_owned()));
-                w.node(expr)?;
+                write(w)?;
                 w.term(Term::Optional(")".to_owned()));
                 Ok(())
             }
