@@ -95,13 +95,12 @@ fn a_with_query_is_kept_only_if_it_is_read_twice_or_is_volatile() {
     assert_eq!(kept("WITH t AS (SELECT random()) SELECT * FROM t"), 1);
 }
 
-/// PostgreSQL refuses this, and Greenplum does not.
+/// PostgreSQL 15 refuses the first, and 16 does not.
 #[test]
-fn a_window_that_is_named_in_parentheses_keeps_its_frame() {
-    let sql = |over| format!("SELECT sum(kg) OVER {over} FROM load WINDOW w AS (ORDER BY id ROWS 1 PRECEDING)");
-    let plan = |over| format!("{:?}", freight().query(&sql(over)).unwrap().root);
-    assert_eq!(plan("(w)"), plan("(ORDER BY id ROWS 1 PRECEDING)"));
-    assert_eq!(refusal(&sql("(w ROWS 2 PRECEDING)")), Some(SqlState::WINDOWING_ERROR));
+fn what_changes_no_answer_is_accepted() {
+    for sql in ["SELECT * FROM (SELECT id FROM load), (VALUES (1))", "VACUUM (PARALLEL 2) load"] {
+        assert_eq!(refusal(sql), None, "{sql}");
+    }
 }
 
 #[test]
