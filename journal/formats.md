@@ -1,0 +1,62 @@
+# Formats that can change
+
+## The problem
+
+Some 200 live structs derived serde's traits, and postcard wrote them. postcard writes fields in order and variants by position, with no numbers and no lengths.
+So adding a field, or moving a variant, changed the disk and the wire in silence. The only defence was to raise one of four version numbers by hand, and each
+raise refused all earlier data. The wire's number had reached 12. Rules were sent as bits by their position in an enum, and system functions by their position in a list.
+
+## The options
+
+These are single calls in a release build, each the best of 300 batches of 100, on a busy machine of 32 cores. The expression is a conjunction of 50 comparisons, with 251 nodes.
+prost's times include the conversion to and from its own types, which were written by hand for the five kinds of node in that expression.
+
+| | Bytes | Encode | Decode |
+| --- | ---: | ---: | ---: |
+| Expression, postcard | 942 | 2.7 µs | 7.3 µs |
+| **Expression, minicbor** | 1,655 | 7.7 µs | 12.9 µs |
+| Expression, prost | 2,439 | 16.5 µs | 17.9 µs |
+| Commit record of 192 segments, postcard | 38 | 0.44 µs | 0.12 µs |
+| **The same, minicbor** | 42 | 0.32 µs | 0.21 µs |
+| Bitmap of 4,000 deleted rows, postcard | 8,018 | 0.30 µs | 3.5 µs |
+| **The same, minicbor** | 8,019 | 0.13 µs | 3.5 µs |
+| Footer of 20 columns and 1 block, postcard | 423 | 1.1 µs | 1.3 µs |
+| **The same, minicbor** | 708 | 0.5 µs | 0.8 µs |
+| Footer of 20 columns and 64 blocks, postcard | 25,447 | 55 µs | 40 µs |
+| **The same, minicbor** | 41,336 | 5.2 µs | 2.7 µs |
+
+prost was already linked, for the parser, and protobuf is better known. Three things besides speed ruled it out. The parser turns on its feature `no-recursion-limit`, and
+features are shared by the whole build, so a peer's bytes could overflow the stack. An unknown variant of a `oneof` reads as `None`, and a missing field as zero, so each conversion
+would have to notice. And it needs the length of each nested message before writing it, which is quadratic in a tree's depth.
+
+The footer is faster because its block entries are now packed records, and not because of CBOR. It is 16 KB larger, in a file of five million values.
+
+## Why not derive on the live types
+
+The first plan was `#[derive(Encode, Decode)]` and `#[n(0)]` on every struct. Reading the derived code ended it.
+
+- **An unknown variant anywhere inside an optional field makes that field `None`.** minicbor documents this as a feature. A join's residual condition is an `Option<Expr>`, so an
+  older segment would have dropped the condition and returned wrong rows. Our enums turn that error into one that minicbor passes on, and a test holds them to it.
+- It has no limit on depth or memory. A budget is now passed down, and lists and pointers draw on it.
+- `Arc`, `Bytes`, bitmaps and persistent maps belong to other crates, so each such field would need an attribute. A trait of our own, `Format`, covers them once.
+- `Vec<u8>` is an array of numbers unless someone remembers an attribute. `Format` makes it a byte string everywhere.
+
+The second plan was a stored twin of each type, with two conversions, all written by hand. For openraft's types that is what we did, and it takes about 20 lines for each.
+For 200 types it would be 4,000 lines in which two fields can be swapped unseen, and encoding would copy each plan and catalog first.
+
+So `formats!` generates the twins and the conversions from one line for each field. The twin that is written borrows, so nothing is copied. Plans and expressions are declared in the
+same way as what is stored, and no live type carries a number. The price is a macro of 150 lines, and a poor first error when a field lacks a number ("pattern requires `..`").
+
+## Golden bytes
+
+Samples written by hand go stale, since nothing makes one for a new variant. So samples are generated from the declarations, with a different value in each field.
+That leaves one hole: if two fields of one type swap their numbers, the generated values swap with them. Each golden line therefore lists the names with their numbers too.
+The same test cuts each sample at every length and overwrites each of its bytes in eight ways, and no decoder may panic.
+
+## What is left
+
+- A plan is encoded again for each recipient. Encoding it once would more than repay what numbered fields cost the coordinator.
+- An older build drops the fields that it skipped when it rewrites a record. So a field that matters must wait for the cluster version.
+- The memory budget is in proportion to the input, so a member that sends the longest call, of 64 MiB, can still ask for more than a process's cap.
+- The catalog's stored form includes its two indexes by name, which could be rebuilt instead.
+- Block encodings, the packing of batches and partial aggregates have no fields, and so no golden bytes.
