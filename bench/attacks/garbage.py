@@ -14,12 +14,18 @@ import struct
 import zlib
 from collections import Counter
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 from .entrances import SOURCE, STARTUP, dial, message
 
 EDGES = [b"\0\0\0\0", b"\xff\xff\xff\xff", b"\x7f\xff\xff\xff", b"\x80\0\0\0", b"\xff\xff", b"\xff" * 9 + b"\x01", b"\0"]
 CALLS = sorted(name.encode() for name in re.findall(r'const NAME: &\'static str = "(.*)"', SOURCE))
-HEADERS = re.findall(r"^    (\w+)", re.search(r"pub enum Header \{(.*?)\n\}", SOURCE, re.S)[1], re.M)
+# The golden bytes of docs/formats.md give a well-formed sample of each call, and of each kind of header.
+GOLDEN = "".join(path.read_text() for path in sorted(Path(__file__).parents[2].glob("crates/*/src/**/*golden_bytes.snap")))
+SAMPLES = {name.encode(): bytes.fromhex(sample) for sample, name in re.findall(r' (\w+)\nreply to "(.*)"', GOLDEN)}
+HEADERS = {name: bytes.fromhex(sample) for name, sample in re.findall(r"^Header::(\w+)\(.*\) (\w+)$", GOLDEN, re.M)}
+assert set(SAMPLES) == set(CALLS), "a call has no golden bytes"
+UNSIGNED, BYTES, TEXT, ARRAY = 0, 2, 3, 4
 # These two stand where a member would answer a listener's challenge, and are as long as its answer.
 GREETING, WRONG_GREETING = b"member, " * 8, b"stranger" * 8
 LOGIN = message(b"", STARTUP)
@@ -30,8 +36,9 @@ FLOOD_CHANCE = 0.0025
 TYPE_OIDS = [0, 16, 17, 20, 21, 23, 25, 700, 701, 1042, 1043, 1082, 1083, 1114, 1184, 1186, 1700, 2950]
 
 
-def varint(number):
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+def head(major, number):
+    """The start of a CBOR item: its major type, and its value or length."""
+    return bytes([major << 5 | number]) if number < 24 else bytes([major << 5 | 27]) + number.to_bytes(8, "big")
 
 
 def frame(body):
@@ -178,11 +185,28 @@ class Garbage:
         random, frames = self.random, []
         for _ in range(random.randrange(1, 8)):
             name = random.choice(calls)
-            call = varint(HEADERS.index("Call")) + varint(random.randrange(4)) + varint(len(name)) + name
-            frames.append(frame(random.choice([call, call, varint(HEADERS.index("Notice")), varint(random.randrange(8))]) + self.fields()))
+            call = head(ARRAY, 3) + head(UNSIGNED, 0) + head(UNSIGNED, random.randrange(4)) + head(TEXT, len(name)) + name
+            header = random.choice([call, call, self.vary(HEADERS["Notice"]), self.vary(random.choice(list(HEADERS.values())))])
+            frames.append(frame(header + random.choice([self.vary(SAMPLES[name]), self.fields()])))
         return b"".join(frames)
 
+    def number(self):
+        """Mostly a small one, which is likely to be a variant or an id."""
+        return head(UNSIGNED, self.random.choice([0] * 8 + [1] * 4 + [2, 3, self.random.getrandbits(self.random.randrange(1, 65))]))
+
+    def vary(self, sample):
+        """Keeps the shape of some CBOR, and replaces about half of its numbers."""
+        items, position = [], 0
+        while position < len(sample):
+            major, short = divmod(sample[position], 32)
+            end = position + 1 + (0 if short < 24 else 1 << (short - 24))
+            if major in (BYTES, TEXT):
+                end += short if short < 24 else int.from_bytes(sample[position + 1 : end], "big")
+            items.append(self.number() if major == UNSIGNED and self.random.random() < 0.5 else sample[position:end])
+            position = end
+        return b"".join(items)
+
     def fields(self):
-        """Mostly small numbers, which are likely to decode as tags and lengths."""
-        choices = [b"\0"] * 8 + [b"\1"] * 4 + [b"\2", b"\3", varint(self.random.getrandbits(self.random.randrange(1, 65)))]
+        """Small numbers, nulls and the starts of arrays, in no order."""
+        choices = [self.number() for _ in range(8)] + [b"\xf6"] + [head(ARRAY, length) for length in range(6)]
         return b"".join(self.random.choices(choices, k=self.random.randrange(1 << self.random.randrange(1, 8))))
