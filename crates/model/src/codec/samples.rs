@@ -5,7 +5,6 @@
 use std::fmt;
 
 use super::{Format, from_bytes, to_bytes};
-use crate::call::Call;
 
 /// Gives each part of a sample a different value, so that the bytes show which part went where.
 #[derive(Default)]
@@ -58,10 +57,6 @@ impl Samples {
         }
         let hex: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
         self.0.push(format!("{name}({}) {hex}", numbered_names(declaration).join(" ")));
-    }
-
-    pub fn add_call<C: Call>(&mut self) {
-        self.add::<C::Reply>(&format!("reply to \"{}\"", C::NAME), "", 0);
     }
 }
 
