@@ -56,6 +56,11 @@ def empty_databases(our_dsn, superuser_dsn):
     with closing(Client(superuser_dsn, 60)) as theirs:
         theirs.require("DROP DATABASE IF EXISTS ledgerline WITH (FORCE)")
         theirs.require("CREATE DATABASE ledgerline OWNER ledgerline STRATEGY file_copy")
+    # PostgreSQL gets a new `public` too, and stores its tables by an access method that has the name of Ledgerline's.
+    with closing(Client(f"{superuser_dsn} dbname=ledgerline", 60)) as theirs:
+        theirs.require("DROP SCHEMA public; CREATE SCHEMA public AUTHORIZATION ledgerline")
+        theirs.require("CREATE ACCESS METHOD columnar TYPE TABLE HANDLER heap_tableam_handler")
+        theirs.require("ALTER DATABASE ledgerline SET default_table_access_method = columnar")
 
 
 def run_file(file, our_dsn, superuser_dsn, timeout):

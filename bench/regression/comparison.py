@@ -13,7 +13,7 @@ from collections import Counter
 from dataclasses import dataclass
 from decimal import Decimal
 
-from . import portable
+from . import catalogs, portable
 from .client import HANG, LOST, Answer
 from .psql import words
 
@@ -29,6 +29,8 @@ BLAMED = "DIFFERENT: blames a query that PostgreSQL answers"
 OTHER_ERROR = "DIFFERENT SQLSTATE"
 BROKEN = "DIFFERENT: internal error, crash or timeout"
 UNDETERMINED = "not comparable: PostgreSQL's own answer changes with the plan or the order of rows; the stable columns agree"
+ONLY_COUNT = "not comparable: PostgreSQL's own answer changes in every column; ONLY THE NUMBER OF ROWS was compared"
+NOT_EVEN_COUNT = "not comparable: PostgreSQL's own number of rows changes; NO ROW was compared"
 QUOTIENT = "not comparable: a numeric quotient or root, equal to 16 digits or 16 places"
 FLOAT_SUM = "not comparable: an aggregate of floats, equal to 12 digits (5 for real)"
 WITHOUT_TABLE = "not comparable: both fail, PostgreSQL for lack of something whose creation failed"
@@ -36,7 +38,7 @@ TOO_SLOW = "not comparable: PostgreSQL timed out"
 PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
 # These apply only to a statement whose answers differ, and look also at the definitions of whatever it names.
 CLOCK = r"'[^']*\b(?:now|today|tomorrow|yesterday)\b|\b(?:now|random|gen_random_uuid|timeofday|(?:clock|statement|transaction)_timestamp)\s*\(|\b(?:current_date|current_time|localtime)(?:stamp)?\b"
-INSTALLATION = r"\b(?:pg_stat\w+|pg_locks|pg_settings|pg_(?:\w+_size|backend_pid|relation_file\w+)|relpages|reltuples|relallvisible|relfilenode|version\s*\(|txid_\w+)"
+INSTALLATION = r"\b(?:pg_stat\w+|pg_locks|pg_settings|pg_(?:\w+_size|backend_pid|relation_file\w+)|relpages|reltuples|relallvisible|relfilenode|version\s*\(|txid_\w+|pg_current_xact_id)"
 EXCUSES = [
     ("not comparable: reads the clock or random numbers", CLOCK),
     ("not comparable: reads the server's sizes, statistics, locks, settings or version", INSTALLATION),
@@ -95,7 +97,7 @@ class Pair:
             self.refused_names.discard(name)
         elif name and name not in self.definitions:
             self.refused_names.add(name)
-        if not is_kept and outcome.verdict != UNDETERMINED:
+        if not is_kept and outcome.verdict not in (UNDETERMINED, ONLY_COUNT, NOT_EVEN_COUNT):
             self.forget_untransactional(sql, name in self.refused_names)
         return outcome
 
@@ -140,10 +142,9 @@ class Pair:
         if excuse := next((excuse for excuse, pattern in EXCUSES if re.search(pattern, text, re.IGNORECASE)), None):
             return Outcome(excuse, outcome.detail)
         if CATALOG.search(text):
-            return Outcome(OTHER_CATALOG, outcome.detail)
-        if self.agree_where_determined(sql, data, ours, theirs):
-            return Outcome(UNDETERMINED, outcome.detail)
-        return outcome
+            rule = catalogs.explaining_rule(self, sql, ours, theirs)
+            return Outcome(rule or OTHER_CATALOG, outcome.detail)
+        return Outcome(self.compare_where_determined(sql, data, ours, theirs), outcome.detail)
 
     def refusal(self, ours):
         if ours.error in ("0A000", "53200") or ours.error.startswith("54") or ours.message == "value overflows numeric format":
@@ -200,16 +201,17 @@ class Pair:
             texts += [self.definitions[name] for name in names]
         return "\n".join(texts)
 
-    def agree_where_determined(self, sql, data, ours, theirs):
+    def compare_where_determined(self, sql, data, ours, theirs):
         text = self.with_definitions(sql)
         query = self.query_behind(sql)
         variants = list(self.variants(query, data, text, len(theirs.columns)))
         if query != sql:
-            return ours.tag == theirs.tag and could_be_fetched(ours.rows, [variant.rows for variant in variants])
+            agrees = ours.tag == theirs.tag and could_be_fetched(ours.rows, [variant.rows for variant in variants])
+            return UNDETERMINED if agrees else OTHER_ROWS
         if any(variant.tag != theirs.tag for variant in variants):
-            return True
+            return NOT_EVEN_COUNT
         if ours.tag != theirs.tag:
-            return False
+            return OTHER_ROWS
 
         def agree(columns, other, is_ordered):
             return compare_rows(text, projection(other, columns), projection(theirs, columns), is_ordered)
@@ -221,7 +223,10 @@ class Pair:
                     stable.append(column)
             return stable
 
-        return all(agree(stable_columns(is_ordered), ours, is_ordered) for is_ordered in {False, self.is_ordered(sql)})
+        stable = {is_ordered: stable_columns(is_ordered) for is_ordered in {False, self.is_ordered(sql)}}
+        if not all(agree(columns, ours, is_ordered) for is_ordered, columns in stable.items()):
+            return OTHER_ROWS
+        return UNDETERMINED if any(stable.values()) else ONLY_COUNT
 
     def variants(self, sql, data, text, columns):
         """PostgreSQL's answers under each of VARIATIONS."""

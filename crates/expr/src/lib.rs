@@ -53,7 +53,7 @@ pub use numeric::fit as fit_numeric;
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};
 pub use simplify::simplify;
 pub use sleep::Sleep;
-pub use spelling::{Format, ValueReader, ValueWriter};
+pub use spelling::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};
 pub use time::zone::check_time_zone;
 pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};

@@ -29,11 +29,14 @@ pub const TYPES: &[KnownType] = &[
     known(24, 1008, "regproc", Type::Reg(Registry::Proc)),
     known(25, 1009, "text", Type::Text),
     known(26, 1028, "oid", Type::Oid),
+    known(28, 1011, "xid", Type::Xid),
     known(30, 0, "oidvector", Type::OidVector),
     known(114, 199, "json", Type::Json),
+    known(194, 0, "pg_node_tree", Type::NodeTree),
     known(700, 1021, "float4", Type::Float4),
     known(701, 1022, "float8", Type::Float8),
     known(705, 0, "unknown", Type::Unknown),
+    known(1033, 1034, "aclitem", Type::AclItem),
     known(1042, 1014, "bpchar", Type::Char(None)),
     known(1043, 1015, "varchar", Type::Varchar(None)),
     known(1082, 1182, "date", Type::Date),
@@ -46,10 +49,12 @@ pub const TYPES: &[KnownType] = &[
     known(2205, 2210, "regclass", Type::Reg(Registry::Class)),
     known(2206, 2211, "regtype", Type::Reg(Registry::Type)),
     known(2249, 0, "record", Type::Numbered(Element::ANY)),
+    known(2277, 0, "anyarray", Type::AnyArray),
     known(2278, 0, "void", Type::Void),
     known(2950, 2951, "uuid", Type::Uuid),
     known(4089, 4090, "regnamespace", Type::Reg(Registry::Namespace)),
     known(4096, 4097, "regrole", Type::Reg(Registry::Role)),
+    known(5069, 271, "xid8", Type::Xid8),
 ];
 
 /// A modifier counts the four bytes with which PostgreSQL's own values begin.
@@ -83,6 +88,7 @@ impl Type {
     pub const INT4_ARRAY: Type = Type::Array(Element::plain(23));
     pub const TEXT_ARRAY: Type = Type::Array(Element::plain(25));
     pub const OID_ARRAY: Type = Type::Array(Element::plain(26));
+    pub const ACL: Type = Type::Array(Element::plain(1033));
 
     /// The type of arrays of this, if there is one.
     pub fn array(self) -> Option<Type> {
@@ -148,7 +154,8 @@ impl Type {
     pub fn size(self) -> i16 {
         match self {
             Type::Bool | Type::InternalChar => 1,
-            Type::Oid | Type::Reg(_) | Type::Void => 4,
+            Type::Oid | Type::Xid | Type::Reg(_) | Type::Void => 4,
+            Type::AclItem => 12,
             Type::Uuid => 16,
             Type::Name => 64,
             Type::Decimal { .. } | Type::Numeric => -1,

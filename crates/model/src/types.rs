@@ -65,6 +65,16 @@ pub enum Type {
     Numbered(Element),
     /// What a cast to an array makes of an `int2vector` or `oidvector`: to a client an array, but with subscripts from 0.
     ZeroBasedArray(Element),
+    /// A transaction id of 32 bits. Ledgerline gives out none, so the catalogs show only zero, which means "none".
+    Xid,
+    /// A transaction id, as `pg_current_xact_id` gives it.
+    Xid8,
+    /// One grantee's privileges, held as the text that shows them, such as `analysts=r/loader`.
+    AclItem,
+    /// `pg_node_tree`: a stored expression, held as SQL text.
+    NodeTree,
+    /// `anyarray` as the type of a catalog's column: an array whose type varies by row, held as its text.
+    AnyArray,
 }
 
 /// What an oid may stand for.
@@ -117,6 +127,8 @@ impl Type {
             Type::Interval => Layout::Interval,
             Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) => Layout::Text,
             Type::Name | Type::InternalChar | Type::Json | Type::Void => Layout::Text,
+            Type::Xid | Type::Xid8 => Layout::I64,
+            Type::AclItem | Type::NodeTree | Type::AnyArray => Layout::Text,
             Type::Uuid | Type::Bytea | Type::Reg(_) => Layout::Bytes,
             Type::Array(_) | Type::Int2Vector | Type::OidVector | Type::Numbered(_) => Layout::Bytes,
             Type::ZeroBasedArray(_) => Layout::Bytes,
@@ -229,6 +241,11 @@ impl fmt::Display for Type {
             Type::Int2Vector => "int2vector",
             Type::OidVector => "oidvector",
             Type::Numbered(_) => "record",
+            Type::Xid => "xid",
+            Type::Xid8 => "xid8",
+            Type::AclItem => "aclitem",
+            Type::NodeTree => "pg_node_tree",
+            Type::AnyArray => "anyarray",
         })
     }
 }

@@ -81,7 +81,8 @@ impl sql::Environment for Environment<'_> {
             ("pg_backend_pid", []) => (Value::Int(session.handle().pid.into()), Type::Int4),
             ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),
             ("pg_current_xact_id" | "txid_current", []) => {
-                (Value::Int(xact_id::number(self.transaction.writer().id())), Type::Int8)
+                let ty = if name == "txid_current" { Type::Int8 } else { Type::Xid8 };
+                (Value::Int(xact_id::number(self.transaction.writer().id())), ty)
             }
             ("pg_xact_status" | "txid_status", [(id, _)]) => {
                 return Some(

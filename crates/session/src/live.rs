@@ -14,6 +14,7 @@ use crate::watching::{CLUSTER, QUERIES, SESSIONS, SIZES, Watcher};
 pub(crate) struct Live {
     pub settings: StatementSettings,
     pub watcher: Watcher,
+    pub database: String,
 }
 
 const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES];
@@ -33,7 +34,7 @@ impl Session {
         };
         let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
         let watcher = Watcher::new(self.warehouse.clone(), view.clone(), role, self.handle().pid);
-        let live = Live { settings: self.statement_settings(), watcher };
+        let live = Live { settings: self.statement_settings(), watcher, database: self.database.clone() };
         expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
     }
 }

@@ -3,22 +3,46 @@
 use std::sync::Arc;
 
 use coordinator::{Changes, Leader};
+use futures::FutureExt;
 use model::catalog::{Catalog, CatalogChange, TEMP_SCHEMA_PREFIX};
-use model::{ObjectId, Result};
+use model::{LockMode, ObjectId, Result};
 
 /// Drops the chosen schemas with all that is in them.
+///
+/// Another session's DROP ... CASCADE may reach a temporary view, so this locks what it drops, as any DROP does.
+/// It never waits for one lock while it holds another, so that it cannot make that session the victim of a deadlock.
 pub(crate) async fn drop_schemas(leader: &Arc<Leader>, chosen: impl Fn(&str) -> bool) -> Result<()> {
-    let snapshot = leader.snapshot().await?;
-    let (catalog, mut changes) = (snapshot.catalog(), Vec::new());
+    let mut contended = None;
+    loop {
+        let changes = drops(leader.snapshot().await?.catalog(), &chosen);
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let transaction = leader.begin();
+        transaction.wait_out_drain().await;
+        if let Some(relation) = contended {
+            transaction.lock(relation, LockMode::Exclusive).await?;
+        }
+        let try_lock =
+            |relation| matches!(transaction.lock(relation, LockMode::Exclusive).now_or_never(), Some(Ok(())));
+        contended = changes.iter().find_map(|change| match *change {
+            CatalogChange::Drop(relation) if !try_lock(relation) => Some(relation),
+            _ => None,
+        });
+        if contended.is_none() && changes == drops(leader.snapshot().await?.catalog(), &chosen) {
+            return transaction.commit(Changes { catalog: changes, ..Changes::default() }).await.map(drop);
+        }
+    }
+}
+
+fn drops(catalog: &Catalog, chosen: impl Fn(&str) -> bool) -> Vec<CatalogChange> {
+    let mut changes = Vec::new();
     for relation in catalog.relations().filter(|relation| chosen(&relation.name().schema)) {
         drop_with_dependents(catalog, relation.id(), &mut changes);
     }
     let schemas = catalog.schemas().filter(|(name, _)| chosen(name));
     changes.extend(schemas.map(|(name, _)| CatalogChange::DropSchema { name: name.to_owned() }));
-    if !changes.is_empty() {
-        leader.begin().commit(Changes { catalog: changes, ..Changes::default() }).await?;
-    }
-    Ok(())
+    changes
 }
 
 pub(crate) fn drop_with_dependents(catalog: &Catalog, id: ObjectId, changes: &mut Vec<CatalogChange>) {

@@ -19,6 +19,10 @@ pub(crate) fn status(leader: &Leader, id: &Value) -> Result<Option<&'static str>
     };
     let invalid = |message| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message);
     let number = number.ok_or_else(|| invalid("that is not a transaction ID".to_owned()))?;
+    // No leader has term 0. PostgreSQL reserves the ids 1 and 2 for what has always been committed.
+    if number >> TxnId::COUNT_BITS == 0 {
+        return Ok(matches!(number, 1 | 2).then_some("committed"));
+    }
     let txn = leader.txn_id(Term(number >> TxnId::COUNT_BITS), number % (1 << TxnId::COUNT_BITS));
     Ok(match leader.status(txn).ok_or_else(|| invalid(format!("transaction ID {number} is in the future")))? {
         TxnStatus::InProgress => Some("in progress"),

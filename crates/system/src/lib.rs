@@ -15,6 +15,7 @@ mod names;
 mod pg_catalog;
 mod registry;
 mod relation;
+mod row_types;
 mod snapshot;
 mod value;
 

@@ -9,6 +9,7 @@ use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type};
 use crate::Snapshot;
 use crate::listing::{PG_CATALOG, Routine};
 use crate::pg_catalog::{in_signature, spell_type_with_oid};
+use crate::row_types::RowType;
 
 fn invalid_name() -> SqlError {
     SqlError::new(SqlState::INVALID_NAME, "invalid name syntax")
@@ -82,6 +83,12 @@ impl Snapshot {
         }
     }
 
+    fn find_row_type(&self, text: &str) -> Option<RowType<'_>> {
+        let element = text.trim_end().strip_suffix("[]");
+        let relation = self.find_relation(&split(element.unwrap_or(text)).ok()?).ok()??;
+        Some(RowType { is_array: element.is_some(), ..self.row_type(relation.id().0)? })
+    }
+
     fn routines_named(&self, text: &str) -> Result<impl Iterator<Item = &Routine> + use<'_>> {
         let parts = split(text)?;
         let name = parts.strip_prefix(&[PG_CATALOG.0.to_owned()]).unwrap_or(&parts).join(".");
@@ -119,7 +126,10 @@ impl Snapshot {
                 let found = self.catalog.roles().find(&name).map(|role| ObjectId(role.id.0));
                 (name, found)
             }
-            Registry::Type => return Ok(ObjectId(sql::parse_type(text)?.oid())),
+            Registry::Type => {
+                let built_in = sql::parse_type(text).map(Type::oid);
+                return built_in.or_else(|error| self.find_row_type(text).map(RowType::oid).ok_or(error)).map(ObjectId);
+            }
             Registry::Proc => (text.to_owned(), self.find_only_routine(text)?.map(|routine| routine.id)),
             Registry::Procedure => (text.to_owned(), self.find_overload(text)?.map(|routine| routine.id)),
         };
@@ -132,7 +142,7 @@ impl Snapshot {
             Registry::Class => self.spell_relation(self.relation(id)?),
             Registry::Namespace => quote_identifier(self.schema_name(id)?),
             Registry::Role => quote_identifier(&self.catalog.roles().get(RoleId(id.0))?.name),
-            Registry::Type => spell_type_with_oid(id.0, None)?,
+            Registry::Type => spell_type_with_oid(self, id.0, None)?,
             Registry::Proc => {
                 let name = &self.listing.routine(id)?.name;
                 let is_overloaded = self.listing.routines().filter(|routine| routine.name == *name).count() > 1;

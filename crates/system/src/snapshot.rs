@@ -83,7 +83,7 @@ impl Snapshot {
     }
 
     pub(crate) fn acl(&self, object: ObjectId) -> Option<Value> {
-        Some(array(Type::TEXT_ARRAY, self.catalog.access(object)?.acl_items(self.catalog.roles())?))
+        Some(array(Type::ACL, self.catalog.access(object)?.acl_items(self.catalog.roles())?))
     }
 
     /// Anyone may look into the system's schemas and read its relations, and nobody may change them.

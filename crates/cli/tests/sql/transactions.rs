@@ -116,6 +116,19 @@ async fn a_temporary_table_is_private_and_goes_with_its_session() {
 }
 
 #[tokio::test]
+async fn dropping_a_sessions_temporary_views_does_not_fail_a_drop_that_cascades_to_them() {
+    let (_cluster, owner, other) = two_sessions().await;
+    owner.run("CREATE TEMP VIEW of_a AS SELECT * FROM a").await;
+    other.run("BEGIN; DROP TABLE a CASCADE").await;
+    let commit_later = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        other.run("COMMIT").await;
+    };
+    tokio::join!(owner.run("DISCARD ALL"), commit_later);
+    assert_eq!(other.value("SELECT count(*) FROM pg_namespace WHERE nspname ~ '^pg_temp'").await, "0");
+}
+
+#[tokio::test]
 async fn another_session_can_look_up_what_became_of_a_transaction() {
     let (_cluster, writer, other) = two_sessions().await;
     for (ending, outcome) in [("COMMIT", "committed"), ("ROLLBACK", "aborted")] {

@@ -32,14 +32,17 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
         | Type::InternalChar
         | Type::Json => fit_text(ValueReader::check_encoding(bytes)?.into(), ty, false)?.into(),
         Type::Void => "".into(),
-        Type::Oid => u32::from_be_bytes(exactly(bytes, ty)?).into(),
+        Type::AclItem | Type::NodeTree | Type::AnyArray => {
+            return Err(SqlError::unsupported(format_args!("binary input of type {ty}")));
+        }
+        Type::Oid | Type::Xid => u32::from_be_bytes(exactly(bytes, ty)?).into(),
         Type::Reg(_) => reg::nameless(u32::from_be_bytes(exactly(bytes, ty)?)).into(),
         Type::Array(_) | Type::ZeroBasedArray(_) | Type::Int2Vector | Type::OidVector => array::read_binary(bytes, ty)?,
         Type::Numbered(_) => return Err(SqlError::unsupported("input of a record")),
         Type::Bool => (exactly(bytes, ty)? != [0]).into(),
         Type::Int2 => Cell::Int(i16::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Int4 => i32::from_be_bytes(exactly(bytes, ty)?).into(),
-        Type::Int8 => i64::from_be_bytes(exactly(bytes, ty)?).into(),
+        Type::Int8 | Type::Xid8 => i64::from_be_bytes(exactly(bytes, ty)?).into(),
         Type::Float4 => Cell::Float(f32::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Float8 => f64::from_be_bytes(exactly(bytes, ty)?).into(),
         Type::Decimal { scale, .. } => read_numeric(bytes, Some(scale))?.into(),
@@ -91,7 +94,9 @@ pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
         (&Cell::Int(days), Type::Date) if time::is_finite_date(days) => {
             out.extend(((days - DAYS_TO_2000) as i32).to_be_bytes());
         }
-        (&Cell::Int(value), Type::Int4 | Type::Oid | Type::Date) => out.extend((value as i32).to_be_bytes()),
+        (&Cell::Int(value), Type::Int4 | Type::Oid | Type::Xid | Type::Date) => {
+            out.extend((value as i32).to_be_bytes())
+        }
         (&Cell::Int(micros), Type::Timestamp | Type::TimestampTz) if time::is_finite(micros) => {
             out.extend((micros - DAYS_TO_2000 * DAY).to_be_bytes());
         }

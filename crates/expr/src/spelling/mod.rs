@@ -15,7 +15,7 @@ use crate::Context;
 use crate::cell::{Builder, View};
 use crate::context::Clock;
 
-const MAX_NAME_BYTES: usize = 63;
+pub const MAX_NAME_BYTES: usize = 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {

@@ -22,6 +22,8 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
     Ok(match ty {
         Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) => fit_text(text.into(), ty, false)?.into(),
         Type::Name | Type::InternalChar | Type::Json | Type::Void => fit_text(text.into(), ty, false)?.into(),
+        Type::AclItem | Type::NodeTree | Type::AnyArray => fit_text(text.into(), ty, false)?.into(),
+        Type::Xid | Type::Xid8 => read_xid(text, ty)?.into(),
         Type::Oid => read_oid(text)?.into(),
         Type::Reg(_) => match reg::reg_number(text) {
             Some(oid) => reg::nameless(oid).into(),
@@ -79,6 +81,13 @@ fn read_oid(text: &str) -> Result<u32> {
         value if (i32::MIN.into()..=u32::MAX.into()).contains(&value) => Ok(value as u32),
         _ => fail!(NUMERIC_VALUE_OUT_OF_RANGE, "value \"{text}\" is out of range for type oid"),
     }
+}
+
+/// PostgreSQL 15 also takes octal, hexadecimal and negative numbers, and reads any other text as zero.
+fn read_xid(text: &str, ty: Type) -> Result<i64> {
+    let highest = if ty == Type::Xid { u32::MAX.into() } else { i64::MAX };
+    let id = text.parse().ok().filter(|id| (0..=highest).contains(id) && id.to_string() == text);
+    id.ok_or_else(|| SqlError::unsupported(format_args!("spelling an {ty} as \"{text}\"")))
 }
 
 fn read_float(text: &str, ty: Type) -> Result<f64> {

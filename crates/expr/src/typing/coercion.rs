@@ -34,7 +34,7 @@ pub(super) fn classify(ty: Type) -> (Category, u8) {
         Type::Decimal { .. } | Type::Numeric => (Category::Number, 3),
         Type::Float4 => (Category::Number, 4),
         Type::Float8 => (Category::Number, 5),
-        Type::InternalChar => (Category::String, 0),
+        Type::InternalChar | Type::NodeTree => (Category::String, 0),
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => (Category::String, 1),
         Type::Reg(_) => (Category::Identifier, 0),
         Type::Oid => (Category::Identifier, 1),
@@ -163,6 +163,8 @@ pub(super) fn meet(a: Type, b: Type) -> Option<Type> {
         _ if category == Category::Identifier && b.is_integer() => Some(a),
         _ if b_category == Category::Identifier && a.is_integer() => Some(b),
         _ if category != b_category || matches!((a, b), (Type::Reg(_), Type::Reg(_))) => None,
+        // Each converts implicitly to the other, so the first stays.
+        _ if category == Category::Identifier => Some(a),
         (Some(a), Some(b)) if a.1 == b.1 && !higher.is_integer() => scale::decimal(a.0.max(b.0), a.1),
         _ => Some(higher.unconstrained()),
     }

@@ -49,6 +49,8 @@ pub(super) fn comparison_type(a: Type, b: Type) -> Option<Type> {
 }
 
 pub(super) fn alike(op: CompareOp, operands: Vec<Expr>) -> Result<Vec<Expr>> {
+    let has_xid = operands.iter().any(|operand| operand.ty() == Type::Xid);
+    let operands = if has_xid { xids_as_numbers(op, operands)? } else { operands };
     let shared_type = |operands: &[Expr]| {
         operands.iter().map(Expr::ty).try_fold(operands[0].ty(), |a, b| {
             comparison_type(a, b).ok_or_else(|| no_such_operator(op.symbol(), &[a, b]))
@@ -73,6 +75,20 @@ pub(super) fn alike(op: CompareOp, operands: Vec<Expr>) -> Result<Vec<Expr>> {
         _ => coerce(operand, ty, Coercion::Implicit).map(key_of),
     };
     operands.into_iter().map(convert).collect()
+}
+
+/// An `xid` has no order, and can equal only another or an `integer`.
+fn xids_as_numbers(op: CompareOp, operands: Vec<Expr>) -> Result<Vec<Expr>> {
+    let is_equality = matches!(op, CompareOp::Eq | CompareOp::NotEq);
+    let as_number = |operand: Expr| match operand.ty() {
+        Type::Xid | Type::Unknown if is_equality => {
+            let input = Box::new(coerce(operand, Type::Xid, Coercion::Implicit)?);
+            Ok(Expr::Cast { input, to: Type::Int8, explicit: true })
+        }
+        Type::Int2 | Type::Int4 if is_equality => Ok(operand),
+        other => Err(no_such_operator(op.symbol(), &[Type::Xid, other])),
+    };
+    operands.into_iter().map(as_number).collect()
 }
 
 /// Puts a comparison's literal on the right, and takes the casts off its left where it can.

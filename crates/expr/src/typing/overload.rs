@@ -118,6 +118,9 @@ fn keep_best(candidates: &mut Vec<&Overload>, types: &[Type], test: impl Fn(Type
 }
 
 fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
+    if (name, types) == ("age", &[Type::Xid]) {
+        return Err(model::SqlError::unsupported("the age of a transaction ID"));
+    }
     let converts = |ty, parameter| {
         parameter == ANY || parameter == family(ty) || required(ty, parameter) == Some(Coercion::Implicit)
     };

@@ -206,6 +206,10 @@ impl Catalog {
         let possible = self.access(object).map_or(Privileges::all(), |access| access.class.privileges());
         let holds = |word: &str| {
             let lower = word.trim().to_lowercase();
+            // PostgreSQL still takes the name of this privilege, which nobody has any more.
+            if lower == "rule" && possible.contains(Privileges::SELECT) {
+                return Ok(false);
+            }
             let to_grant = lower.strip_suffix(" with grant option");
             let privilege = Privileges::named(to_grant.unwrap_or(&lower)).filter(|named| possible.contains(*named));
             let privilege = privilege.ok_or_else(|| unrecognized_privilege(word))?;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
-pub use numbering::Numbering;
+pub use numbering::{LAST_ID, Numbering};
 pub use roles::{BOOTSTRAP_ROLE, Membership, Role, Roles, no_such_role};
 
 use imbl::OrdMap;

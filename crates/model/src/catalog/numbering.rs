@@ -17,8 +17,8 @@ use crate::{ObjectId, Result, RoleId, SqlError, SqlState};
 
 /// Those below are the system's.
 const FIRST_ID: u32 = 16_384;
-/// Many clients read an `oid` as a signed number.
-const LAST_ID: u32 = i32::MAX as u32;
+/// Many clients read an `oid` as a signed number, and the upper half of those is for arrays of the relations' row types.
+pub const LAST_ID: u32 = i32::MAX as u32 / 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Newest {

@@ -6,8 +6,8 @@
 use std::collections::HashMap;
 
 use expr::system::Pending;
-use model::catalog::{Distribution, Privileges, Table};
-use model::{Registry, Result, RoleId, StorageId, Type, Value};
+use model::catalog::{DATABASE, Distribution, Privileges, Table};
+use model::{Registry, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 use system::{Args, Function, IntoValue, Module, function, relation};
 
 use super::{Watcher, skew};
@@ -35,6 +35,8 @@ pub(crate) const SIZES: Module<Live> = Module {
     // There are no indexes and no TOAST, so these are all one.
     functions: &[
         of_relation("pg_relation_size"),
+        function("pg_relation_size", &[Type::Reg(Registry::Class), Type::Text], Type::Int8, fork_size)
+            .prepared_by(measure),
         of_relation("pg_table_size"),
         of_relation("pg_total_relation_size"),
         function("pg_indexes_size", RELATION, Type::Int8, |_, _| Ok(Value::Int(0))),
@@ -58,8 +60,25 @@ fn relation_size(live: &Live, args: Args) -> Result<Value> {
     Ok(relation.and_then(|relation| relation.as_table().map_or(Some(0), |table| size(table))).into_value())
 }
 
-/// A cluster has one database, which answers to any name.
-fn database_size(live: &Live, _: Args) -> Result<Value> {
+/// PostgreSQL keeps a table's rows in its main fork. Ledgerline has nothing like the others.
+fn fork_size(live: &Live, args: Args) -> Result<Value> {
+    let size = relation_size(live, args)?;
+    match args.text(1) {
+        "main" => Ok(size),
+        "fsm" | "vm" | "init" => Ok(size.as_int().map(|_| 0).into_value()),
+        _ => Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "invalid fork name")),
+    }
+}
+
+/// A cluster has one database, which a session knows by the name that it connected to.
+fn database_size(live: &Live, args: Args) -> Result<Value> {
+    let unknown = match &args.values[0] {
+        Value::Text(name) => (*name != live.database).then(|| format!("\"{name}\"")),
+        _ => (args.object(0) != DATABASE).then(|| format!("with OID {}", args.object(0))),
+    };
+    if let Some(database) = unknown {
+        return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database {database} does not exist")));
+    }
     Ok(live.watcher.sizes.get().map(|sizes| sizes.values().map(|size| size.total.bytes).sum::<u64>()).into_value())
 }
 

@@ -35,11 +35,11 @@ pub const MODULE: Module<Snapshot> = Module {
             extconfig: OID_ARRAY, extcondition: TEXT_ARRAY,
         }
         pg_catalog.pg_foreign_data_wrapper(2328) {
-            oid: Oid, fdwname: Name, fdwowner: Oid, fdwhandler: Oid, fdwvalidator: Oid, fdwacl: TEXT_ARRAY,
+            oid: Oid, fdwname: Name, fdwowner: Oid, fdwhandler: Oid, fdwvalidator: Oid, fdwacl: ACL,
             fdwoptions: TEXT_ARRAY,
         }
         pg_catalog.pg_foreign_server(1417) {
-            oid: Oid, srvname: Name, srvowner: Oid, srvfdw: Oid, srvtype: Text, srvversion: Text, srvacl: TEXT_ARRAY,
+            oid: Oid, srvname: Name, srvowner: Oid, srvfdw: Oid, srvtype: Text, srvversion: Text, srvacl: ACL,
             srvoptions: TEXT_ARRAY,
         }
         pg_catalog.pg_foreign_table(3118) {
@@ -50,7 +50,7 @@ pub const MODULE: Module<Snapshot> = Module {
             indnullsnotdistinct: Bool, indisprimary: Bool, indisexclusion: Bool, indimmediate: Bool,
             indisclustered: Bool, indisvalid: Bool, indcheckxmin: Bool, indisready: Bool, indislive: Bool,
             indisreplident: Bool, indkey: Int2Vector, indcollation: OidVector, indclass: OidVector,
-            indoption: Int2Vector, indexprs: Text, indpred: Text,
+            indoption: Int2Vector, indexprs: NodeTree, indpred: NodeTree,
         }
         pg_catalog.pg_indexes(12043) {
             schemaname: Name, tablename: Name, indexname: Name, tablespace: Name, indexdef: Text,
@@ -71,7 +71,7 @@ pub const MODULE: Module<Snapshot> = Module {
         }
         pg_catalog.pg_partitioned_table(3350) {
             partrelid: Oid, partstrat: InternalChar, partnatts: Int2, partdefid: Oid, partattrs: Int2Vector,
-            partclass: OidVector, partcollation: OidVector, partexprs: Text,
+            partclass: OidVector, partcollation: OidVector, partexprs: NodeTree,
         }
         pg_catalog.pg_policies(12018) {
             schemaname: Name, tablename: Name, policyname: Name, permissive: Text, roles: NAME_ARRAY, cmd: Text,
@@ -79,7 +79,7 @@ pub const MODULE: Module<Snapshot> = Module {
         }
         pg_catalog.pg_policy(3256) {
             oid: Oid, polname: Name, polrelid: Oid, polcmd: InternalChar, polpermissive: Bool, polroles: OID_ARRAY,
-            polqual: Text, polwithcheck: Text,
+            polqual: NodeTree, polwithcheck: NodeTree,
         }
         pg_catalog.pg_publication(6104) {
             oid: Oid, pubname: Name, pubowner: Oid, puballtables: Bool, pubinsert: Bool, pubupdate: Bool,
@@ -89,7 +89,7 @@ pub const MODULE: Module<Snapshot> = Module {
             oid: Oid, pnpubid: Oid, pnnspid: Oid,
         }
         pg_catalog.pg_publication_rel(6106) {
-            oid: Oid, prpubid: Oid, prrelid: Oid, prqual: Text, prattrs: Int2Vector,
+            oid: Oid, prpubid: Oid, prrelid: Oid, prqual: NodeTree, prattrs: Int2Vector,
         }
         pg_catalog.pg_range(3541) {
             rngtypid: Oid, rngsubtype: Oid, rngmultitypid: Oid, rngcollation: Oid, rngsubopc: Oid,
@@ -109,7 +109,7 @@ pub const MODULE: Module<Snapshot> = Module {
         }
         pg_catalog.pg_statistic_ext(3381) {
             oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid, stxstattarget: Int4,
-            stxkeys: Int2Vector, stxkind: CHAR_ARRAY, stxexprs: Text,
+            stxkeys: Int2Vector, stxkind: CHAR_ARRAY, stxexprs: NodeTree,
         }
         pg_catalog.pg_subscription(6100) {
             oid: Oid, subdbid: Oid, subskiplsn: Text, subname: Name, subowner: Oid, subenabled: Bool, subbinary: Bool,
@@ -119,7 +119,7 @@ pub const MODULE: Module<Snapshot> = Module {
         pg_catalog.pg_trigger(2620) {
             oid: Oid, tgrelid: Oid, tgparentid: Oid, tgname: Name, tgfoid: Oid, tgtype: Int2, tgenabled: InternalChar,
             tgisinternal: Bool, tgconstrrelid: Oid, tgconstrindid: Oid, tgconstraint: Oid, tgdeferrable: Bool,
-            tginitdeferred: Bool, tgnargs: Int2, tgattr: Int2Vector, tgargs: Bytea, tgqual: Text, tgoldtable: Name,
+            tginitdeferred: Bool, tgnargs: Int2, tgattr: Int2Vector, tgargs: Bytea, tgqual: NodeTree, tgoldtable: Name,
             tgnewtable: Name,
         }
     },

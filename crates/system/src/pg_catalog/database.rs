@@ -41,14 +41,14 @@ pub const PG_DATABASE: System = relation!(pg_catalog.pg_database(1262), |snapsho
         datistemplate: Bool = false,
         datallowconn: Bool = true,
         datconnlimit: Int4 = -1,
-        datfrozenxid: Int8 = 0,
-        datminmxid: Int8 = 0,
+        datfrozenxid: Xid = 0,
+        datminmxid: Xid = 0,
         dattablespace: Oid = DEFAULT_TABLESPACE,
         datcollate: Text = "C",
         datctype: Text = "C",
         daticulocale: Text = NULL,
         datcollversion: Text = NULL,
-        datacl: TEXT_ARRAY = snapshot.acl(DATABASE),
+        datacl: ACL = snapshot.acl(DATABASE),
     }
 );
 
@@ -82,7 +82,7 @@ const PG_TABLESPACE: System = relation!(pg_catalog.pg_tablespace(1213), |_|
         oid: Oid = DEFAULT_TABLESPACE,
         spcname: Name = "pg_default",
         spcowner: Oid = RoleId::BOOTSTRAP,
-        spcacl: TEXT_ARRAY = NULL,
+        spcacl: ACL = NULL,
         spcoptions: TEXT_ARRAY = NULL,
     }
 );

@@ -43,7 +43,10 @@ pub const MODULE: Module<Snapshot> = Module {
         function("pg_get_partition_constraintdef", &[Oid], Text, nothing),
         function("pg_get_statisticsobjdef", &[Oid], Text, nothing),
         function("pg_get_statisticsobjdef_columns", &[Oid], Text, nothing),
-        function("pg_get_serial_sequence", &[Text, Text], Text, nothing),
+        function("pg_get_serial_sequence", &[Text, Text], Text, |snapshot, args| {
+            let table = snapshot.relation(snapshot.relation_argument(args, 0)?);
+            table.map_or(Ok(()), |table| super::privileges::require_column(table, args.text(1))).map(|()| NULL)
+        }),
         function("pg_relation_is_publishable", &[Oid], Bool, |_, _| Ok(false.into_value())),
     ],
 };

@@ -41,10 +41,12 @@ pub const MODULE: Module<Snapshot> = Module {
         function("pg_table_is_visible", &[Oid], Bool, |snapshot, args| {
             Ok(snapshot.relation(args.object(0)).map(|relation| snapshot.is_visible(relation)).into_value())
         }),
-        // All of these are in `pg_catalog`, which is always searched.
-        function("pg_type_is_visible", &[Oid], Bool, |_, args| {
-            Ok(spell_type_with_oid(args.object(0).0, None).map(|_| true).into_value())
+        function("pg_type_is_visible", &[Oid], Bool, |snapshot, args| {
+            let oid = args.object(0).0;
+            let is_visible = |_| snapshot.row_type(oid).is_none_or(|row| row.is_visible(snapshot));
+            Ok(spell_type_with_oid(snapshot, oid, None).map(is_visible).into_value())
         }),
+        // All of these are in `pg_catalog`, which is always searched.
         function("pg_function_is_visible", &[Oid], Bool, is_routine),
         function("pg_operator_is_visible", &[Oid], Bool, is_routine),
         function("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into_value())),

@@ -4,7 +4,7 @@
 //! will do. A name that finds nothing is an error, and an oid that finds nothing gives NULL.
 
 use model::Type::{Bool, Int2, Name, Oid, Text};
-use model::catalog::{DATABASE, Privileges, no_such_schema};
+use model::catalog::{DATABASE, Privileges, Relation, no_such_schema};
 use model::{ObjectId, Result, RoleId, SqlError, SqlState, Value};
 
 use crate::{Args, IntoValue, Module, NULL, Snapshot, function};
@@ -62,7 +62,7 @@ impl<'a> Question<'a> {
         let is_granted_on_system = |word: &str| {
             Privileges::named(word.trim()).is_some_and(|named| snapshot.privileges(object).contains(named))
         };
-        let is_system = snapshot.catalog.access(object).is_none();
+        let is_system = snapshot.catalog.access(object).is_none() && object != super::roles::PG_AUTHID.heading.id;
         Ok((holds || is_system && self.wanted.split(',').any(is_granted_on_system)).into_value())
     }
 }
@@ -85,13 +85,18 @@ fn on_column(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let Some(table) = snapshot.relation(snapshot.relation_argument(args, question.object)?) else { return Ok(NULL) };
     let mut columns = table.columns().iter();
     match &args.values[question.object + 1] {
-        Value::Text(name) if !columns.any(|column| column.name == *name) => {
-            let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name().name);
-            Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))
-        }
+        Value::Text(name) => require_column(table, name).and_then(|()| question.answer(snapshot, table.id())),
         Value::Int(number) if !columns.any(|column| i128::from(column.number.0) == *number) => Ok(NULL),
         _ => question.answer(snapshot, table.id()),
     }
+}
+
+pub fn require_column(table: &Relation, name: &str) -> Result<()> {
+    if table.columns().iter().any(|column| column.name == name) {
+        return Ok(());
+    }
+    let message = format!("column \"{name}\" of relation \"{}\" does not exist", table.name().name);
+    Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))
 }
 
 fn on_schema(snapshot: &Snapshot, args: Args) -> Result<Value> {

@@ -1,13 +1,19 @@
 //! Schemas, tables, views, and their columns and constraints.
 
+use std::borrow::Cow;
+
+use expr::{Coercion, Expr};
 use model::catalog::{Distribution, Relation, TableColumn};
 use model::{ObjectId, Type};
+
+use model::ColumnNumber;
 
 use super::NO_OID;
 use super::database::TABLE_ACCESS_METHOD;
 use super::types::Traits;
 use crate::listing::{as_users_view, is_table};
 use crate::pg_catalog::view_definition;
+use crate::row_types::RowType;
 use crate::snapshot::{checks, columns, is_temp_schema};
 use crate::{Module, NULL, Snapshot, array, relation};
 
@@ -35,7 +41,7 @@ pub const PG_NAMESPACE: System = relation!(pg_catalog.pg_namespace(2615), |snaps
         oid: Oid = id,
         nspname: Name = name,
         nspowner: Oid = snapshot.owner(id),
-        nspacl: TEXT_ARRAY = snapshot.acl(id),
+        nspacl: ACL = snapshot.acl(id),
     }
 );
 
@@ -44,7 +50,7 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         oid: Oid = relation.id(),
         relname: Name = &relation.name().name,
         relnamespace: Oid = snapshot.schema_of(relation),
-        reltype: Oid = NO_OID,
+        reltype: Oid = snapshot.row_type(relation.id().0).map_or(NO_OID, RowType::oid),
         reloftype: Oid = NO_OID,
         relowner: Oid = snapshot.owner(relation.id()),
         relam: Oid = if relation.as_table().is_some() { TABLE_ACCESS_METHOD } else { NO_OID },
@@ -70,11 +76,11 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         relreplident: InternalChar = if relation.as_table().is_some() { 'd' } else { 'n' },
         relispartition: Bool = false,
         relrewrite: Oid = NO_OID,
-        relfrozenxid: Int8 = 0,
-        relminmxid: Int8 = 0,
-        relacl: TEXT_ARRAY = snapshot.acl(relation.id()),
+        relfrozenxid: Xid = 0,
+        relminmxid: Xid = 0,
+        relacl: ACL = snapshot.acl(relation.id()),
         reloptions: TEXT_ARRAY = NULL,
-        relpartbound: Text = NULL,
+        relpartbound: NodeTree = NULL,
     }
 );
 
@@ -82,12 +88,47 @@ fn modifier(column: &TableColumn) -> i32 {
     column.second_digits.map_or(column.ty.modifier(), i32::from)
 }
 
+/// A relation's columns, with a placeholder for each that was dropped, which has no type.
+fn attributes(relation: &Relation) -> impl Iterator<Item = (&Relation, Cow<'_, TableColumn>)> {
+    let count = relation.as_table().map_or(relation.columns().len() as u16, |table| table.next_column.0 - 1);
+    let mut live = relation.columns().iter().peekable();
+    (1..=count).map(ColumnNumber).map(move |number| {
+        let dropped = || TableColumn {
+            number,
+            name: format!("........pg.dropped.{}........", number.0),
+            ty: Type::Unknown,
+            second_digits: None,
+            not_null: false,
+            default: None,
+            missing: NULL,
+        };
+        (relation, live.next_if(|column| column.number == number).map_or_else(|| Cow::Owned(dropped()), Cow::Borrowed))
+    })
+}
+
+/// The text of an array that holds what older rows read as.
+fn missing_value(column: &TableColumn) -> Option<model::Value> {
+    let text_of = |value, ty| {
+        let cast = expr::coerce(Expr::Literal(value, ty), Type::Text, Coercion::Explicit).ok()?;
+        expr::evaluate_constant(&cast, &expr::Context::default()).ok()
+    };
+    let missing = Some(column.missing.clone()).filter(|missing| !missing.is_null())?;
+    match column.ty.array() {
+        Some(ty) => text_of(array(ty, [missing]), ty),
+        None => text_of(array(Type::TEXT_ARRAY, [text_of(missing, column.ty)?]), Type::TEXT_ARRAY),
+    }
+}
+
+fn is_dropped(column: &TableColumn) -> bool {
+    column.ty == Type::Unknown
+}
+
 const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
-    for (relation, column) in columns(snapshot.relations()) => {
+    for (relation, column) in snapshot.relations().flat_map(attributes) => {
         attrelid: Oid = relation.id(),
         attname: Name = &column.name,
-        atttypid: Oid = column.ty.oid(),
-        attstattarget: Int4 = -1,
+        atttypid: Oid = if is_dropped(column) { NO_OID } else { column.ty.oid() },
+        attstattarget: Int4 = if is_dropped(column) { 0 } else { -1 },
         attlen: Int2 = column.ty.size(),
         attnum: Int2 = column.number,
         attndims: Int4 = i32::from(matches!(column.ty, Type::Array(_)) && is_table(relation)),
@@ -102,14 +143,14 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
         atthasmissing: Bool = !column.missing.is_null(),
         attidentity: InternalChar = "",
         attgenerated: InternalChar = "",
-        attisdropped: Bool = false,
+        attisdropped: Bool = is_dropped(column),
         attislocal: Bool = true,
         attinhcount: Int4 = 0,
         attcollation: Oid = Traits::of(column.ty).collation,
-        attacl: TEXT_ARRAY = NULL,
+        attacl: ACL = NULL,
         attoptions: TEXT_ARRAY = NULL,
         attfdwoptions: TEXT_ARRAY = NULL,
-        attmissingval: TEXT_ARRAY = NULL,
+        attmissingval: AnyArray = missing_value(column),
     }
 );
 
@@ -123,7 +164,7 @@ const PG_ATTRDEF: System = relation!(pg_catalog.pg_attrdef(2604), |snapshot|
         oid: Oid = default_id(table.id(), column),
         adrelid: Oid = table.id(),
         adnum: Int2 = column.number,
-        adbin: Text = column.default.as_ref(),
+        adbin: NodeTree = column.default.as_ref(),
     }
 );
 
@@ -154,7 +195,7 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
         conffeqop: OID_ARRAY = NULL,
         confdelsetcols: INT2_ARRAY = NULL,
         conexclop: OID_ARRAY = NULL,
-        conbin: Text = &check.sql,
+        conbin: NodeTree = &check.sql,
     }
 );
 
@@ -167,8 +208,8 @@ const PG_REWRITE: System = relation!(pg_catalog.pg_rewrite(2618), |snapshot|
         ev_type: InternalChar = '1',
         ev_enabled: InternalChar = 'O',
         is_instead: Bool = true,
-        ev_qual: Text = "<>",
-        ev_action: Text = &view.sql,
+        ev_qual: NodeTree = "<>",
+        ev_action: NodeTree = &view.sql,
     }
 );
 

@@ -113,6 +113,6 @@ const PG_DEFAULT_ACL: System = relation!(pg_catalog.pg_default_acl(826), |snapsh
         defaclrole: Oid = scope.creator,
         defaclnamespace: Oid = scope.schema.unwrap_or_default(),
         defaclobjtype: InternalChar = if scope.class == ObjectClass::Schema { 'n' } else { 'r' },
-        defaclacl: TEXT_ARRAY = array(Type::TEXT_ARRAY, grants.items(scope.creator, snapshot.catalog.roles())),
+        defaclacl: ACL = array(Type::ACL, grants.items(scope.creator, snapshot.catalog.roles())),
     }
 );

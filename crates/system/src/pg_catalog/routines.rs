@@ -56,13 +56,13 @@ const PG_PROC: System = relation!(pg_catalog.pg_proc(1255), |snapshot|
         proallargtypes: OID_ARRAY = NULL,
         proargmodes: CHAR_ARRAY = NULL,
         proargnames: TEXT_ARRAY = NULL,
-        proargdefaults: Text = NULL,
+        proargdefaults: NodeTree = NULL,
         protrftypes: OID_ARRAY = NULL,
         prosrc: Text = &routine.name,
         probin: Text = NULL,
-        prosqlbody: Text = NULL,
+        prosqlbody: NodeTree = NULL,
         proconfig: TEXT_ARRAY = NULL,
-        proacl: TEXT_ARRAY = NULL,
+        proacl: ACL = NULL,
     }
 );
 
@@ -101,6 +101,6 @@ const PG_LANGUAGE: System = relation!(pg_catalog.pg_language(2612), |_|
         lanplcallfoid: Oid = NO_OID,
         laninline: Oid = NO_OID,
         lanvalidator: Oid = NO_OID,
-        lanacl: TEXT_ARRAY = NULL,
+        lanacl: ACL = NULL,
     }
 );

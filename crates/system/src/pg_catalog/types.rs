@@ -7,24 +7,43 @@ use model::{Element, Registry, RoleId, Type, Value};
 use super::NO_OID;
 use super::database::{C_COLLATION, DEFAULT_COLLATION};
 use crate::listing::PG_CATALOG;
+use crate::row_types::RowType;
 use crate::{IntoValue, Module, NULL, Snapshot, function, relation};
 
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_TYPE],
-    functions: &[function("format_type", &[Type::Oid, Type::Int4], Type::Text, |_, args| {
+    functions: &[function("format_type", &[Type::Oid, Type::Int4], Type::Text, |snapshot, args| {
         let modifier = args.values[1].as_int().map(|modifier| modifier as i32);
         let unknown = |oid| if oid == 0 { "-" } else { "???" }.to_owned();
-        let spell = |oid: i128| spell_type_with_oid(oid as u32, modifier).unwrap_or_else(|| unknown(oid));
+        let spell = |oid: i128| spell_type_with_oid(snapshot, oid as u32, modifier).unwrap_or_else(|| unknown(oid));
         Ok(args.values[0].as_int().map(spell).into_value())
     })
     .sees_nulls()],
 };
 
 /// No value has these types. They stand only in the signatures of functions.
-const PSEUDO_TYPES: [(u32, &str); 3] = [(2283, "anyelement"), (2277, "anyarray"), (2281, "internal")];
+const PSEUDO_TYPES: [(u32, &str); 2] = [(2283, "anyelement"), (2281, "internal")];
+
+/// A row of `pg_type`.
+struct Listed<'a> {
+    oid: u32,
+    name: String,
+    /// For a row type, `record`, and for an array of one, an array that is stored in the same way.
+    ty: Type,
+    row: Option<RowType<'a>>,
+}
+
+fn all_types(snapshot: &Snapshot) -> impl Iterator<Item = Listed<'_>> {
+    let of_relations = snapshot.row_types().map(|row| {
+        let records = Type::Float8.array().filter(|_| row.is_array);
+        let ty = records.unwrap_or(Type::Numbered(Element::ANY));
+        Listed { oid: row.oid(), name: row.name(snapshot), ty, row: Some(row) }
+    });
+    built_in_types().map(|(oid, name, ty)| Listed { oid, name, ty, row: None }).chain(of_relations)
+}
 
 /// With the oid and name that each is listed by.
-fn all_types() -> impl Iterator<Item = (u32, String, Type)> {
+fn built_in_types() -> impl Iterator<Item = (u32, String, Type)> {
     let own = TYPES.iter().flat_map(|known| [Some(known.ty), known.ty.array()]).flatten();
     own.map(|ty| (ty.oid(), type_name(ty), ty))
         .chain(PSEUDO_TYPES.map(|(oid, name)| (oid, name.to_owned(), Type::Void)))
@@ -35,15 +54,18 @@ pub fn in_signature(ty: Type) -> (u32, String) {
     let pseudo = |(oid, name): (u32, &str)| (oid, name.to_owned());
     match ty {
         Type::Unknown => pseudo(PSEUDO_TYPES[0]),
-        Type::Array(Element::ANY) => pseudo(PSEUDO_TYPES[1]),
+        Type::Array(Element::ANY) => in_signature(Type::AnyArray),
         _ => (ty.oid(), spell_type(ty, None)),
     }
 }
 
 /// As `format_type` spells it, if there is such a type.
-pub fn spell_type_with_oid(oid: u32, modifier: Option<i32>) -> Option<String> {
+pub fn spell_type_with_oid(snapshot: &Snapshot, oid: u32, modifier: Option<i32>) -> Option<String> {
     let pseudo = || Some(PSEUDO_TYPES.into_iter().find(|(listed, _)| *listed == oid)?.1.to_owned());
-    Type::from_oid(oid).map(|ty| spell_type(ty, modifier)).or_else(pseudo)
+    Type::from_oid(oid)
+        .map(|ty| spell_type(ty, modifier))
+        .or_else(pseudo)
+        .or_else(|| Some(snapshot.row_type(oid)?.spell(snapshot)))
 }
 
 /// Its `typname`.
@@ -88,18 +110,18 @@ impl Traits {
             Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => 'D',
             Type::Float4 | Type::Float8 | Type::Oid | Type::Reg(_) => 'N',
             _ if ty.is_exact_number() => 'N',
-            Type::Void | Type::Numbered(_) => 'P',
+            Type::Void | Type::Numbered(_) | Type::AnyArray => 'P',
             Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => 'S',
             Type::Interval => 'T',
             Type::Unknown => 'X',
-            Type::InternalChar => 'Z',
+            Type::InternalChar | Type::NodeTree => 'Z',
             _ => 'U',
         };
         let alignment = match ty {
             Type::Array(element) if Traits::of(element.ty()).alignment == 'd' => 'd',
             Type::Bool | Type::InternalChar | Type::Name | Type::Uuid | Type::Unknown => 'c',
             Type::Int2 => 's',
-            Type::Interval | Type::Numbered(_) => 'd',
+            Type::Interval | Type::Numbered(_) | Type::AnyArray => 'd',
             _ if ty.size() == 8 => 'd',
             _ => 'i',
         };
@@ -110,7 +132,7 @@ impl Traits {
             _ => 'p',
         };
         let collation = match ty.element().unwrap_or(ty) {
-            Type::Text | Type::Varchar(_) | Type::Char(_) => DEFAULT_COLLATION,
+            Type::Text | Type::Varchar(_) | Type::Char(_) | Type::NodeTree => DEFAULT_COLLATION,
             Type::Name => C_COLLATION,
             _ => NO_OID,
         };
@@ -125,7 +147,7 @@ fn conversion_name(ty: Type, conversion: &str) -> String {
     let is_underscored = matches!(Traits::of(ty).category, 'D' | 'P' | 'T');
     match ty {
         Type::Array(_) => format!("array_{conversion}"),
-        _ if is_underscored || matches!(ty, Type::Json | Type::Numeric | Type::Uuid) => {
+        _ if is_underscored || matches!(ty, Type::Json | Type::NodeTree | Type::Numeric | Type::Uuid) => {
             format!("{}_{conversion}", type_name(ty))
         }
         _ => format!("{}{conversion}", type_name(ty)),
@@ -150,23 +172,33 @@ pub fn no_routine() -> Value {
 }
 
 const PG_TYPE: crate::Relation<Snapshot> = relation!(pg_catalog.pg_type(1247), |snapshot|
-    for &(oid, ref name, ty) in all_types() => {
+    for &Listed { oid, ref name, ty, row } in all_types(snapshot) => {
         oid: Oid = oid,
         typname: Name = name,
-        typnamespace: Oid = PG_CATALOG.1,
-        typowner: Oid = RoleId::BOOTSTRAP,
+        typnamespace: Oid = row.map_or(Some(PG_CATALOG.1), |row| snapshot.schema_of(row.relation)),
+        typowner: Oid = row.map_or(RoleId::BOOTSTRAP, |row| snapshot.owner(row.relation.id())),
         typlen: Int2 = if ty == Type::Unknown { -2 } else { ty.size() },
         typbyval: Bool = Traits::of(ty).is_by_value,
-        typtype: InternalChar = if matches!(Traits::of(ty).category, 'P' | 'X') { 'p' } else { 'b' },
-        typcategory: InternalChar = Traits::of(ty).category,
+        typtype: InternalChar = match Traits::of(ty).category {
+            'P' if row.is_some() => 'c',
+            'P' | 'X' => 'p',
+            _ => 'b',
+        },
+        typcategory: InternalChar = if row.is_some_and(|row| !row.is_array) { 'C' } else { Traits::of(ty).category },
         typispreferred: Bool =
             matches!(ty, Type::Bool | Type::Text | Type::Oid | Type::Float8 | Type::TimestampTz | Type::Interval),
         typisdefined: Bool = true,
         typdelim: InternalChar = ',',
-        typrelid: Oid = NO_OID,
+        typrelid: Oid = row.filter(|row| !row.is_array).map_or(NO_OID, |row| row.relation.id().0),
         typsubscript: Reg(Registry::Proc) = no_routine(),
-        typelem: Oid = ty.element().or((ty == Type::Name).then_some(Type::InternalChar)).map_or(NO_OID, Type::oid),
-        typarray: Oid = ty.array().map_or(NO_OID, Type::oid),
+        typelem: Oid = match row {
+            Some(row) if row.is_array => RowType { is_array: false, ..row }.oid(),
+            _ => ty.element().or((ty == Type::Name).then_some(Type::InternalChar)).map_or(NO_OID, Type::oid),
+        },
+        typarray: Oid = match row {
+            Some(row) if !row.is_array => RowType { is_array: true, ..row }.oid(),
+            _ => ty.array().map_or(NO_OID, Type::oid),
+        },
         typinput: Reg(Registry::Proc) = conversion(snapshot, ty, "in"),
         typoutput: Reg(Registry::Proc) = conversion(snapshot, ty, "out"),
         typreceive: Reg(Registry::Proc) = conversion(snapshot, ty, "recv"),
@@ -181,8 +213,8 @@ const PG_TYPE: crate::Relation<Snapshot> = relation!(pg_catalog.pg_type(1247), |
         typtypmod: Int4 = -1,
         typndims: Int4 = 0,
         typcollation: Oid = Traits::of(ty).collation,
-        typdefaultbin: Text = NULL,
+        typdefaultbin: NodeTree = NULL,
         typdefault: Text = NULL,
-        typacl: TEXT_ARRAY = NULL,
+        typacl: ACL = NULL,
     }
 );

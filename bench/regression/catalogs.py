@@ -1,0 +1,108 @@
+"""The rules by which two answers from the system catalogs may differ: each server describes itself.
+
+No rule excuses a statement for the words in it. Each takes one stated thing out of both answers, and what is left must
+be equal. A statement that needs two rules at once stays DIFFERENT.
+"""
+
+import re
+from collections import Counter
+
+OID = 26
+IS_USERS = "oid >= 16384"
+HEAP_COLUMNS = {"reltoastrelid": "0::oid", "relfrozenxid": "'0'::xid", "amhandler": "0::regproc"}
+UPDATABILITY = ("is_updatable", "is_insertable_into")
+
+
+def explaining_rule(pair, sql, ours, theirs):
+    """The verdict of the first rule under which the answers agree, or None. Both sessions are inside a transaction."""
+    rules = [
+        ("not comparable: catalogs, equal once oids and temporary schemas are replaced by names", agree_by_name),
+        ("not comparable: catalogs, equal once PostgreSQL's TOAST tables, frozen xids and handlers read as 0", agree_without_heap),
+        ("not comparable: catalogs, equal but that Ledgerline says of a view that it cannot be written through", agree_but_for_writable_views),
+        ("not comparable: catalogs, equal but for the rows that each server also gives with no user's object", agree_on_users_objects),
+    ]
+    return next((verdict for verdict, agree in rules if agree(pair, sql, ours, theirs)), None)
+
+
+def are_equal(pair, sql, ours, theirs):
+    return ours == theirs if pair.is_ordered(sql) else Counter(ours) == Counter(theirs)
+
+
+def ask_and_undo(client, sql, preparation=()):
+    """The statement's rows after a preparation, or None if anything fails."""
+    client.require("SAVEPOINT catalogs")
+    for step in [*preparation, sql]:
+        answer = client.ask(step)
+        if answer.error:
+            break
+    client.require("ROLLBACK TO catalogs; RELEASE catalogs")
+    return None if answer.error else answer.rows
+
+
+def agree_by_name(pair, sql, ours, theirs):
+    """Oids and the numbers of temporary schemas are counters. The object that each stands for must be the same."""
+    listing = f"""
+        SELECT oid, 'relation ' || oid::regclass::text FROM pg_class WHERE {IS_USERS}
+        UNION ALL SELECT oid, 'schema ' || nspname FROM pg_namespace WHERE {IS_USERS}
+        UNION ALL SELECT oid, 'database' FROM pg_database WHERE datname = current_database()
+        UNION ALL SELECT oid, 'role' FROM pg_roles WHERE rolname = current_user
+        UNION ALL SELECT oid, 'access method' FROM pg_am WHERE amname = 'columnar'"""
+
+    def named_rows(client, answer):
+        names = dict(client.require(listing).rows)
+
+        def named(value, ty):
+            return value and re.sub(rb"\bpg_temp_\d+", b"pg_temp", names.get(value, value) if ty == OID else value)
+
+        return [tuple(named(value, ty) for value, (_, ty) in zip(row, answer.columns)) for row in answer.rows]
+
+    return ours.tag == theirs.tag and are_equal(pair, sql, named_rows(pair.ours, ours), named_rows(pair.theirs, theirs))
+
+
+def agree_without_heap(pair, sql, ours, theirs):
+    """Ledgerline has no TOAST tables and freezes no rows. Zero is how PostgreSQL says the same."""
+    varied = re.sub(rf"(?i)\b(?:\w+\.)?({'|'.join(HEAP_COLUMNS)})\b", lambda found: HEAP_COLUMNS[found[1].lower()], sql)
+    rows = ask_and_undo(pair.theirs, varied) if varied != sql else None
+    return rows is not None and are_equal(pair, sql, ours.rows, rows)
+
+
+def agree_but_for_writable_views(pair, sql, ours, theirs):
+    """Ledgerline refuses to write through a view, so its NO is true. For a table it must say what PostgreSQL says."""
+    names = [name for name, _ in theirs.columns]
+    if "table_name" not in names:
+        return False
+    relations = pair.theirs.require(f"SELECT relname FROM pg_class WHERE {IS_USERS} GROUP BY 1 HAVING every(relkind = 'v')")
+
+    def read_only(row):
+        is_view = (row[names.index("table_name")],) in relations.rows
+        return tuple(b"NO" if is_view and name in UPDATABILITY else value for name, value in zip(names, row))
+
+    return are_equal(pair, sql, ours.rows, list(map(read_only, theirs.rows)))
+
+
+def agree_on_users_objects(pair, sql, ours, theirs):
+    """Built-in functions, types, operators, catalogs and roles are each server's own.
+
+    The query is run again with all the user's objects dropped. The rows that those objects add to the answer, and the
+    rows that they take from it, must be the same on both servers.
+    """
+    if not re.match(r"(?i)select|with|table|execute", sql):
+        return False
+
+    def effect_of_users_objects(client, answer):
+        drops = client.require(f"""
+            SELECT 'DROP ' || CASE relkind WHEN 'v' THEN 'VIEW' ELSE 'TABLE' END || ' IF EXISTS ' || oid::regclass::text || ' CASCADE'
+            FROM pg_class WHERE {IS_USERS} AND relkind IN ('r', 'v') AND NOT pg_is_other_temp_schema(relnamespace)
+            UNION ALL SELECT 'DROP SCHEMA ' || quote_ident(nspname) || ' CASCADE'
+            FROM pg_namespace WHERE {IS_USERS} AND nspname !~ '^pg_'""")
+        # The schemas go last.
+        own_rows = ask_and_undo(client, sql, sorted((drop.decode() for (drop,) in drops.rows), reverse=True))
+        if own_rows is None:
+            return None
+        return Counter(answer.rows) - Counter(own_rows), Counter(own_rows) - Counter(answer.rows)
+
+    if Counter(ours.rows) == Counter(theirs.rows):
+        # Only the order differs, and this rule does not compare orders.
+        return False
+    effect = effect_of_users_objects(pair.ours, ours)
+    return effect is not None and effect == effect_of_users_objects(pair.theirs, theirs)

@@ -1,0 +1,39 @@
+-- A dropped column keeps its place in pg_attribute.
+CREATE TABLE crate (a int, gone text NOT NULL, b int, last_gone int DEFAULT 1) DISTRIBUTED BY (a);
+ALTER TABLE crate DROP COLUMN gone, DROP COLUMN last_gone;
+ALTER TABLE crate ADD COLUMN is_full bool DEFAULT true, ADD COLUMN label text DEFAULT 'a b', ADD COLUMN sizes int[] DEFAULT '{1,2}';
+SELECT attnum, attname, atttypid, attisdropped, attnotnull, atthasdef, attstattarget, atthasmissing, attmissingval FROM pg_attribute WHERE attrelid = 'crate'::regclass AND attnum > 0 ORDER BY attnum;
+
+-- Each table and view has a row type, and an array of it.
+CREATE VIEW "Full Crate" AS SELECT a FROM crate;
+CREATE TABLE _pallet (a int);
+CREATE TABLE pallet (a int);
+CREATE TABLE date (a int);
+SELECT typname, typtype, typcategory, typlen, typalign, typstorage, typrelid::regclass, typelem::regtype, typarray::regtype, typinput::text, typreceive::text, format_type(oid, NULL), pg_get_userbyid(typowner) FROM pg_type WHERE typnamespace = current_schema::regnamespace AND typname ~* 'crate';
+SELECT relname, reltype::regtype, pg_type_is_visible(reltype) FROM pg_class WHERE relnamespace = current_schema::regnamespace;
+SELECT count(*), count(DISTINCT typname), count(DISTINCT oid) FROM pg_type WHERE typnamespace = current_schema::regnamespace;
+SELECT 'crate'::regtype, '"Full Crate"[]'::regtype, to_regtype('no_crate');
+
+-- The catalogs' own types.
+GRANT SELECT ON crate TO PUBLIC;
+SELECT relacl, relacl[1], relacl::text[], relacl::text, array_to_string(relacl, ' '), relpartbound FROM pg_class WHERE oid = 'crate'::regclass;
+SELECT unnest(relacl)::text FROM pg_class WHERE oid = 'crate'::regclass;
+SELECT relfrozenxid, relminmxid, relfrozenxid = 0, relfrozenxid <> '0', relfrozenxid = relminmxid, relfrozenxid::text FROM pg_class WHERE oid = '"Full Crate"'::regclass;
+SELECT relfrozenxid < relminmxid FROM pg_class;
+SELECT pg_typeof(adbin), pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'crate'::regclass AND adnum = 5;
+SELECT pg_typeof(pg_current_xact_id()), pg_typeof(txid_current()), '7'::xid8 < '10'::xid8, pg_xact_status('1'), pg_xact_status('0');
+-- expect: 0A000
+SELECT age(relfrozenxid) FROM pg_class;
+-- expect: 0A000
+SELECT '010'::xid8;
+SELECT 'crate'::regclass UNION ALL SELECT 'pallet'::regclass::oid;
+
+-- Functions check what they are asked about.
+SELECT pg_get_serial_sequence('crate', 'a');
+SELECT pg_get_serial_sequence('crate', 'gone');
+SELECT pg_get_serial_sequence('no_crate', 'a');
+SELECT pg_relation_size('crate', 'fsm'), pg_relation_size('"Full Crate"', 'main');
+SELECT pg_relation_size('crate', 'spoon');
+SELECT pg_database_size('no_such_database');
+SELECT pg_database_size(9999);
+SELECT has_table_privilege('crate', 'rule'), has_table_privilege('pg_monitor', 'pg_authid', 'select'), has_table_privilege('pg_monitor', 'pg_class', 'select');
