@@ -219,7 +219,10 @@ impl<'a> Binder<'a> {
     fn tables_to_maintain(&mut self, names: &[Name], verb: &str) -> Result<Vec<Arc<Table>>> {
         let tables: Vec<_> = match names {
             [] => self.catalog.tables().cloned().collect(),
-            _ => names.iter().map(|name| self.table(name)).collect::<Result<_>>()?,
+            _ => {
+                let stored = names.iter().filter(|name| !self.names_system_relation(name));
+                stored.map(|name| self.table(name)).collect::<Result<_>>()?
+            }
         };
         let (own, others): (Vec<_>, _) = tables.into_iter().partition(|table| self.catalog.owns(self.user(), table.id));
         for table in others.iter().filter(|_| !names.is_empty()) {

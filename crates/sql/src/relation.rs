@@ -69,6 +69,12 @@ impl Binder<'_> {
         Ok(schemas.into_iter().map(move |schema| QualifiedName { schema, name: name.clone() }))
     }
 
+    pub fn names_system_relation(&self, name: &[String]) -> bool {
+        let exists = |name: &QualifiedName| self.catalog.find(name).is_some() || self.system_relation(name).is_some();
+        let found = self.candidates(name).ok().and_then(|mut candidates| candidates.find(exists));
+        found.is_some_and(|name| self.system_relation(&name).is_some())
+    }
+
     /// For any purpose but to read it, so a system relation is refused.
     pub fn find_relation(&self, name: &[String]) -> Result<Option<Relation>> {
         for candidate in self.candidates(name)? {

@@ -44,9 +44,9 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
     let invalid = |message: String| Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
     let mut second_digits = None;
     let ty = match (name, modifiers) {
-        ("xid8", []) => Type::Int8,
         (_, []) if let Some(known) = TYPES.iter().find(|known| known.name == name) => {
-            refuse(matches!(known.ty, Type::Unknown | Type::Numbered(_)), &format!("type {name}"))?;
+            let is_only_read = matches!(known.ty, Type::Xid | Type::AclItem | Type::NodeTree | Type::AnyArray);
+            refuse(is_only_read || matches!(known.ty, Type::Unknown | Type::Numbered(_)), &format!("type {name}"))?;
             known.ty
         }
         _ if let Some(element) =

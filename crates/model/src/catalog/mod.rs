@@ -42,6 +42,8 @@ pub struct Table {
     pub next_column: ColumnNumber,
     pub distribution: Distribution,
     pub checks: Vec<CheckConstraint>,
+    /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
+    pub is_unlogged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

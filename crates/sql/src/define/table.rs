@@ -29,7 +29,7 @@ pub(super) fn check_column_name(name: &str) -> Result<()> {
 
 impl Binder<'_> {
     pub fn create_table(&mut self, create: &CreateTable) -> Result<Statement> {
-        let CreateTable { name, temporary, if_not_exists, drops_at_commit, content, distribution } = create;
+        let CreateTable { name, temporary, unlogged, if_not_exists, drops_at_commit, content, distribution } = create;
         if *drops_at_commit && !temporary {
             return Err(SqlError::new(
                 SqlState::INVALID_TABLE_DEFINITION,
@@ -42,7 +42,7 @@ impl Binder<'_> {
             self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists, skipping", name.name));
             return Ok(self.defined(tag));
         }
-        let statement = self.create_with_content(name.clone(), content, distribution.as_ref(), tag)?;
+        let statement = self.create_with_content(name.clone(), *unlogged, content, distribution.as_ref(), tag)?;
         self.dropped_at_commit = self.catalog.find(&name).filter(|_| *drops_at_commit).map(Relation::id);
         Ok(statement)
     }
@@ -50,13 +50,14 @@ impl Binder<'_> {
     fn create_with_content(
         &mut self,
         name: QualifiedName,
+        is_unlogged: bool,
         content: &TableContent,
         distribution: Option<&DistributedBy>,
         tag: &'static str,
     ) -> Result<Statement> {
         match content {
             TableContent::Elements(elements) => {
-                let table = self.table_from_elements(name, elements)?;
+                let table = Table { is_unlogged, ..self.table_from_elements(name, elements)? };
                 let by_first_column =
                     Distribution::Hashed(table.columns.iter().take(1).map(|column| column.number).collect());
                 self.create(table, distribution, by_first_column)?;
@@ -68,7 +69,7 @@ impl Binder<'_> {
                     return Err(syntax_error("too many column names were specified"));
                 }
                 rows.outputs.iter_mut().zip(column_names).for_each(|((name, _), given)| name.clone_from(given));
-                match self.create_table_as(name, rows, distribution)? {
+                match self.create_table_as(name, is_unlogged, rows, distribution)? {
                     Statement::Write(write) if !with_data => Ok(Statement::Define { tag, changes: write.changes }),
                     statement => Ok(statement),
                 }
@@ -80,6 +81,7 @@ impl Binder<'_> {
     fn create_table_as(
         &mut self,
         name: QualifiedName,
+        is_unlogged: bool,
         rows: Rows,
         distribution: Option<&DistributedBy>,
     ) -> Result<Statement> {
@@ -89,7 +91,7 @@ impl Binder<'_> {
             TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
         };
         let columns: Vec<_> = fields.iter().map(column).collect();
-        let table = self.table_from_elements(name, &columns)?;
+        let table = Table { is_unlogged, ..self.table_from_elements(name, &columns)? };
         let table = self.create(table, distribution, Distribution::Random)?;
         let value = |(field, column): (&Field, &TableColumn)| {
             expr::coerce(field.column.into(), column.ty, expr::Coercion::Assignment)
@@ -120,6 +122,7 @@ impl Binder<'_> {
             next_column: ColumnNumber(1),
             distribution: Distribution::Random,
             checks: Vec::new(),
+            is_unlogged: false,
         };
         let mut checks = Vec::new();
         for element in elements {
@@ -165,8 +168,11 @@ impl Binder<'_> {
 
     pub(super) fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
         let &ColumnDefinition { ref name, ty, second_digits, not_null, ref default, checks: _ } = definition;
-        // A `regclass` holds its name, which a table would go on showing after a rename.
-        let is_transient = matches!(ty.element().unwrap_or(ty), Type::Reg(_) | Type::Void | Type::Numbered(_));
+        // A `regclass` holds its name, which a table would go on showing after a rename. So does an `aclitem`.
+        let is_transient = matches!(
+            ty.element().unwrap_or(ty),
+            Type::Reg(_) | Type::Void | Type::Numbered(_) | Type::AclItem | Type::NodeTree | Type::AnyArray
+        );
         crate::scope::refuse(is_transient, &format!("a column of type {ty}"))?;
         check_column_name(name)?;
         if table.next_column.0 > MAX_COLUMNS {

@@ -134,6 +134,7 @@ pub(crate) enum OptionValue {
 pub(crate) struct CreateTable {
     pub name: Name,
     pub temporary: bool,
+    pub unlogged: bool,
     pub if_not_exists: bool,
     pub drops_at_commit: bool,
     pub content: TableContent,

@@ -63,7 +63,11 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         reltoastrelid: Oid = NO_OID,
         relhasindex: Bool = false,
         relisshared: Bool = false,
-        relpersistence: InternalChar = if is_temp_schema(&relation.name().schema) { 't' } else { 'p' },
+        relpersistence: InternalChar = match relation.as_table() {
+            _ if is_temp_schema(&relation.name().schema) => 't',
+            Some(table) if table.is_unlogged => 'u',
+            _ => 'p',
+        },
         relkind: InternalChar = if is_table(relation) { 'r' } else { 'v' },
         relnatts: Int2 = relation.as_table().map_or(relation.columns().len(), |table| usize::from(table.next_column.0) - 1),
         relchecks: Int2 = relation.checks().len(),

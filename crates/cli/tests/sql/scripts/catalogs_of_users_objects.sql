@@ -37,3 +37,15 @@ SELECT pg_relation_size('crate', 'spoon');
 SELECT pg_database_size('no_such_database');
 SELECT pg_database_size(9999);
 SELECT has_table_privilege('crate', 'rule'), has_table_privilege('pg_monitor', 'pg_authid', 'select'), has_table_privilege('pg_monitor', 'pg_class', 'select');
+
+-- UNLOGGED is remembered, and is not copied by LIKE.
+CREATE UNLOGGED TABLE scratch (a int);
+CREATE UNLOGGED TABLE scratch_as AS SELECT 1 AS a;
+SELECT 1 AS a INTO UNLOGGED scratch_into;
+CREATE TABLE scratch_like (LIKE scratch);
+TRUNCATE scratch;
+SELECT relname, relpersistence FROM pg_class WHERE relname ~ '^scratch' AND relnamespace = current_schema::regnamespace;
+
+-- The catalogs need no maintenance, but tools ask for it.
+ANALYZE pg_catalog.pg_am, crate;
+VACUUM pg_am;

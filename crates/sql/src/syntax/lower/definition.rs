@@ -94,6 +94,7 @@ impl Lowering<'_> {
         Ok(Command::CreateTable(CreateTable {
             name: relation_name(relation),
             temporary: is_temporary(relation),
+            unlogged: relation.relpersistence == "u",
             if_not_exists,
             drops_at_commit: on_commit == OnCommitAction::OncommitDrop,
             content,
@@ -264,7 +265,6 @@ impl Lowering<'_> {
     }
 }
 
-/// UNLOGGED only gives leave to lose rows, so it is the same as permanent.
 fn is_temporary(relation: &raw::RangeVar) -> bool {
     relation.relpersistence == "t"
 }
