@@ -7,9 +7,12 @@ be equal. A statement that needs two rules at once stays DIFFERENT.
 import re
 from collections import Counter
 
-OID = 26
+from . import portable
+
+OID, INTEGER = 26, 23
 IS_USERS = "oid >= 16384"
 HEAP_COLUMNS = {"reltoastrelid": "0::oid", "relfrozenxid": "'0'::xid", "amhandler": "0::regproc"}
+READS_CATALOG = re.compile(r"(?i)\b(?:from|join|table)\s+(?:(?:pg_catalog\.)?pg_\w+|information_schema\.\w+)\b(?![.(])")
 UPDATABILITY = ("is_updatable", "is_insertable_into")
 
 
@@ -47,12 +50,13 @@ def agree_by_name(pair, sql, ours, theirs):
         UNION ALL SELECT oid, 'database' FROM pg_database WHERE datname = current_database()
         UNION ALL SELECT oid, 'role' FROM pg_roles WHERE rolname = current_user
         UNION ALL SELECT oid, 'access method' FROM pg_am WHERE amname = 'columnar'"""
+    oid_types = (OID, INTEGER) if "::regclass" in sql and portable.written_table(sql) else (OID,)
 
     def named_rows(client, answer):
         names = dict(client.require(listing).rows)
 
         def named(value, ty):
-            return value and re.sub(rb"\bpg_temp_\d+", b"pg_temp", names.get(value, value) if ty == OID else value)
+            return value and re.sub(rb"\bpg_temp_\d+", b"pg_temp", names.get(value, value) if ty in oid_types else value)
 
         return [tuple(named(value, ty) for value, (_, ty) in zip(row, answer.columns)) for row in answer.rows]
 
@@ -86,7 +90,7 @@ def agree_on_users_objects(pair, sql, ours, theirs):
     The query is run again with all the user's objects dropped. The rows that those objects add to the answer, and the
     rows that they take from it, must be the same on both servers.
     """
-    if not re.match(r"(?i)select|with|table|execute", sql):
+    if not re.match(r"(?i)select|with|table|execute", sql) or not READS_CATALOG.search(pair.with_definitions(sql)):
         return False
 
     def effect_of_users_objects(client, answer):

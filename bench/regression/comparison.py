@@ -97,6 +97,9 @@ class Pair:
             self.refused_names.discard(name)
         elif name and name not in self.definitions:
             self.refused_names.add(name)
+        altered = re.match(r"(?i)alter\s+table\s+(\w+)\s+add\b", sql)
+        if is_kept and altered and altered[1] in self.definitions and re.search(CLOCK, sql, re.IGNORECASE):
+            self.definitions[altered[1]] += f"\n{sql}"
         if not is_kept and outcome.verdict not in (UNDETERMINED, ONLY_COUNT, NOT_EVEN_COUNT):
             self.forget_untransactional(sql, name in self.refused_names)
         return outcome
@@ -271,6 +274,9 @@ def answer_of(client, sql, data):
     answer = client.ask(sql, data)
     table = portable.written_table(sql)
     if table and not answer.error and not answer.columns:
+        if re.match(r"(?i)create\s+table\s+pg_\w+\s", sql):
+            # Its bare name may be that of a catalog.
+            table = f"public.{table}"
         most = MOST_ROWS_CHECKED if data or words(sql) & {"select", "update", "delete"} else MOST_ROWS_CHECKED_AFTER_VALUES
         contents = client.ask(f"SELECT * FROM {table} LIMIT {most + 1}")
         if contents.error:

@@ -2,6 +2,8 @@
 //!
 //! They are only listed: no value has them. Their oids are derived from the relation's, so nothing is stored.
 
+use std::collections::HashSet;
+
 use expr::{MAX_NAME_BYTES, quote_identifier};
 use model::ObjectId;
 use model::catalog::{LAST_ID, QualifiedName, Relation};
@@ -21,21 +23,6 @@ impl RowType<'_> {
         self.relation.id().0 + if self.is_array { ARRAY_OFFSET } else { 0 }
     }
 
-    /// Its `typname`. That of an array has as many leading underscores as it takes to differ from every relation's.
-    pub fn name(self, snapshot: &Snapshot) -> String {
-        let mut name: QualifiedName = self.relation.name().clone();
-        if self.is_array {
-            for _ in 1..MAX_NAME_BYTES {
-                name.name.insert(0, '_');
-                name.name.truncate(name.name.floor_char_boundary(MAX_NAME_BYTES));
-                if snapshot.catalog.find(&name).is_none() {
-                    break;
-                }
-            }
-        }
-        name.name
-    }
-
     /// As `format_type` spells it. A built-in type of the same name hides it.
     pub fn spell(self, snapshot: &Snapshot) -> String {
         let QualifiedName { schema, name } = self.relation.name();
@@ -53,8 +40,23 @@ impl RowType<'_> {
 }
 
 impl Snapshot {
-    pub(crate) fn row_types(&self) -> impl Iterator<Item = RowType<'_>> {
-        self.catalog.relations().flat_map(|relation| [false, true].map(|is_array| RowType { relation, is_array }))
+    /// Each has its `typname`. That of an array has as many leading underscores as it takes to be unique in its schema.
+    pub(crate) fn row_types(&self) -> impl Iterator<Item = (RowType<'_>, String)> {
+        let mut array_names = HashSet::new();
+        self.catalog.relations().flat_map(move |relation| {
+            let mut array = relation.name().clone();
+            for _ in 1..MAX_NAME_BYTES {
+                array.name.insert(0, '_');
+                array.name.truncate(array.name.floor_char_boundary(MAX_NAME_BYTES));
+                if self.catalog.find(&array).is_none() && array_names.insert(array.clone()) {
+                    break;
+                }
+            }
+            [
+                (RowType { relation, is_array: false }, relation.name().name.clone()),
+                (RowType { relation, is_array: true }, array.name),
+            ]
+        })
     }
 
     pub(crate) fn row_type(&self, oid: u32) -> Option<RowType<'_>> {

@@ -72,12 +72,14 @@ fn fork_size(live: &Live, args: Args) -> Result<Value> {
 
 /// A cluster has one database, which a session knows by the name that it connected to.
 fn database_size(live: &Live, args: Args) -> Result<Value> {
-    let unknown = match &args.values[0] {
-        Value::Text(name) => (*name != live.database).then(|| format!("\"{name}\"")),
-        _ => (args.object(0) != DATABASE).then(|| format!("with OID {}", args.object(0))),
-    };
-    if let Some(database) = unknown {
-        return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database {database} does not exist")));
+    match &args.values[0] {
+        Value::Text(name) if *name == live.database => {}
+        Value::Int(_) if args.object(0) == DATABASE => {}
+        // Every PostgreSQL has the templates, so whoever asks for them is not at fault.
+        Value::Text(name) if !matches!(name.as_str(), "template0" | "template1") => {
+            return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist")));
+        }
+        _ => return Err(SqlError::unsupported("the size of another database")),
     }
     Ok(live.watcher.sizes.get().map(|sizes| sizes.values().map(|size| size.total.bytes).sum::<u64>()).into_value())
 }

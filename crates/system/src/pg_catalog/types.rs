@@ -34,10 +34,10 @@ struct Listed<'a> {
 }
 
 fn all_types(snapshot: &Snapshot) -> impl Iterator<Item = Listed<'_>> {
-    let of_relations = snapshot.row_types().map(|row| {
+    let of_relations = snapshot.row_types().map(|(row, name)| {
         let records = Type::Float8.array().filter(|_| row.is_array);
         let ty = records.unwrap_or(Type::Numbered(Element::ANY));
-        Listed { oid: row.oid(), name: row.name(snapshot), ty, row: Some(row) }
+        Listed { oid: row.oid(), name, ty, row: Some(row) }
     });
     built_in_types().map(|(oid, name, ty)| Listed { oid, name, ty, row: None }).chain(of_relations)
 }

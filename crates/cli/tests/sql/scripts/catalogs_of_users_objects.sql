@@ -8,7 +8,7 @@ SELECT attnum, attname, atttypid, attisdropped, attnotnull, atthasdef, attstatta
 CREATE VIEW "Full Crate" AS SELECT a FROM crate;
 CREATE TABLE _pallet (a int);
 CREATE TABLE pallet (a int);
-CREATE TABLE date (a int);
+CREATE TABLE regrole (a int);
 SELECT typname, typtype, typcategory, typlen, typalign, typstorage, typrelid::regclass, typelem::regtype, typarray::regtype, typinput::text, typreceive::text, format_type(oid, NULL), pg_get_userbyid(typowner) FROM pg_type WHERE typnamespace = current_schema::regnamespace AND typname ~* 'crate';
 SELECT relname, reltype::regtype, pg_type_is_visible(reltype) FROM pg_class WHERE relnamespace = current_schema::regnamespace;
 SELECT count(*), count(DISTINCT typname), count(DISTINCT oid) FROM pg_type WHERE typnamespace = current_schema::regnamespace;
@@ -35,6 +35,7 @@ SELECT pg_get_serial_sequence('no_crate', 'a');
 SELECT pg_relation_size('crate', 'fsm'), pg_relation_size('"Full Crate"', 'main');
 SELECT pg_relation_size('crate', 'spoon');
 SELECT pg_database_size('no_such_database');
+-- expect: 0A000
 SELECT pg_database_size(9999);
 SELECT has_table_privilege('crate', 'rule'), has_table_privilege('pg_monitor', 'pg_authid', 'select'), has_table_privilege('pg_monitor', 'pg_class', 'select');
 
