@@ -97,7 +97,7 @@ class Pair:
             self.refused_names.discard(name)
         elif name and name not in self.definitions:
             self.refused_names.add(name)
-        altered = re.match(r"(?i)alter\s+table\s+(\w+)\s+add\b", sql)
+        altered = re.match(r"alter\s+table\s+(\w+)\s+add\b", sql.lower())
         if is_kept and altered and altered[1] in self.definitions and re.search(CLOCK, sql, re.IGNORECASE):
             self.definitions[altered[1]] += f"\n{sql}"
         if not is_kept and outcome.verdict not in (UNDETERMINED, ONLY_COUNT, NOT_EVEN_COUNT):
