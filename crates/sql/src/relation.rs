@@ -55,15 +55,12 @@ impl Binder<'_> {
             self.require_on_schema(self.user(), schema, Privileges::USAGE)?;
         }
         let schemas = schema.map(|schema| vec![schema]).unwrap_or_else(|| {
-            [vec![self.environment.temp_schema(), "pg_catalog".to_owned()], self.environment.search_path()].concat()
+            let named = self.environment.search_path();
+            let mut implicit = vec![self.environment.temp_schema(), "pg_catalog".to_owned()];
+            implicit.retain(|schema| !named.contains(schema));
+            [implicit, named].concat()
         });
         Ok(schemas.into_iter().map(move |schema| QualifiedName { schema, name: name.clone() }))
-    }
-
-    pub fn names_system_relation(&self, name: &[String]) -> bool {
-        let exists = |name: &QualifiedName| self.catalog.find(name).is_some() || self.system_relation(name).is_some();
-        let found = self.candidates(name).ok().and_then(|mut candidates| candidates.find(exists));
-        found.is_some_and(|name| self.system_relation(&name).is_some())
     }
 
     /// For any purpose but to read it, so a system relation is refused.
@@ -84,6 +81,20 @@ impl Binder<'_> {
             Relation::Table(table) => Ok(table),
             Relation::View(view) => Err(wrong_kind(&view.name, "table")),
         }
+    }
+
+    /// For a statement in which PostgreSQL would take a view too.
+    pub fn table_for(&self, statement: &str, name: &[String]) -> Result<Arc<Table>> {
+        self.table(name).map_err(|error| match error.state {
+            SqlState::WRONG_OBJECT_TYPE => SqlError::unsupported(format!("{statement} of a view")),
+            _ => error,
+        })
+    }
+
+    pub fn is_system_relation(&self, name: &[String]) -> bool {
+        let exists = |name: &QualifiedName| self.catalog.find(name).is_some() || self.system_relation(name).is_some();
+        let first = self.candidates(name).ok().and_then(|mut candidates| candidates.find(exists));
+        first.is_some_and(|name| self.catalog.find(&name).is_none())
     }
 
     /// Reads a table, view or system relation.

@@ -28,11 +28,13 @@ pub(crate) struct Recorder {
     pub(super) labels: HashMap<*const ast::Expr, String>,
     /// The items of ORDER BY, DISTINCT ON and GROUP BY that mean an output, with its position.
     pub(super) outputs: HashMap<*const ast::Expr, usize>,
+    /// Each copy of a grouping key that holds a subquery, with the first of them.
+    pub(super) shared_keys: HashMap<*const ast::Expr, *const ast::Expr>,
     /// Each FROM item, before its alias is applied.
     pub(super) sources: HashMap<*const ast::FromItem, Source>,
     pub(super) usings: HashMap<*const ast::JoinConstraint, Using>,
     /// Each OVER clause, with what it takes from named windows filled in.
-    pub(super) windows: HashMap<*const ast::Window, ast::Window>,
+    pub(super) windows: HashMap<*const ast::Over, ast::Window>,
     pub(super) constants: HashMap<*const ast::Expr, (Value, Type)>,
     /// The literals that the expression around them may yet give a type.
     untyped: Vec<Untyped>,
@@ -178,6 +180,10 @@ impl Binder<'_> {
         self.record(|recorder| recorder.outputs.extend([(from_ref(item), position)]));
     }
 
+    pub fn record_shared_key(&mut self, copy: &ast::Expr, first: *const ast::Expr) {
+        self.record(|recorder| recorder.shared_keys.extend([(from_ref(copy), first)]));
+    }
+
     pub fn recorded_so_far(&self) -> Mark {
         self.recorder.as_ref().map_or_else(Mark::default, |recorder| Mark {
             untyped: recorder.untyped.len(),
@@ -242,7 +248,7 @@ impl Binder<'_> {
         self.record(|recorder| drop(recorder.usings.insert(join, using())));
     }
 
-    pub fn record_window(&mut self, written: &ast::Window, complete: &ast::Window) {
+    pub fn record_window(&mut self, written: &ast::Over, complete: &ast::Window) {
         self.record(|recorder| drop(recorder.windows.insert(written, complete.clone())));
     }
 
