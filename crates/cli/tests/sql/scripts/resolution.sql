@@ -50,8 +50,9 @@ SELECT sum(b) OVER (w) FROM t WINDOW w AS (RANGE a PRECEDING);
 CREATE VIEW v AS TABLE t;
 -- expect: 0A000
 CREATE TABLE c (LIKE v);
--- expect: 0A000
-CREATE TABLE c (a xid8);
+CREATE TABLE ids (a xid8, b int);
+INSERT INTO ids VALUES ('10', 1), ('9', 2), (NULL, 3), ('9', 4);
+SELECT a, sum(b) FROM ids WHERE a > '1' GROUP BY a ORDER BY a;
 -- expect: 0A000
 CREATE TABLE c (a int) DISTRIBUTED BY (a int4_ops);
 SELECT 'a' < 'B' COLLATE "POSIX";

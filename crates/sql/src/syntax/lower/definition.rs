@@ -147,7 +147,6 @@ impl Lowering<'_> {
         let name = definition.colname.clone();
         let conflict = |problem: &str| Err(syntax_error(format!("{problem} for column \"{}\"", definition.colname)));
         let written = type_name(required(&definition.type_name)?)?;
-        // In a cast this name stands for bigint, for the sake of `pg_xact_status`.
         let NamedType { ty, second_digits } = resolve(&written)?;
         if let Some(collate) = &definition.coll_clause {
             check_collation(&strings(&collate.collname)?)?;
