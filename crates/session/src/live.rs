@@ -19,7 +19,7 @@ pub(crate) struct Live {
 
 const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES];
 
-static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));
+pub(crate) static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));
 
 impl Session {
     /// The context of a statement that runs on this view.

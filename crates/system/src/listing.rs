@@ -68,6 +68,10 @@ impl Listing {
         Self { relations: headings.iter().copied().map(as_view).collect(), headings, overloads, routines }
     }
 
+    pub fn has_relation(&self, id: ObjectId) -> bool {
+        self.headings.iter().any(|heading| heading.id == id)
+    }
+
     pub(crate) fn routines(&self) -> impl Iterator<Item = &Routine> {
         self.routines.iter()
     }

@@ -7,12 +7,12 @@ use std::collections::HashMap;
 
 use expr::system::Pending;
 use model::catalog::{DATABASE, Distribution, Privileges, Table};
-use model::{Registry, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
+use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 use system::{Args, Function, IntoValue, Module, function, relation};
 
 use super::{Watcher, skew};
 use crate::figures::TableSize;
-use crate::live::Live;
+use crate::live::{LISTING, Live};
 
 const RELATION: &[Type] = &[Type::Reg(Registry::Class)];
 
@@ -39,7 +39,7 @@ pub(crate) const SIZES: Module<Live> = Module {
             .prepared_by(measure),
         of_relation("pg_table_size"),
         of_relation("pg_total_relation_size"),
-        function("pg_indexes_size", RELATION, Type::Int8, |_, _| Ok(Value::Int(0))),
+        function("pg_indexes_size", RELATION, Type::Int8, indexes_size),
         function("pg_database_size", &[Type::Name], Type::Int8, database_size).prepared_by(measure),
         function("pg_database_size", &[Type::Oid], Type::Int8, database_size).prepared_by(measure),
     ],
@@ -53,11 +53,22 @@ fn measure(live: &Live) -> Pending<'_, ()> {
     Box::pin(async { live.watcher.sizes().await.map(drop) })
 }
 
-/// NULL if there is no such relation of a user's.
+/// NULL if there is no such relation. Views and the system's relations store nothing.
 fn relation_size(live: &Live, args: Args) -> Result<Value> {
-    let relation = live.watcher.view.catalog.get(args.object(0));
     let size = |table: &Table| Some(live.watcher.sizes.get()?.get(&table.storage)?.total.bytes);
-    Ok(relation.and_then(|relation| relation.as_table().map_or(Some(0), |table| size(table))).into_value())
+    match live.watcher.view.catalog.get(args.object(0)).and_then(|relation| relation.as_table()) {
+        Some(table) => Ok(size(table).into_value()),
+        None => Ok(zero_if_exists(live, args.object(0))),
+    }
+}
+
+fn indexes_size(live: &Live, args: Args) -> Result<Value> {
+    Ok(zero_if_exists(live, args.object(0)))
+}
+
+fn zero_if_exists(live: &Live, relation: ObjectId) -> Value {
+    let exists = live.watcher.view.catalog.get(relation).is_some() || LISTING.has_relation(relation);
+    exists.then_some(0).into_value()
 }
 
 /// PostgreSQL keeps a table's rows in its main fork. Ledgerline has nothing like the others.

@@ -50,3 +50,6 @@ SELECT relname, relpersistence FROM pg_class WHERE relname ~ '^scratch' AND reln
 -- The catalogs need no maintenance, but tools ask for it.
 ANALYZE pg_catalog.pg_am, crate;
 VACUUM pg_am;
+
+-- Only an oid that is no relation has no size.
+SELECT pg_relation_size('pg_tables'), pg_total_relation_size('pg_tables'), pg_indexes_size('pg_tables'), pg_indexes_size('crate'), pg_indexes_size(9999), pg_relation_size(9999);
