@@ -90,7 +90,23 @@ pub(crate) fn unify_in_place(construct: &str, mut exprs: Vec<&mut Expr>) -> Resu
 impl Binder<'_> {
     pub fn scalar(&mut self, expr: &ast::Expr) -> Result<Expr> {
         let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))?;
+        self.check_object_names(&value, 2)?;
         Ok(self.sharing_keys(expr, value))
+    }
+
+    /// A quoted literal that an operator or function takes for a `regclass` or its kin must name something, even if no
+    /// row comes to need it. Deeper operands were checked when they were bound.
+    fn check_object_names(&self, expr: &Expr, depth: u8) -> Result<()> {
+        match expr {
+            Expr::Cast { input, to: Type::Reg(_), .. } if matches!(**input, Expr::Literal(_, Type::Unknown)) => {
+                expr::evaluate_constant(expr, self.environment.context()).map(drop)
+            }
+            _ if depth == 0 => Ok(()),
+            Expr::Cast { input, .. } if matches!(**input, Expr::Cast { to: Type::Reg(_), .. }) => {
+                self.check_object_names(input, depth)
+            }
+            _ => expr.children().into_iter().try_for_each(|operand| self.check_object_names(operand, depth - 1)),
+        }
     }
 
     pub fn scalars<'e>(&mut self, exprs: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Vec<Expr>> {

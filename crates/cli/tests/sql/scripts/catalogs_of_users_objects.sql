@@ -53,3 +53,9 @@ VACUUM pg_am;
 
 -- Only an oid that is no relation has no size.
 SELECT pg_relation_size('pg_tables'), pg_total_relation_size('pg_tables'), pg_indexes_size('pg_tables'), pg_indexes_size('crate'), pg_indexes_size(9999), pg_relation_size(9999);
+
+-- A name that finds nothing is an error, though no row comes to need it.
+SELECT tgname FROM pg_trigger WHERE tgrelid::regclass IN ('crate', 'no_crate');
+SELECT tgname FROM pg_trigger WHERE tgrelid::regclass NOT IN ('crate', 'no_crate');
+SELECT tgname FROM pg_trigger WHERE tgrelid::regclass IN ('crate', 'pallet');
+SELECT pg_relation_size('no_crate') FROM pg_trigger WHERE false;
