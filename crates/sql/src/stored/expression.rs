@@ -97,7 +97,7 @@ impl Writer {
     /// A default that is a quoted literal shows its type, as in PostgreSQL.
     pub fn default_value(&mut self, default: &Expr, ty: Type) -> Result<()> {
         self.expr(default)?;
-        if matches!(default, Expr::Literal(Literal::Text(_))) && !self.is_constant(default) {
+        if matches!(default, Expr::Literal(Literal::Text(_) | Literal::Null)) && !self.is_constant(default) {
             self.sql(&format!("::{}", spell_type(ty.unconstrained())?));
         }
         Ok(())

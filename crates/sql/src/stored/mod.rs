@@ -15,7 +15,7 @@ mod writer;
 
 use expr::Expr;
 use model::catalog::{Catalog, Definition, Table, TableColumn};
-use model::{ObjectId, Result};
+use model::{ObjectId, Result, Type};
 pub use print::{Printer, Reader};
 pub(crate) use record::Recorder;
 use writer::Writer;
@@ -64,9 +64,12 @@ impl<'a> Binder<'a> {
         Ok((writer.finish(), binder, fields))
     }
 
-    /// DEFAULT NULL is the same as no default.
+    /// As in PostgreSQL, DEFAULT NULL is the same as no default unless the type has a length or a precision.
     pub fn define_default(&self, column: &TableColumn, default: Option<&ast::Expr>) -> Result<Option<Definition>> {
-        let Some(default) = default.filter(|default| **default != ast::Expr::Literal(ast::Literal::Null)) else {
+        let has_digits = column.second_digits.is_some() && column.ty != Type::Interval;
+        let keeps_null = has_digits || column.ty != column.ty.unconstrained();
+        let is_null = |default: &ast::Expr| *default == ast::Expr::Literal(ast::Literal::Null);
+        let Some(default) = default.filter(|default| keeps_null || !is_null(default)) else {
             return Ok(None);
         };
         let mut binder = self.recording();

@@ -59,3 +59,10 @@ SELECT tgname FROM pg_trigger WHERE tgrelid::regclass IN ('crate', 'no_crate');
 SELECT tgname FROM pg_trigger WHERE tgrelid::regclass NOT IN ('crate', 'no_crate');
 SELECT tgname FROM pg_trigger WHERE tgrelid::regclass IN ('crate', 'pallet');
 SELECT pg_relation_size('no_crate') FROM pg_trigger WHERE false;
+
+-- DEFAULT NULL is listed only for a type with a length or a precision.
+CREATE TABLE blank (a int DEFAULT NULL, b char(2) DEFAULT NULL, c varchar(2) DEFAULT NULL, d numeric(5,1) DEFAULT NULL, e timestamp(1) DEFAULT NULL, f text DEFAULT NULL, g numeric DEFAULT NULL, h varchar(2)[] DEFAULT NULL);
+INSERT INTO blank DEFAULT VALUES;
+ALTER TABLE blank ADD COLUMN i char(3) DEFAULT NULL;
+SELECT adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'blank'::regclass;
+SELECT * FROM blank;
