@@ -55,7 +55,7 @@ impl Binder<'_> {
         let alias = item.alias.as_ref();
         let start = self.recorded_so_far();
         let (mut plan, source) = match &item.source {
-            ast::FromSource::Named(name) => self.read_named(name, alias.map(|alias| alias.name.as_str()))?,
+            ast::FromSource::Named { name, .. } => self.read_named(name, alias.map(|alias| alias.name.as_str()))?,
             ast::FromSource::Function { name, args, with_ordinality } => {
                 self.table_function(name, args, *with_ordinality, alias)?
             }

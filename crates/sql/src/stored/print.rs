@@ -71,7 +71,11 @@ impl Printer<'_> {
             match term {
                 Term::Optional(_) if self.is_pretty => {}
                 Term::Sql(text) | Term::Optional(text) => sql += text,
-                Term::Name(name) | Term::Alias(name) => sql += &quote_identifier(name),
+                Term::Alias(name) => sql += &quote_identifier(name),
+                Term::Name(name) => {
+                    sql += &quote_identifier(name);
+                    last_column = Some(name);
+                }
                 Term::Label(label) if column_before == Some(label) => {}
                 Term::Label(label) => sql += &format!(" AS {}", quote_identifier(label)),
                 Term::Relation(index) => {

@@ -171,7 +171,10 @@ impl Writer {
         let alias = item.alias.as_ref();
         match &item.source {
             FromSource::Join(join) => self.nested(|w| w.join(join)),
-            FromSource::Named(_) => self.named_item(source()?, alias),
+            FromSource::Named { only, .. } => {
+                self.sql_if(*only, "ONLY ");
+                self.named_item(source()?, alias)
+            }
             FromSource::Subquery { query, lateral } => {
                 self.between(if *lateral { "LATERAL (" } else { "(" }, ")", |w| w.query(query))?;
                 self.alias(source()?, alias, false)

@@ -263,8 +263,8 @@ pub(crate) struct FromItem {
 
 #[derive(PartialEq)]
 pub(crate) enum FromSource {
-    /// A table, a view or a WITH query.
-    Named(Name),
+    /// A table, a view or a WITH query. No table inherits, so ONLY is just kept to be printed.
+    Named { name: Name, only: bool },
     Function {
         name: String,
         args: Vec<Expr>,

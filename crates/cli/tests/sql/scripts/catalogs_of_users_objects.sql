@@ -66,3 +66,9 @@ INSERT INTO blank DEFAULT VALUES;
 ALTER TABLE blank ADD COLUMN i char(3) DEFAULT NULL;
 SELECT adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'blank'::regclass;
 SELECT * FROM blank;
+
+-- A view's text keeps ONLY, and does not label a column with its own name.
+CREATE VIEW counted AS SELECT i, i AS j, -i AS k, a FROM generate_series(1, 2) i, ONLY pallet;
+SELECT pg_get_viewdef('counted'), pg_get_viewdef('counted', true) ~ 'SELECT i.i,';
+CREATE VIEW relabelled AS SELECT s.i FROM (SELECT -i AS i FROM generate_series(1, 2) i) s;
+SELECT * FROM relabelled;
