@@ -471,9 +471,11 @@ impl Session {
     }
 
     pub(crate) async fn drop_temp_tables(&mut self) -> Result<()> {
-        if self.temp_tables_since.take().is_some() {
+        if self.temp_tables_since.is_some() {
             crate::temporary::drop_schemas(&self.warehouse.leader().await?, |schema| schema == self.temp_schema)
                 .await?;
+            // If the wait for a lock was cancelled, they are still to be dropped when the session ends.
+            self.temp_tables_since = None;
         }
         Ok(())
     }

@@ -23,8 +23,11 @@ pub(crate) async fn drop_schemas(leader: &Arc<Leader>, chosen: impl Fn(&str) -> 
         if let Some(relation) = contended {
             transaction.lock(relation, LockMode::Exclusive).await?;
         }
-        let try_lock =
-            |relation| matches!(transaction.lock(relation, LockMode::Exclusive).now_or_never(), Some(Ok(())));
+        // Once a task has used up its turn, Tokio reports even a granted lock as pending, unless told not to.
+        let try_lock = |relation| {
+            let request = tokio::task::unconstrained(transaction.lock(relation, LockMode::Exclusive));
+            matches!(request.now_or_never(), Some(Ok(())))
+        };
         contended = changes.iter().find_map(|change| match *change {
             CatalogChange::Drop(relation) if !try_lock(relation) => Some(relation),
             _ => None,

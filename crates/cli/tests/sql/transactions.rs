@@ -129,6 +129,25 @@ async fn dropping_a_sessions_temporary_views_does_not_fail_a_drop_that_cascades_
 }
 
 #[tokio::test]
+async fn a_session_can_drop_hundreds_of_temporary_relations() {
+    let (_cluster, owner, other) = two_sessions().await;
+    owner.run(&(0..300).map(|number| format!("CREATE TEMP VIEW v{number} AS SELECT 1;")).collect::<String>()).await;
+    owner.run("DISCARD ALL").await;
+    assert_eq!(other.value("SELECT count(*) FROM pg_namespace WHERE nspname ~ '^pg_temp'").await, "0");
+}
+
+#[tokio::test]
+async fn temporary_views_that_outlive_a_cancelled_discard_go_with_the_next() {
+    let (_cluster, owner, other) = two_sessions().await;
+    owner.run("CREATE TEMP VIEW of_a AS SELECT * FROM a; SET statement_timeout = '1s'").await;
+    other.run("BEGIN; DROP TABLE a CASCADE").await;
+    assert!(owner.try_rows("DISCARD ALL").await.is_err());
+    other.run("ROLLBACK").await;
+    owner.run("DISCARD ALL").await;
+    assert_eq!(other.value("SELECT count(*) FROM pg_namespace WHERE nspname ~ '^pg_temp'").await, "0");
+}
+
+#[tokio::test]
 async fn another_session_can_look_up_what_became_of_a_transaction() {
     let (_cluster, writer, other) = two_sessions().await;
     for (ending, outcome) in [("COMMIT", "committed"), ("ROLLBACK", "aborted")] {
