@@ -1,11 +1,12 @@
 """The rules by which two answers from the system catalogs may differ: each server describes itself.
 
 No rule excuses a statement for the words in it. Each takes one stated thing out of both answers, and what is left must
-be equal. A statement that needs two rules at once stays DIFFERENT.
+be equal. A statement that needs two rules at once stays DIFFERENT, unless both are about views.
 """
 
 import re
 from collections import Counter
+from dataclasses import replace
 
 from . import portable
 
@@ -13,6 +14,10 @@ OID, INTEGER = 26, 23
 IS_USERS = "oid >= 16384"
 HEAP_COLUMNS = {"reltoastrelid": "0::oid", "relfrozenxid": "'0'::xid", "amhandler": "0::regproc"}
 READS_CATALOG = re.compile(r"(?i)\b(?:from|join|table)\s+(?:(?:pg_catalog\.)?pg_\w+|information_schema\.\w+)\b(?![.(])")
+RULE_AND_QUERY = re.compile(rb"(CREATE RULE .*? DO INSTEAD )?(.*)", re.DOTALL)
+PLAN_PARTS = re.compile(r":planTree (?P<tree>.*) :rtable (?P<rtable>.*) :subplans (?P<subplans>.*) :rewindPlanIDs")
+# Where a node stood in the text, what an inner output is called, and whether a join's alias or a cast was written.
+SPELLING_IN_PLAN = re.compile(r" :(?:location|varnosyn|varattnosyn|resname|resorigtbl|resorigcol|funcformat|relabelformat) \S+(?<![})])")
 UPDATABILITY = ("is_updatable", "is_insertable_into")
 
 
@@ -22,6 +27,7 @@ def explaining_rule(pair, sql, ours, theirs):
         ("not comparable: catalogs, equal once oids and temporary schemas are replaced by names", agree_by_name),
         ("not comparable: catalogs, equal once PostgreSQL's TOAST tables, frozen xids and handlers read as 0", agree_without_heap),
         ("not comparable: catalogs, equal but that Ledgerline says of a view that it cannot be written through", agree_but_for_writable_views),
+        ("not comparable: catalogs, equal but for a view's text, from which PostgreSQL makes the same columns and plan", agree_on_meaning_of_views),
         ("not comparable: catalogs, equal but for the rows that each server also gives with no user's object", agree_on_users_objects),
     ]
     return next((verdict for verdict, agree in rules if agree(pair, sql, ours, theirs)), None)
@@ -82,6 +88,55 @@ def agree_but_for_writable_views(pair, sql, ours, theirs):
         return tuple(b"NO" if is_view and name in UPDATABILITY else value for name, value in zip(names, row))
 
     return are_equal(pair, sql, ours.rows, list(map(read_only, theirs.rows)))
+
+
+def agree_on_meaning_of_views(pair, sql, ours, theirs):
+    """Where PostgreSQL shows a view's text, ours must make a view there that has the same columns and the same plan."""
+    if len(ours.rows) != len(theirs.rows):
+        return False
+    texts = pair.theirs.require(f"""
+        SELECT ev_class::regclass, unnest(ARRAY[pg_get_viewdef(ev_class), pg_get_viewdef(ev_class, true),
+            pg_get_viewdef(ev_class, 0), pg_get_ruledef(oid), pg_get_ruledef(oid, true)])
+        FROM pg_rewrite WHERE {IS_USERS}""")
+    view_of = {text: view.decode() for view, text in texts.rows}
+
+    def means_the_same(our_text, their_text):
+        if our_text is None or their_text not in view_of:
+            return False
+        our_rule, our_query = RULE_AND_QUERY.fullmatch(our_text).groups()
+        if our_rule != RULE_AND_QUERY.fullmatch(their_text)[1]:
+            return False
+        pair.theirs.require("SAVEPOINT catalogs")
+        is_made = not pair.theirs.ask(f"CREATE TEMP VIEW from_our_text AS {our_query.decode()}").error
+        meaning = is_made and meaning_of_view(pair.theirs, "from_our_text")
+        is_same = meaning and meaning == meaning_of_view(pair.theirs, view_of[their_text])
+        pair.theirs.require("ROLLBACK TO catalogs; RELEASE catalogs")
+        return is_same
+
+    rows = [
+        tuple(their if our != their and means_the_same(our, their) else our for our, their in zip(our_row, their_row))
+        for our_row, their_row in zip(ours.rows, theirs.rows)
+    ]
+    return rows == theirs.rows or agree_but_for_writable_views(pair, sql, replace(ours, rows=rows), theirs)
+
+
+def meaning_of_view(client, view):
+    """Its columns, the executor's whole plan for it, and the tables that the plan's numbers stand for.
+
+    EXPLAIN would not do: it leaves out a window's frame, a LIMIT's count and the rows of VALUES.
+    """
+    literal = view.replace("'", "''")
+    columns = client.require(f"""
+        SELECT attname, atttypid, atttypmod, attcollation FROM pg_attribute WHERE attrelid = '{literal}'::regclass ORDER BY attnum""")
+    views = {oid.decode() for (oid,) in client.require(f"SELECT oid FROM pg_class WHERE relkind = 'v' AND {IS_USERS}").rows}
+    client.require("SET LOCAL client_min_messages = log; SET LOCAL debug_pretty_print = off; SET LOCAL debug_print_plan = on")
+    details = client.details_of_notices(f"EXPLAIN SELECT * FROM {view}")
+    if not details:
+        return None
+    client.require("SET LOCAL debug_print_plan = off")
+    plan = PLAN_PARTS.search(" ".join(details[0].split()))
+    tables = [oid for oid in re.findall(r":relid (\d+)", plan["rtable"]) if oid not in views]
+    return columns.rows, SPELLING_IN_PLAN.sub("", plan["tree"] + plan["subplans"]), tables
 
 
 def agree_on_users_objects(pair, sql, ours, theirs):

@@ -51,6 +51,15 @@ class Client:
             raise ConnectionError(f"{sql}: {answer}")
         return answer
 
+    def details_of_notices(self, sql):
+        """The DETAIL of each notice that a statement raises. There are none if it fails."""
+        details = []
+        ignore = self.connection.notice_handler
+        self.connection.notice_handler = lambda notice: details.append(notice.error_field(pq.DiagnosticField.MESSAGE_DETAIL))
+        answer = self.ask(sql)
+        self.connection.notice_handler = ignore
+        return [] if answer.error else [detail.decode(errors="replace") for detail in details if detail]
+
     def ask(self, sql, data=b""):
         try:
             self.connection.send_query(to_bytes(sql))
