@@ -16,8 +16,10 @@ HEAP_COLUMNS = {"reltoastrelid": "0::oid", "relfrozenxid": "'0'::xid", "amhandle
 READS_CATALOG = re.compile(r"(?i)\b(?:from|join|table)\s+(?:(?:pg_catalog\.)?pg_\w+|information_schema\.\w+)\b(?![.(])")
 RULE_AND_QUERY = re.compile(rb"(CREATE RULE .*? DO INSTEAD )?(.*)", re.DOTALL)
 PLAN_PARTS = re.compile(r":planTree (?P<tree>.*) :rtable (?P<rtable>.*) :subplans (?P<subplans>.*) :rewindPlanIDs")
-# Where a node stood in the text, what an inner output is called, and whether a join's alias or a cast was written.
-SPELLING_IN_PLAN = re.compile(r" :(?:location|varnosyn|varattnosyn|resname|resorigtbl|resorigcol|funcformat|relabelformat) \S+(?<![})])")
+# Where a node stood in the text, what an inner output or a window is called, and whether a join's alias or a cast was written.
+SPELLING_IN_PLAN = re.compile(r" :(?:location|varnosyn|varattnosyn|winref|resname|resorigtbl|resorigcol|funcformat|relabelformat) \S+(?<![})])")
+# Dropping tables does not remove a session's cursors and prepared statements, so they would pass for built in.
+SESSION_STATE = re.compile(r"(?i)\bpg_(?:cursors|prepared_statements)\b")
 UPDATABILITY = ("is_updatable", "is_insertable_into")
 
 
@@ -28,9 +30,9 @@ def explaining_rule(pair, sql, ours, theirs):
         ("not comparable: catalogs, equal once PostgreSQL's TOAST tables, frozen xids and handlers read as 0", agree_without_heap),
         ("not comparable: catalogs, equal but that Ledgerline says of a view that it cannot be written through", agree_but_for_writable_views),
         ("not comparable: catalogs, equal but for a view's text, from which PostgreSQL makes the same columns and plan", agree_on_meaning_of_views),
-        ("not comparable: catalogs, equal but for the rows that each server also gives with no user's object", agree_on_users_objects),
     ]
-    return next((verdict for verdict, agree in rules if agree(pair, sql, ours, theirs)), None)
+    verdict = next((verdict for verdict, agree in rules if agree(pair, sql, ours, theirs)), None)
+    return verdict or compare_users_objects(pair, sql, ours, theirs)
 
 
 def are_equal(pair, sql, ours, theirs):
@@ -139,14 +141,15 @@ def meaning_of_view(client, view):
     return columns.rows, SPELLING_IN_PLAN.sub("", plan["tree"] + plan["subplans"]), tables
 
 
-def agree_on_users_objects(pair, sql, ours, theirs):
+def compare_users_objects(pair, sql, ours, theirs):
     """Built-in functions, types, operators, catalogs and roles are each server's own.
 
     The query is run again with all the user's objects dropped. The rows that those objects add to the answer, and the
     rows that they take from it, must be the same on both servers.
     """
-    if not re.match(r"(?i)select|with|table|execute", sql) or not READS_CATALOG.search(pair.with_definitions(sql)):
-        return False
+    text = pair.with_definitions(sql)
+    if not re.match(r"(?i)select|with|table|execute", sql) or not READS_CATALOG.search(text) or SESSION_STATE.search(text):
+        return None
 
     def effect_of_users_objects(client, answer):
         drops = client.require(f"""
@@ -162,6 +165,10 @@ def agree_on_users_objects(pair, sql, ours, theirs):
 
     if Counter(ours.rows) == Counter(theirs.rows):
         # Only the order differs, and this rule does not compare orders.
-        return False
+        return None
     effect = effect_of_users_objects(pair.ours, ours)
-    return effect is not None and effect == effect_of_users_objects(pair.theirs, theirs)
+    if effect is None or effect != effect_of_users_objects(pair.theirs, theirs):
+        return None
+    if any(effect):
+        return "not comparable: catalogs, equal but for the rows that each server also gives with no user's object"
+    return "not comparable: catalogs, where each server lists only its built-in objects; NO ROW was compared"

@@ -38,7 +38,7 @@ TOO_SLOW = "not comparable: PostgreSQL timed out"
 PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
 # These apply only to a statement whose answers differ, and look also at the definitions of whatever it names.
 CLOCK = r"'[^']*\b(?:now|today|tomorrow|yesterday)\b|\b(?:now|random|gen_random_uuid|timeofday|(?:clock|statement|transaction)_timestamp)\s*\(|\b(?:current_date|current_time|localtime)(?:stamp)?\b"
-INSTALLATION = r"\b(?:pg_stat\w+|pg_locks|pg_settings|pg_(?:\w+_size|backend_pid|relation_file\w+)|relpages|reltuples|relallvisible|relfilenode|version\s*\(|txid_\w+|pg_current_xact_id)"
+INSTALLATION = r"\b(?:pg_stat\w+|pg_locks|pg_settings|pg_(?:\w+_size|backend_pid|relation_file\w+)|relpages|reltuples|relallvisible|relfilenode|version\s*\(|txid_\w+|pg_current_xact_id\b)"
 EXCUSES = [
     ("not comparable: reads the clock or random numbers", CLOCK),
     ("not comparable: reads the server's sizes, statistics, locks, settings or version", INSTALLATION),
@@ -142,7 +142,9 @@ class Pair:
         if outcome.verdict != OTHER_ROWS:
             return outcome
         text = self.with_definitions(sql)
-        if excuse := next((excuse for excuse, pattern in EXCUSES if re.search(pattern, text, re.IGNORECASE)), None):
+        excuse = next((excuse for excuse, pattern in EXCUSES if re.search(pattern, text, re.IGNORECASE)), None)
+        # A view's text does not change with the clock that the view reads.
+        if excuse and "pg_get_viewdef" not in words(sql):
             return Outcome(excuse, outcome.detail)
         if CATALOG.search(text):
             rule = catalogs.explaining_rule(self, sql, ours, theirs)
