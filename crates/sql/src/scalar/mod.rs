@@ -141,7 +141,7 @@ impl Binder<'_> {
             Node::Literal(value) => literal::literal(value),
             Node::Parameter(number) => self.parameter(*number),
             Node::Cast(operand, target) => self.cast(operand, target),
-            Node::Collate(operand) => {
+            Node::Collate(operand, _) => {
                 self.scalar(operand).and_then(|value| check_collatable(value.ty()).map(|()| value))
             }
             Node::Prefix(operator, operand) => self.call(operator, [&**operand]),

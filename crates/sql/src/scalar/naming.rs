@@ -22,7 +22,7 @@ impl Binder<'_> {
                 Some(ast::Access::Field(field)) => field,
                 _ => return self.own_name(root),
             },
-            Node::Cast(operand, _) | Node::Collate(operand) => return self.own_name(operand),
+            Node::Cast(operand, _) | Node::Collate(operand, _) => return self.own_name(operand),
             Node::Case { otherwise, .. } => return self.own_name(otherwise.as_deref()?),
             Node::Subquery(query) => self.subquery_names.get(&Arc::as_ptr(query))?,
             Node::Exists(_) => "exists",
@@ -35,7 +35,7 @@ impl Binder<'_> {
 fn fallback_name(item: &ast::Expr) -> Option<String> {
     match item {
         ast::Expr::Cast(_, target) => Some(target.name.clone()),
-        ast::Expr::Collate(operand) | ast::Expr::Access(operand, _) => fallback_name(operand),
+        ast::Expr::Collate(operand, _) | ast::Expr::Access(operand, _) => fallback_name(operand),
         ast::Expr::Case { .. } => Some("case".to_owned()),
         _ => None,
     }

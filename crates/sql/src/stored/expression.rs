@@ -34,7 +34,7 @@ fn precedence(expr: &Expr) -> Precedence {
         Expr::Not(_) => Precedence::Not,
         Expr::Infix(_, operator, _) if matches!(operator.as_str(), "+" | "-") => Precedence::Sum,
         Expr::Infix(_, operator, _) if matches!(operator.as_str(), "*" | "/" | "%") => Precedence::Product,
-        Expr::Infix(..) | Expr::Prefix(..) | Expr::Collate(_) | Expr::Quantified { .. } => Precedence::Test,
+        Expr::Infix(..) | Expr::Prefix(..) | Expr::Collate(..) | Expr::Quantified { .. } => Precedence::Test,
         Expr::IsNull { .. } | Expr::IsTruth { .. } | Expr::IsDistinct { .. } => Precedence::Test,
         Expr::Between { .. } | Expr::InList { .. } => Precedence::Test,
         _ => Precedence::Atom,
@@ -150,10 +150,13 @@ impl Writer {
             Expr::Literal(literal) => self.literal(node, literal),
             Expr::Parameter(_) | Expr::Default => return Err(SqlError::internal("a definition has a placeholder")),
             Expr::Cast(operand, target) => self.cast(operand, target)?,
-            Expr::Collate(operand) => {
+            Expr::Collate(operand, collation) => {
                 self.operand(operand, Precedence::Atom)?;
                 // No type that is stored as a constant has collations.
-                self.sql_if(!self.is_constant(without_collation(operand)), " COLLATE \"C\"");
+                if !self.is_constant(without_collation(operand)) {
+                    self.sql(" COLLATE ");
+                    self.term(Term::Name(collation.clone()));
+                }
             }
             Expr::Prefix(operator, operand) => {
                 self.sql(&format!("{operator} "));

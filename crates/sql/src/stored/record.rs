@@ -88,7 +88,7 @@ fn untyped_text(expr: &Expr) -> Option<&str> {
 
 /// COLLATE leaves a literal untyped.
 pub(super) fn without_collation(mut node: &ast::Expr) -> &ast::Expr {
-    while let ast::Expr::Collate(operand) = node {
+    while let ast::Expr::Collate(operand, _) = node {
         node = operand;
     }
     node

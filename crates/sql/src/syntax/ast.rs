@@ -22,7 +22,7 @@ pub(crate) enum Expr {
     Default,
     Cast(Box<Expr>, Box<TypeName>),
     /// The collation is one that compares bytes, as all text is compared.
-    Collate(Box<Expr>),
+    Collate(Box<Expr>, String),
     Prefix(String, Box<Expr>),
     Infix(Box<Expr>, String, Box<Expr>),
     And(Vec<Expr>),
@@ -264,7 +264,10 @@ pub(crate) struct FromItem {
 #[derive(PartialEq)]
 pub(crate) enum FromSource {
     /// A table, a view or a WITH query. No table inherits, so ONLY is just kept to be printed.
-    Named { name: Name, only: bool },
+    Named {
+        name: Name,
+        only: bool,
+    },
     Function {
         name: String,
         args: Vec<Expr>,

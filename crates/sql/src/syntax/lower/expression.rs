@@ -55,8 +55,9 @@ impl Lowering<'_> {
                 Expr::Cast(self.operand(&cast.arg)?, Box::new(type_name(required(&cast.type_name)?)?))
             }
             Kind::CollateClause(collate) => {
-                check_collation(&strings(&collate.collname)?)?;
-                Expr::Collate(self.operand(&collate.arg)?)
+                let name = strings(&collate.collname)?;
+                check_collation(&name)?;
+                Expr::Collate(self.operand(&collate.arg)?, name.last().cloned().unwrap_or_default())
             }
             Kind::AExpr(operation) => self.operation(operation)?,
             Kind::BoolExpr(logic) => match (logic.boolop(), logic.args.as_slice()) {

@@ -211,7 +211,9 @@ impl Lowering<'_> {
 
     pub(super) fn table_reference(&mut self, node: &Node) -> Result<FromItem> {
         let (source, given) = match kind(node)? {
-            Kind::RangeVar(relation) => (FromSource::Named { name: relation_name(relation), only: !relation.inh }, &relation.alias),
+            Kind::RangeVar(relation) => {
+                (FromSource::Named { name: relation_name(relation), only: !relation.inh }, &relation.alias)
+            }
             Kind::RangeSubselect(subquery) => {
                 let query = Box::new(self.query(required(&subquery.subquery)?)?);
                 (FromSource::Subquery { query, lateral: subquery.lateral }, &subquery.alias)
