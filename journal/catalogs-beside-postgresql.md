@@ -19,9 +19,24 @@ statement, so it was not used. Each rule takes one thing out of both answers, an
 | The values of oids, and the numbers of temporary schemas | Each server's oids are replaced by the names that it gives them. |
 | TOAST tables, frozen xids and an access method's handler | PostgreSQL is asked again with 0 in place of those three columns. |
 | Whether a view is updatable | PostgreSQL's YES is read as NO, for views only. Saying YES would be false until Ledgerline can write through a view. |
+| The spelling of a view's text | PostgreSQL makes a view from our text. It must have the columns and the plan of its own view. |
 | Built-in objects | Both servers are asked again with every user's object dropped. The rows that those objects add or remove must be the same. |
 
 The access method needed no rule: PostgreSQL is given one named `columnar`, which is its heap under another name. Reporting `heap` would have been a lie.
 
+**A view's text.** We print USING as ON, drop the aliases of joins and write named windows in place, so that no rename can change the meaning. Matching
+PostgreSQL's spelling would mean undoing that, so only ONLY, collations and needless labels were mended, and 128 statements are left to the rule.
+Comparing EXPLAIN would prove too little, as it omits frames, the count of a LIMIT and the rows of VALUES. So the rule compares the executor's whole tree, from `debug_print_plan`.
+By hand, it rejected each of nine texts with one wrong table, column, join, frame, limit, value or label. It also found that we printed POSIX as C.
+One view with a named window has a tree that differs, and is still reported.
+
+**What an independent review found.**
+
+- In all 92 statements under the last rule, users' objects add no row, so nothing is compared. They now have a verdict that says so. Some are PostgreSQL's checks of its own catalogs,
+  which ours fail: the signatures of our input and output functions are placeholders, and `oprcode` is 0.
+- That rule would have taken a session's cursors and prepared statements for built in, and the clock's rule excused the text of any view that calls `now()`. Neither does now.
+- The rule for sizes hid that a system view's size was NULL, and that the indexes of an unknown oid had the size 0.
+- Dropping temporary relations tried each lock by polling it once. Tokio answers "pending" once a task has had its turn, so with 300 relations the loop never ended.
+
 **Limits.** The last rule does not compare the order of rows, and would excuse a wrong function applied only to built-in objects' rows.
-The older rule for sizes and statistics (`reltuples`, `pg_relation_size` and the like) still goes by words.
+The older rules for sizes and statistics (89 statements) and for the clock (69) still go by words, and excuse all of a statement's rows.

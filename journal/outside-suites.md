@@ -100,23 +100,25 @@ Columns that never change must still agree with ours. That excuses about 180 sta
 Where no column is stable, as under a LIMIT without ORDER BY, only the number of rows is checked.
 The rules that go by words, for the clock and for the catalogs, at first excused types as well as rows, and hid that `current_database()` was `text`. Now they excuse only rows.
 An independent review found them still too wide: any name that ended in `_timestamp` passed for the clock, and any mention of a catalog excused 503 statements. Only the 86 that read
-sizes, statistics, locks, settings or the version are excused now. The other 417 are reported under a verdict of their own, which the table below leaves out.
+sizes, statistics, locks, settings or the version are excused now. The other 417 are reported under a verdict of their own.
 
 **Safety.** The suites run shell commands and load C functions. Backslash commands are only read, only listed kinds of statement are sent, and PostgreSQL's role has no privileges.
 That last costs 485 statements. Roles and grants are not run at all, nor the 261 statements that need a variable from `\gset`.
 
-| Of 150,335 statements | 2ae11d2 | After the fixes to types, functions and sessions | With PostgreSQL's grammar | After the fixes to the binder |
-| --- | ---: | ---: | ---: | ---: |
-| different rows, with the four ties | 105 | 18 | 15 | 0 |
-| different names, types or tag | 116 | 81 | 44 | 42 |
-| answered where PostgreSQL fails | 173 | 139 | 1,956 | 30 |
-| blames a query that PostgreSQL answers | 1,002 | 629 | 144 | 59 |
-| another SQLSTATE | 1,672 | 1,600 | 183 | 51 |
-| internal error | 6 | 6 | 6 | 0 |
+| Of 150,335 statements | 2ae11d2 | After the fixes to types, functions and sessions | With PostgreSQL's grammar | After the fixes to the binder | After the fixes to the catalogs |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| different rows, with the four ties | 105 | 18 | 15 | 0 | 0 |
+| different names, types or tag | 116 | 81 | 44 | 42 | 0 |
+| answered where PostgreSQL fails | 173 | 139 | 1,956 | 30 | 51 |
+| blames a query that PostgreSQL answers | 1,002 | 629 | 144 | 59 | 40 |
+| another SQLSTATE | 1,672 | 1,600 | 183 | 51 | 59 |
+| different rows from the catalogs | excused | 417 | excused | 421 | 1 |
+| internal error | 6 | 6 | 6 | 0 | 0 |
 
 Most of the fall in the fourth row is honesty and not function: JSON's operators, for one, now give 0A000.
-Only the last column's runner shuffles subqueries, so the ties left the first row without a change to Ledgerline. That runner also reports 421 differences
-in the catalogs' rows, which the others excused and this table leaves out. Those and the 42 types are **not mended**.
+Only the last two columns' runners shuffle subqueries, so the ties left the first row without a change to Ledgerline.
+Of the catalogs' 421, only about a quarter became the same answer. In the last column 221 statements agree by [rules](catalogs-beside-postgresql.md), and 92 list built-in objects and are not compared.
+The runner still fails, on 151 statements, which [compatibility.md](../docs/compatibility.md) describes.
 
 ### Mending the binder
 
@@ -128,9 +130,9 @@ in the catalogs' rows, which the others excused and this table leaves out. Those
   does not match `a + (SELECT 1)`, and gets 42803. The fuzzer now generates such keys.
 - **A chain of UNIONs** was typed all at once. PostgreSQL goes pair by pair, which changes values too: an integer that meets a `real` and then a double is rounded.
   A node for each pair would make a chain of 10,000 too deep, so a new node begins only where a type changes.
-- **The collation POSIX, a subquery in FROM without an alias and `VACUUM (PARALLEL n)`** were refused when the last column was counted, because PostgreSQL 15 fails on some
-  or all of their uses. That broke working queries and corrected no answer, so they are accepted again, and the 30 is now somewhat higher.
-- **The catalogs' types** could be refused as outputs, but then so would `SELECT * FROM pg_class` be. They need to become types of their own.
+- **The collation POSIX, a subquery in FROM without an alias and `VACUUM (PARALLEL n)`** were refused when the binder's column was counted, because PostgreSQL 15 fails on some
+  or all of their uses. That broke working queries and corrected no answer, so they are accepted again, and the 30 became 51.
+- **The catalogs' types** could be refused as outputs, but then so would `SELECT * FROM pg_class` be. They have since become types of their own.
 
 ### Mending the class
 
