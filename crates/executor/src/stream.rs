@@ -1,7 +1,7 @@
 //! One worker's rows, as an async stream of batches.
 //!
 //! A pipeline is a chain of these, pulled from its end. Only a motion or a client ever makes one wait.
-//! A batch without rows means "still working": it gives [`crate::meter`] its chance to yield the thread.
+//! A batch without rows means "still working": it gives [`crate::worker::meter`] its chance to yield the thread.
 
 use std::sync::Arc;
 use std::task::Poll;

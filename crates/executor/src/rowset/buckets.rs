@@ -20,8 +20,8 @@ use super::block::{self, BLOCK_BYTES};
 use super::key::hash_into;
 
 use super::{may_hold, mix};
-use crate::scatter::Scatter;
-use crate::spool::compact;
+use crate::rowset::scatter::Scatter;
+use crate::rowset::spool::compact;
 
 const FAN_OUT_BITS: u32 = 6;
 const FAN_OUT: usize = 1 << FAN_OUT_BITS;

@@ -1,13 +1,17 @@
-//! What aggregation, sorting and windows share: ways to compare rows, and to hold more of them than memory can.
+//! What the operators share: ways to compare rows, to size their batches, and to hold more of them than memory can.
 
 pub mod block;
 pub mod buckets;
+pub mod coalesce;
 pub mod interner;
 pub mod key;
+pub mod oversize;
 pub mod projection;
 
 #[cfg(test)]
 pub mod samples;
+pub mod scatter;
+pub mod spool;
 pub mod tape;
 
 use memory::Reservation;

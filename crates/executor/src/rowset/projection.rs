@@ -3,7 +3,7 @@
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
 use model::{Batch, Result, Type};
 
-use crate::oversize::{self, Tally};
+use crate::rowset::oversize::{self, Tally};
 
 /// Computes each distinct expression once.
 pub struct Projection {

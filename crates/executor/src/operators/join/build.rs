@@ -1,0 +1,206 @@
+//! Collects a join's build side, in memory for as long as the broker lends it.
+//!
+//! When it does not, half of the partitions that are still in memory go to disk, as often as it takes.
+//!
+//! Invariant: every row reaches the run-time filters before it is kept or spilled, so they cover both.
+
+use std::sync::Arc;
+
+use columnar::KeyFilterBuilder;
+use memory::{Account, Reservation};
+use model::{Batch, Result, Rule};
+use parking_lot::Mutex;
+use plan::physical::{Node, Operator, RuntimeFilter};
+
+use super::filters::LocalFilter;
+use super::gatherer::Gatherer;
+use super::key_set::KeySet;
+use super::shape::Shape;
+use super::spill::{CHUNK_BYTES, PARTITIONS, PartitionFiles, Splitter};
+use super::table::{BuildRows, Table};
+use super::{Built, Spilled, keys};
+use crate::operator::{Setup, Writer};
+use crate::rowset::spool::compact;
+
+const FIRST_THINNING: usize = 1 << 16;
+
+pub struct Builder {
+    shape: Arc<Shape>,
+    memory: Account,
+    filters: Vec<RuntimeFilter>,
+    gatherers: Arc<[Gatherer]>,
+    sites: usize,
+    collected: Arc<Mutex<Collected>>,
+}
+
+struct Collected {
+    /// Stands in for `rows` while it can.
+    key_set: Option<KeySet>,
+    rows: BuildRows,
+    /// If only keys matter, repeats are dropped when there are this many rows.
+    thin_at: usize,
+    held: Reservation,
+    /// The partitions below this number are in memory.
+    resident: usize,
+    /// Present once something has been spilled.
+    splitter: Option<Splitter>,
+    /// What the finished workers gathered.
+    filters: Option<Vec<KeyFilterBuilder>>,
+}
+
+impl Builder {
+    /// `sites` is how many run the join.
+    pub fn new(node: &Node, setup: &Setup, sites: usize) -> Result<Self> {
+        let Operator::Join(join) = &node.operator else { unreachable!("only a join has a build side") };
+        let shape = Shape::new(node, join, &setup.context)?;
+        let is_key_set = shape.needs_only_keys()
+            && shape.nulls_equal == [false]
+            && shape.build.key_layouts().all(keys::is_integer)
+            && shape.rules.try_fire(Rule::BitmapSemiJoin);
+        let collected = Collected {
+            key_set: is_key_set.then(|| KeySet::new(node.inputs[1].estimated_rows as usize / sites)),
+            rows: BuildRows::new(&shape),
+            thin_at: if shape.needs_only_keys() { FIRST_THINNING } else { usize::MAX },
+            held: setup.memory.reservation(),
+            resident: PARTITIONS,
+            splitter: None,
+            filters: None,
+        };
+        let filters = join.runtime_filters.clone();
+        let gatherer = |filter: &RuntimeFilter| Gatherer::new(&filter.basis, join, &shape, &setup.context);
+        let gatherers = filters.iter().map(gatherer).collect::<Result<_>>()?;
+        let collected = Arc::new(Mutex::new(collected));
+        Ok(Self { shape: Arc::new(shape), memory: setup.memory.clone(), filters, gatherers, sites, collected })
+    }
+
+    pub fn writer(&self) -> Box<dyn Writer> {
+        Box::new(BuildWriter {
+            shape: self.shape.clone(),
+            memory: self.memory.clone(),
+            collected: self.collected.clone(),
+            gatherers: self.gatherers.clone(),
+            filters: self.gatherers.iter().map(Gatherer::empty_filter).collect(),
+            filters_held: self.memory.reservation(),
+        })
+    }
+
+    /// Call it when every writer has finished.
+    pub fn finish(self) -> Result<(Built, Vec<LocalFilter>)> {
+        let Self { shape, memory, filters, sites, collected, .. } = self;
+        let mut collected = Arc::into_inner(collected).expect("every writer has finished").into_inner();
+        collected.flush(&shape)?;
+        collected.fit(&shape, &memory)?;
+        let Collected { key_set, rows, held, resident, splitter, filters: gathered, .. } = collected;
+        let table = match key_set {
+            Some(set) => Table::of_key_set(set, held),
+            None => rows.into_table(&shape, held)?,
+        };
+        let probe_files = || PartitionFiles::new(0, &memory);
+        let spilled = splitter.map(|splitter| Spilled { resident, build: splitter.into_files(), probe: probe_files() });
+        let local = |(plan, builder)| LocalFilter::new(plan, builder, sites, &memory);
+        let filters = filters.into_iter().zip(gathered.into_iter().flatten()).map(local).collect();
+        Ok((Built { shape, memory, table: Arc::new(table), spilled }, filters))
+    }
+}
+
+impl Collected {
+    fn push(&mut self, shape: &Shape, memory: &Account, batch: Batch) -> Result<()> {
+        if let Some(set) = &mut self.key_set
+            && set.try_insert(batch.column(0), &mut self.held)
+        {
+            return Ok(());
+        }
+        if let Some(set) = self.key_set.take() {
+            let _bitmap_held = std::mem::replace(&mut self.held, memory.reservation());
+            set.into_batches(shape.build.layouts[0]).try_for_each(|keys| self.push(shape, memory, keys?))?;
+        }
+        self.route(shape, batch)?;
+        self.fit(shape, memory)?;
+        if self.rows.rows() >= self.thin_at {
+            self.rows = std::mem::replace(&mut self.rows, BuildRows::new(shape)).into_distinct(shape)?;
+            // If there were few repeats, this wastes at most a quarter of the work of the final table.
+            self.thin_at = FIRST_THINNING.max(self.rows.rows() * 5);
+        }
+        Ok(())
+    }
+
+    fn route(&mut self, shape: &Shape, batch: Batch) -> Result<()> {
+        let Some(splitter) = &mut self.splitter else {
+            self.rows.push(shape, batch);
+            return Ok(());
+        };
+        splitter.push(&shape.build, &batch, 0)?;
+        if splitter.is_full() { self.flush(shape) } else { Ok(()) }
+    }
+
+    fn flush(&mut self, shape: &Shape) -> Result<()> {
+        if let Some(splitter) = &mut self.splitter {
+            splitter.flush(self.resident)?.into_iter().for_each(|batch| self.rows.push(shape, batch));
+        }
+        Ok(())
+    }
+
+    /// Spills until the broker lends enough for the rows that are left.
+    fn fit(&mut self, shape: &Shape, memory: &Account) -> Result<()> {
+        // Spilling a small table would take more memory than it frees.
+        let mut must_yield = self.held.size() > CHUNK_BYTES && self.held.should_yield();
+        while self.rows.rows() > 0 && (must_yield || !self.rows.try_reserve(shape, &mut self.held)) {
+            self.resident = if shape.nulls_equal.is_empty() { 0 } else { self.resident / 2 };
+            if self.splitter.is_none() {
+                self.splitter = Some(Splitter::new(PartitionFiles::new(0, memory), memory)?);
+            }
+            let batches = std::mem::replace(&mut self.rows, BuildRows::new(shape)).into_batches();
+            batches.into_iter().try_for_each(|batch| self.route(shape, batch))?;
+            self.flush(shape)?;
+            if self.rows.rows() == 0 {
+                self.held = memory.reservation();
+            }
+            must_yield = false;
+        }
+        Ok(())
+    }
+}
+
+struct BuildWriter {
+    shape: Arc<Shape>,
+    memory: Account,
+    collected: Arc<Mutex<Collected>>,
+    gatherers: Arc<[Gatherer]>,
+    filters: Vec<KeyFilterBuilder>,
+    filters_held: Reservation,
+}
+
+impl Writer for BuildWriter {
+    fn push(&mut self, batch: Batch) -> Result<()> {
+        let mut pending = vec![batch];
+        while let Some(arranged) = self.shape.build.arrange_next(&mut pending)? {
+            // Leaving these out lets a build side whose keys are all NULL count as empty.
+            let is_all_null = |(key, nulls_equal): (&usize, &bool)| {
+                !nulls_equal && arranged.column(*key).null_count() == arranged.rows()
+            };
+            let matches_nothing = self.shape.build.keys.iter().zip(&self.shape.nulls_equal).any(is_all_null);
+            if matches_nothing
+                && !self.shape.outputs_unmatched_build_rows()
+                && self.shape.rules.try_fire(Rule::NullBuildKeySkipping)
+            {
+                continue;
+            }
+            let batch = compact(&arranged)?;
+            for (gatherer, filter) in self.gatherers.iter().zip(&mut self.filters) {
+                filter.insert(&gatherer.values(&batch));
+            }
+            self.filters_held.require(self.filters.iter().map(KeyFilterBuilder::held_bytes).sum())?;
+            self.collected.lock().push(&self.shape, &self.memory, batch)?;
+        }
+        Ok(())
+    }
+
+    fn finish(self: Box<Self>) -> Result<()> {
+        let mine = self.filters.into_iter();
+        match &mut self.collected.lock().filters {
+            Some(others) => others.iter_mut().zip(mine).for_each(|(others, mine)| others.merge(mine)),
+            none => *none = Some(mine.collect()),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,324 @@
+//! Joins batches of the probe side to a table.
+//!
+//! A batch's keys are looked up together. That gives candidate pairs, which the residual thins to matches. If keys
+//! are unique and every row matches, as in most joins to a dimension, the probe side's columns pass on untouched.
+//!
+//! Invariant: however many matches a row has, and however wide they are, no step handles more than a batch of them.
+
+use std::cell::LazyCell;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arrow::array::{ArrayRef, BooleanArray, UInt32Array, new_null_array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use memory::Account;
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::copying::take;
+use model::{Batch, Result, Rule, SqlError, SqlState};
+use plan::physical::JoinKind;
+
+use super::columns::widest_value;
+use super::keys::NONE;
+use super::pairs::{Candidates, Pairs, Unmatched};
+use super::shape::{Shape, Source};
+use super::table::{Members, Table};
+use crate::operators::rowwise::keep;
+use crate::rowset::block::Widths;
+use crate::stream::Output;
+
+/// The loop for each row is no worse once groups are larger than this.
+const LOCKSTEP_ROUNDS: usize = 4;
+
+/// One worker's.
+pub struct Prober<'a> {
+    shape: &'a Shape,
+    table: &'a Table,
+    codes: Vec<u64>,
+    /// For each row of the last batch, if the kind of join needs to know.
+    matched: Vec<bool>,
+    unmatched: Unmatched,
+}
+
+impl<'a> Prober<'a> {
+    pub fn new(shape: &'a Shape, table: &'a Table, memory: &Account) -> Self {
+        Self { shape, table, codes: Vec::new(), matched: Vec::new(), unmatched: Unmatched::new(memory) }
+    }
+
+    /// Joins an arranged batch. When the build side comes in chunks, `earlier` says which rows have matched in other
+    /// chunks, and only in the last is it known which rows have no match at all.
+    pub async fn probe(
+        &mut self,
+        batch: &Batch,
+        earlier: Option<&BooleanBuffer>,
+        is_last_chunk: bool,
+        output: &Output,
+    ) -> Result<()> {
+        let mut groups = Vec::with_capacity(batch.rows());
+        self.table.find(self.shape, batch, &mut self.codes, &mut groups);
+        if self.shape.tracks_probe_rows() {
+            self.matched.clear();
+            self.matched.extend(earlier.into_iter().flatten());
+            self.matched.resize(batch.rows(), false);
+        }
+        match &self.table.members {
+            _ if self.shape.needs_only_keys() => {
+                self.matched.iter_mut().zip(groups).for_each(|(matched, group)| *matched |= group != NONE);
+            }
+            Members::Many { starts, rows } => self.expand(batch, &groups, starts, rows, output).await?,
+            members if is_last_chunk && earlier.is_none() && self.can_pad_in_place(batch) => {
+                members.pick_one(&mut groups);
+                output.emit(self.pad_in_place(batch, groups)?).await;
+                return Ok(());
+            }
+            members => {
+                let (probe, mut build) = found(groups);
+                members.pick_one(&mut build);
+                let pairs = Pairs { probe: probe.map(Into::into), build: build.into() };
+                self.offer(batch, pairs, 0, output).await?;
+            }
+        }
+        if is_last_chunk && self.shape.tracks_probe_rows() {
+            output.emit(self.verdicts(batch)?).await;
+        }
+        Ok(())
+    }
+
+    pub fn matched(&self) -> BooleanBuffer {
+        BooleanBuffer::collect_bool(self.matched.len(), |row| self.matched[row])
+    }
+
+    fn can_pad_in_place(&self, batch: &Batch) -> bool {
+        matches!(self.shape.kind, JoinKind::Left | JoinKind::Single)
+            && self.shape.residual.is_none()
+            && !self.table.is_empty()
+            && batch.rows() * self.table.widest_row <= BATCH_BYTES
+    }
+
+    /// A left join in which each row has one partner or [`NONE`]: its own columns pass on untouched.
+    fn pad_in_place(&self, batch: &Batch, mut partners: Vec<u32>) -> Result<Batch> {
+        let has_partner = NullBuffer::new(BooleanBuffer::collect_bool(partners.len(), |row| partners[row] != NONE));
+        partners.iter_mut().for_each(|partner| *partner = if *partner == NONE { 0 } else { *partner });
+        let build = UInt32Array::new(partners.into(), (has_partner.null_count() > 0).then_some(has_partner));
+        self.assemble(&self.shape.outputs, batch, &Pairs { probe: None, build })
+    }
+
+    /// Pairs each row with all the members of its group.
+    async fn expand(
+        &mut self,
+        batch: &Batch,
+        groups: &[u32],
+        starts: &[u32],
+        members: &[u32],
+        output: &Output,
+    ) -> Result<()> {
+        let span = |group: u32| starts[group as usize] as usize..starts[group as usize + 1] as usize;
+        let grouped = (0..).zip(groups).filter(|(_, group)| **group != NONE);
+        let mut spans: Vec<(u32, Range<usize>)> = Vec::with_capacity(groups.len());
+        spans.extend(grouped.map(|(row, &group)| (row, span(group))));
+        if !self.shape.outputs_pairs() && self.shape.residual.is_none() {
+            // A group's rows all match together, so a group is marked only the first time.
+            for (_, span) in spans {
+                if !self.table.matched[members[span.start] as usize].load(Relaxed) {
+                    members[span].iter().for_each(|&row| self.table.matched[row as usize].store(true, Relaxed));
+                }
+            }
+            return Ok(());
+        }
+        if let (Some(band), Some(bounds)) = (&self.shape.band, &self.table.bounds) {
+            self.shape.rules.record(Rule::BandJoin);
+            band.narrow(&Batch::new(self.payload(batch).to_vec(), batch.rows()), bounds, &mut spans);
+        }
+        let widest_probe_row = self.payload(batch).iter().map(|column| widest_value(column)).sum();
+        let mut candidates = Candidates::default();
+        if matches!(self.shape.kind, JoinKind::RightSemi | JoinKind::RightAnti) {
+            // A build row's first match settles it, so each probe row meets only those that have none yet.
+            for (row, span) in spans {
+                let open = self.unmatched.take(span.start, &members[span.clone()], &self.table.matched);
+                let mut rest = open.as_deref().unwrap_or(&members[span.clone()]);
+                while let Some(pairs) = candidates.fill(row, &mut rest) {
+                    self.offer(batch, pairs, widest_probe_row, output).await?;
+                }
+                self.unmatched.put_back(span.start, open);
+            }
+            return self.offer(batch, candidates.take(), widest_probe_row, output).await;
+        }
+        // While most rows have a candidate left, each is paired with just its next one. That takes no loop for each row.
+        for _ in 0..LOCKSTEP_ROUNDS {
+            spans.retain(|(row, span)| {
+                !(span.is_empty() || self.shape.needs_one_match() && self.matched[*row as usize])
+            });
+            if spans.len() * 2 < batch.rows() {
+                break;
+            }
+            let probe =
+                (spans.len() < batch.rows()).then(|| spans.iter().map(|(row, _)| *row).collect::<Vec<_>>().into());
+            let build: Vec<u32> = spans.iter().map(|(_, span)| members[span.start]).collect();
+            spans.iter_mut().for_each(|(_, span)| span.start += 1);
+            self.offer(batch, Pairs { probe, build: build.into() }, 0, output).await?;
+        }
+        // If one match settles a probe row, it is tried with a few members first, and with more only while it has none.
+        let mut quota = if self.shape.needs_one_match() { 2 } else { usize::MAX };
+        while !spans.is_empty() {
+            for (row, span) in &mut spans {
+                let mut rest = &members[span.start..][..span.len().min(quota)];
+                span.start += rest.len();
+                while let Some(pairs) = candidates.fill(*row, &mut rest) {
+                    self.offer(batch, pairs, widest_probe_row, output).await?;
+                }
+            }
+            self.offer(batch, candidates.take(), widest_probe_row, output).await?;
+            spans.retain(|(row, span)| !span.is_empty() && !self.matched[*row as usize]);
+            quota = quota.saturating_mul(4);
+        }
+        Ok(())
+    }
+
+    fn payload<'b>(&self, batch: &'b Batch) -> &'b [ArrayRef] {
+        &batch.columns()[..self.shape.probe.payload_columns()]
+    }
+
+    /// Handles candidates, in as many steps as their width calls for. `widest_probe_row` is 0 if no row repeats.
+    async fn offer(&mut self, batch: &Batch, pairs: Pairs, widest_probe_row: usize, output: &Output) -> Result<()> {
+        let (table, payload, mut done, mut most) = (self.table, self.payload(batch), 0, usize::MAX);
+        // Rows that do not repeat already fit in a batch.
+        let probe_widths = LazyCell::new(|| Widths::of(if widest_probe_row == 0 { &[] } else { payload }));
+        while done < pairs.build.len() {
+            let pair_bytes = |pair: usize| {
+                probe_widths.row(pairs.probe_row(pair) as usize) + table.row_bytes(pairs.build.value(pair))
+            };
+            let count = fitting(done..pairs.build.len(), widest_probe_row + table.widest_row, pair_bytes).min(most);
+            let matches = match self.matches(batch, pairs.slice(done, count)) {
+                // An expression refuses to make too much text at once.
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY && count > 1 => {
+                    most = count / 2;
+                    continue;
+                }
+                matches => matches?,
+            };
+            self.record(&matches)?;
+            if self.shape.outputs_pairs() {
+                output.emit(self.assemble(&self.shape.outputs, batch, &matches)?).await;
+            } else {
+                output.still_working().await;
+            }
+            done += count;
+        }
+        Ok(())
+    }
+
+    fn matches(&self, batch: &Batch, pairs: Pairs) -> Result<Pairs> {
+        let Some((residual, sources)) = &self.shape.residual else { return Ok(pairs) };
+        let holds = residual.select(&self.assemble(sources, batch, &pairs)?)?;
+        let count = holds.count_set_bits();
+        if count == holds.len() {
+            return Ok(pairs);
+        }
+        let (mut probe, mut build) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        for pair in holds.set_indices() {
+            probe.push(pairs.probe_row(pair));
+            build.push(pairs.build.value(pair));
+        }
+        Ok(Pairs { probe: Some(probe.into()), build: build.into() })
+    }
+
+    fn record(&mut self, matches: &Pairs) -> Result<()> {
+        if self.shape.tracks_build_rows() {
+            for flag in matches.build.values().iter().map(|&row| &self.table.matched[row as usize]) {
+                // Reading first keeps a popular row's cache line shared between workers.
+                if !flag.load(Relaxed) {
+                    flag.store(true, Relaxed);
+                }
+            }
+        }
+        if self.shape.tracks_probe_rows() {
+            let mut matched_twice = false;
+            for pair in 0..matches.build.len() {
+                matched_twice |= std::mem::replace(&mut self.matched[matches.probe_row(pair) as usize], true);
+            }
+            if matched_twice && self.shape.kind == JoinKind::Single {
+                let message = "more than one row returned by a subquery used as an expression";
+                return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
+            }
+        }
+        Ok(())
+    }
+
+    fn assemble(&self, sources: &[Source], batch: &Batch, pairs: &Pairs) -> Result<Batch> {
+        let column = |source: &Source| match (*source, &pairs.probe) {
+            (Source::Probe(position), None) => Ok(batch.column(position).clone()),
+            (Source::Probe(position), Some(rows)) => take(batch.column(position), rows),
+            (Source::Build(position), _) => self.table.columns[position].gather(&pairs.build),
+            (Source::Mark, _) => Err(SqlError::internal("a mark is not a column of a pair")),
+        };
+        Ok(Batch::new(sources.iter().map(column).collect::<Result<_>>()?, pairs.build.len()))
+    }
+
+    /// The probe rows that are output by themselves, now that it is known which have matched.
+    fn verdicts(&self, batch: &Batch) -> Result<Batch> {
+        let matched = self.matched();
+        let payload = Batch::new(self.payload(batch).to_vec(), batch.rows());
+        let kept = match self.shape.kind {
+            JoinKind::Mark(_) => payload,
+            JoinKind::LeftSemi => keep(payload, matched.clone())?,
+            _ => keep(payload, !&matched)?,
+        };
+        let column = |source: &Source| match *source {
+            Source::Probe(position) => kept.column(position).clone(),
+            Source::Build(position) => new_null_array(&self.shape.build.layouts[position].data_type(), kept.rows()),
+            Source::Mark => Arc::new(BooleanArray::new(matched.clone(), None)),
+        };
+        Ok(Batch::new(self.shape.outputs.iter().map(column).collect(), kept.rows()))
+    }
+}
+
+/// The rows that have a group, or `None` if all have, and those groups.
+fn found(mut groups: Vec<u32>) -> (Option<Vec<u32>>, Vec<u32>) {
+    if !groups.contains(&NONE) {
+        return (None, groups);
+    }
+    let (mut rows, mut count) = (vec![0; groups.len()], 0);
+    // Always writing, and advancing only on a hit, leaves no branch to mispredict.
+    for row in 0..groups.len() {
+        let group = groups[row];
+        (rows[count], groups[count]) = (row as u32, group);
+        count += usize::from(group != NONE);
+    }
+    rows.truncate(count);
+    groups.truncate(count);
+    (Some(rows), groups)
+}
+
+/// How many of these items make one batch: at least one. They are measured only if the widest might not fit.
+fn fitting(items: Range<usize>, widest: usize, bytes: impl Fn(usize) -> usize) -> usize {
+    if items.len() * widest <= BATCH_BYTES {
+        return items.len();
+    }
+    let mut total = 0;
+    let fits = |item: &usize| {
+        total += bytes(*item);
+        total <= BATCH_BYTES
+    };
+    items.take_while(fits).count().max(1)
+}
+
+/// Outputs the build rows that a right or full join owes, once every probe row has been seen.
+pub async fn emit_build_rows(shape: &Shape, table: &Table, output: &Output) -> Result<()> {
+    let wanted = shape.kind == JoinKind::RightSemi;
+    for (flags, first) in table.matched.chunks(BATCH_ROWS).zip((0u32..).step_by(BATCH_ROWS)) {
+        let flagged = (first..).zip(flags).filter(|(_, flag)| flag.load(Relaxed) == wanted);
+        let (rows, mut done) = (UInt32Array::from_iter_values(flagged.map(|(row, _)| row).collect::<Vec<_>>()), 0);
+        while done < rows.len() {
+            let count = fitting(done..rows.len(), table.widest_row, |i| table.row_bytes(rows.value(i)));
+            let column = |source: &Source| match *source {
+                Source::Build(position) => table.columns[position].gather(&rows.slice(done, count)),
+                Source::Probe(position) => Ok(new_null_array(&shape.probe.layouts[position].data_type(), count)),
+                Source::Mark => unreachable!("a mark join outputs no build rows"),
+            };
+            let batch = Batch::new(shape.outputs.iter().map(column).collect::<Result<_>>()?, count);
+            output.emit(batch).await;
+            done += count;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,162 @@
+//! What a join's plan says, turned into positions and compiled expressions.
+
+use arrow::array::ArrayRef;
+use expr::{Column, ColumnId, Context, Evaluator, Expr};
+use model::batch::comparable;
+use model::{Batch, Layout, Result, Rule, Rules};
+use plan::physical::{Join, JoinKind, Node};
+
+use super::band::Band;
+use crate::operators::rowwise::{ids, position};
+use crate::rowset::oversize::{self, Tally};
+
+pub struct Shape {
+    pub kind: JoinKind,
+    pub probe: Side,
+    pub build: Side,
+    /// For each key.
+    pub nulls_equal: Vec<bool>,
+    /// With the columns that it reads, which are all that is gathered for a pair until it is known to match.
+    pub residual: Option<(Evaluator, Vec<Source>)>,
+    /// The part of the residual that can be looked up.
+    pub band: Option<Band>,
+    pub outputs: Vec<Source>,
+    /// The columns with which an arranged batch of build rows begins.
+    pub build_payload: Vec<ColumnId>,
+    /// How many rows are expected to probe for each one that is built.
+    pub probes_per_row: f64,
+    pub rules: Rules,
+}
+
+#[derive(Clone, Copy)]
+pub enum Source {
+    Probe(usize),
+    Build(usize),
+    Mark,
+}
+
+/// One input, as the join holds and spills it: the columns that are needed after the keys have matched, and then
+/// the keys that are not among those.
+pub struct Side {
+    /// Positions in the input.
+    payload: Vec<usize>,
+    other_keys: Vec<Evaluator>,
+    /// Positions in an arranged batch.
+    pub keys: Vec<usize>,
+    pub layouts: Vec<Layout>,
+}
+
+impl Shape {
+    pub fn new(node: &Node, join: &Join, context: &Context) -> Result<Self> {
+        let residual_columns: Vec<ColumnId> = join.residual.iter().flat_map(Expr::columns).collect();
+        let needed = |input: &Node| -> Vec<Column> {
+            let is_needed = |id| residual_columns.contains(&id) || node.columns.iter().any(|column| column.id == id);
+            input.columns.iter().copied().filter(|column| is_needed(column.id)).collect()
+        };
+        let (probe, build) = (needed(&node.inputs[0]), needed(&node.inputs[1]));
+        let source = |id: ColumnId| match (&join.kind, probe.iter().position(|column| column.id == id)) {
+            (JoinKind::Mark(mark), _) if mark.id == id => Ok(Source::Mark),
+            (_, Some(position)) => Ok(Source::Probe(position)),
+            _ => position(id, &ids(&build)).map(Source::Build),
+        };
+        let compile = |residual: &Expr| -> Result<_> {
+            let sources = residual_columns.iter().map(|id| source(*id)).collect::<Result<_>>()?;
+            Ok((Evaluator::new(residual, &residual_columns, context)?, sources))
+        };
+        // These two keep track of whole groups instead.
+        let banded = join.residual.as_ref().filter(|_| !matches!(join.kind, JoinKind::RightSemi | JoinKind::RightAnti));
+        let banded = banded.filter(|_| context.rules.is_enabled(Rule::BandJoin));
+        Ok(Self {
+            rules: context.rules.clone(),
+            band: banded.map_or(Ok(None), |residual| Band::of(residual, &ids(&probe), &ids(&build), context))?,
+            kind: join.kind.clone(),
+            build_payload: ids(&build),
+            probes_per_row: node.inputs[0].estimated_rows / node.inputs[1].estimated_rows.max(1.0),
+            probe: Side::new(&node.inputs[0], &probe, join.keys.iter().map(|key| &key.probe), context)?,
+            build: Side::new(&node.inputs[1], &build, join.keys.iter().map(|key| &key.build), context)?,
+            nulls_equal: join.keys.iter().map(|key| key.nulls_equal).collect(),
+            residual: join.residual.as_ref().map(compile).transpose()?,
+            outputs: node.columns.iter().map(|column| source(column.id)).collect::<Result<_>>()?,
+        })
+    }
+
+    pub fn outputs_pairs(&self) -> bool {
+        matches!(self.kind, JoinKind::Inner | JoinKind::Left | JoinKind::Right | JoinKind::Full | JoinKind::Single)
+    }
+
+    pub fn outputs_unmatched_probe_rows(&self) -> bool {
+        self.kind.keeps_unmatched_probe_rows()
+    }
+
+    pub fn outputs_unmatched_build_rows(&self) -> bool {
+        matches!(self.kind, JoinKind::Right | JoinKind::Full | JoinKind::RightAnti)
+    }
+
+    /// Whether it matters which probe rows have matched.
+    pub fn tracks_probe_rows(&self) -> bool {
+        self.outputs_unmatched_probe_rows() || self.kind == JoinKind::LeftSemi
+    }
+
+    pub fn tracks_build_rows(&self) -> bool {
+        self.outputs_unmatched_build_rows() || self.kind == JoinKind::RightSemi
+    }
+
+    /// Whether a probe row's first match settles it.
+    pub fn needs_one_match(&self) -> bool {
+        matches!(self.kind, JoinKind::LeftSemi | JoinKind::LeftAnti | JoinKind::Mark(_))
+    }
+
+    /// Whether the build side is only a set of keys.
+    pub fn needs_only_keys(&self) -> bool {
+        self.needs_one_match() && self.residual.is_none()
+    }
+}
+
+impl Side {
+    fn new<'a>(
+        input: &Node,
+        payload: &[Column],
+        keys: impl Iterator<Item = &'a Expr>,
+        context: &Context,
+    ) -> Result<Self> {
+        let available = input.column_ids();
+        let mut side = Side {
+            payload: crate::operators::rowwise::positions(payload, &available)?,
+            other_keys: Vec::new(),
+            keys: Vec::new(),
+            layouts: payload.iter().map(|column| column.ty.layout()).collect(),
+        };
+        for key in keys {
+            let held = key.as_column().and_then(|key| payload.iter().position(|column| column.id == key.id));
+            side.keys.push(held.unwrap_or(side.layouts.len()));
+            if held.is_none() {
+                side.other_keys.push(Evaluator::new(key, &available, context)?);
+                side.layouts.push(key.ty().layout());
+            }
+        }
+        Ok(side)
+    }
+
+    pub fn payload_columns(&self) -> usize {
+        self.payload.len()
+    }
+
+    pub fn key_layouts(&self) -> impl Iterator<Item = Layout> {
+        self.keys.iter().map(|&key| self.layouts[key])
+    }
+
+    /// Arranges as many of the first rows that are `pending`, a stack, as make a batch.
+    pub fn arrange_next(&self, pending: &mut Vec<Batch>) -> Result<Option<Batch>> {
+        oversize::apply_to_next(pending, |input| {
+            let mut tally = Tally::default();
+            let payload = self.payload.iter().map(|&position| Ok(input.column(position).clone()));
+            let columns = payload.chain(self.other_keys.iter().map(|key| tally.add(key.evaluate(input)?)));
+            Ok(Batch::new(columns.collect::<Result<_>>()?, input.rows()))
+        })
+    }
+
+    /// The keys of an arranged batch, ready to be hashed and equated.
+    pub fn keys_of(&self, batch: &Batch) -> Vec<ArrayRef> {
+        self.keys.iter().map(|&key| comparable(batch.column(key))).collect()
+    }
+}

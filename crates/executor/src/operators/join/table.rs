@@ -1,0 +1,335 @@
+//! Build rows in memory, and the table that they become.
+//!
+//! Invariant: the rows of a group have equal keys. If two keys ever share a hash the table is built again with
+//! another seed, so a probe row is compared with one row of its group rather than with each.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use arrow::array::{Array, ArrayRef, UInt32Array, new_empty_array};
+use memory::Reservation;
+use model::copying::look_up;
+use model::dictionary::TextDictionary;
+use model::{Batch, Result, Rule};
+
+use super::band::Bounds;
+use super::columns::{BuildColumn, Collecting};
+use super::index::Index;
+use super::key_set::KeySet;
+use super::keys::{self, Coding, Extent, NONE};
+use super::shape::Shape;
+use crate::operators::rowwise::usual_batches;
+use crate::rowset::block::offsets;
+use crate::rowset::spool::compact;
+
+/// A table that will be probed this many times for each of its rows is worth laying out for that.
+const OFTEN: f64 = 3.0;
+
+/// Arranged batches of the build side, each [`compact`].
+pub struct BuildRows {
+    batches: Vec<Batch>,
+    rows: usize,
+    columns: Vec<Collecting>,
+    /// For each key that is an integer.
+    extents: Vec<Option<Extent>>,
+}
+
+struct Grouped {
+    whole: Batch,
+    keys: Vec<ArrayRef>,
+    coding: Coding,
+    index: Index,
+    members: Members,
+}
+
+pub struct Table {
+    coding: Coding,
+    index: Index,
+    pub members: Members,
+    /// Present if the join has a band, and there was memory for it.
+    pub bounds: Option<Bounds>,
+    /// The build side's payload.
+    pub columns: Vec<BuildColumn>,
+    /// Kept only to confirm hashed matches.
+    keys: Vec<ArrayRef>,
+    pub rows: usize,
+    /// No row's payload is larger than this.
+    pub widest_row: usize,
+    /// For each row, if the kind of join needs to know.
+    pub matched: Vec<AtomicBool>,
+    _held: Reservation,
+}
+
+/// The rows of each group.
+pub enum Members {
+    /// Group `g` is row `g` alone.
+    Identity,
+    /// Group `g` is one row, or else only one of its rows matters.
+    One(Vec<u32>),
+    /// Group `g` is `rows[starts[g]..starts[g + 1]]`.
+    Many { starts: Vec<u32>, rows: Vec<u32> },
+}
+
+/// The range of codes that the index must allow for. Only a hash table can hold the widest.
+fn indexed_span(coding: &Coding, shape: &Shape) -> u64 {
+    if shape.rules.is_enabled(Rule::PerfectHashJoin) { coding.span() } else { u64::MAX }
+}
+
+impl BuildRows {
+    /// Row numbers and text offsets are 32 bits wide, so more than this is spilled however much memory there is.
+    const MOST_BYTES: usize = 1 << 30;
+
+    pub fn new(shape: &Shape) -> Self {
+        let extents = shape.build.key_layouts().map(|layout| keys::is_integer(layout).then_some(Extent::EMPTY));
+        Self {
+            batches: Vec::new(),
+            rows: 0,
+            columns: shape.build.layouts.iter().copied().map(Collecting::new).collect(),
+            extents: extents.collect(),
+        }
+    }
+
+    pub fn push(&mut self, shape: &Shape, batch: Batch) {
+        for (extent, &key) in self.extents.iter_mut().zip(&shape.build.keys) {
+            extent.iter_mut().for_each(|extent| extent.include(batch.column(key)));
+        }
+        self.rows += batch.rows();
+        let rows = batch.rows();
+        let columns = self.columns.iter_mut().zip(batch.into_columns()).map(|(column, piece)| column.add(piece));
+        self.batches.push(Batch::new(columns.collect(), rows));
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn into_batches(self) -> Vec<Batch> {
+        self.batches
+    }
+
+    /// What it will take to make a table of these rows.
+    pub fn table_bytes(&self, shape: &Shape) -> usize {
+        let span = indexed_span(&Coding::choose(&self.extents, &shape.nulls_equal), shape);
+        // Each row's group while the table is built, and its place among the members.
+        let index = Index::bytes_for(span, self.rows) + self.rows * 2 * size_of::<u32>();
+        // Before there is an index, each column in turn is held twice while its pieces are joined.
+        let columns = || self.columns.iter().map(Collecting::bytes);
+        columns().sum::<usize>() + columns().fold(index, usize::max)
+    }
+
+    /// Asks for [`Self::table_bytes`].
+    pub fn try_reserve(&self, shape: &Shape, held: &mut Reservation) -> bool {
+        let bytes = self.table_bytes(shape);
+        bytes <= Self::MOST_BYTES && held.try_resize(bytes)
+    }
+
+    /// Keeps one row for each key.
+    pub fn into_distinct(self, shape: &Shape) -> Result<Self> {
+        let Grouped { whole, members, .. } = self.group(shape)?;
+        let mut distinct = Self::new(shape);
+        let kept = if let Members::One(rows) = members { whole.take(&rows.into())? } else { whole };
+        // In batches of the usual size, in case they have to be spilled after all.
+        usual_batches(kept).try_for_each(|piece| compact(&piece).map(|piece| distinct.push(shape, piece)))?;
+        Ok(distinct)
+    }
+
+    fn group(self, shape: &Shape) -> Result<Grouped> {
+        let mut coding = Coding::choose(&self.extents, &shape.nulls_equal);
+        let whole = Batch::new(concatenate(self.batches, self.columns, shape)?, self.rows);
+        let keys = shape.build.keys_of(&whole);
+        loop {
+            let (index, group_of, groups) =
+                Index::build(indexed_span(&coding, shape), self.rows, |first, count, codes| {
+                    let keys: Vec<_> = keys.iter().map(|key| key.slice(first, count)).collect();
+                    coding.encode(&keys, &shape.nulls_equal, count, codes);
+                });
+            let members = Members::new(&group_of, groups, shape.needs_only_keys());
+            match &mut coding {
+                Coding::Hashed { seed } if members.mixes_keys(group_of, &keys) => *seed += 1,
+                _ => return Ok(Grouped { whole, keys, coding, index, members }),
+            }
+        }
+    }
+
+    pub fn into_table(self, shape: &Shape, mut held: Reservation) -> Result<Table> {
+        let rows = self.rows;
+        let Grouped { whole, keys, coding, mut index, mut members } = self.group(shape)?;
+        if rows > 0 && !shape.nulls_equal.is_empty() && !matches!(index, Index::Hashed(_)) {
+            shape.rules.record(Rule::PerfectHashJoin);
+        }
+        let keys = if matches!(coding, Coding::Hashed { .. }) { keys } else { Vec::new() };
+        let mut payload = whole.into_columns();
+        payload.truncate(shape.build.payload_columns());
+        let bytes = held.size();
+        let bounds = match (&shape.band, &mut members) {
+            // The bounds, and as much again while they are made.
+            (Some(band), Members::Many { starts, rows: members }) if held.try_resize(bytes + 32 * rows) => {
+                band.arrange(&Batch::new(payload.clone(), rows), &starts[..starts.len() - 1], members)
+            }
+            _ => None,
+        };
+        let is_read_often = shape.probes_per_row >= OFTEN;
+        let mut columns: Vec<_> = payload.into_iter().map(|column| BuildColumn::new(column, is_read_often)).collect();
+        // Gaps repeat a row, which must not be a long one. Each column is held twice while it is put in order.
+        if is_read_often
+            && shape.rules.is_enabled(Rule::BuildSideReordering)
+            && keys.is_empty()
+            && !shape.tracks_build_rows()
+            && columns.iter().filter_map(BuildColumn::plain).all(|column| offsets(column).is_none())
+            && held.try_resize(held.size() + 2 * columns.iter().map(BuildColumn::held_bytes).sum::<usize>())
+            && let Some(order) = members.order_for_reading(&mut index, rows)
+        {
+            shape.rules.record(Rule::BuildSideReordering);
+            columns = columns.into_iter().map(|column| column.reordered(&order)).collect::<Result<_>>()?;
+        }
+        let matched: Vec<_> = (0..if shape.tracks_build_rows() { rows } else { 0 }).map(|_| false.into()).collect();
+        let is_payload = |key: &ArrayRef| columns.iter().filter_map(BuildColumn::plain).any(|it| Arc::ptr_eq(it, key));
+        let key_bytes: usize = keys.iter().filter(|key| !is_payload(key)).map(|key| key.get_buffer_memory_size()).sum();
+        let column_bytes: usize = columns.iter().map(BuildColumn::held_bytes).sum();
+        let bounds_bytes = bounds.as_deref().map_or(0, size_of_val);
+        held.require(key_bytes + column_bytes + index.bytes() + members.bytes() + matched.len() + bounds_bytes)?;
+        let widest_row = columns.iter().map(BuildColumn::widest_value).sum();
+        Ok(Table { coding, index, members, bounds, columns, keys, rows, widest_row, matched, _held: held })
+    }
+}
+
+/// Frees each column's pieces before it copies the next, so that the rows are never held twice.
+fn concatenate(batches: Vec<Batch>, columns: Vec<Collecting>, shape: &Shape) -> Result<Vec<ArrayRef>> {
+    let mut batches: Vec<_> = batches.into_iter().map(|batch| batch.into_columns().into_iter()).collect();
+    let column = |(layout, column): (&model::Layout, Collecting)| {
+        let pieces: Vec<ArrayRef> = batches.iter_mut().filter_map(Iterator::next).collect();
+        if pieces.is_empty() {
+            return Ok(new_empty_array(&layout.data_type()));
+        }
+        column.join(pieces)
+    };
+    shape.build.layouts.iter().zip(columns).map(column).collect()
+}
+
+impl Members {
+    fn new(group_of: &[u32], groups: usize, one_is_enough: bool) -> Self {
+        let members = || group_of.iter().zip(0u32..).filter(|(group, _)| **group != NONE);
+        if members().all(|(&group, row)| group == row) {
+            return Members::Identity;
+        }
+        if one_is_enough || members().count() == groups {
+            let mut rows = vec![0; groups];
+            members().for_each(|(&group, row)| rows[group as usize] = row);
+            return Members::One(rows);
+        }
+        // A counting sort. Each group's start is kept one place on, where filling the group turns it into the next's.
+        let mut starts = vec![0; groups + 2];
+        members().for_each(|(&group, _)| starts[group as usize + 2] += 1);
+        (2..starts.len()).for_each(|group| starts[group] += starts[group - 1]);
+        let mut rows = vec![0; starts[groups + 1] as usize];
+        for (&group, row) in members() {
+            let place = &mut starts[group as usize + 1];
+            rows[*place as usize] = row;
+            *place += 1;
+        }
+        Members::Many { starts, rows }
+    }
+
+    /// An order for the table's rows in which a match is found with fewer cache misses. The index and the members are
+    /// changed to suit it.
+    fn order_for_reading(&mut self, index: &mut Index, rows: usize) -> Option<UInt32Array> {
+        let order = match self {
+            Members::Identity => index.number_by_code(rows)?,
+            Members::One(rows) => {
+                let order = std::mem::take(rows);
+                *self = Members::Identity;
+                order
+            }
+            Members::Many { rows, .. } => std::mem::replace(rows, (0..rows.len() as u32).collect()),
+        };
+        Some(order.into())
+    }
+
+    fn bytes(&self) -> usize {
+        match self {
+            Members::Identity => 0,
+            Members::One(rows) => size_of_val(rows.as_slice()),
+            Members::Many { starts, rows } => size_of_val(starts.as_slice()) + size_of_val(rows.as_slice()),
+        }
+    }
+
+    /// Replaces each group by one of its rows.
+    pub fn pick_one(&self, groups: &mut [u32]) {
+        let groups = groups.iter_mut();
+        // Looking beyond the end gives `NONE` again, with no branch to mispredict.
+        let look_up = |entries: &[u32], at: u32| *entries.get(at as usize).unwrap_or(&NONE);
+        match self {
+            Members::Identity => {}
+            Members::One(rows) => groups.for_each(|group| *group = look_up(rows, *group)),
+            Members::Many { starts, rows } => groups.for_each(|group| *group = look_up(rows, look_up(starts, *group))),
+        }
+    }
+
+    fn mixes_keys(&self, mut group_of: Vec<u32>, keys: &[ArrayRef]) -> bool {
+        self.pick_one(&mut group_of);
+        group_of
+            .iter_mut()
+            .zip(0..)
+            .filter(|(partner, row)| **partner == *row)
+            .for_each(|(partner, _)| *partner = NONE);
+        let paired = |partners: &[u32]| partners.iter().filter(|partner| **partner != NONE).count();
+        let before = paired(&group_of);
+        keys::drop_unequal(keys, keys, &mut group_of);
+        paired(&group_of) < before
+    }
+}
+
+impl Table {
+    pub fn of_key_set(set: KeySet, held: Reservation) -> Self {
+        let rows = usize::from(!set.is_empty());
+        let (coding, index) = set.into_index();
+        let (columns, keys, matched) = (Vec::new(), Vec::new(), Vec::new());
+        Self {
+            coding,
+            index,
+            members: Members::Identity,
+            bounds: None,
+            columns,
+            keys,
+            rows,
+            widest_row: 0,
+            matched,
+            _held: held,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rows == 0
+    }
+
+    /// No less than what a row's payload takes when it is flat.
+    pub fn row_bytes(&self, row: u32) -> usize {
+        self.columns.iter().map(|column| column.value_bytes(row as usize)).sum()
+    }
+
+    /// Sets `groups` to the group of each row of an arranged probe batch, or [`NONE`]. `codes` is scratch space.
+    pub fn find(&self, shape: &Shape, batch: &Batch, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
+        let keys = shape.probe.keys_of(batch);
+        let only_text = if let [key] = &keys[..] { TextDictionary::of(key) } else { None };
+        // Each of a small dictionary's values is looked up once.
+        let Some(text) =
+            only_text.filter(|text| text.keys().null_count() == 0 && text.values().len() * 2 < text.rows())
+        else {
+            return self.find_keys(shape, &keys, batch.rows(), codes, groups);
+        };
+        self.find_keys(shape, std::slice::from_ref(text.values()), text.values().len(), codes, groups);
+        *groups = look_up(groups, text.keys().values(), |group| group);
+    }
+
+    fn find_keys(&self, shape: &Shape, keys: &[ArrayRef], rows: usize, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
+        self.coding.encode(keys, &shape.nulls_equal, rows, codes);
+        groups.clear();
+        self.index.find(codes, groups);
+        if !self.keys.is_empty() {
+            let mut partners = groups.clone();
+            self.members.pick_one(&mut partners);
+            keys::drop_unequal(keys, &self.keys, &mut partners);
+            groups.iter_mut().zip(partners).for_each(|(group, row)| *group = if row == NONE { NONE } else { *group });
+        }
+    }
+}

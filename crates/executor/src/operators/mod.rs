@@ -1,0 +1,15 @@
+//! The operators of a physical plan. None of them knows about phases, or opens its own inputs: the runtime does that.
+
+pub mod aggregate;
+pub(crate) mod join;
+pub(crate) mod limit;
+pub(crate) mod load;
+pub(crate) mod motion;
+mod rejects;
+pub(crate) mod rowwise;
+pub(crate) mod seen;
+pub(crate) mod series;
+pub(crate) mod shortlist;
+pub mod sort;
+pub mod window;
+pub(crate) mod write;

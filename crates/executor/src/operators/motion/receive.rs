@@ -1,0 +1,87 @@
+//! The receiving end of a motion, or of its first leg. Dropping its streams hangs up.
+
+use std::sync::Arc;
+
+use interconnect::Leg;
+use model::{Batch, Result, Site};
+use plan::physical::{Gang, Motion, Node, Routing};
+
+use super::in_step::InStep;
+use crate::operators::rowwise::{self, positions, usual_batches};
+use crate::operators::sort::{MergeStep, Merger};
+use crate::runtime::run::Run;
+use crate::stream::{self, Output, Rows};
+
+/// The rows that the motion `node` brings to this site, which is one of `receivers`.
+pub fn receive(run: &Run, node: &Node, motion: &Motion, receivers: Gang, workers: usize) -> Result<Vec<Rows>> {
+    let senders = run.grid.course(motion.senders, receivers, run.here).hears_from;
+    let leg = if run.grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
+    let workers = listen(run, node, motion, leg, &senders, workers)?;
+    if is_merged(motion) {
+        return Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?));
+    }
+    Ok(workers)
+}
+
+/// The rows of one leg, with all the columns that they were sent with.
+pub fn listen(
+    run: &Run,
+    node: &Node,
+    motion: &Motion,
+    leg: Leg,
+    senders: &[Site],
+    workers: usize,
+) -> Result<Vec<Rows>> {
+    let receiver = run.streams.receiver((motion.id, leg), senders);
+    if let Routing::Gather { merge } = &motion.routing
+        && is_merged(motion)
+    {
+        let mut merger = Merger::new(merge, &node.inputs[0].columns, senders.len(), &run.context)?;
+        return Ok(vec![stream::generate(|output| async move {
+            loop {
+                match memory::refusable(|| merger.step())? {
+                    MergeStep::Needs(sender) => {
+                        let batch = receiver.next_from(sender).await?;
+                        memory::refusable(|| merger.feed(sender, batch))?;
+                    }
+                    MergeStep::Rows(batch) => output.emit(batch).await,
+                    MergeStep::Done => return Ok(()),
+                }
+            }
+        })]);
+    }
+    if senders.len() > 1 && run.loading.contains(&node.id) {
+        let mut in_step = InStep::new(receiver, senders.len(), run.grid.has_relays());
+        return Ok(vec![stream::generate(|output| async move {
+            while let Some(message) = in_step.next().await? {
+                emit(message, &output).await;
+            }
+            Ok(())
+        })]);
+    }
+    let receiver = Arc::new(receiver);
+    let worker = |_| {
+        let receiver = receiver.clone();
+        stream::generate(|output| async move {
+            while let Some(message) = receiver.next().await? {
+                emit(message, &output).await;
+            }
+            Ok(())
+        })
+    };
+    // A gather from one site keeps whatever order its rows have.
+    let keeps_order = senders.len() == 1 && matches!(motion.routing, Routing::Gather { .. });
+    Ok((0..if keeps_order { 1 } else { workers }).map(worker).collect())
+}
+
+async fn emit(message: Batch, output: &Output) {
+    for batch in usual_batches(message) {
+        output.emit(batch).await;
+    }
+}
+
+/// A merge needs its keys, so it is sent all of its input's columns. Any other motion is sent only its own.
+pub fn is_merged(motion: &Motion) -> bool {
+    matches!(motion.senders, Gang::All | Gang::Hubs)
+        && matches!(&motion.routing, Routing::Gather { merge } if !merge.is_empty())
+}

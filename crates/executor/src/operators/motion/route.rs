@@ -1,0 +1,133 @@
+//! Picks the next stop for each row of a redistribution.
+//!
+//! A stop is a position among the sites that the leg goes to. The position one past the last means all of them.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, Int16Array};
+use arrow::datatypes::{Int16Type, Int32Type};
+use expr::{ColumnId, Context, Evaluator};
+use model::distribution::{hash_rows, segments_of};
+use model::{Batch, Result, SqlError, Type};
+use plan::Grid;
+use plan::physical::{HotKeys, Routing};
+
+use crate::operators::rowwise::position;
+use crate::rowset::oversize::{self, Tally};
+
+pub enum Router {
+    /// Straight to the segment. `sent` has the positions of the columns that travel.
+    Direct { destination: Destination, sent: Vec<usize> },
+    /// To the relay in the segment's column. The segment's row goes along as a last column, so nothing is hashed twice.
+    ToRelay { destination: Destination, sent: Vec<usize>, grid: Grid },
+    /// By that column, to one of so many segments.
+    FromRelay { receivers: u16 },
+}
+
+/// Which segment a row is for. Here too, one past the last means all.
+pub struct Destination {
+    rule: Rule,
+    segments: u16,
+}
+
+enum Rule {
+    Hash { keys: Vec<(Evaluator, Type)>, hot_hashes: Vec<u64>, hot_target: u16 },
+    Explicit { column: usize },
+}
+
+/// In place of a row of the grid: every one.
+const EVERY_ROW: i16 = -1;
+
+impl Router {
+    /// The rows as they travel, and the stop of each.
+    pub fn route(&self, batch: &Batch) -> Result<(Batch, Vec<u16>)> {
+        match self {
+            Router::Direct { destination, sent } => Ok((batch.project(sent), destination.of(batch)?)),
+            Router::ToRelay { destination, sent, grid } => {
+                let (mut stops, width) = (destination.of(batch)?, grid.width());
+                let rows = stops.iter_mut().map(|stop| {
+                    let row;
+                    (row, *stop) = if *stop == grid.segments() {
+                        (EVERY_ROW, width)
+                    } else {
+                        ((*stop / width) as i16, *stop % width)
+                    };
+                    row
+                });
+                let mut columns = batch.project(sent).columns().to_vec();
+                columns.push(Arc::new(Int16Array::from_iter_values(rows)));
+                Ok((Batch::new(columns, batch.rows()), stops))
+            }
+            Router::FromRelay { receivers } => {
+                let (rows, own) = batch.columns().split_last().expect("a relayed row says where it is going");
+                let stop = |row: &i16| if *row == EVERY_ROW { *receivers } else { *row as u16 };
+                let stops = rows.as_primitive::<Int16Type>().values().iter().map(stop).collect();
+                Ok((Batch::new(own.to_vec(), batch.rows()), stops))
+            }
+        }
+    }
+}
+
+/// Whether rows of one batch may go different ways.
+pub fn is_by_row(routing: &Routing) -> bool {
+    matches!(routing, Routing::Redistribute { .. } | Routing::Explicit(_))
+}
+
+impl Destination {
+    /// `None` unless the routing [`is_by_row`]. `home` is the segment nearest to this sender.
+    pub fn new(
+        routing: &Routing,
+        input: &[ColumnId],
+        context: &Context,
+        home: u16,
+        segments: u16,
+    ) -> Result<Option<Self>> {
+        let rule = match routing {
+            Routing::Redistribute { keys, hot } => {
+                let compile = |key: &expr::Expr| Ok((Evaluator::new(key, input, context)?, key.ty()));
+                let (hot_hashes, hot_target) = match hot {
+                    HotKeys::None => (Vec::new(), home),
+                    HotKeys::Stay(hashes) => (hashes.clone(), home),
+                    HotKeys::Broadcast(hashes) => (hashes.clone(), segments),
+                };
+                Rule::Hash { keys: keys.iter().map(compile).collect::<Result<_>>()?, hot_hashes, hot_target }
+            }
+            Routing::Explicit(column) => Rule::Explicit { column: position(column.id, input)? },
+            Routing::Gather { .. } | Routing::Broadcast | Routing::Deal => return Ok(None),
+        };
+        Ok(Some(Destination { rule, segments }))
+    }
+
+    fn of(&self, batch: &Batch) -> Result<Vec<u16>> {
+        let (mut pending, mut targets) = (vec![batch.clone()], Vec::new());
+        while let Some(more) = oversize::apply_to_next(&mut pending, |piece| self.at_once(piece))? {
+            targets.extend(more);
+        }
+        Ok(targets)
+    }
+
+    fn at_once(&self, batch: &Batch) -> Result<Vec<u16>> {
+        match &self.rule {
+            Rule::Hash { keys, hot_hashes, hot_target } => {
+                let mut tally = Tally::default();
+                let evaluate = |(key, ty): &(Evaluator, Type)| Ok((tally.add(key.evaluate(batch)?)?, *ty));
+                let hashes = hash_rows(&keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?, batch.rows())?;
+                let mut targets = segments_of(&hashes, self.segments);
+                for hot in hot_hashes {
+                    for (target, hash) in targets.iter_mut().zip(&hashes) {
+                        *target = if hash == hot { *hot_target } else { *target };
+                    }
+                }
+                Ok(targets)
+            }
+            Rule::Explicit { column } => {
+                let target = |segment: Option<i32>| {
+                    let segment = segment.and_then(|segment| u16::try_from(segment).ok());
+                    let segment = segment.filter(|&segment| segment < self.segments);
+                    segment.ok_or_else(|| SqlError::internal("a row names a segment that does not exist"))
+                };
+                batch.column(*column).as_primitive::<Int32Type>().iter().map(target).collect()
+            }
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! The sending end of a motion: gathers rows into messages that are worth their cost.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
+use interconnect::{Leg, MotionSender};
+use memory::Reservation;
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::{Batch, Result, Rule, Site};
+use plan::Course;
+use plan::physical::{Gang, Motion, Node, Routing};
+use tokio::time::{Instant, sleep_until};
+
+use super::receive::{is_merged, listen};
+use super::route::{Destination, Router, is_by_row};
+use crate::operators::rowwise::positions;
+use crate::rowset::coalesce::coalesce;
+use crate::rowset::scatter::Scatter;
+use crate::runtime::phases;
+use crate::runtime::run::Run;
+use crate::stream::Rows;
+use crate::worker::meter::Meter;
+
+/// A message costs system calls and wakes threads at both ends, so one of narrow rows holds several batches.
+const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
+/// In a cluster of more segments than this, a buffer is cut into so many messages that it is worth making it larger ...
+const FEW_SEGMENTS: u16 = 8;
+/// ... by up to this factor, with memory that nobody else wants.
+const STRETCH: usize = 4;
+/// A large message waits a round trip for credit. A deal does not stop for that, since the next is for someone else.
+const DEALT_AT_ONCE: usize = 4;
+/// How long a gather lets rows collect, so that a client sees a slow query's rows as they are found.
+const GATHER_PATIENCE: Duration = Duration::from_millis(20);
+/// How often a motion that takes long looks whether its receivers have all hung up.
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a site's workers share.
+struct Outlet {
+    sender: MotionSender,
+    receivers: u16,
+    /// Where this sender's rows go first, so that senders do not all queue at one receiver.
+    home: u16,
+    cargo: Cargo,
+    is_gather: bool,
+    is_broadcast: bool,
+    /// How many of one worker's whole batches may be on their way.
+    most_under_way: usize,
+    /// One worker's part of the buffer.
+    buffer_bytes: usize,
+    /// Whether to make messages as large as can be, at some cost in memory.
+    is_thrifty: bool,
+    /// Whether the input may be left unread once every receiver has hung up.
+    may_stop: bool,
+    /// The workers that have yet to send their last rows.
+    at_work: AtomicUsize,
+    meter: Arc<Meter>,
+}
+
+enum Cargo {
+    /// Rows that each go their own way.
+    Rows(Router),
+    /// Whole batches: the columns at these positions, or else all.
+    Batches(Option<Vec<usize>>),
+}
+
+/// Sends the rows of `workers` to `receivers`, the gang above the motion `node`.
+pub async fn send(run: &Run, node: &Node, motion: &Motion, receivers: Gang, workers: Vec<Rows>) -> Result<()> {
+    let (grid, available) = (run.grid, node.inputs[0].column_ids());
+    let sent = if is_merged(motion) { (0..available.len()).collect() } else { positions(&node.columns, &available)? };
+    let cargo = match Destination::new(&motion.routing, &available, &run.context, number(run.here), grid.segments())? {
+        Some(destination) if grid.has_relays() => Cargo::Rows(Router::ToRelay { destination, sent, grid }),
+        Some(destination) => Cargo::Rows(Router::Direct { destination, sent }),
+        None => Cargo::Batches(Some(sent)),
+    };
+    let stops = grid.course(motion.senders, receivers, run.here).sends_to;
+    send_leg(run, node, motion, (Leg::First, &stops), cargo, workers).await
+}
+
+/// Passes on the rows of the senders for which this site is a relay, if there are any.
+pub async fn relay(run: &Run, node: &Node, motion: &Motion, receivers: Gang) -> Result<()> {
+    let Course { relays_from, relays_to, .. } = run.grid.course(motion.senders, receivers, run.here);
+    if relays_from.is_empty() {
+        return Ok(());
+    }
+    let cargo = match is_by_row(&motion.routing) {
+        true => Cargo::Rows(Router::FromRelay { receivers: relays_to.len() as u16 }),
+        false => Cargo::Batches(None),
+    };
+    // One worker has the whole buffer, and so makes the largest messages.
+    let rows = listen(run, node, motion, Leg::First, &relays_from, 1)?;
+    send_leg(run, node, motion, (Leg::Second, &relays_to), cargo, rows).await
+}
+
+fn number(site: Site) -> u16 {
+    if let Site::Segment(segment) = site { segment.0 } else { 0 }
+}
+
+async fn send_leg(
+    run: &Run,
+    node: &Node,
+    motion: &Motion,
+    (leg, stops): (Leg, &[Site]),
+    cargo: Cargo,
+    workers: Vec<Rows>,
+) -> Result<()> {
+    // A buffer's rows are mixed with those of other senders, so a load keeps its order better with a small one.
+    // Each leg mixes them anew.
+    let is_loading = run.loading.contains(&node.id);
+    let legs = if run.grid.has_relays() { 2 } else { 1 };
+    let parts = if is_loading { 4 * legs } else { workers.len() };
+    let outlet = Arc::new(Outlet {
+        sender: run.streams.sender((motion.id, leg), stops),
+        receivers: stops.len() as u16,
+        home: stops.iter().position(|stop| *stop == run.here).unwrap_or(0) as u16,
+        cargo,
+        is_gather: matches!(motion.routing, Routing::Gather { .. }),
+        is_broadcast: matches!(motion.routing, Routing::Broadcast),
+        most_under_way: if matches!(motion.routing, Routing::Deal) { DEALT_AT_ONCE.min(stops.len()) } else { 1 },
+        buffer_bytes: run.tuning.motion_buffer_bytes / parts,
+        is_thrifty: (run.grid.segments() > FEW_SEGMENTS || run.grid.has_relays())
+            && !is_loading
+            && run.context.rules.try_fire(Rule::ElasticMotionBuffers),
+        may_stop: !phases::writes(node),
+        at_work: AtomicUsize::new(workers.len()),
+        meter: run.meter(node),
+    });
+    let start = |rows| {
+        let outlet = outlet.clone();
+        run.tasks.spawn(async move {
+            match &outlet.cargo {
+                Cargo::Rows(router) => outlet.send_by_row(router, rows).await?,
+                Cargo::Batches(sent) => outlet.send_by_batch(sent.as_deref(), rows).await?,
+            }
+            outlet.at_work.fetch_sub(1, SeqCst);
+            Ok(())
+        })
+    };
+    let tasks: Vec<_> = workers.into_iter().map(start).collect();
+    tokio::select! {
+        biased;
+        sent = try_join_all(tasks) => drop(sent?),
+        unwanted = outlet.until_unwanted(), if outlet.may_stop => unwanted?,
+    }
+    outlet.sender.finish().await
+}
+
+impl Outlet {
+    /// Stops the workers that are not sending, because their input finds no rows or is itself waiting for some.
+    async fn until_unwanted(&self) -> Result<()> {
+        tokio::time::sleep(WATCH_INTERVAL).await;
+        self.sender.say_hello().await?;
+        while self.sender.is_wanted() {
+            tokio::time::sleep(WATCH_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn next(&self, rows: &mut Rows) -> Result<Option<Batch>> {
+        if self.may_stop && !self.sender.is_wanted() { Ok(None) } else { rows.try_next().await }
+    }
+
+    /// Whether all the other workers have sent all that they had, so that this one's last rows can end the streams.
+    fn is_alone(&self) -> bool {
+        self.at_work.load(SeqCst) == 1
+    }
+
+    async fn send_by_row(&self, router: &Router, rows: Rows) -> Result<()> {
+        let mut rows = coalesce(rows);
+        let (mut buffer, mut held) =
+            (Scatter::keeping_dictionaries(usize::from(self.receivers) + 1), self.meter.memory.reservation());
+        let mut borrowed = self.meter.memory.reservation();
+        while let Some(batch) = self.next(&mut rows).await? {
+            self.meter.time(|| router.route(&batch).and_then(|(batch, stops)| buffer.push(&batch, &stops)))?;
+            grow(&mut held, buffer.bytes().saturating_sub(borrowed.size()))?;
+            if buffer.bytes() >= self.buffer_bytes + borrowed.size() && !self.stretch(&mut borrowed) {
+                self.flush(&mut buffer, false).await?;
+                borrowed = self.meter.memory.reservation();
+            }
+        }
+        self.flush(&mut buffer, self.is_alone()).await
+    }
+
+    /// Borrows as much again as the buffer is sure of.
+    fn stretch(&self, borrowed: &mut Reservation) -> bool {
+        let wanted = borrowed.size() + self.buffer_bytes;
+        self.is_thrifty
+            && wanted < STRETCH * self.buffer_bytes
+            && !borrowed.should_yield()
+            && borrowed.try_resize(wanted)
+    }
+
+    async fn flush(&self, buffer: &mut Scatter, is_final: bool) -> Result<()> {
+        let (home, everyone) = (usize::from(self.home), usize::from(self.receivers));
+        // What is for everyone goes first, while no stream has ended.
+        let order = [everyone].into_iter().chain(home..everyone).chain(0..home);
+        let mut messages = buffer.drain_in_order(order, MESSAGE_ROWS);
+        let mut next = || self.meter.time(|| messages.next()).transpose();
+        let mut message = next()?;
+        while let Some((stop, batch)) = message.take() {
+            if is_final {
+                message = next()?;
+            }
+            if stop == everyone {
+                self.sender.broadcast(&batch, false).await?;
+            } else {
+                let is_last = is_final && message.as_ref().is_none_or(|(following, _)| *following != stop);
+                self.sender.send(stop, &batch, is_last).await?;
+            }
+            drop(batch);
+            if !is_final {
+                message = next()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the order of rows, unless it deals them.
+    async fn send_by_batch(&self, sent: Option<&[usize]>, mut rows: Rows) -> Result<()> {
+        let mut held = self.meter.memory.reservation();
+        let (mut buffer, mut buffered_rows, mut buffered_bytes) = (Vec::new(), 0, 0);
+        let (full_rows, full_bytes) = match self.is_broadcast && self.is_thrifty {
+            true => (MESSAGE_ROWS, self.buffer_bytes.min(BATCH_BYTES)),
+            false => (BATCH_ROWS, self.buffer_bytes.min(BATCH_BYTES / 4)),
+        };
+        let mut turn = self.home;
+        let mut due: Option<Instant> = None;
+        let mut under_way = FuturesUnordered::new();
+        loop {
+            let has_room = under_way.len() < self.most_under_way;
+            let is_full = tokio::select! {
+                biased;
+                Some(delivered) = under_way.next() => {
+                    delivered?;
+                    continue;
+                }
+                () = async { sleep_until(due.expect("the branch is guarded")).await }, if has_room && due.is_some() => true,
+                next = self.next(&mut rows), if has_room => {
+                    let Some(batch) = next? else { break };
+                    if batch.rows() == 0 {
+                        continue;
+                    }
+                    let flatten = if self.is_broadcast { Batch::flatten_sparse } else { Batch::flatten };
+                    let batch = self.meter.time(|| flatten(&sent.map_or(batch.clone(), |sent| batch.project(sent))))?;
+                    buffered_rows += batch.rows();
+                    buffered_bytes += batch.flat_bytes();
+                    buffer.push(batch);
+                    grow(&mut held, buffered_bytes * (1 + under_way.len()))?;
+                    buffered_rows >= full_rows * 3 / 4 || buffered_bytes >= full_bytes
+                }
+            };
+            if is_full {
+                under_way.push(self.deliver(std::mem::take(&mut buffer), turn, false));
+                (buffered_rows, buffered_bytes, turn, due) = (0, 0, (turn + 1) % self.receivers, None);
+            } else if self.is_gather {
+                due.get_or_insert_with(|| Instant::now() + GATHER_PATIENCE);
+            }
+        }
+        under_way.try_collect::<()>().await?;
+        self.deliver(buffer, turn, self.is_alone()).await
+    }
+
+    async fn deliver(&self, batches: Vec<Batch>, turn: u16, is_last: bool) -> Result<()> {
+        if batches.is_empty() {
+            return Ok(());
+        }
+        let batch = self.meter.time(|| Batch::concat_coded(&batches))?;
+        drop(batches);
+        if self.is_broadcast {
+            self.sender.broadcast(&batch, is_last).await
+        } else {
+            self.sender.send(turn.into(), &batch, is_last).await
+        }
+    }
+}
+
+/// A buffer refills as soon as it is sent, so its memory is kept rather than asked for again.
+fn grow(held: &mut Reservation, bytes: usize) -> Result<()> {
+    if bytes > held.size() { held.require(bytes) } else { Ok(()) }
+}

@@ -1,0 +1,72 @@
+//! Counts and records the rows that a load leaves out.
+//!
+//! Invariant: the record is written as part of the load's own statement, so both commit or neither does. A segment
+//! knows only its own count; the coordinator holds the sum against the limit again at the end.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use copy::Rejection;
+use model::{Batch, Result, Value};
+use plan::logical::CopyIn;
+use plan::physical::Node;
+use plan::{RejectLimit, RejectLog};
+
+use crate::operators::write::Appender;
+use crate::runtime::run::Run;
+
+/// An error may quote a value of any length.
+const MESSAGE_BYTES: usize = 1000;
+/// A quote that is never closed makes a row of megabytes.
+const RAW_BYTES: usize = 64 << 10;
+
+pub struct Rejects {
+    limit: RejectLimit,
+    count: Arc<AtomicU64>,
+    log: Option<Appender>,
+    table: String,
+    began: i64,
+}
+
+impl Rejects {
+    /// `None` if the load must fail at its first bad row.
+    pub fn new(run: &Run, node: &Node, copy: &CopyIn) -> Result<Option<Self>> {
+        let Some(policy) = &copy.rejects else { return Ok(None) };
+        let open = |log: &RejectLog| {
+            let columns = log.columns.iter().zip(RejectLog::COLUMNS).map(|(number, (_, ty))| (*number, ty)).collect();
+            run.write_target(log.storage).map(|target| Appender::new(target, columns, &run.meter(node).memory))
+        };
+        Ok(Some(Self {
+            limit: policy.limit,
+            count: run.rejected.clone(),
+            log: policy.log.as_ref().map(open).transpose()?,
+            table: copy.table_name.clone(),
+            began: run.context.statement_start,
+        }))
+    }
+
+    pub fn add(&mut self, Rejection { file, line, column, raw, error }: Rejection) -> Result<()> {
+        let message = &error.message[..error.message.floor_char_boundary(MESSAGE_BYTES)];
+        self.limit.check(self.count.fetch_add(1, Relaxed) + 1, None).map_err(|reached| {
+            reached.detail(format!("Last error was: {message}")).context(error.context.clone().unwrap_or_default())
+        })?;
+        let Some(log) = &mut self.log else { return Ok(()) };
+        let text = |text: Option<&str>| text.map_or(Value::Null, |text| Value::Text(text.replace('\0', "\u{fffd}")));
+        let raw = raw.map(|raw| String::from_utf8_lossy(&raw[..raw.len().min(RAW_BYTES)]));
+        let row = vec![
+            Value::Int(self.began.into()),
+            text(Some(&self.table)),
+            text(file),
+            Value::Int(line.into()),
+            text(column),
+            text(Some(error.state.as_str())),
+            text(Some(message)),
+            text(raw.as_deref()),
+        ];
+        log.write(&Batch::from_rows(&RejectLog::COLUMNS.map(|(_, ty)| ty.layout()), &[row]))
+    }
+
+    pub fn finish(self) -> Result<()> {
+        self.log.map_or(Ok(()), |mut log| log.finish())
+    }
+}

@@ -1,0 +1,123 @@
+//! The operators that keep nothing from one batch to the next.
+
+use std::sync::Arc;
+
+use arrow::array::BooleanArray;
+use arrow::buffer::BooleanBuffer;
+use expr::{Column, ColumnId, Context, Evaluator, Expr};
+use futures::TryStreamExt;
+use model::batch::BATCH_ROWS;
+use model::{Batch, Result, SqlError, Value};
+use plan::physical::Node;
+
+use crate::rowset::oversize::{self, Tally};
+use crate::stream::{self, Rows};
+
+pub fn ids(columns: &[Column]) -> Vec<ColumnId> {
+    columns.iter().map(|column| column.id).collect()
+}
+
+pub fn position(wanted: ColumnId, available: &[ColumnId]) -> Result<usize> {
+    let missing = || SqlError::internal(format!("the plan uses column {}, which is not there", wanted.0));
+    available.iter().position(|id| *id == wanted).ok_or_else(missing)
+}
+
+pub fn positions(wanted: &[Column], available: &[ColumnId]) -> Result<Vec<usize>> {
+    wanted.iter().map(|column| position(column.id, available)).collect()
+}
+
+/// Keeps the columns at these positions.
+pub fn select(workers: Vec<Rows>, positions: &[usize]) -> Vec<Rows> {
+    let select = |rows| {
+        let positions = positions.to_vec();
+        stream::map(rows, move |batch| Ok(batch.project(&positions)))
+    };
+    workers.into_iter().map(select).collect()
+}
+
+fn evaluate_all(workers: Vec<Rows>, step: impl Fn(&Batch) -> Result<Batch> + Send + Sync + 'static) -> Vec<Rows> {
+    let step = Arc::new(step);
+    let worker = |mut rows: Rows| {
+        let step = step.clone();
+        stream::generate(|output| async move {
+            let mut pending = Vec::new();
+            while let Some(batch) = rows.try_next().await? {
+                pending.push(batch);
+                while let Some(result) = oversize::apply_to_next(&mut pending, &*step)? {
+                    output.emit(result).await;
+                }
+            }
+            Ok(())
+        })
+    };
+    workers.into_iter().map(worker).collect()
+}
+
+/// The rows whose bit is set. If that is all or none of them, nothing is copied.
+pub fn keep(batch: Batch, bits: BooleanBuffer) -> Result<Batch> {
+    match bits.count_set_bits() {
+        all if all == batch.rows() => Ok(batch),
+        0 => Ok(batch.slice(0, 0)),
+        _ => batch.filter(&BooleanArray::new(bits, None)),
+    }
+}
+
+/// Cuts a batch of any size into equal batches of at most the usual size.
+pub fn usual_batches(batch: Batch) -> impl Iterator<Item = Batch> {
+    let (rows, count) = (batch.rows(), batch.rows().div_ceil(BATCH_ROWS));
+    let size = rows.div_ceil(count.max(1)).next_multiple_of(64).max(1);
+    (0..rows).step_by(size).map(move |start| batch.slice(start, size.min(rows - start)))
+}
+
+pub fn values(node: &Node, columns: &[Column], rows: &[Vec<Expr>], context: &Context) -> Result<Rows> {
+    let value = |expr: &Expr| match expr {
+        Expr::Literal(value, _) => Ok(value.clone()),
+        _ => expr::evaluate_constant(expr, context),
+    };
+    let column = |position: usize| {
+        let values = rows.iter().map(|row| value(&row[position])).collect::<Result<Vec<_>>>()?;
+        Ok(Value::to_array(columns[position].ty.layout(), &values))
+    };
+    let arrays: Result<_> = positions(&node.columns, &ids(columns))?.into_iter().map(column).collect();
+    // A value that fails does so only if the rows are read.
+    let mut batches = arrays.map(|arrays| usual_batches(Batch::new(arrays, rows.len())));
+    Ok(stream::pull(move || batches.as_mut().map(Iterator::next).map_err(|error| error.clone())))
+}
+
+pub fn filter(node: &Node, predicate: &Expr, context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
+    let available = node.inputs[0].column_ids();
+    let predicate = Evaluator::new(predicate, &available, context)?;
+    let outputs = positions(&node.columns, &available)?;
+    Ok(evaluate_all(input, move |batch| keep(batch.project(&outputs), predicate.select(batch)?)))
+}
+
+/// How a projection makes one of its columns.
+enum Made {
+    Passed(usize),
+    /// Passed, but not for the first time, so it makes the rows wider.
+    Repeated(usize),
+    Computed(Evaluator),
+}
+
+pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
+    let available = node.inputs[0].column_ids();
+    let mut is_passed = vec![false; available.len()];
+    let compile = |column: &Column| {
+        let source = match exprs.iter().find(|(defined, _)| defined.id == column.id) {
+            None => position(column.id, &available)?,
+            Some((_, Expr::Column(source))) => position(source.id, &available)?,
+            Some((_, expr)) => return Evaluator::new(expr, &available, context).map(Made::Computed),
+        };
+        Ok(if std::mem::replace(&mut is_passed[source], true) { Made::Repeated(source) } else { Made::Passed(source) })
+    };
+    let columns = node.columns.iter().map(compile).collect::<Result<Vec<_>>>()?;
+    Ok(evaluate_all(input, move |batch| {
+        let mut tally = Tally::default();
+        let make = |made: &Made| match made {
+            Made::Passed(position) => Ok(batch.column(*position).clone()),
+            Made::Repeated(position) => tally.add(batch.column(*position).clone()),
+            Made::Computed(evaluator) => tally.add(evaluator.evaluate(batch)?),
+        };
+        Ok(Batch::new(columns.iter().map(make).collect::<Result<_>>()?, batch.rows()))
+    }))
+}

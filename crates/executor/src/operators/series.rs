@@ -1,0 +1,234 @@
+//! `generate_series`: repeats each input row for each value from `start` to `stop`. With the elements of
+//! arrays at those places beside it, that is `unnest`.
+//!
+//! Most series advance by a constant, so any block of one can be made without those before it. That is how
+//! segments split a long series. One that advances by months, or by days in a time zone, is walked step by step,
+//! because PostgreSQL's does: January 31st, February 28th, March 28th.
+
+use std::sync::Arc;
+
+use arrow::array::*;
+use expr::{Column, ColumnId, Context, Evaluator, Expr, Unnester};
+use futures::TryStreamExt;
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::{Batch, Interval, Layout, Numeric, Result, SegmentId, SqlError, SqlState, Type, Value};
+use plan::logical::Series;
+use plan::physical::Node;
+
+use crate::operators::rowwise::position;
+use crate::stream::{self, Output, Rows};
+
+/// `share` is this segment and the number of segments, if the series is split between them.
+pub fn series(
+    node: &Node,
+    series: &Series,
+    share: Option<(SegmentId, u16)>,
+    context: &Context,
+    input: Vec<Rows>,
+) -> Result<Vec<Rows>> {
+    let available = node.inputs[0].column_ids();
+    let compile = |expr| Evaluator::new(expr, &available, context);
+    let wanted: Vec<_> = series.elements.iter().filter(|(column, _)| node.columns.contains(column)).collect();
+    let source = |column: &Column| match wanted.iter().position(|(element, _)| element == column) {
+        Some(array) => Ok(Source::Elements(array)),
+        None if column.id == series.column.id => Ok(Source::Series),
+        None => position(column.id, &available).map(Source::Input),
+    };
+    let ty = series.column.ty;
+    let generator = Arc::new(Generator {
+        ty,
+        bounds: [compile(&series.start)?, compile(&series.stop)?, compile(&series.step)?],
+        arrays: wanted
+            .iter()
+            .map(|(_, array)| Ok((compile(array)?, array.ty(), array.columns().is_empty())))
+            .collect::<Result<_>>()?,
+        advance: if series.step.ty() == Type::Interval { Some(add_interval(ty, context)?) } else { None },
+        sources: node.columns.iter().map(source).collect::<Result<_>>()?,
+        share: share.map_or((0, 1), |(segment, segments)| (segment.0.into(), segments.into())),
+    });
+    let worker = |mut rows: Rows| {
+        let generator = generator.clone();
+        stream::generate(|output| async move {
+            while let Some(batch) = rows.try_next().await? {
+                generator.expand(&batch, &output).await?;
+            }
+            Ok(())
+        })
+    };
+    Ok(input.into_iter().map(worker).collect())
+}
+
+fn add_interval(ty: Type, context: &Context) -> Result<Evaluator> {
+    let (time, step) = (Column { id: ColumnId(0), ty }, Column { id: ColumnId(1), ty: Type::Interval });
+    Evaluator::new(&expr::call("+", vec![Expr::from(time), Expr::from(step)])?, &[time.id, step.id], context)
+}
+
+struct Generator {
+    ty: Type,
+    bounds: [Evaluator; 3],
+    /// Adds an interval to a timestamp.
+    advance: Option<Evaluator>,
+    /// Each with its type, and whether all rows share it.
+    arrays: Vec<(Evaluator, Type, bool)>,
+    /// For each output.
+    sources: Vec<Source>,
+    /// This site makes every `.1`th block, from block `.0`.
+    share: (u64, u64),
+}
+
+enum Source {
+    Input(usize),
+    Series,
+    /// Of one of the generator's arrays.
+    Elements(usize),
+}
+
+/// One row's series, in units of `10^-scale`.
+struct Walk {
+    start: i128,
+    stop: i128,
+    step: i128,
+    /// The step, if its length depends on where it is taken.
+    calendar_step: Option<Interval>,
+    /// For `numeric`: the first value keeps the scale of `start`.
+    scales: (u8, u8),
+}
+
+/// Output rows that are not yet a batch.
+#[derive(Default)]
+struct Pending {
+    rows: Vec<u32>,
+    values: Vec<i128>,
+    scales: Vec<u8>,
+}
+
+impl Generator {
+    async fn expand(&self, batch: &Batch, output: &Output) -> Result<()> {
+        let bounds = self.bounds.iter().map(|bound| bound.evaluate(batch)).collect::<Result<Vec<_>>>()?;
+        let unnester = |&(ref array, ty, is_shared): &(Evaluator, Type, bool)| {
+            Ok(Unnester::new(&array.evaluate(&batch.slice(0, if is_shared { 1 } else { batch.rows() }))?, ty))
+        };
+        let arrays = &mut self.arrays.iter().map(unnester).collect::<Result<Vec<_>>>()?;
+        let repeated = |source: &Source| if let Source::Input(i) = source { Some(batch.column(*i)) } else { None };
+        let widest: usize =
+            self.sources.iter().filter_map(repeated).map(|column| crate::operators::join::widest_value(column)).sum();
+        let batch_rows = (BATCH_BYTES / widest.max(1)).clamp(1, BATCH_ROWS);
+        let mut pending = Pending::default();
+        for row in 0..batch.rows() {
+            let [start, stop, step] = [0, 1, 2].map(|bound| Value::from_array(&bounds[bound], row));
+            let Some(walk) = self.walk(start, stop, step)? else { continue };
+            let (mut value, mut number) = (Some(walk.start), 0);
+            while let Some(current) = value.filter(|v| if walk.step > 0 { *v <= walk.stop } else { *v >= walk.stop }) {
+                let (block, (mine, sites)) = (number / BATCH_ROWS as u64, self.share);
+                let blocks_to_skip = (mine + sites - block % sites) % sites;
+                let rest_of_block = BATCH_ROWS as u64 - number % BATCH_ROWS as u64;
+                let steps = match blocks_to_skip {
+                    _ if walk.calendar_step.is_some() => 1,
+                    0 => {
+                        let left = walk.stop.abs_diff(current) / walk.step.unsigned_abs() + 1;
+                        left.min(rest_of_block.into()).min((batch_rows - pending.rows.len()) as u128) as u64
+                    }
+                    _ => blocks_to_skip * BATCH_ROWS as u64,
+                };
+                if blocks_to_skip == 0 {
+                    pending.push(row, current, steps as usize, &walk, self.ty);
+                }
+                value = match walk.calendar_step {
+                    Some(step) => self.step_by_calendar(current, step)?,
+                    None => walk.step.checked_mul(steps.into()).and_then(|distance| current.checked_add(distance)),
+                };
+                number += steps;
+                if pending.rows.len() >= batch_rows {
+                    output.emit(self.assemble(batch, arrays, std::mem::take(&mut pending))?).await;
+                }
+            }
+        }
+        output.emit(self.assemble(batch, arrays, pending)?).await;
+        Ok(())
+    }
+
+    /// `None` if a bound is NULL.
+    fn walk(&self, start: Value, stop: Value, step: Value) -> Result<Option<Walk>> {
+        let walk = match (start, stop, step) {
+            (Value::Int(start), Value::Int(stop), Value::Int(step)) => {
+                Walk { start, stop, step, calendar_step: None, scales: (0, 0) }
+            }
+            (Value::Int(start), Value::Int(stop), Value::Interval(step)) => {
+                let varies = step.months != 0 || step.days != 0 && self.ty == Type::TimestampTz;
+                Walk { start, stop, step: step.comparable(), calendar_step: varies.then_some(step), scales: (0, 0) }
+            }
+            (Value::Numeric(start), Value::Numeric(stop), Value::Numeric(step)) => {
+                let scale = start.scale.max(step.scale);
+                let units = |number, rounds_up| in_units(number, scale, rounds_up);
+                let stop = units(stop, step.mantissa < 0)?;
+                let scales = (start.scale, scale);
+                Walk { start: units(start, false)?, stop, step: units(step, false)?, calendar_step: None, scales }
+            }
+            _ => return Ok(None),
+        };
+        if walk.step == 0 {
+            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "step size cannot equal zero"));
+        }
+        Ok(Some(walk))
+    }
+
+    fn step_by_calendar(&self, time: i128, step: Interval) -> Result<Option<i128>> {
+        let row = Batch::from_rows(&[Layout::I64, Layout::Interval], &[vec![Value::Int(time), Value::Interval(step)]]);
+        let advance = self.advance.as_ref().expect("a series by intervals can add them");
+        Ok(Value::from_array(&advance.evaluate(&row)?, 0).as_int())
+    }
+
+    fn assemble(&self, input: &Batch, arrays: &mut [Unnester], pending: Pending) -> Result<Batch> {
+        let values = pending.values.iter().copied();
+        let series: ArrayRef = match self.ty.layout() {
+            Layout::I16 => Arc::new(Int16Array::from_iter_values(values.map(|value| value as i16))),
+            Layout::I32 => Arc::new(Int32Array::from_iter_values(values.map(|value| value as i32))),
+            Layout::I64 => Arc::new(Int64Array::from_iter_values(values.map(|value| value as i64))),
+            Layout::I128 => Arc::new(Decimal128Array::from_iter_values(values)),
+            _ => {
+                let numerics = values.zip(pending.scales).map(|(mantissa, scale)| Numeric::new(mantissa, scale).pack());
+                Arc::new(Decimal256Array::from_iter_values(numerics))
+            }
+        };
+        let rows = UInt32Array::from(pending.rows);
+        let column = |source: &Source| match *source {
+            Source::Input(position) => model::copying::take(input.column(position), &rows),
+            Source::Series => Ok(series.clone()),
+            Source::Elements(array) => {
+                let places = rows.values().iter().zip(&pending.values);
+                arrays[array].take(places.map(|(&row, &place)| (row as usize, place as usize - 1)))
+            }
+        };
+        Ok(Batch::new(self.sources.iter().map(column).collect::<Result<_>>()?, rows.len()))
+    }
+}
+
+impl Pending {
+    /// Adds `count` values from `first` on.
+    fn push(&mut self, row: usize, first: i128, count: usize, walk: &Walk, ty: Type) {
+        let (before, mut next) = (self.rows.len(), first);
+        self.rows.resize(before + count, row as u32);
+        self.values.resize_with(before + count, || {
+            let value = next;
+            next = value.wrapping_add(walk.step);
+            value
+        });
+        if ty == Type::Numeric {
+            self.scales.resize(before + count, walk.scales.1);
+            if first == walk.start {
+                self.values[before] /= 10i128.pow((walk.scales.1 - walk.scales.0).into());
+                self.scales[before] = walk.scales.0;
+            }
+        }
+    }
+}
+
+fn in_units(number: Numeric, scale: u8, rounds_up: bool) -> Result<i128> {
+    let factor = 10i128.pow(number.scale.abs_diff(scale).into());
+    if number.scale > scale {
+        let is_cut = number.mantissa.rem_euclid(factor) != 0;
+        return Ok(number.mantissa.div_euclid(factor) + i128::from(rounds_up && is_cut));
+    }
+    let units = number.mantissa.checked_mul(factor).filter(|units| units.unsigned_abs() < 10u128.pow(38));
+    units.ok_or_else(|| SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format"))
+}

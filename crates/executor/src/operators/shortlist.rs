@@ -1,0 +1,252 @@
+//! Drops rows that cannot be among the first few of their partition, before anything moves or sorts them.
+//!
+//! Each row gets a *score*: a number that never falls as its first sort key gets later. A site's workers share
+//! [`Standings`], which hold each partition's best few scores. A row with a worse score than all of those is dropped as
+//! it comes. The rest wait in a spool, and are judged again at the end, so that it does not matter if the best come last.
+//! Standings that outgrow their memory are closed, their rows are let go, and new ones begin.
+//!
+//! Invariant: a row is dropped only if `last_rank` rows of its partition are strictly before it.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Int32Array, Int64Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{Int32Type, Int64Type};
+use memory::Reservation;
+use model::{Batch, Layout, Result};
+use parking_lot::Mutex;
+use plan::physical::{Node, Shortlist};
+
+use crate::operator::{Setup, Transform, Writer};
+use crate::operators::aggregate::Groups;
+use crate::operators::rowwise::keep;
+use crate::rowset::block::no_rows;
+use crate::rowset::key::{Key, KeyValues};
+use crate::rowset::may_hold;
+use crate::rowset::projection::Projection;
+use crate::rowset::spool::SpoolWriter;
+
+/// What the standings may hold even if they are lent nothing.
+pub const MINIMUM_BYTES: usize = 512 << 10;
+/// The standings grow by no more than about this at a time.
+const STEP_BYTES: usize = 256 << 10;
+const MOST_BYTES: usize = 64 << 20;
+/// After standings that dropped too little, this many times their rows pass untouched.
+const BYPASS_FACTOR: usize = 16;
+
+/// One for each of so many workers.
+pub fn shortlist(node: &Node, plan: &Shortlist, setup: &Setup) -> Result<Vec<Box<dyn Transform>>> {
+    let mut projection = Projection::new(node.inputs[0].column_ids(), &setup.context);
+    let keys = plan.partition_by.iter().map(|key| projection.add(key)).collect::<Result<_>>()?;
+    let sort_key = projection.add(&plan.sort_key.expr)?;
+    let outputs = node.columns.iter().map(|&column| projection.add(&column.into())).collect::<Result<_>>()?;
+    let current = Mutex::new(Standings::new(plan, setup));
+    let shared =
+        Arc::new(Shared { plan: plan.clone(), projection, keys, sort_key, outputs, setup: setup.clone(), current });
+    let worker = |_| {
+        Box::new(Worker {
+            shared: shared.clone(),
+            pending: Vec::new(),
+            waiting: None,
+            leaving: None,
+            rows_to_bypass: 0,
+        }) as _
+    };
+    Ok((0..setup.workers).map(worker).collect())
+}
+
+struct Shared {
+    plan: Shortlist,
+    projection: Projection,
+    /// These three are positions in what the projection makes.
+    keys: Vec<usize>,
+    sort_key: usize,
+    outputs: Vec<usize>,
+    setup: Setup,
+    current: Mutex<Arc<Mutex<Standings>>>,
+}
+
+struct Standings {
+    partitions: Groups,
+    /// `last_rank` scores for each partition, ascending. The greatest number stands for none.
+    best: Vec<i64>,
+    last_rank: usize,
+    is_dense: bool,
+    is_closed: bool,
+    reservation: Reservation,
+}
+
+impl Standings {
+    fn new(plan: &Shortlist, setup: &Setup) -> Arc<Mutex<Self>> {
+        let layouts: Vec<Layout> = plan.partition_by.iter().map(|key| key.ty().layout()).collect();
+        Arc::new(Mutex::new(Self {
+            partitions: Groups::new(&layouts, &setup.memory),
+            best: Vec::new(),
+            last_rank: plan.last_rank.into(),
+            is_dense: plan.is_dense,
+            is_closed: false,
+            reservation: setup.memory.reservation(),
+        }))
+    }
+
+    /// Enters some rows, and returns each one's partition.
+    fn enter(&mut self, keys: &[ArrayRef], scores: &[i64]) -> Result<Vec<i32>> {
+        let mut ids = vec![0; scores.len()];
+        if !keys.is_empty() {
+            self.partitions.assign(keys, &mut ids)?;
+        }
+        self.best.resize(self.partitions.count().max(1) * self.last_rank, i64::MAX);
+        for (&id, &score) in ids.iter().zip(scores) {
+            match &mut self.best[id as usize * self.last_rank..][..self.last_rank] {
+                [only] => *only = score.min(*only),
+                best if score < best[best.len() - 1] => {
+                    let place = best.partition_point(|&better| better < score);
+                    if !self.is_dense || best[place] != score {
+                        best.copy_within(place..best.len() - 1, place + 1);
+                        best[place] = score;
+                    }
+                }
+                _ => {}
+            }
+        }
+        let bytes = self.partitions.held_bytes() + 2 * size_of_val(self.best.as_slice());
+        self.is_closed |= bytes > MOST_BYTES || !may_hold(&mut self.reservation, bytes, MINIMUM_BYTES)?;
+        Ok(ids.into_iter().map(|id| id as i32).collect())
+    }
+
+    /// Keeps the rows that still have a chance. The last two columns are their partitions and their scores.
+    fn judge(standings: &Mutex<Self>, rows: Batch) -> Result<Batch> {
+        let [.., ids, scores] = rows.columns() else { unreachable!("rows that wait have been entered") };
+        let (ids, scores) = (ids.as_primitive::<Int32Type>().values(), scores.as_primitive::<Int64Type>().values());
+        let has_chance = {
+            let Self { best, last_rank, .. } = &*standings.lock();
+            BooleanBuffer::collect_bool(ids.len(), |row| scores[row] <= best[(ids[row] as usize + 1) * last_rank - 1])
+        };
+        keep(rows, has_chance)
+    }
+}
+
+fn scores(column: &ArrayRef, plan: &Shortlist) -> Result<Vec<i64>> {
+    let Key { values, nulls } = Key::new(column)?;
+    let prefix = |string: &[u8]| {
+        let mut word = [0; 8];
+        word.iter_mut().zip(string).for_each(|(to, from)| *to = *from);
+        i64::from_be_bytes(word) ^ i64::MIN
+    };
+    let mut scores: Vec<i64> = match values {
+        KeyValues::Bytes(strings) => strings.iter().map(|string| string.map_or(0, prefix)).collect(),
+        KeyValues::Lanes(lanes) => match &lanes[..] {
+            [high, low] => {
+                let clamped = |(&high, &low): (&i64, &i64)| match high {
+                    ..0 => i64::MIN,
+                    0 => low,
+                    _ => i64::MAX,
+                };
+                high.iter().zip(low).map(clamped).collect()
+            }
+            _ => lanes[0].to_vec(),
+        },
+    };
+    if plan.sort_key.descending {
+        scores.iter_mut().for_each(|score| *score = !*score);
+    }
+    let for_null = if plan.sort_key.nulls_first { i64::MIN } else { i64::MAX };
+    nulls.iter().for_each(|nulls| (!nulls.inner()).set_indices().for_each(|row| scores[row] = for_null));
+    Ok(scores)
+}
+
+struct Worker {
+    shared: Arc<Shared>,
+    /// Rows that have not been looked at, the last first.
+    pending: Vec<Batch>,
+    waiting: Option<Waiting>,
+    leaving: Option<Leaving>,
+    rows_to_bypass: usize,
+}
+
+/// This worker's rows that had a chance when they were entered.
+struct Waiting {
+    standings: Arc<Mutex<Standings>>,
+    rows: SpoolWriter,
+    entered: usize,
+}
+
+struct Leaving {
+    standings: Arc<Mutex<Standings>>,
+    rows: Box<dyn Iterator<Item = Result<Batch>> + Send>,
+    entered: usize,
+    kept: usize,
+}
+
+impl Worker {
+    /// Enters the first of these rows. If the standings are then closed, all that wait begin to leave.
+    fn enter(&mut self, input: Batch) -> Result<()> {
+        let Shared { plan, projection, keys, sort_key, outputs, setup, current } = &*self.shared;
+        let waiting = self.waiting.get_or_insert_with(|| {
+            let mut current = current.lock();
+            if current.lock().is_closed {
+                *current = Standings::new(plan, setup);
+            }
+            Waiting { standings: current.clone(), rows: SpoolWriter::new(Vec::new(), &setup.memory), entered: 0 }
+        });
+        let count = input.rows().min(STEP_BYTES / (8 * usize::from(plan.last_rank)));
+        self.pending.extend([input.slice(count, input.rows() - count), input.slice(0, count)]);
+        self.pending.retain(|rows| rows.rows() > 0);
+        let Some(rows) = projection.apply_to_next(&mut self.pending)? else { return Ok(()) };
+        let scores = scores(rows.column(*sort_key), plan)?;
+        let (ids, is_closed) = {
+            let mut standings = waiting.standings.lock();
+            (standings.enter(rows.project(keys).columns(), &scores)?, standings.is_closed)
+        };
+        let mut columns = rows.project(outputs).into_columns();
+        columns.extend([Arc::new(Int32Array::from(ids)) as ArrayRef, Arc::new(Int64Array::from(scores))]);
+        let kept = Standings::judge(&waiting.standings, Batch::new(columns, rows.rows()))?;
+        waiting.entered += rows.rows();
+        if kept.rows() > 0 {
+            waiting.rows.push(kept)?;
+        }
+        if is_closed { self.finish() } else { Ok(()) }
+    }
+
+    fn leave(&mut self, mut leaving: Leaving) -> Result<Batch> {
+        let Some(rows) = leaving.rows.next().transpose()? else {
+            if leaving.kept * 3 > leaving.entered * 2 {
+                self.rows_to_bypass = BYPASS_FACTOR * leaving.entered;
+            }
+            return Ok(no_rows());
+        };
+        let kept = Standings::judge(&leaving.standings, rows)?;
+        leaving.kept += kept.rows();
+        self.leaving = Some(leaving);
+        Ok(kept.project(&Vec::from_iter(0..self.shared.outputs.len())))
+    }
+}
+
+impl Transform for Worker {
+    fn push(&mut self, batch: Batch) -> Result<()> {
+        self.pending.push(batch);
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        if let Some(Waiting { standings, rows, entered }) = self.waiting.take() {
+            self.leaving = Some(Leaving { standings, rows: rows.into_spool().batches(), entered, kept: 0 });
+        }
+        Ok(())
+    }
+
+    fn pull(&mut self) -> Result<Option<Batch>> {
+        loop {
+            if let Some(leaving) = self.leaving.take() {
+                return self.leave(leaving).map(Some);
+            }
+            if self.rows_to_bypass > 0 {
+                let rows = self.shared.projection.apply_to_next(&mut self.pending)?;
+                self.rows_to_bypass = self.rows_to_bypass.saturating_sub(rows.as_ref().map_or(0, Batch::rows));
+                return Ok(rows.map(|rows| rows.project(&self.shared.outputs)));
+            }
+            let Some(input) = self.pending.pop() else { return Ok(None) };
+            self.enter(input)?;
+        }
+    }
+}

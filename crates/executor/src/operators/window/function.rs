@@ -1,0 +1,295 @@
+//! The window functions. Each works out positions on the tape for a stretch of rows, and then makes one column.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::kernels::zip::zip;
+use arrow::datatypes::Int32Type;
+use expr::{AggregateFunction, Expr, SortKey};
+use memory::Account;
+use model::{Layout, Result, SqlError, SqlState, Value};
+use plan::{WindowCall, WindowFunction};
+
+use super::frame::{FrameFinder, FrameRule, Spans, Stretch};
+use super::slider::{FrameAggregate, Inputs};
+use crate::operators::aggregate::fold::Signature;
+use crate::operators::aggregate::{Concatenation, guarded};
+use crate::rowset::key::{Order, as_bytes};
+use crate::rowset::projection::Projection;
+use crate::rowset::tape::{Cursor, NOWHERE, Tape};
+
+/// A call, with its arguments as columns of the tape.
+#[derive(Clone)]
+pub struct Call {
+    function: Function,
+    /// Only if the function looks at its frame.
+    frame: Option<FrameRule>,
+    result: Layout,
+}
+
+#[derive(Clone)]
+enum Function {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumeDist,
+    Ntile(Count),
+    /// `default` is `None` for NULL.
+    Neighbour {
+        value: usize,
+        direction: isize,
+        offset: Count,
+        default: Option<usize>,
+    },
+    Nth {
+        value: usize,
+        n: Count,
+    },
+    Last {
+        value: usize,
+    },
+    Fold(Signature, Inputs),
+    Concatenation {
+        inputs: Inputs,
+        value: usize,
+        delimiter: usize,
+    },
+}
+
+/// An `integer` argument. It is nearly always a constant, which need not be on the tape.
+#[derive(Clone, Copy)]
+enum Count {
+    Constant(i32),
+    Column(usize),
+}
+
+impl Count {
+    fn new(expr: &Expr, tape: &mut Projection) -> Result<Self> {
+        match expr {
+            Expr::Literal(Value::Int(count), _) => Ok(Self::Constant(*count as i32)),
+            _ => tape.add(expr).map(Self::Column),
+        }
+    }
+
+    fn values(self, rows: usize, column: impl FnOnce(usize) -> Result<ArrayRef>) -> Result<Int32Array> {
+        match self {
+            Self::Constant(count) => Ok(Int32Array::from_value(count, rows)),
+            Self::Column(position) => Ok(column(position)?.as_primitive::<Int32Type>().clone()),
+        }
+    }
+
+    fn of_rows(self, stretch: &Stretch) -> Result<Int32Array> {
+        self.values(stretch.positions.len(), |position| Ok(stretch.rows.column(position).clone()))
+    }
+}
+
+impl Call {
+    pub fn new(call: &WindowCall, result: Layout, order_by: &[SortKey], tape: &mut Projection) -> Result<Self> {
+        use WindowFunction as Sql;
+        let function = match &call.function {
+            Sql::RowNumber => Function::RowNumber,
+            Sql::Rank => Function::Rank,
+            Sql::DenseRank => Function::DenseRank,
+            Sql::PercentRank => Function::PercentRank,
+            Sql::CumeDist => Function::CumeDist,
+            Sql::Ntile(tiles) => Function::Ntile(Count::new(tiles, tape)?),
+            Sql::Lag { value, offset, default } | Sql::Lead { value, offset, default } => Function::Neighbour {
+                value: tape.add(value)?,
+                direction: if matches!(call.function, Sql::Lag { .. }) { -1 } else { 1 },
+                offset: Count::new(offset, tape)?,
+                default: (!matches!(default, Expr::Literal(Value::Null, _))).then(|| tape.add(default)).transpose()?,
+            },
+            Sql::FirstValue(value) => Function::Nth { value: tape.add(value)?, n: Count::Constant(1) },
+            Sql::NthValue(value, n) => Function::Nth { value: tape.add(value)?, n: Count::new(n, tape)? },
+            Sql::LastValue(value) => Function::Last { value: tape.add(value)? },
+            Sql::Aggregate(aggregate) => {
+                let filter = aggregate.filter.as_ref();
+                let arguments = aggregate.args.iter().map(|argument| tape.add(&guarded(argument, filter)));
+                let arguments = arguments.collect::<Result<Vec<_>>>()?;
+                let filter = filter.map(|filter| tape.add(filter)).transpose()?;
+                let inputs = Inputs { argument: arguments.first().copied(), filter };
+                match (aggregate.function, &arguments[..]) {
+                    (AggregateFunction::StringAgg | AggregateFunction::ArrayAgg, &[value, delimiter]) => {
+                        Function::Concatenation { inputs, value, delimiter }
+                    }
+                    _ => Function::Fold(
+                        Signature { is_ordered: !order_by.is_empty(), ..Signature::of(aggregate) },
+                        inputs,
+                    ),
+                }
+            }
+        };
+        let sort_key = |tape: &mut Projection| {
+            let key = Order::of_keys(order_by, tape)?.first().copied();
+            key.ok_or_else(|| SqlError::internal("a RANGE frame with an offset has no sort key"))
+        };
+        let has_frame =
+            matches!(call.function, Sql::FirstValue(_) | Sql::NthValue(..) | Sql::LastValue(_) | Sql::Aggregate(_));
+        let frame = has_frame.then(|| FrameRule::new(&call.frame, tape, sort_key)).transpose()?;
+        Ok(Self { function, frame, result })
+    }
+
+    pub fn needs_peers(&self) -> bool {
+        matches!(self.function, Function::Rank | Function::DenseRank | Function::PercentRank | Function::CumeDist)
+            || self.frame.is_some_and(|frame| frame.needs_peers())
+    }
+
+    /// About how many blocks, other than the current one, it holds at a time.
+    pub fn cursors(&self) -> usize {
+        if self.frame.is_some() { 2 } else { 0 }
+    }
+
+    /// The most that one row's result can take.
+    pub fn widest_result(&self, tape: &Tape) -> usize {
+        let Function::Concatenation { .. } = self.function else {
+            return self.result.width().unwrap_or(tape.longest_string());
+        };
+        let largest_partition = tape.partitions().windows(2).map(|at| at[1] - at[0]).max().unwrap_or(0);
+        let frame_rows = self.frame.and_then(|frame| frame.most_rows()).unwrap_or(usize::MAX);
+        2 * tape.longest_string() * largest_partition.min(frame_rows)
+    }
+
+    /// Makes it ready for the first row of a tape.
+    pub fn start(&self, memory: &Account) -> Result<Evaluation> {
+        let aggregate: Option<Box<dyn FrameAggregate>> = match self.function {
+            Function::Fold(signature, inputs) => Some(signature.build(inputs)?),
+            Function::Concatenation { inputs, value, delimiter } => {
+                let results = Concatenation::new(self.result, memory);
+                Some(Box::new(FrameConcatenation { inputs, value, delimiter, results, cursor: Cursor::default() }))
+            }
+            _ => None,
+        };
+        Ok(Evaluation { call: self.clone(), frames: self.frame.map(FrameRule::finder), aggregate })
+    }
+}
+
+/// A call on its way along one tape.
+pub struct Evaluation {
+    call: Call,
+    frames: Option<FrameFinder>,
+    aggregate: Option<Box<dyn FrameAggregate>>,
+}
+
+impl Evaluation {
+    /// Each stretch must follow the last.
+    pub fn compute(&mut self, stretch: &Stretch) -> Result<ArrayRef> {
+        let Stretch { tape, positions, partitions, peers, .. } = stretch;
+        let frames = self.frames.as_mut().map_or(Ok(Vec::new()), |frames| frames.find(stretch))?;
+        let place = |(row, start): (usize, &usize)| (row - start + 1) as i64;
+        let fraction = |part: usize, whole: usize| part as f64 / whole.max(1) as f64;
+        let both = || peers.iter().zip(partitions.iter());
+        match self.call.function {
+            Function::RowNumber => Ok(self.integers(positions.clone().zip(&partitions.starts).map(place).collect())),
+            Function::Rank => {
+                Ok(self.integers(peers.starts.iter().copied().zip(&partitions.starts).map(place).collect()))
+            }
+            Function::DenseRank => Ok(self.integers(stretch.dense_ranks.clone())),
+            Function::PercentRank => {
+                Ok(floats(both().map(|(peers, all)| fraction(peers.start - all.start, all.len() - 1))))
+            }
+            Function::CumeDist => Ok(floats(both().map(|(peers, all)| fraction(peers.end - all.start, all.len())))),
+            Function::Ntile(tiles) => ntile(tiles, stretch),
+            Function::Neighbour { value, direction, offset, default } => {
+                neighbour(value, direction, &offset.of_rows(stretch)?, default, stretch)
+            }
+            Function::Nth { value, n } => tape.gather(value, &nth_positions(&n.of_rows(stretch)?, &frames)?),
+            Function::Last { value } => {
+                let last = |row| frames.iter().rev().find_map(|piece| piece.at(row).next_back()).unwrap_or(NOWHERE);
+                tape.gather(value, &(0..positions.len()).map(last).collect::<Vec<_>>())
+            }
+            Function::Fold(..) | Function::Concatenation { .. } => {
+                self.aggregate.as_mut().expect("an aggregate was started").compute(tape, &frames)
+            }
+        }
+    }
+
+    fn integers(&self, values: Vec<i64>) -> ArrayRef {
+        debug_assert_eq!(self.call.result, Layout::I64);
+        Arc::new(Int64Array::from(values))
+    }
+}
+
+fn floats(values: impl Iterator<Item = f64>) -> ArrayRef {
+    Arc::new(Float64Array::from_iter_values(values))
+}
+
+fn not_positive(state: SqlState, function: &str) -> SqlError {
+    SqlError::new(state, format!("argument of {function} must be greater than zero"))
+}
+
+/// The number of tiles is taken from each partition's first row. Rows left over go one each to the first tiles.
+fn ntile(tiles: Count, stretch: &Stretch) -> Result<ArrayRef> {
+    let Stretch { tape, positions, partitions, .. } = stretch;
+    let tiles = tiles.values(positions.len(), |column| tape.gather(column, &partitions.starts))?;
+    if tiles.iter().flatten().any(|tiles| tiles <= 0) {
+        return Err(not_positive(SqlState::INVALID_ARGUMENT_FOR_NTILE, "ntile"));
+    }
+    let tile = |((position, partition), &tiles): ((usize, Range<usize>), &i32)| {
+        let (row, tiles) = (position - partition.start, tiles.max(1) as usize);
+        let (size, larger) = (partition.len() / tiles, partition.len() % tiles);
+        1 + if row < larger * (size + 1) { row / (size + 1) } else { (row - larger) / size } as i32
+    };
+    let values = positions.clone().zip(partitions.iter()).zip(tiles.values()).map(tile).collect();
+    Ok(Arc::new(Int32Array::new(values, tiles.nulls().cloned())))
+}
+
+fn neighbour(
+    value: usize,
+    direction: isize,
+    offsets: &Int32Array,
+    default: Option<usize>,
+    stretch: &Stretch,
+) -> Result<ArrayRef> {
+    let target = |((position, partition), &offset): ((usize, Range<usize>), &i32)| {
+        let target = position.wrapping_add_signed(direction * offset as isize);
+        if target.wrapping_sub(partition.start) < partition.len() { target } else { NOWHERE }
+    };
+    let rows = stretch.positions.clone().zip(stretch.partitions.iter());
+    let mut targets: Vec<usize> = rows.zip(offsets.values()).map(target).collect();
+    if let Some(nulls) = offsets.nulls() {
+        (!nulls.inner()).set_indices().for_each(|row| targets[row] = NOWHERE);
+    }
+    let values = stretch.tape.gather(value, &targets)?;
+    let Some(default) = default else { return Ok(values) };
+    let is_outside = BooleanBuffer::collect_bool(targets.len(), |row| targets[row] == NOWHERE && offsets.is_valid(row));
+    Ok(zip(&BooleanArray::from(is_outside), stretch.rows.column(default), &values)?)
+}
+
+fn nth_positions(n: &Int32Array, frames: &[Spans]) -> Result<Vec<usize>> {
+    let position = |(row, n): (usize, Option<i32>)| match n {
+        None => Ok(NOWHERE),
+        Some(..=0) => Err(not_positive(SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE, "nth_value")),
+        Some(n) => Ok(frames.iter().flat_map(|piece| piece.at(row)).nth(n as usize - 1).unwrap_or(NOWHERE)),
+    };
+    n.iter().enumerate().map(position).collect()
+}
+
+/// `string_agg` reads each frame whole, for its result is as long as that anyway.
+struct FrameConcatenation {
+    inputs: Inputs,
+    value: usize,
+    delimiter: usize,
+    results: Concatenation,
+    cursor: Cursor<(BinaryArray, BinaryArray, Option<BooleanBuffer>)>,
+}
+
+impl FrameAggregate for FrameConcatenation {
+    fn compute(&mut self, tape: &Tape, pieces: &[Spans]) -> Result<ArrayRef> {
+        for row in 0..pieces[0].starts.len() {
+            for position in pieces.iter().flat_map(|piece| piece.at(row)) {
+                let ((values, delimiters, counted), rows) = self.cursor.seek(tape, position, |block| {
+                    let strings = |column| as_bytes(block.column(column));
+                    Ok((strings(self.value), strings(self.delimiter), self.inputs.counted(block)))
+                })?;
+                if counted.as_ref().is_none_or(|counted| counted.value(position - rows.start)) {
+                    self.results.add(values, delimiters, position - rows.start)?;
+                }
+            }
+            self.results.end_result();
+        }
+        self.results.finish()
+    }
+}

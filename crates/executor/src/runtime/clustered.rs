@@ -1,0 +1,83 @@
+//! Groups a table that is stored in about the order of a key, without ever holding much of it.
+//!
+//! A window or a complete aggregate usually takes all of its input before it outputs anything, because any row may
+//! belong with any other. But if the input is a scan, its zones may show that each range of one key lies in a few
+//! blocks ([`KeyRanges`]). Then the operator's phase does nothing. When its rows are wanted, each worker reads a
+//! range, finishes it while it is in cache, and outputs it: nothing is scattered, spilled or grouped twice.
+//!
+//! Each segment decides this alone. That is safe because a scan waits for nobody, whichever phase it runs in.
+
+use std::sync::Arc;
+
+use columnar::KeyRanges;
+use futures::TryStreamExt;
+use model::{Result, Rule};
+use plan::physical::{Node, Operator};
+
+use crate::operator::InParts;
+use crate::operators::{aggregate, window};
+use crate::runtime::phases::{Phase, Sink};
+use crate::runtime::reencode::Reencoding;
+use crate::runtime::run::Run;
+use crate::stream::{self, Rows};
+
+/// With fewer rows than this expected on a site, the footers are not worth looking at.
+const LEAST_ROWS: f64 = 8192.0;
+/// What a worker needs for a usual range. With less for each, it is better to have fewer of them.
+const WORKER_BYTES: usize = 4 << 20;
+
+impl Run {
+    /// The ranges by which this phase's sink can do without it, if there are any.
+    pub fn key_ranges(&self, phase: &Phase) -> Result<Option<KeyRanges>> {
+        let (Sink::Breaker(node), Operator::Scan(scan)) = (phase.sink, &phase.input.operator) else { return Ok(None) };
+        let keys = match &node.operator {
+            Operator::Window(window) => window.partition_by.iter().filter_map(|key| key.as_column()).collect(),
+            Operator::Aggregate { keys, aggregates, .. } if aggregate::are_folds(aggregates) => keys.clone(),
+            _ => Vec::new(),
+        };
+        let sites = f64::from(self.grid.size(phase.gang));
+        if keys.is_empty()
+            || !self.context.rules.is_enabled(Rule::ClusteredGrouping)
+            || !self.grid.contains(phase.gang, self.here)
+            || phase.input.estimated_rows / sites < LEAST_ROWS
+        {
+            return Ok(None);
+        }
+        let scan = self.scan(phase.input, scan)?;
+        let columns = phase.input.columns.iter().enumerate();
+        let mut outputs = columns.filter(|(_, column)| keys.iter().any(|key| key.id == column.id));
+        outputs.find_map(|(output, _)| KeyRanges::new(&scan, output).transpose()).transpose()
+    }
+
+    pub fn open_by_ranges(&self, node: &Node, ranges: &Arc<KeyRanges>, width: usize) -> Result<Vec<Rows>> {
+        self.context.rules.record(Rule::ClusteredGrouping);
+        let mut trial = self.meter(node).memory.metered().reservation();
+        let most = width.min(ranges.ranges_left());
+        let workers = (2..=most).rev().find(|workers| trial.try_resize(2 * workers * WORKER_BYTES)).unwrap_or(1);
+        drop(trial);
+        let setup = self.setup(node, workers);
+        let worker = |worker: usize| {
+            let mut operator: Box<dyn InParts> = match node.operator {
+                Operator::Window(_) => window::in_parts(node, &setup)?,
+                _ => aggregate::in_parts(node, &setup)?,
+            };
+            let (ranges, scan_meter) = (ranges.clone(), self.meter(&node.inputs[0]));
+            let reencoding = Reencoding::of(self, &node.inputs[0]);
+            Ok(stream::generate(move |output| async move {
+                while let Some(mut cursor) = ranges.claim() {
+                    let rows = stream::pull(move || cursor.next());
+                    let mut rows = scan_meter.watch(reencoding.apply(rows, (worker, ranges.ranges_left())));
+                    while let Some(batch) = rows.try_next().await? {
+                        operator.push(batch)?;
+                    }
+                    operator.end_part()?;
+                    while let Some(batch) = operator.next()? {
+                        output.emit(batch).await;
+                    }
+                }
+                Ok(())
+            }))
+        };
+        (0..workers).map(worker).collect()
+    }
+}

@@ -1,0 +1,130 @@
+//! How much memory a plan needs on one segment, for admission.
+//!
+//! An operator holds memory from the phase that fills it to the phase that drains it. The need of a plan is that of
+//! its fullest phase. An operator that is expected to hold less than it would need in order to spill is counted at
+//! the smaller figure; if the estimate was wrong it takes the rest from the broker's slack.
+
+use plan::Grid;
+use plan::physical::{Gang, Node, Operator, Plan};
+
+use crate::Tuning;
+use crate::operators::{aggregate, join, shortlist, sort, window};
+use crate::runtime::phases::{self, Sink};
+
+/// What a query needs on a segment in order to finish by spilling, and what it would use if it could.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MemoryNeed {
+    pub minimum: usize,
+    pub wanted: usize,
+}
+
+/// The plan as it arrives, as a tree, and as what its operators compile from it.
+pub const PLAN_COPIES: usize = 4;
+/// Batches in flight.
+const QUERY_BYTES: usize = 256 << 10;
+/// The least that is counted for any operator that holds rows.
+const OPERATOR_BYTES: usize = 32 << 10;
+const SCAN_COLUMN_BYTES: usize = 64 << 10;
+/// A row group's worth of one column.
+const WRITE_COLUMN_BYTES: usize = 512 << 10;
+/// The blocks of a wide table have fewer rows, so beyond some width a column adds only its bookkeeping.
+const WIDEST_SCAN_BYTES: usize = 2 << 20;
+const WIDEST_WRITE_BYTES: usize = 8 << 20;
+const BOOKKEEPING_BYTES: usize = 4 << 10;
+/// Most writers of Parquet make pages of a megabyte. Larger ones are taken from the broker's slack.
+const PARQUET_COLUMN_BYTES: usize = 2 << 20;
+const PARQUET_MINIMUM_BYTES: usize = 32 << 20;
+/// A guess at a text value, and at what a hash table adds to a row.
+const TEXT_BYTES: usize = 24;
+const INDEX_BYTES: usize = 16;
+
+pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNeed {
+    let sizer = Sizer { grid: plan.grid, motion_bytes: tuning.motion_buffer_bytes };
+    let (mut waiting, mut peak) = (MemoryNeed::default(), MemoryNeed::default());
+    for phase in phases::of_plan(&plan.root) {
+        let filled = match phase.sink {
+            Sink::Build(node) | Sink::Breaker(node) | Sink::Spool(node) => sizer.held(node, phase.gang),
+            Sink::Results => MemoryNeed::default(),
+        };
+        let mut drained = MemoryNeed::default();
+        let flowing = sizer.flowing(phase.input, phase.gang, &mut drained);
+        waiting = waiting.with(filled, usize::saturating_add);
+        peak = peak.with(waiting.with(flowing, usize::saturating_add), usize::max);
+        waiting = waiting.with(drained, usize::saturating_sub);
+    }
+    peak.with(MemoryNeed::exactly(QUERY_BYTES + PLAN_COPIES * plan_bytes), usize::saturating_add)
+}
+
+fn for_columns(columns: usize, each: usize, widest: usize) -> usize {
+    (columns * each).min(widest + columns * BOOKKEEPING_BYTES)
+}
+
+impl MemoryNeed {
+    fn exactly(bytes: usize) -> Self {
+        Self { minimum: bytes, wanted: bytes }
+    }
+
+    fn with(self, other: Self, combine: fn(usize, usize) -> usize) -> Self {
+        Self { minimum: combine(self.minimum, other.minimum), wanted: combine(self.wanted, other.wanted) }
+    }
+}
+
+struct Sizer {
+    grid: Grid,
+    motion_bytes: usize,
+}
+
+impl Sizer {
+    /// One site's share of a node's rows, with `extra` bytes for each.
+    fn bytes(&self, node: &Node, gang: Gang, extra: usize) -> usize {
+        let sites = f64::from(self.grid.size(gang));
+        let row: usize = node.columns.iter().map(|column| column.ty.layout().width().unwrap_or(TEXT_BYTES)).sum();
+        (node.estimated_rows / sites * (row + extra) as f64).min(1e15) as usize
+    }
+
+    /// What `node` keeps between phases.
+    fn held(&self, node: &Node, gang: Gang) -> MemoryNeed {
+        let (bytes, to_spill) = match &node.operator {
+            Operator::With { sites, .. } if *sites != Gang::Coordinator => (self.bytes(&node.inputs[0], *sites, 0), 0),
+            _ if gang == Gang::Coordinator => return MemoryNeed::default(),
+            Operator::Join(_) => (self.bytes(&node.inputs[1], gang, INDEX_BYTES), join::MINIMUM_BYTES),
+            Operator::Aggregate { .. } => (self.bytes(node, gang, INDEX_BYTES), aggregate::minimum_memory(node)),
+            Operator::Sort { .. } => (self.bytes(node, gang, INDEX_BYTES), sort::minimum_memory(node)),
+            Operator::Window(_) => (self.bytes(&node.inputs[0], gang, INDEX_BYTES), window::minimum_memory(node)),
+            _ => return MemoryNeed::default(),
+        };
+        let minimum = to_spill.min(bytes.saturating_mul(2)).max(OPERATOR_BYTES);
+        MemoryNeed { minimum, wanted: bytes.max(minimum) }
+    }
+
+    /// What the pipelines that output `node` use while they run. Adds what they release to `drained`.
+    fn flowing(&self, node: &Node, gang: Gang, drained: &mut MemoryNeed) -> MemoryNeed {
+        let at_most = |limit: usize| MemoryNeed::exactly(limit.min(self.bytes(node, gang, 0)).max(OPERATOR_BYTES));
+        let (mut own, mut below) = (MemoryNeed::default(), gang);
+        match &node.operator {
+            Operator::Scan(scan) => {
+                own = MemoryNeed::exactly(for_columns(scan.columns.len(), SCAN_COLUMN_BYTES, WIDEST_SCAN_BYTES))
+            }
+            Operator::Motion(motion) => {
+                let legs = if self.grid.is_relayed(motion.senders, gang) { 2 } else { 1 };
+                (own, below) = (at_most(legs * 2 * self.motion_bytes), motion.senders);
+            }
+            Operator::Insert { values, .. } => {
+                let rows = self.bytes(&node.inputs[0], gang, 0);
+                own = MemoryNeed::exactly(
+                    rows.min(for_columns(values.len(), WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES)).max(OPERATOR_BYTES),
+                );
+            }
+            Operator::ReadParquet { copy, .. } => {
+                let pages = copy.columns.len() * PARQUET_COLUMN_BYTES;
+                own = MemoryNeed { minimum: pages.min(PARQUET_MINIMUM_BYTES), wanted: pages };
+            }
+            Operator::Shortlist(_) => own = at_most(shortlist::MINIMUM_BYTES),
+            Operator::Aggregate { partial: true, .. } => own = at_most(aggregate::minimum_memory(node)),
+            _ => *drained = drained.with(self.held(node, gang), usize::saturating_add),
+        }
+        // Several inputs are read one after another.
+        let inputs = phases::streamed_inputs(node).iter().map(|input| self.flowing(input, below, drained));
+        own.with(inputs.fold(MemoryNeed::default(), |a, b| a.with(b, usize::max)), usize::saturating_add)
+    }
+}

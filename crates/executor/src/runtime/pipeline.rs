@@ -1,0 +1,216 @@
+//! Turns a subtree into one stream of batches for each worker.
+//!
+//! The source decides how many workers there are: one if its rows are ordered or few. Workers share the source,
+//! each taking the next morsel when it is ready for one, and every operator above maps their streams one to one.
+//!
+//! Invariant: there is at least one stream, and its batches have the node's columns, in order.
+
+use std::sync::Arc;
+
+use columnar::ScanRequest;
+use expr::system::{Allowed, Request};
+use futures::StreamExt;
+use model::{Result, Rule, Site, SqlError};
+use plan::logical::SystemScan;
+use plan::physical::{Gang, Node, Operator, Scan};
+
+use crate::operators::rowwise::{self, positions};
+use crate::operators::{aggregate, join, limit, load, motion, series, shortlist, write};
+use crate::rowset::coalesce::coalesce;
+use crate::runtime::reencode::Reencoding;
+use crate::runtime::run::{Prepared, Run};
+use crate::runtime::{phases, recursive};
+use crate::stream::{self, Rows};
+
+/// Fewer rows than this are not worth waking a thread for.
+const ROWS_FOR_A_WORKER: f64 = 32_768.0;
+
+pub fn workers_for(rows: f64, width: usize) -> usize {
+    ((rows / ROWS_FOR_A_WORKER) as usize).clamp(1, width)
+}
+
+/// Whether an operator uses the network, the store or a session, rather than only what belongs to its query.
+fn shares_state(operator: &Operator) -> bool {
+    use Operator::*;
+    match operator {
+        Motion(_) | Insert { .. } | Delete { .. } | SystemScan { .. } | ClientData | Recursive { .. } => true,
+        // These reach the store only through calls that are on the house.
+        Scan(_) | ParseCopy(_) | ReadParquet { .. } => false,
+        Values { .. } | SplitFiles { .. } | Series { .. } | Filter(_) | Project(_) | Limit { .. } | Join(_) => false,
+        Aggregate { .. } | Shortlist(_) | Sort { .. } | Window(_) | UnionAll { .. } | OnlyOn(_) => false,
+        With { .. } | CteScan { .. } => false,
+    }
+}
+
+impl Run {
+    /// Opens `node`, which `gang` runs, for at most `width` workers. The phases before it must be over.
+    /// Nothing is read until a stream is polled.
+    pub fn open(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
+        if self.is_skipped(node) {
+            return Ok(vec![stream::nothing()]);
+        }
+        let meter = self.meter(node);
+        let workers = self.open_operator(node, gang, width)?;
+        let guard = |rows| if shares_state(&node.operator) { stream::sharing_state(rows) } else { rows };
+        let reencoding = Reencoding::of(self, node);
+        let watch = |(worker, rows)| meter.watch(reencoding.apply(guard(rows), worker));
+        Ok(workers.into_iter().enumerate().map(watch).collect())
+    }
+
+    fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
+        let input = |position: usize| self.open(&node.inputs[position], gang, width);
+        let setup = self.setup(node, width);
+        let context = &self.context;
+        let sites = f64::from(self.grid.size(gang));
+        let expected_workers = workers_for(node.estimated_rows / sites, width);
+        match &node.operator {
+            Operator::Scan(scan) => self.open_scan(node, scan, width),
+            Operator::Values { columns, rows } => Ok(vec![rowwise::values(node, columns, rows, context)?]),
+            Operator::SystemScan { scan, allowed } => self.open_system_scan(node, scan, allowed),
+            Operator::ClientData => self.open_client_data(),
+            Operator::SplitFiles { files, options } => Ok(vec![load::split_files(self, files, options)?]),
+            Operator::ParseCopy(copy) => {
+                input(0)?.into_iter().map(|pieces| load::parse(self, node, copy, pieces)).collect()
+            }
+            Operator::ReadParquet { files, copy } => Ok(vec![load::read_parquet(self, node, files, copy)?]),
+            Operator::Series { series, split } => {
+                let share = match self.here {
+                    Site::Segment(segment) if *split => Some((segment, self.grid.segments())),
+                    _ => None,
+                };
+                let mut workers = series::series(node, series, share, context, input(0)?)?;
+                if *split && workers.len() == 1 {
+                    workers = stream::spread(workers.remove(0), expected_workers);
+                }
+                Ok(workers)
+            }
+            Operator::Filter(predicate) => rowwise::filter(node, predicate, context, input(0)?),
+            Operator::Project(exprs) => rowwise::project(node, exprs, context, input(0)?),
+            Operator::Limit { offset, limit } => limit::limit(node, *offset, *limit, input(0)?),
+            Operator::Join(_) => {
+                let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };
+                let probe = input(0)?;
+                if built.outputs_nothing()
+                    && !phases::writes(node)
+                    && self.context.rules.try_fire(Rule::EmptyBuildShortCircuit)
+                {
+                    return Ok(vec![stream::nothing()]);
+                }
+                Ok(join::probe(built, probe.into_iter().map(coalesce).collect()))
+            }
+            Operator::Aggregate { partial: true, .. } => {
+                let workers = input(0)?;
+                let setup = self.setup(node, workers.len());
+                let partial = |rows| Ok(stream::transform(coalesce(rows), aggregate::partial(node, &setup)?));
+                workers.into_iter().map(partial).collect()
+            }
+            Operator::Shortlist(plan) => {
+                let workers = input(0)?;
+                let lists = shortlist::shortlist(node, plan, &self.setup(node, workers.len()))?;
+                Ok(workers.into_iter().zip(lists).map(|(rows, list)| stream::transform(coalesce(rows), list)).collect())
+            }
+            Operator::Aggregate { .. } | Operator::Sort { .. } | Operator::Window(_) => {
+                let (breaker, workers) = match self.take_prepared(node)? {
+                    Prepared::Breaker { breaker, workers } => (breaker, workers),
+                    Prepared::Ranges(ranges) => return self.open_by_ranges(node, &ranges, width),
+                    _ => unreachable!("a breaker is filled"),
+                };
+                let read = |_| breaker.clone().reader().map(|mut reader| stream::pull(move || reader.next()));
+                (0..workers.min(width)).map(read).collect()
+            }
+            Operator::UnionAll { columns } => {
+                let outputs = positions(&node.columns, &rowwise::ids(columns))?;
+                let mut lanes: Vec<Vec<Rows>> = vec![Vec::new()];
+                for position in 0..node.inputs.len() {
+                    let workers = rowwise::select(input(position)?, &outputs);
+                    lanes.resize_with(lanes.len().max(workers.len()), Vec::new);
+                    lanes.iter_mut().zip(workers).for_each(|(lane, rows)| lane.push(rows));
+                }
+                Ok(lanes.into_iter().map(|lane| futures::stream::iter(lane).flatten().boxed()).collect())
+            }
+            Operator::With { .. } => {
+                Ok(rowwise::select(input(1)?, &positions(&node.columns, &node.inputs[1].column_ids())?))
+            }
+            Operator::CteScan { columns, .. } => {
+                let Prepared::Spool(spool) = self.take_prepared(node)? else { unreachable!("a spool is written") };
+                let scanned: Vec<_> = columns.iter().map(|(column, _)| column.id).collect();
+                let sources: Vec<_> = positions(&node.columns, &scanned)?.iter().map(|&i| columns[i].1).collect();
+                spool.read(&sources, workers_for(spool.rows() as f64, width))
+            }
+            Operator::Recursive { .. } => Ok(vec![recursive::recursive(self, node, gang)?]),
+            Operator::Motion(motion) => motion::receive(self, node, motion, gang, expected_workers),
+            Operator::OnlyOn(segment) => {
+                let workers = rowwise::select(input(0)?, &positions(&node.columns, &node.inputs[0].column_ids())?);
+                Ok(if self.here == Site::Segment(*segment) {
+                    workers
+                } else if phases::writes(node) {
+                    workers.into_iter().map(|rows| stream::map(rows, |batch| Ok(batch.slice(0, 0)))).collect()
+                } else {
+                    vec![stream::nothing()]
+                })
+            }
+            Operator::Delete { table, row_id } => {
+                write::delete(node, self.write_target(table.storage)?, *row_id, &setup, input(0)?)
+            }
+            Operator::Insert { table, values, checks } => {
+                write::insert(node, self.write_target(table.storage)?, values, checks, &setup, input(0)?)
+            }
+        }
+    }
+
+    fn take_prepared(&self, node: &Node) -> Result<Prepared> {
+        let missing = || SqlError::internal(format!("node {} was not prepared on {}", node.id.0, self.here));
+        self.prepared.lock().remove(&node.id).ok_or_else(missing)
+    }
+
+    pub fn write_target(&self, storage: model::StorageId) -> Result<write::Target> {
+        Ok(write::Target {
+            tables: self.segment()?.1,
+            storage,
+            file_rows: self.tuning.file_rows,
+            wrote: self.wrote.clone(),
+        })
+    }
+
+    pub fn scan(&self, node: &Node, plan: &Scan) -> Result<Arc<columnar::Scan>> {
+        let (segment, tables) = self.segment()?;
+        let key_filters = {
+            let ready = self.filters.lock();
+            plan.runtime_filters.iter().filter_map(|(id, key)| Some((key.clone(), ready.get(id)?.filter()))).collect()
+        };
+        columnar::Scan::new(ScanRequest {
+            files: tables.files(plan.table.storage)?,
+            plan,
+            output: &node.column_ids(),
+            segment,
+            context: &self.context,
+            key_filters,
+            memory: &self.meter(node).memory,
+        })
+    }
+
+    fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
+        let scan = self.scan(node, plan)?;
+        self.odometer.follow(node.id, &scan);
+        let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));
+        Ok((0..workers).map(|_| scan.cursor()).map(|mut cursor| stream::pull(move || cursor.next())).collect())
+    }
+
+    fn open_system_scan(&self, node: &Node, scan: &SystemScan, allowed: &Allowed) -> Result<Vec<Rows>> {
+        let system = self.context.system.clone().ok_or_else(|| SqlError::internal("no system relations to read"))?;
+        let scanned: Vec<_> = scan.columns.iter().map(|(column, _)| column.id).collect();
+        let columns = positions(&node.columns, &scanned)?.into_iter().map(|i| scan.columns[i].1).collect();
+        let (relation, request) = (scan.relation, Request { columns, allowed: allowed.clone() });
+        Ok(vec![stream::generate(move |output| async move {
+            for batch in system.scan(relation, &request).await? {
+                output.emit(batch).await;
+            }
+            Ok(())
+        })])
+    }
+
+    fn open_client_data(&self) -> Result<Vec<Rows>> {
+        let mut pieces = self.client_data.lock().take().ok_or_else(|| SqlError::internal("no client data to read"))?;
+        Ok(vec![futures::stream::poll_fn(move |context| pieces.poll_recv(context)).boxed()])
+    }
+}

@@ -1,0 +1,100 @@
+//! `WITH RECURSIVE`: runs the step over the last round's rows until a round is empty.
+//!
+//! Rounds run only as their rows are wanted, so a `LIMIT` above ends an endless recursion, as in PostgreSQL.
+//! Rounds spill, and so does a `UNION`'s record of the rows that it has [`Seen`].
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use model::Result;
+use plan::logical::CteId;
+use plan::physical::{Gang, Node, NodeId, Operator};
+
+use crate::operator::Writer;
+use crate::operators::rowwise::{ids, positions};
+use crate::operators::seen::Seen;
+use crate::rowset::spool::{Spool, SpoolWriter};
+use crate::runtime::phases::{self, Sink};
+use crate::runtime::run::{Prepared, Run};
+use crate::stream::{self, Rows};
+
+pub fn recursive(run: &Arc<Run>, node: &Node, gang: Gang) -> Result<Rows> {
+    let Operator::Recursive { cte, ref columns, distinct } = node.operator else { unreachable!("not a recursion") };
+    let (run, columns) = (run.clone(), ids(columns));
+    let outputs = positions(&node.columns, &columns)?;
+    let memory = run.meter(node).memory.clone();
+    let mut seen = distinct.then(|| Seen::new(&memory));
+    let mut round = run.open(&node.inputs[0], gang, 1)?.remove(0);
+    let mut step = Step::new(&run, node.inputs[1].clone(), cte, gang);
+    Ok(stream::generate(|output| async move {
+        loop {
+            let mut writer = SpoolWriter::new(columns.clone(), &memory);
+            while let Some(mut batch) = round.try_next().await? {
+                if let Some(seen) = &mut seen {
+                    batch = memory::refusable(|| seen.keep_new(batch))?;
+                }
+                if batch.rows() > 0 {
+                    memory::refusable(|| writer.push(batch.clone()))?;
+                }
+                output.emit(batch.project(&outputs)).await;
+            }
+            let spool = writer.into_spool();
+            if spool.rows() == 0 {
+                return Ok(());
+            }
+            round = step.start(&run, &spool).await?;
+        }
+    }))
+}
+
+struct Step {
+    plan: Node,
+    cte: CteId,
+    gang: Gang,
+    /// What is the same in every round: the spools of enclosing `With`s, and tables built without the last round.
+    /// Opening a node takes its entry, so each round is given these again.
+    constant: HashMap<NodeId, Prepared>,
+    /// The nodes whose phases need not be run again.
+    settled: HashSet<NodeId>,
+}
+
+impl Step {
+    fn new(run: &Run, plan: Node, cte: CteId, gang: Gang) -> Self {
+        let mut constant = HashMap::new();
+        plan.visit(&mut |node| constant.extend(run.prepared.lock().remove_entry(&node.id)));
+        Self { plan, cte, gang, constant, settled: HashSet::new() }
+    }
+
+    async fn start(&mut self, run: &Arc<Run>, last_round: &Arc<Spool>) -> Result<Rows> {
+        run.prepared.lock().extend(self.constant.clone());
+        run.offer(self.cte, last_round, &self.plan);
+        for phase in phases::before(&self.plan, self.gang) {
+            let (Sink::Build(node) | Sink::Breaker(node) | Sink::Spool(node)) = phase.sink else { continue };
+            if self.settled.contains(&node.id) {
+                continue;
+            }
+            let input = phase.input;
+            run.run_phases(vec![phase]).await?;
+            if let Some(Prepared::Join(built)) = run.prepared.lock().get(&node.id)
+                && built.is_reusable()
+                && self.is_constant(input)
+            {
+                self.constant.insert(node.id, Prepared::Join(built.clone()));
+                self.settled.insert(node.id);
+                input.visit(&mut |below| self.settled.extend([below.id]));
+            }
+        }
+        Ok(run.open(&self.plan, self.gang, 1)?.remove(0))
+    }
+
+    /// Whether `node` is sure to output the same rows in every round.
+    fn is_constant(&self, node: &Node) -> bool {
+        let varies = match &node.operator {
+            Operator::CteScan { .. } => !self.constant.contains_key(&node.id),
+            Operator::Scan(scan) => !scan.runtime_filters.is_empty(),
+            _ => false,
+        };
+        !varies && node.inputs.iter().all(|input| self.is_constant(input))
+    }
+}

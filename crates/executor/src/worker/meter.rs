@@ -1,0 +1,110 @@
+//! Stands between every two operators: it counts for EXPLAIN ANALYZE, and it is where a worker can be stopped.
+//!
+//! Invariant: no operator sees a batch without rows or one that is needlessly [`oversize`], and none runs for more
+//! than one batch after its thread's slice has ended or the memory guard has cancelled its query.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Poll, ready};
+use std::time::{Duration, Instant};
+
+use expr::Sleep;
+use futures::{FutureExt, StreamExt};
+use memory::{Account, Pace};
+use plan::physical::{NodeId, NodeMetrics};
+
+use crate::rowset::oversize;
+use crate::stream::Rows;
+use crate::worker::scheduler::slice_is_over;
+
+/// How long a worker leaves its thread to others before each batch, while the process is close to its cap.
+const PAUSE: Duration = Duration::from_millis(5);
+
+thread_local! {
+    /// All the time that meters on this thread have charged. An operator is not charged again for its inputs.
+    static CHARGED_NANOS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// One node's counters on one site.
+pub struct Meter {
+    pub memory: Account,
+    sleep: Arc<Sleep>,
+    rows: AtomicU64,
+    busy_nanos: AtomicU64,
+}
+
+impl Meter {
+    pub fn new(query: &Account, sleep: Arc<Sleep>) -> Self {
+        Self { memory: query.metered(), sleep, rows: AtomicU64::new(0), busy_nanos: AtomicU64::new(0) }
+    }
+
+    /// For an operator's work on its own state, which the memory guard may unwind.
+    pub fn time<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.time_from(Instant::now(), || memory::refusable(work))
+    }
+
+    fn time_from<T>(&self, start: Instant, work: impl FnOnce() -> T) -> T {
+        let before = CHARGED_NANOS.get();
+        let result = work();
+        let elapsed = start.elapsed().as_nanos() as u64;
+        let inputs = CHARGED_NANOS.replace(before + elapsed) - before;
+        self.busy_nanos.fetch_add(elapsed.saturating_sub(inputs), Relaxed);
+        result
+    }
+
+    /// Wraps one worker's output of this node. What the node holds is freed as soon as its rows end.
+    /// The memory guard may unwind the node at any allocation, unless its rows are [`crate::stream::sharing_state`].
+    pub fn watch(self: &Arc<Self>, rows: Rows) -> Rows {
+        let (meter, mut rows, mut pieces) = (self.clone(), Some(rows), Vec::new());
+        let (mut pause, mut alarm) = (None, None);
+        let next = move |context: &mut std::task::Context<'_>| {
+            while let Some(input) = &mut rows {
+                let now = Instant::now();
+                if slice_is_over(now) {
+                    context.waker().wake_by_ref();
+                    return Poll::Pending;
+                }
+                if meter.memory.check()? == Pace::Slow {
+                    ready!(pause.get_or_insert_with(|| Box::pin(tokio::time::sleep(PAUSE))).poll_unpin(context));
+                }
+                while let Some(end) = meter.sleep.end() {
+                    ready!(
+                        alarm.get_or_insert_with(|| Box::pin(tokio::time::sleep_until(end.into()))).poll_unpin(context)
+                    );
+                    alarm = None;
+                }
+                if let Some(piece) =
+                    oversize::apply_to_next(&mut pieces, |piece| oversize::admit(piece).map(|()| piece.clone()))?
+                {
+                    return Poll::Ready(Some(Ok(piece)));
+                }
+                let next = ready!(meter.time_from(now, || memory::refusable(|| input.poll_next_unpin(context)))?);
+                pause = None;
+                match next {
+                    Some(batch) if batch.rows() == 0 => {}
+                    Some(batch) => {
+                        meter.rows.fetch_add(batch.rows() as u64, Relaxed);
+                        if oversize::admit(&batch).is_ok() && meter.sleep.end().is_none() {
+                            return Poll::Ready(Some(Ok(batch)));
+                        }
+                        pieces.push(batch);
+                    }
+                    None => rows = None,
+                }
+            }
+            Poll::Ready(None)
+        };
+        futures::stream::poll_fn(next).boxed()
+    }
+
+    pub fn report(&self, node: NodeId) -> NodeMetrics {
+        NodeMetrics {
+            node,
+            rows: self.rows.load(Relaxed),
+            busy_nanos: self.busy_nanos.load(Relaxed),
+            peak_memory_bytes: self.memory.peak_bytes() as u64,
+            spilled_bytes: self.memory.spilled_bytes(),
+        }
+    }
+}
