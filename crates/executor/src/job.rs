@@ -9,7 +9,7 @@ use plan::physical::{NodeMetrics, Plan};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::{LoadTally, Tables};
+use crate::tables::Tables;
 
 /// What every site of a query is told.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +48,15 @@ pub struct JobReport {
     pub load: LoadTally,
     /// The rules that fired while this site ran its share.
     pub fired: RuleSet,
+}
+
+/// What a COPY has got through on one site.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LoadTally {
+    pub file_bytes: u64,
+    pub rows: u64,
+    /// The rows that it could not read, and left out.
+    pub rejected: u64,
 }
 
 /// What differs between the sites of a query.

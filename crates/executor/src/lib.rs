@@ -18,10 +18,10 @@ mod stream;
 mod tables;
 mod worker;
 
-pub use job::{Job, JobReport, Role, Tuning};
+pub use job::{Job, JobReport, LoadTally, Role, Tuning};
 pub use operators::{aggregate, sort, window};
 pub use runtime::dispatch::RunJob;
+pub use runtime::executor::Executor;
 pub use runtime::memory_need::{MemoryNeed, memory_need};
-pub use runtime::progress::{JobProgress, ListJobs, LoadTally, SLOW_QUERY};
-pub use runtime::run::Executor;
+pub use runtime::progress::{JobProgress, ListJobs, SLOW_QUERY};
 pub use tables::{NewFile, Tables};

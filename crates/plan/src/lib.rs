@@ -8,10 +8,12 @@ mod copy;
 mod grid;
 pub mod logical;
 pub mod physical;
+mod properties;
 mod rewrite;
 mod window;
 
 pub use columns::Columns;
 pub use copy::{CopyFormat, CopyOptions, CopyOrigin, FileVersion, LoadFile, RejectLimit, RejectLog, RejectPolicy};
 pub use grid::{Course, Grid};
+pub use properties::{BreakerKind, Flow, Properties};
 pub use window::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};

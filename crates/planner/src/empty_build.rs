@@ -31,7 +31,7 @@ fn runs_on_all_segments(operator: &Operator) -> bool {
 }
 
 fn writes(operator: &Operator) -> bool {
-    matches!(operator, Operator::Insert { .. } | Operator::Delete { .. })
+    operator.properties().writes
 }
 
 fn is_computed_beforehand(operator: &Operator) -> bool {

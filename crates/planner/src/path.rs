@@ -38,14 +38,18 @@ impl Path {
         memory::checkpoint();
         let offered: Vec<&[Column]> = inputs.iter().map(|input| input.columns.as_slice()).collect();
         let columns = dataflow::offered(&operator, &offered);
-        let order = match &operator {
-            Operator::Sort { keys, .. } => keys.clone(),
-            Operator::Filter(_) | Operator::Project(_) | Operator::Limit { .. } => inputs[0].order.clone(),
-            _ => Vec::new(),
+        let properties = operator.properties();
+        let order = if let Operator::Sort { keys, .. } = &operator {
+            keys.clone()
+        } else if properties.keeps_order {
+            inputs[0].order.clone()
+        } else {
+            Vec::new()
         };
-        let resident_row_ids = match operator {
-            Operator::Motion(_) | Operator::Delete { .. } => Vec::new(),
-            _ => inputs.iter().flat_map(|input| &input.resident_row_ids).copied().collect(),
+        let resident_row_ids = if properties.keeps_row_ids_local {
+            inputs.iter().flat_map(|input| &input.resident_row_ids).copied().collect()
+        } else {
+            Vec::new()
         };
         let cost = own_cost + inputs.iter().map(|input| input.cost).sum::<f64>();
         Self {

@@ -11,8 +11,7 @@ use futures::stream::{AbortHandle, abortable};
 use model::Result;
 use plan::physical::Node;
 
-use crate::operators::rowwise::positions;
-use crate::runtime::phases;
+use crate::rowset::columns::positions;
 use crate::stream::{self, Rows};
 
 struct Count {
@@ -22,7 +21,7 @@ struct Count {
 }
 
 pub fn limit(node: &Node, offset: u64, limit: Option<u64>, input: Vec<Rows>) -> Result<Vec<Rows>> {
-    let may_stop = !phases::writes(node);
+    let may_stop = !node.writes_when_read();
     if may_stop && limit == Some(0) {
         return Ok(vec![stream::nothing()]);
     }

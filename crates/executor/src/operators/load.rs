@@ -10,13 +10,14 @@ use plan::physical::Node;
 use plan::{CopyOptions, LoadFile};
 
 use crate::operators::rejects::Rejects;
-use crate::operators::rowwise::{positions, usual_batches};
-use crate::runtime::run::Run;
+use crate::operators::rowwise::usual_batches;
+use crate::rowset::columns::positions;
 use crate::stream::{self, Rows};
+use crate::worker::site::SiteContext;
 
-pub fn split_files(run: &Run, files: &[LoadFile], options: &CopyOptions) -> Result<Rows> {
-    let ((folder, files), options) = (share_of(run, files)?, options.clone());
-    let bytes_read = run.odometer.file_bytes.clone();
+pub fn split_files(local: &SiteContext, files: &[LoadFile], options: &CopyOptions) -> Result<Rows> {
+    let ((folder, files), options) = (share_of(local, files)?, options.clone());
+    let bytes_read = local.file_bytes.clone();
     Ok(stream::generate(|output| async move {
         for (file, _) in files {
             let mut splitter = FileSplitter::open(&folder, &file, &options)?;
@@ -30,9 +31,9 @@ pub fn split_files(run: &Run, files: &[LoadFile], options: &CopyOptions) -> Resu
     }))
 }
 
-pub fn parse(run: &Run, node: &Node, copy: &CopyIn, mut input: Rows) -> Result<Rows> {
-    let (mut parser, outputs) = (Parser::new(copy, &run.context)?, outputs(node, copy)?);
-    let mut rejects = Rejects::new(run, node, copy)?;
+pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -> Result<Rows> {
+    let (mut parser, outputs) = (Parser::new(copy, &local.context)?, outputs(node, copy)?);
+    let mut rejects = Rejects::new(local, node, copy)?;
     Ok(stream::generate(|output| async move {
         while let Some(batch) = input.try_next().await? {
             for row in 0..batch.rows() {
@@ -50,10 +51,10 @@ pub fn parse(run: &Run, node: &Node, copy: &CopyIn, mut input: Rows) -> Result<R
     }))
 }
 
-pub fn read_parquet(run: &Run, node: &Node, files: &[LoadFile], copy: &CopyIn) -> Result<Rows> {
-    let ((folder, files), outputs, copy) = (share_of(run, files)?, outputs(node, copy)?, copy.clone());
-    let (setup, mut rejects) = (run.setup(node, 1), Rejects::new(run, node, &copy)?);
-    let bytes_read = run.odometer.file_bytes.clone();
+pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: &CopyIn) -> Result<Rows> {
+    let ((folder, files), outputs, copy) = (share_of(local, files)?, outputs(node, copy)?, copy.clone());
+    let (setup, mut rejects) = (local.setup(node, 1), Rejects::new(local, node, &copy)?);
+    let bytes_read = local.file_bytes.clone();
     Ok(stream::generate(|output| async move {
         for (file, turn) in files {
             let mut reader = ParquetReader::open(&folder, &file, turn, &copy, &setup.context, &setup.memory)?;
@@ -71,11 +72,11 @@ pub fn read_parquet(run: &Run, node: &Node, files: &[LoadFile], copy: &CopyIn) -
 }
 
 /// The files that this segment reads, each with its position among the file's readers.
-fn share_of(run: &Run, files: &[LoadFile]) -> Result<(LoadFolder, Vec<(LoadFile, usize)>)> {
-    let (segment, _) = run.segment()?;
+fn share_of(local: &SiteContext, files: &[LoadFile]) -> Result<(LoadFolder, Vec<(LoadFile, usize)>)> {
+    let (segment, _) = local.segment()?;
     let turn = |file: &LoadFile| file.readers.iter().position(|reader| *reader == segment);
     let files = files.iter().filter_map(|file| turn(file).map(|turn| (file.clone(), turn))).collect();
-    Ok((run.load_folder.clone().ok_or_else(copy::no_load_folder)?, files))
+    Ok((local.load_folder.clone().ok_or_else(copy::no_load_folder)?, files))
 }
 
 fn outputs(node: &Node, copy: &CopyIn) -> Result<Vec<usize>> {

@@ -12,8 +12,8 @@ use plan::logical::CopyIn;
 use plan::physical::Node;
 use plan::{RejectLimit, RejectLog};
 
-use crate::operators::write::Appender;
-use crate::runtime::run::Run;
+use crate::operators::write::{Appender, Target};
+use crate::worker::site::SiteContext;
 
 /// An error may quote a value of any length.
 const MESSAGE_BYTES: usize = 1000;
@@ -30,18 +30,18 @@ pub struct Rejects {
 
 impl Rejects {
     /// `None` if the load must fail at its first bad row.
-    pub fn new(run: &Run, node: &Node, copy: &CopyIn) -> Result<Option<Self>> {
+    pub fn new(local: &SiteContext, node: &Node, copy: &CopyIn) -> Result<Option<Self>> {
         let Some(policy) = &copy.rejects else { return Ok(None) };
         let open = |log: &RejectLog| {
             let columns = log.columns.iter().zip(RejectLog::COLUMNS).map(|(number, (_, ty))| (*number, ty)).collect();
-            run.write_target(log.storage).map(|target| Appender::new(target, columns, &run.meter(node).memory))
+            Target::new(local, log.storage).map(|target| Appender::new(target, columns, &local.meter(node).memory))
         };
         Ok(Some(Self {
             limit: policy.limit,
-            count: run.rejected.clone(),
+            count: local.rejected.clone(),
             log: policy.log.as_ref().map(open).transpose()?,
             table: copy.table_name.clone(),
-            began: run.context.statement_start,
+            began: local.context.statement_start,
         }))
     }
 

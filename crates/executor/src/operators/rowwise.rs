@@ -4,27 +4,15 @@ use std::sync::Arc;
 
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
-use expr::{Column, ColumnId, Context, Evaluator, Expr};
+use expr::{Column, Context, Evaluator, Expr};
 use futures::TryStreamExt;
 use model::batch::BATCH_ROWS;
-use model::{Batch, Result, SqlError, Value};
+use model::{Batch, Result, Value};
 use plan::physical::Node;
 
+use crate::rowset::columns::{ids, position, positions};
 use crate::rowset::oversize::{self, Tally};
 use crate::stream::{self, Rows};
-
-pub fn ids(columns: &[Column]) -> Vec<ColumnId> {
-    columns.iter().map(|column| column.id).collect()
-}
-
-pub fn position(wanted: ColumnId, available: &[ColumnId]) -> Result<usize> {
-    let missing = || SqlError::internal(format!("the plan uses column {}, which is not there", wanted.0));
-    available.iter().position(|id| *id == wanted).ok_or_else(missing)
-}
-
-pub fn positions(wanted: &[Column], available: &[ColumnId]) -> Result<Vec<usize>> {
-    wanted.iter().map(|column| position(column.id, available)).collect()
-}
 
 /// Keeps the columns at these positions.
 pub fn select(workers: Vec<Rows>, positions: &[usize]) -> Vec<Rows> {

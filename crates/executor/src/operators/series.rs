@@ -15,7 +15,8 @@ use model::{Batch, Interval, Layout, Numeric, Result, SegmentId, SqlError, SqlSt
 use plan::logical::Series;
 use plan::physical::Node;
 
-use crate::operators::rowwise::position;
+use crate::rowset::block::widest_value;
+use crate::rowset::columns::position;
 use crate::stream::{self, Output, Rows};
 
 /// `share` is this segment and the number of segments, if the series is split between them.
@@ -110,8 +111,7 @@ impl Generator {
         };
         let arrays = &mut self.arrays.iter().map(unnester).collect::<Result<Vec<_>>>()?;
         let repeated = |source: &Source| if let Source::Input(i) = source { Some(batch.column(*i)) } else { None };
-        let widest: usize =
-            self.sources.iter().filter_map(repeated).map(|column| crate::operators::join::widest_value(column)).sum();
+        let widest: usize = self.sources.iter().filter_map(repeated).map(|column| widest_value(column)).sum();
         let batch_rows = (BATCH_BYTES / widest.max(1)).clamp(1, BATCH_ROWS);
         let mut pending = Pending::default();
         for row in 0..batch.rows() {

@@ -22,8 +22,10 @@ use plan::physical::Node;
 use roaring::RoaringBitmap;
 
 use crate::operator::Setup;
-use crate::operators::rowwise::{keep, position, positions};
+use crate::operators::rowwise::keep;
+use crate::rowset::columns::{position, positions};
 use crate::stream::{self, Rows};
+use crate::worker::site::SiteContext;
 use crate::{NewFile, Tables};
 
 pub struct Target {
@@ -31,6 +33,13 @@ pub struct Target {
     pub storage: StorageId,
     pub file_rows: u32,
     pub wrote: Arc<AtomicBool>,
+}
+
+impl Target {
+    pub fn new(local: &SiteContext, storage: StorageId) -> Result<Self> {
+        let (_, tables) = local.segment()?;
+        Ok(Target { tables, storage, file_rows: local.tuning.file_rows, wrote: local.wrote.clone() })
+    }
 }
 
 /// The memory guard may unwind either method, so they reach the store only through [`Tables`].

@@ -73,6 +73,21 @@ pub fn longest_string(offsets: &[i32]) -> usize {
     offsets.iter().zip(&offsets[1..]).fold(0, |longest, (start, end)| longest.max(end - start)) as usize
 }
 
+/// No less than the bytes that any one value takes when it is flat.
+pub fn widest_value(array: &dyn Array) -> usize {
+    let Some(dictionary) = TextDictionary::of(array) else {
+        let fixed = || array.data_type().primitive_width().unwrap_or(1);
+        return offsets(array).map_or_else(fixed, |offsets| longest_string(offsets));
+    };
+    match offsets(dictionary.values()) {
+        Some(offsets) if offsets.len() > 8 * array.len() => {
+            let length = |key: u32| (offsets[key as usize + 1] - offsets[key as usize]) as usize;
+            dictionary.keys().iter().flatten().map(length).max().unwrap_or(0)
+        }
+        _ => widest_value(dictionary.values()),
+    }
+}
+
 /// Slices of a batch, none empty, and none over `bytes` unless it is a single row.
 pub fn pieces(batch: &Batch, bytes: usize) -> Vec<Batch> {
     let widths = Widths::of(batch.columns());

@@ -3,6 +3,7 @@
 pub mod block;
 pub mod buckets;
 pub mod coalesce;
+pub mod columns;
 pub mod interner;
 pub mod key;
 pub mod oversize;

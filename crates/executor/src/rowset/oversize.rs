@@ -11,7 +11,7 @@ use model::batch::flat_bytes;
 use model::dictionary::TextDictionary;
 use model::{Batch, Result, SqlError, SqlState};
 
-use crate::operators::join::widest_value;
+use crate::rowset::block::widest_value;
 
 /// A batch of long strings has few rows, and then even its dictionaries are cheap to measure.
 const FEW_ROWS: usize = 64;

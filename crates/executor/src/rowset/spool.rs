@@ -11,7 +11,7 @@ use model::{Batch, Result};
 use parking_lot::Mutex;
 
 use crate::operator::Writer;
-use crate::operators::rowwise::position;
+use crate::rowset::columns::position;
 use crate::stream::{self, Rows};
 
 /// A copy of a batch that keeps alive little more than its own rows. Only small dictionaries stay.

@@ -13,6 +13,7 @@ use columnar::KeyRanges;
 use futures::TryStreamExt;
 use model::{Result, Rule};
 use plan::physical::{Node, Operator};
+use plan::{BreakerKind, Flow};
 
 use crate::operator::InParts;
 use crate::operators::{aggregate, window};
@@ -29,16 +30,18 @@ const WORKER_BYTES: usize = 4 << 20;
 impl Run {
     /// The ranges by which this phase's sink can do without it, if there are any.
     pub fn key_ranges(&self, phase: &Phase) -> Result<Option<KeyRanges>> {
-        let (Sink::Breaker(node), Operator::Scan(scan)) = (phase.sink, &phase.input.operator) else { return Ok(None) };
+        let (Sink::Breaker(node, _), Operator::Scan(scan)) = (phase.sink, &phase.input.operator) else {
+            return Ok(None);
+        };
         let keys = match &node.operator {
             Operator::Window(window) => window.partition_by.iter().filter_map(|key| key.as_column()).collect(),
             Operator::Aggregate { keys, aggregates, .. } if aggregate::are_folds(aggregates) => keys.clone(),
             _ => Vec::new(),
         };
-        let sites = f64::from(self.grid.size(phase.gang));
+        let sites = f64::from(self.local.grid.size(phase.gang));
         if keys.is_empty()
-            || !self.context.rules.is_enabled(Rule::ClusteredGrouping)
-            || !self.grid.contains(phase.gang, self.here)
+            || !self.local.context.rules.is_enabled(Rule::ClusteredGrouping)
+            || !self.local.grid.contains(phase.gang, self.local.here)
             || phase.input.estimated_rows / sites < LEAST_ROWS
         {
             return Ok(None);
@@ -50,19 +53,20 @@ impl Run {
     }
 
     pub fn open_by_ranges(&self, node: &Node, ranges: &Arc<KeyRanges>, width: usize) -> Result<Vec<Rows>> {
-        self.context.rules.record(Rule::ClusteredGrouping);
-        let mut trial = self.meter(node).memory.metered().reservation();
+        self.local.context.rules.record(Rule::ClusteredGrouping);
+        let mut trial = self.local.meter(node).memory.metered().reservation();
         let most = width.min(ranges.ranges_left());
         let workers = (2..=most).rev().find(|workers| trial.try_resize(2 * workers * WORKER_BYTES)).unwrap_or(1);
         drop(trial);
-        let setup = self.setup(node, workers);
+        let setup = self.local.setup(node, workers);
         let worker = |worker: usize| {
-            let mut operator: Box<dyn InParts> = match node.operator {
-                Operator::Window(_) => window::in_parts(node, &setup)?,
-                _ => aggregate::in_parts(node, &setup)?,
+            let mut operator: Box<dyn InParts> = match node.operator.properties().flow {
+                Flow::Breaker(BreakerKind::Window) => window::in_parts(node, &setup)?,
+                Flow::Breaker(BreakerKind::Aggregate) => aggregate::in_parts(node, &setup)?,
+                flow => unreachable!("an operator whose flow is {flow:?} has no key ranges"),
             };
-            let (ranges, scan_meter) = (ranges.clone(), self.meter(&node.inputs[0]));
-            let reencoding = Reencoding::of(self, &node.inputs[0]);
+            let (ranges, scan_meter) = (ranges.clone(), self.local.meter(&node.inputs[0]));
+            let reencoding = Reencoding::of(&self.local, &node.inputs[0]);
             Ok(stream::generate(move |output| async move {
                 while let Some(mut cursor) = ranges.claim() {
                     let rows = stream::pull(move || cursor.next());

@@ -4,8 +4,8 @@
 //! its fullest phase. An operator that is expected to hold less than it would need in order to spill is counted at
 //! the smaller figure; if the estimate was wrong it takes the rest from the broker's slack.
 
-use plan::Grid;
 use plan::physical::{Gang, Node, Operator, Plan};
+use plan::{BreakerKind, Flow, Grid};
 
 use crate::Tuning;
 use crate::operators::{aggregate, join, shortlist, sort, window};
@@ -43,7 +43,7 @@ pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNee
     let (mut waiting, mut peak) = (MemoryNeed::default(), MemoryNeed::default());
     for phase in phases::of_plan(&plan.root) {
         let filled = match phase.sink {
-            Sink::Build(node) | Sink::Breaker(node) | Sink::Spool(node) => sizer.held(node, phase.gang),
+            Sink::Build(node) | Sink::Breaker(node, _) | Sink::Spool(node) => sizer.held(node, phase.gang),
             Sink::Results => MemoryNeed::default(),
         };
         let mut drained = MemoryNeed::default();
@@ -84,14 +84,18 @@ impl Sizer {
 
     /// What `node` keeps between phases.
     fn held(&self, node: &Node, gang: Gang) -> MemoryNeed {
-        let (bytes, to_spill) = match &node.operator {
-            Operator::With { sites, .. } if *sites != Gang::Coordinator => (self.bytes(&node.inputs[0], *sites, 0), 0),
-            _ if gang == Gang::Coordinator => return MemoryNeed::default(),
-            Operator::Join(_) => (self.bytes(&node.inputs[1], gang, INDEX_BYTES), join::MINIMUM_BYTES),
-            Operator::Aggregate { .. } => (self.bytes(node, gang, INDEX_BYTES), aggregate::minimum_memory(node)),
-            Operator::Sort { .. } => (self.bytes(node, gang, INDEX_BYTES), sort::minimum_memory(node)),
-            Operator::Window(_) => (self.bytes(&node.inputs[0], gang, INDEX_BYTES), window::minimum_memory(node)),
-            _ => return MemoryNeed::default(),
+        let (bytes, to_spill) = match node.operator.properties().flow {
+            Flow::Spool(Gang::Coordinator) | Flow::Streaming | Flow::Recursive => return MemoryNeed::default(),
+            Flow::Spool(sites) => (self.bytes(&node.inputs[0], sites, 0), 0),
+            Flow::HashJoin | Flow::Breaker(_) if gang == Gang::Coordinator => return MemoryNeed::default(),
+            Flow::HashJoin => (self.bytes(&node.inputs[1], gang, INDEX_BYTES), join::MINIMUM_BYTES),
+            Flow::Breaker(BreakerKind::Aggregate) => {
+                (self.bytes(node, gang, INDEX_BYTES), aggregate::minimum_memory(node))
+            }
+            Flow::Breaker(BreakerKind::Sort) => (self.bytes(node, gang, INDEX_BYTES), sort::minimum_memory(node)),
+            Flow::Breaker(BreakerKind::Window) => {
+                (self.bytes(&node.inputs[0], gang, INDEX_BYTES), window::minimum_memory(node))
+            }
         };
         let minimum = to_spill.min(bytes.saturating_mul(2)).max(OPERATOR_BYTES);
         MemoryNeed { minimum, wanted: bytes.max(minimum) }
@@ -100,14 +104,16 @@ impl Sizer {
     /// What the pipelines that output `node` use while they run. Adds what they release to `drained`.
     fn flowing(&self, node: &Node, gang: Gang, drained: &mut MemoryNeed) -> MemoryNeed {
         let at_most = |limit: usize| MemoryNeed::exactly(limit.min(self.bytes(node, gang, 0)).max(OPERATOR_BYTES));
-        let (mut own, mut below) = (MemoryNeed::default(), gang);
+        let mut own = MemoryNeed::default();
+        let mut below = gang;
         match &node.operator {
             Operator::Scan(scan) => {
                 own = MemoryNeed::exactly(for_columns(scan.columns.len(), SCAN_COLUMN_BYTES, WIDEST_SCAN_BYTES))
             }
             Operator::Motion(motion) => {
                 let legs = if self.grid.is_relayed(motion.senders, gang) { 2 } else { 1 };
-                (own, below) = (at_most(legs * 2 * self.motion_bytes), motion.senders);
+                own = at_most(legs * 2 * self.motion_bytes);
+                below = motion.senders;
             }
             Operator::Insert { values, .. } => {
                 let rows = self.bytes(&node.inputs[0], gang, 0);
@@ -121,10 +127,29 @@ impl Sizer {
             }
             Operator::Shortlist(_) => own = at_most(shortlist::MINIMUM_BYTES),
             Operator::Aggregate { partial: true, .. } => own = at_most(aggregate::minimum_memory(node)),
-            _ => *drained = drained.with(self.held(node, gang), usize::saturating_add),
+            Operator::Join(_)
+            | Operator::Aggregate { partial: false, .. }
+            | Operator::Sort { .. }
+            | Operator::Window(_)
+            | Operator::With { .. } => *drained = drained.with(self.held(node, gang), usize::saturating_add),
+            // The batches in flight cover these, or they take what they need from the broker's slack.
+            Operator::SystemScan { .. }
+            | Operator::Values { .. }
+            | Operator::ClientData
+            | Operator::SplitFiles { .. }
+            | Operator::ParseCopy(_)
+            | Operator::Series { .. }
+            | Operator::Filter(_)
+            | Operator::Project(_)
+            | Operator::Limit { .. }
+            | Operator::UnionAll { .. }
+            | Operator::CteScan { .. }
+            | Operator::Recursive { .. }
+            | Operator::OnlyOn(_)
+            | Operator::Delete { .. } => {}
         }
         // Several inputs are read one after another.
-        let inputs = phases::streamed_inputs(node).iter().map(|input| self.flowing(input, below, drained));
+        let inputs = node.streamed_inputs().iter().map(|input| self.flowing(input, below, drained));
         own.with(inputs.fold(MemoryNeed::default(), |a, b| a.with(b, usize::max)), usize::saturating_add)
     }
 }

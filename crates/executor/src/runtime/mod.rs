@@ -1,16 +1,17 @@
 //! Runs one site's share of a job. To follow a job from start to end, read:
 //!
-//! 1. [`dispatch`]: how it reaches the site.
+//! 1. [`dispatch`]: how it reaches the site, whose [`executor`] starts it.
 //! 2. [`phases`]: how its plan becomes a list of steps on which no site can deadlock.
 //! 3. [`run`]: how the site goes through that list.
 //! 4. [`pipeline`]: how a subtree becomes one stream of batches for each worker.
 
 mod clustered;
 pub mod dispatch;
+pub mod executor;
 pub mod memory_need;
-pub mod phases;
+mod phases;
 mod pipeline;
 pub mod progress;
 mod recursive;
 mod reencode;
-pub mod run;
+mod run;

@@ -25,11 +25,12 @@
 //! - So is the news that a build side is empty everywhere. All sites then skip the same phases: those of its probe side.
 //! - A site that needs no more rows (a `LIMIT` is met, a build side is empty) drops its receivers, which hangs up,
 //!   so no sender waits for it. It still runs its own senders, for as long as any other site wants their rows.
-//!   Whatever has an `Insert` or `Delete` under it is never cut short: see [`writes`].
+//!   Whatever has an `Insert` or `Delete` under it is never cut short: see [`Node::writes_when_read`].
 
 use std::collections::HashSet;
 
 use plan::physical::{Gang, Node, NodeId, Operator};
+use plan::{BreakerKind, Flow};
 
 pub struct Phase<'a> {
     /// The rows that go into the sink.
@@ -44,7 +45,7 @@ pub enum Sink<'a> {
     /// The build side of this join.
     Build(&'a Node),
     /// This sort, window or complete aggregate.
-    Breaker(&'a Node),
+    Breaker(&'a Node, BreakerKind),
     /// The definition of this `With`.
     Spool(&'a Node),
     Results,
@@ -65,38 +66,18 @@ pub fn before(node: &Node, gang: Gang) -> Vec<Phase<'_>> {
 }
 
 fn collect<'a>(node: &'a Node, gang: Gang, phases: &mut Vec<Phase<'a>>) {
-    let filled = match &node.operator {
-        Operator::Join(_) => Some(Phase { input: &node.inputs[1], gang, sink: Sink::Build(node) }),
-        Operator::With { sites, .. } => Some(Phase { input: &node.inputs[0], gang: *sites, sink: Sink::Spool(node) }),
-        _ if is_breaker(node) => Some(Phase { input: &node.inputs[0], gang, sink: Sink::Breaker(node) }),
-        _ => None,
+    let filled = match node.operator.properties().flow {
+        Flow::HashJoin => Some(Phase { input: &node.inputs[1], gang, sink: Sink::Build(node) }),
+        Flow::Spool(sites) => Some(Phase { input: &node.inputs[0], gang: sites, sink: Sink::Spool(node) }),
+        Flow::Breaker(kind) => Some(Phase { input: &node.inputs[0], gang, sink: Sink::Breaker(node, kind) }),
+        Flow::Streaming | Flow::Recursive => None,
     };
     if let Some(phase) = filled {
         collect(phase.input, phase.gang, phases);
         phases.push(phase);
     }
     let below = if let Operator::Motion(motion) = &node.operator { motion.senders } else { gang };
-    streamed_inputs(node).iter().for_each(|input| collect(input, below, phases));
-}
-
-pub fn is_breaker(node: &Node) -> bool {
-    matches!(node.operator, Operator::Sort { .. } | Operator::Window(_) | Operator::Aggregate { partial: false, .. })
-}
-
-/// The inputs that flow through `node` in the phase in which it outputs. A recursion runs its step by itself.
-pub fn streamed_inputs(node: &Node) -> &[Node] {
-    match node.operator {
-        Operator::Join(_) | Operator::Recursive { .. } => &node.inputs[..1],
-        Operator::With { .. } => &node.inputs[1..],
-        _ if is_breaker(node) => &[],
-        _ => &node.inputs,
-    }
-}
-
-/// Whether reading `node` changes a table, so that it must be read to its end even if nobody wants its rows.
-pub fn writes(node: &Node) -> bool {
-    matches!(node.operator, Operator::Insert { .. } | Operator::Delete { .. })
-        || streamed_inputs(node).iter().any(writes)
+    node.streamed_inputs().iter().for_each(|input| collect(input, below, phases));
 }
 
 /// The nodes whose rows flow into an `Insert` without stopping on the way.
@@ -105,7 +86,7 @@ pub fn loading(root: &Node) -> HashSet<NodeId> {
     root.visit(&mut |node| pending.extend(matches!(node.operator, Operator::Insert { .. }).then_some(node)));
     while let Some(node) = pending.pop() {
         nodes.insert(node.id);
-        pending.extend(streamed_inputs(node));
+        pending.extend(node.streamed_inputs());
     }
     nodes
 }

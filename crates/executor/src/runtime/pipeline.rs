@@ -14,33 +14,15 @@ use model::{Result, Rule, Site, SqlError};
 use plan::logical::SystemScan;
 use plan::physical::{Gang, Node, Operator, Scan};
 
-use crate::operators::rowwise::{self, positions};
+use crate::operators::rowwise;
 use crate::operators::{aggregate, join, limit, load, motion, series, shortlist, write};
 use crate::rowset::coalesce::coalesce;
+use crate::rowset::columns::{ids, positions};
+use crate::runtime::recursive;
 use crate::runtime::reencode::Reencoding;
 use crate::runtime::run::{Prepared, Run};
-use crate::runtime::{phases, recursive};
 use crate::stream::{self, Rows};
-
-/// Fewer rows than this are not worth waking a thread for.
-const ROWS_FOR_A_WORKER: f64 = 32_768.0;
-
-pub fn workers_for(rows: f64, width: usize) -> usize {
-    ((rows / ROWS_FOR_A_WORKER) as usize).clamp(1, width)
-}
-
-/// Whether an operator uses the network, the store or a session, rather than only what belongs to its query.
-fn shares_state(operator: &Operator) -> bool {
-    use Operator::*;
-    match operator {
-        Motion(_) | Insert { .. } | Delete { .. } | SystemScan { .. } | ClientData | Recursive { .. } => true,
-        // These reach the store only through calls that are on the house.
-        Scan(_) | ParseCopy(_) | ReadParquet { .. } => false,
-        Values { .. } | SplitFiles { .. } | Series { .. } | Filter(_) | Project(_) | Limit { .. } | Join(_) => false,
-        Aggregate { .. } | Shortlist(_) | Sort { .. } | Window(_) | UnionAll { .. } | OnlyOn(_) => false,
-        With { .. } | CteScan { .. } => false,
-    }
-}
+use crate::worker::workers_for;
 
 impl Run {
     /// Opens `node`, which `gang` runs, for at most `width` workers. The phases before it must be over.
@@ -49,33 +31,34 @@ impl Run {
         if self.is_skipped(node) {
             return Ok(vec![stream::nothing()]);
         }
-        let meter = self.meter(node);
+        let meter = self.local.meter(node);
         let workers = self.open_operator(node, gang, width)?;
-        let guard = |rows| if shares_state(&node.operator) { stream::sharing_state(rows) } else { rows };
-        let reencoding = Reencoding::of(self, node);
+        let shares_state = node.operator.properties().shares_state;
+        let guard = |rows| if shares_state { stream::sharing_state(rows) } else { rows };
+        let reencoding = Reencoding::of(&self.local, node);
         let watch = |(worker, rows)| meter.watch(reencoding.apply(guard(rows), worker));
         Ok(workers.into_iter().enumerate().map(watch).collect())
     }
 
     fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
         let input = |position: usize| self.open(&node.inputs[position], gang, width);
-        let setup = self.setup(node, width);
-        let context = &self.context;
-        let sites = f64::from(self.grid.size(gang));
+        let setup = self.local.setup(node, width);
+        let context = &self.local.context;
+        let sites = f64::from(self.local.grid.size(gang));
         let expected_workers = workers_for(node.estimated_rows / sites, width);
         match &node.operator {
             Operator::Scan(scan) => self.open_scan(node, scan, width),
             Operator::Values { columns, rows } => Ok(vec![rowwise::values(node, columns, rows, context)?]),
             Operator::SystemScan { scan, allowed } => self.open_system_scan(node, scan, allowed),
             Operator::ClientData => self.open_client_data(),
-            Operator::SplitFiles { files, options } => Ok(vec![load::split_files(self, files, options)?]),
+            Operator::SplitFiles { files, options } => Ok(vec![load::split_files(&self.local, files, options)?]),
             Operator::ParseCopy(copy) => {
-                input(0)?.into_iter().map(|pieces| load::parse(self, node, copy, pieces)).collect()
+                input(0)?.into_iter().map(|pieces| load::parse(&self.local, node, copy, pieces)).collect()
             }
-            Operator::ReadParquet { files, copy } => Ok(vec![load::read_parquet(self, node, files, copy)?]),
+            Operator::ReadParquet { files, copy } => Ok(vec![load::read_parquet(&self.local, node, files, copy)?]),
             Operator::Series { series, split } => {
-                let share = match self.here {
-                    Site::Segment(segment) if *split => Some((segment, self.grid.segments())),
+                let share = match self.local.here {
+                    Site::Segment(segment) if *split => Some((segment, self.local.grid.segments())),
                     _ => None,
                 };
                 let mut workers = series::series(node, series, share, context, input(0)?)?;
@@ -91,8 +74,8 @@ impl Run {
                 let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };
                 let probe = input(0)?;
                 if built.outputs_nothing()
-                    && !phases::writes(node)
-                    && self.context.rules.try_fire(Rule::EmptyBuildShortCircuit)
+                    && !node.writes_when_read()
+                    && self.local.context.rules.try_fire(Rule::EmptyBuildShortCircuit)
                 {
                     return Ok(vec![stream::nothing()]);
                 }
@@ -100,13 +83,13 @@ impl Run {
             }
             Operator::Aggregate { partial: true, .. } => {
                 let workers = input(0)?;
-                let setup = self.setup(node, workers.len());
+                let setup = self.local.setup(node, workers.len());
                 let partial = |rows| Ok(stream::transform(coalesce(rows), aggregate::partial(node, &setup)?));
                 workers.into_iter().map(partial).collect()
             }
             Operator::Shortlist(plan) => {
                 let workers = input(0)?;
-                let lists = shortlist::shortlist(node, plan, &self.setup(node, workers.len()))?;
+                let lists = shortlist::shortlist(node, plan, &self.local.setup(node, workers.len()))?;
                 Ok(workers.into_iter().zip(lists).map(|(rows, list)| stream::transform(coalesce(rows), list)).collect())
             }
             Operator::Aggregate { .. } | Operator::Sort { .. } | Operator::Window(_) => {
@@ -119,7 +102,7 @@ impl Run {
                 (0..workers.min(width)).map(read).collect()
             }
             Operator::UnionAll { columns } => {
-                let outputs = positions(&node.columns, &rowwise::ids(columns))?;
+                let outputs = positions(&node.columns, &ids(columns))?;
                 let mut lanes: Vec<Vec<Rows>> = vec![Vec::new()];
                 for position in 0..node.inputs.len() {
                     let workers = rowwise::select(input(position)?, &outputs);
@@ -138,42 +121,33 @@ impl Run {
                 spool.read(&sources, workers_for(spool.rows() as f64, width))
             }
             Operator::Recursive { .. } => Ok(vec![recursive::recursive(self, node, gang)?]),
-            Operator::Motion(motion) => motion::receive(self, node, motion, gang, expected_workers),
+            Operator::Motion(motion) => motion::receive(&self.local, node, motion, gang, expected_workers),
             Operator::OnlyOn(segment) => {
                 let workers = rowwise::select(input(0)?, &positions(&node.columns, &node.inputs[0].column_ids())?);
-                Ok(if self.here == Site::Segment(*segment) {
+                Ok(if self.local.here == Site::Segment(*segment) {
                     workers
-                } else if phases::writes(node) {
+                } else if node.writes_when_read() {
                     workers.into_iter().map(|rows| stream::map(rows, |batch| Ok(batch.slice(0, 0)))).collect()
                 } else {
                     vec![stream::nothing()]
                 })
             }
             Operator::Delete { table, row_id } => {
-                write::delete(node, self.write_target(table.storage)?, *row_id, &setup, input(0)?)
+                write::delete(node, write::Target::new(&self.local, table.storage)?, *row_id, &setup, input(0)?)
             }
             Operator::Insert { table, values, checks } => {
-                write::insert(node, self.write_target(table.storage)?, values, checks, &setup, input(0)?)
+                write::insert(node, write::Target::new(&self.local, table.storage)?, values, checks, &setup, input(0)?)
             }
         }
     }
 
     fn take_prepared(&self, node: &Node) -> Result<Prepared> {
-        let missing = || SqlError::internal(format!("node {} was not prepared on {}", node.id.0, self.here));
+        let missing = || SqlError::internal(format!("node {} was not prepared on {}", node.id.0, self.local.here));
         self.prepared.lock().remove(&node.id).ok_or_else(missing)
     }
 
-    pub fn write_target(&self, storage: model::StorageId) -> Result<write::Target> {
-        Ok(write::Target {
-            tables: self.segment()?.1,
-            storage,
-            file_rows: self.tuning.file_rows,
-            wrote: self.wrote.clone(),
-        })
-    }
-
     pub fn scan(&self, node: &Node, plan: &Scan) -> Result<Arc<columnar::Scan>> {
-        let (segment, tables) = self.segment()?;
+        let (segment, tables) = self.local.segment()?;
         let key_filters = {
             let ready = self.filters.lock();
             plan.runtime_filters.iter().filter_map(|(id, key)| Some((key.clone(), ready.get(id)?.filter()))).collect()
@@ -183,21 +157,22 @@ impl Run {
             plan,
             output: &node.column_ids(),
             segment,
-            context: &self.context,
+            context: &self.local.context,
             key_filters,
-            memory: &self.meter(node).memory,
+            memory: &self.local.meter(node).memory,
         })
     }
 
     fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
         let scan = self.scan(node, plan)?;
-        self.odometer.follow(node.id, &scan);
+        self.scans.lock().insert(node.id, (Arc::downgrade(&scan), scan.rows_unread()));
         let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));
         Ok((0..workers).map(|_| scan.cursor()).map(|mut cursor| stream::pull(move || cursor.next())).collect())
     }
 
     fn open_system_scan(&self, node: &Node, scan: &SystemScan, allowed: &Allowed) -> Result<Vec<Rows>> {
-        let system = self.context.system.clone().ok_or_else(|| SqlError::internal("no system relations to read"))?;
+        let system =
+            self.local.context.system.clone().ok_or_else(|| SqlError::internal("no system relations to read"))?;
         let scanned: Vec<_> = scan.columns.iter().map(|(column, _)| column.id).collect();
         let columns = positions(&node.columns, &scanned)?.into_iter().map(|i| scan.columns[i].1).collect();
         let (relation, request) = (scan.relation, Request { columns, allowed: allowed.clone() });

@@ -7,8 +7,8 @@
 //! Invariant: a job pays only for an entry in a map. All else is worked out from its meters when somebody looks.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use model::call::{Call, Lane};
@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use plan::physical::{Gang, Node, NodeId, NodeMetrics, Operator, Plan};
 use serde::{Deserialize, Serialize};
 
+use crate::job::LoadTally;
 use crate::runtime::phases;
 use crate::runtime::run::Run;
 
@@ -49,35 +50,6 @@ pub struct JobProgress {
     pub nodes: Vec<NodeMetrics>,
 }
 
-/// What a COPY has got through on one site.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct LoadTally {
-    pub file_bytes: u64,
-    pub rows: u64,
-    /// The rows that it could not read, and left out.
-    pub rejected: u64,
-}
-
-/// What a run notes for [`JobProgress`], beyond its meters.
-#[derive(Default)]
-pub struct Odometer {
-    pub phases_done: AtomicUsize,
-    pub file_bytes: Arc<AtomicU64>,
-    /// With the rows that each began with.
-    scans: Mutex<HashMap<NodeId, (Weak<columnar::Scan>, u64)>>,
-}
-
-impl Odometer {
-    pub fn follow(&self, node: NodeId, scan: &Arc<columnar::Scan>) {
-        self.scans.lock().insert(node, (Arc::downgrade(scan), scan.rows_unread()));
-    }
-
-    fn scanned(&self, node: NodeId) -> Option<f64> {
-        let (scan, rows) = self.scans.lock().get(&node)?.clone();
-        Some(1.0 - scan.upgrade().map_or(0, |scan| scan.rows_unread()) as f64 / rows.max(1) as f64)
-    }
-}
-
 /// The jobs that are running on this site.
 #[derive(Default)]
 pub struct Jobs(Mutex<HashMap<QueryId, Running>>);
@@ -102,11 +74,11 @@ impl Jobs {
     pub fn list(&self, ListJobs { with_nodes }: ListJobs) -> Vec<JobProgress> {
         let jobs = self.0.lock().clone();
         let progress = |(query, (run, plan)): (QueryId, Running)| {
-            let nodes = run.metrics();
+            let nodes = run.local.metrics();
             JobProgress {
                 query,
                 done: run.done(&plan, &nodes),
-                memory_bytes: run.memory.held_bytes() as u64,
+                memory_bytes: run.local.memory.held_bytes() as u64,
                 spilled_bytes: spilled_bytes(&nodes),
                 load: run.load_tally(&plan, &nodes),
                 nodes: if with_nodes { nodes } else { Vec::new() },
@@ -120,7 +92,7 @@ impl Drop for Listed<'_> {
     fn drop(&mut self) {
         let Some((run, _)) = self.jobs.0.lock().remove(&self.query) else { return };
         let (query_id, attempt, elapsed) = (self.query.number(), self.query.attempt + 1, self.began.elapsed());
-        let (ms, spilled_bytes) = (elapsed.as_millis() as u64, || spilled_bytes(&run.metrics()));
+        let (ms, spilled_bytes) = (elapsed.as_millis() as u64, || spilled_bytes(&run.local.metrics()));
         match &self.outcome {
             Some(Err(error)) => tracing::info!(query_id, attempt, ms, sqlstate = error.state.as_str(), "a job failed"),
             outcome if elapsed >= SLOW_QUERY => {
@@ -149,11 +121,11 @@ impl Run {
                 rows += rows_of(node, nodes);
             }
         });
-        LoadTally { file_bytes: self.odometer.file_bytes.load(Relaxed), rows, rejected: self.rejected.load(Relaxed) }
+        LoadTally { file_bytes: self.local.file_bytes.load(Relaxed), rows, rejected: self.local.rejected.load(Relaxed) }
     }
 
     fn done(&self, plan: &Plan, nodes: &[NodeMetrics]) -> f64 {
-        let (current, mut done, mut total) = (self.odometer.phases_done.load(Relaxed), 0.0, 0.0);
+        let (current, mut done, mut total) = (self.phases_done.load(Relaxed), 0.0, 0.0);
         for (position, phase) in phases::of_plan(&plan.root).iter().enumerate() {
             let (weight, share) = self.weigh(phase.input, phase.gang, nodes);
             total += weight;
@@ -166,18 +138,23 @@ impl Run {
         Some(done / total).filter(|done| done.is_finite()).unwrap_or(0.0)
     }
 
+    fn share_scanned(&self, node: NodeId) -> Option<f64> {
+        let (scan, rows) = self.scans.lock().get(&node)?.clone();
+        Some(1.0 - scan.upgrade().map_or(0, |scan| scan.rows_unread()) as f64 / rows.max(1) as f64)
+    }
+
     /// The weight of the pipelines that end in `node`, and the share of it that has been done.
     fn weigh(&self, node: &Node, gang: Gang, nodes: &[NodeMetrics]) -> (f64, f64) {
         let own = node.estimated_rows.max(1.0);
         let below = if let Operator::Motion(motion) = &node.operator { motion.senders } else { gang };
-        let inputs = phases::streamed_inputs(node).iter().map(|input| self.weigh(input, below, nodes));
+        let inputs = node.streamed_inputs().iter().map(|input| self.weigh(input, below, nodes));
         let (weight, done) = inputs.fold((0.0, 0.0), |sum, (weight, share)| (sum.0 + weight, sum.1 + weight * share));
         let by_estimate = || {
-            let sites = f64::from(self.grid.size(gang));
+            let sites = f64::from(self.local.grid.size(gang));
             (rows_of(node, nodes) as f64 * sites / own).min(NEARLY_DONE)
         };
         let share = match &node.operator {
-            Operator::Scan(_) => self.odometer.scanned(node.id).unwrap_or_else(by_estimate),
+            Operator::Scan(_) => self.share_scanned(node.id).unwrap_or_else(by_estimate),
             Operator::Series { .. } => by_estimate(),
             _ if weight == 0.0 => by_estimate(),
             _ => done / weight,

@@ -12,8 +12,8 @@ use plan::logical::CteId;
 use plan::physical::{Gang, Node, NodeId, Operator};
 
 use crate::operator::Writer;
-use crate::operators::rowwise::{ids, positions};
 use crate::operators::seen::Seen;
+use crate::rowset::columns::{ids, positions};
 use crate::rowset::spool::{Spool, SpoolWriter};
 use crate::runtime::phases::{self, Sink};
 use crate::runtime::run::{Prepared, Run};
@@ -23,7 +23,7 @@ pub fn recursive(run: &Arc<Run>, node: &Node, gang: Gang) -> Result<Rows> {
     let Operator::Recursive { cte, ref columns, distinct } = node.operator else { unreachable!("not a recursion") };
     let (run, columns) = (run.clone(), ids(columns));
     let outputs = positions(&node.columns, &columns)?;
-    let memory = run.meter(node).memory.clone();
+    let memory = run.local.meter(node).memory.clone();
     let mut seen = distinct.then(|| Seen::new(&memory));
     let mut round = run.open(&node.inputs[0], gang, 1)?.remove(0);
     let mut step = Step::new(&run, node.inputs[1].clone(), cte, gang);
@@ -70,7 +70,7 @@ impl Step {
         run.prepared.lock().extend(self.constant.clone());
         run.offer(self.cte, last_round, &self.plan);
         for phase in phases::before(&self.plan, self.gang) {
-            let (Sink::Build(node) | Sink::Breaker(node) | Sink::Spool(node)) = phase.sink else { continue };
+            let (Sink::Build(node) | Sink::Breaker(node, _) | Sink::Spool(node)) = phase.sink else { continue };
             if self.settled.contains(&node.id) {
                 continue;
             }

@@ -24,8 +24,8 @@ use plan::physical::{Node, NodeId};
 use rand::prelude::*;
 use rand::rngs::SmallRng;
 
-use crate::runtime::run::Run;
 use crate::stream::{self, Rows};
+use crate::worker::site::SiteContext;
 
 /// A larger batch is only checked, so that the copies cannot take a process to its cap.
 const MOST_BYTES: usize = 2 * BATCH_BYTES;
@@ -42,9 +42,9 @@ pub enum Reencoding {
 }
 
 impl Reencoding {
-    pub fn of(run: &Run, node: &Node) -> Self {
-        let Some(seed) = run.tuning.reencode else { return Self::Off };
-        Self::On { types: node.columns.iter().map(|column| column.ty).collect(), seed: (seed, run.here, node.id) }
+    pub fn of(local: &SiteContext, node: &Node) -> Self {
+        let Some(seed) = local.tuning.reencode else { return Self::Off };
+        Self::On { types: node.columns.iter().map(|column| column.ty).collect(), seed: (seed, local.here, node.id) }
     }
 
     /// `stream` tells the node's streams apart, so that each gets other forms.

@@ -2,3 +2,11 @@
 
 pub mod meter;
 pub mod scheduler;
+pub mod site;
+
+/// Fewer rows than this are not worth waking a thread for.
+const ROWS_FOR_A_WORKER: f64 = 32_768.0;
+
+pub fn workers_for(rows: f64, width: usize) -> usize {
+    ((rows / ROWS_FOR_A_WORKER) as usize).clamp(1, width)
+}

@@ -11,10 +11,10 @@ use plan::physical::Node;
 use super::parts;
 use super::sorted::SortedAggregation;
 use crate::operator::{Breaker, Reader, Setup, Writer};
-use crate::operators::rowwise::positions;
 use crate::operators::sort::external::Sorter;
 use crate::rowset::block::no_rows;
 use crate::rowset::buckets::{BucketRows, Buckets, Dealer};
+use crate::rowset::columns::positions;
 
 /// With fewer on a site, the buckets are no smaller than the input, and one more copy of it.
 pub const LEAST_GROUPS: f64 = 8.0;

@@ -15,7 +15,7 @@ use model::vocabulary::{MOST_WORDS, Vocabulary};
 use model::{Layout, Result};
 
 use super::keys::{Extent, widened};
-use crate::rowset::block::{longest_string, offsets};
+use crate::rowset::block::{longest_string, offsets, widest_value};
 use crate::rowset::interner::Interner;
 use crate::rowset::key::as_bytes;
 
@@ -249,19 +249,4 @@ fn measure_from_least(column: &ArrayRef) -> Option<(Vec<u16>, Meaning)> {
         codes.extend(widened(&column.slice(first, FEW_ROWS.min(column.len() - first))).into_iter().map(code));
     }
     Some((codes, Meaning::Above(extent.min, Layout::of(column))))
-}
-
-/// No less than the bytes that any one value takes when it is flat.
-pub fn widest_value(array: &dyn Array) -> usize {
-    let Some(dictionary) = TextDictionary::of(array) else {
-        let fixed = || array.data_type().primitive_width().unwrap_or(1);
-        return offsets(array).map_or_else(fixed, |offsets| longest_string(offsets));
-    };
-    match offsets(dictionary.values()) {
-        Some(offsets) if offsets.len() > 8 * array.len() => {
-            let length = |key: u32| (offsets[key as usize + 1] - offsets[key as usize]) as usize;
-            dictionary.keys().iter().flatten().map(length).max().unwrap_or(0)
-        }
-        _ => widest_value(dictionary.values()),
-    }
 }

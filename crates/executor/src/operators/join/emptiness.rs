@@ -9,30 +9,30 @@
 use interconnect::{Channel, Leg};
 use model::{Batch, MotionId, Result, Site};
 
-use crate::runtime::run::Run;
+use crate::worker::site::SiteContext;
 
-pub async fn is_empty_everywhere(run: &Run, motion: MotionId, is_empty_here: bool) -> Result<bool> {
+pub async fn is_empty_everywhere(local: &SiteContext, motion: MotionId, is_empty_here: bool) -> Result<bool> {
     let (up, down) = ((motion, Leg::First), (motion, Leg::Second));
-    let (parent, children): (Option<Site>, Vec<Site>) = match run.here {
-        Site::Coordinator => (None, vec![Site::Segment(run.grid.head())]),
+    let (parent, children): (Option<Site>, Vec<Site>) = match local.here {
+        Site::Coordinator => (None, vec![Site::Segment(local.grid.head())]),
         Site::Segment(here) => (
-            Some(run.grid.parent(here).map_or(Site::Coordinator, Site::Segment)),
-            run.grid.children(here).map(Site::Segment).collect(),
+            Some(local.grid.parent(here).map_or(Site::Coordinator, Site::Segment)),
+            local.grid.children(here).map(Site::Segment).collect(),
         ),
     };
-    let is_empty_below = all_agree(run, up, &children, is_empty_here).await?;
-    tell(run, up, parent.as_slice(), is_empty_below).await?;
-    let is_empty = all_agree(run, down, parent.as_slice(), is_empty_below).await?;
-    tell(run, down, &children, is_empty).await?;
+    let is_empty_below = all_agree(local, up, &children, is_empty_here).await?;
+    tell(local, up, parent.as_slice(), is_empty_below).await?;
+    let is_empty = all_agree(local, down, parent.as_slice(), is_empty_below).await?;
+    tell(local, down, &children, is_empty).await?;
     Ok(is_empty)
 }
 
 /// Whether this site and all of `others` say "empty". If this one does not, it hangs up on them.
-async fn all_agree(run: &Run, channel: Channel, others: &[Site], is_empty: bool) -> Result<bool> {
+async fn all_agree(local: &SiteContext, channel: Channel, others: &[Site], is_empty: bool) -> Result<bool> {
     if others.is_empty() {
         return Ok(is_empty);
     }
-    let receiver = run.streams.receiver(channel, others);
+    let receiver = local.streams.receiver(channel, others);
     let mut agreeing = 0;
     while is_empty && let Some(batch) = receiver.next().await? {
         agreeing += batch.rows();
@@ -40,10 +40,10 @@ async fn all_agree(run: &Run, channel: Channel, others: &[Site], is_empty: bool)
     Ok(agreeing == others.len())
 }
 
-async fn tell(run: &Run, channel: Channel, others: &[Site], is_empty: bool) -> Result<()> {
+async fn tell(local: &SiteContext, channel: Channel, others: &[Site], is_empty: bool) -> Result<()> {
     if others.is_empty() {
         return Ok(());
     }
-    let sender = run.streams.sender(channel, others);
+    let sender = local.streams.sender(channel, others);
     if is_empty { sender.broadcast(&Batch::new(Vec::new(), 1), true).await } else { sender.finish().await }
 }

@@ -14,7 +14,7 @@ use memory::{Account, Reservation};
 use model::{Batch, MotionId, Result, Site, SqlError};
 use plan::physical::{RuntimeFilter, RuntimeFilterId};
 
-use crate::runtime::run::Run;
+use crate::worker::site::SiteContext;
 
 /// Covers this site's build rows.
 pub struct LocalFilter {
@@ -35,41 +35,41 @@ impl LocalFilter {
     }
 
     /// Unites it with those of the other segments, if the plan says so.
-    pub async fn complete(self, run: &Run) -> Result<(RuntimeFilterId, ReadyFilter)> {
+    pub async fn complete(self, local: &SiteContext) -> Result<(RuntimeFilterId, ReadyFilter)> {
         let Self { plan, mut filter, mut held } = self;
         if let Some(motion) = plan.exchange {
-            filter = unite(run, motion, filter).await?;
+            filter = unite(local, motion, filter).await?;
         }
         held.require(filter.held_bytes())?;
         Ok((plan.id, ReadyFilter { filter: Arc::new(filter), _held: held }))
     }
 }
 
-async fn unite(run: &Run, motion: MotionId, mut filter: KeyFilter) -> Result<KeyFilter> {
-    let (here, (up, down)) = (run.segment()?.0, ((motion, Leg::First), (motion, Leg::Second)));
-    let children: Vec<_> = run.grid.children(here).map(Site::Segment).collect();
-    receive(run, up, &children, |theirs| filter.merge(&theirs)).await?;
-    if let Some(parent) = run.grid.parent(here).map(Site::Segment) {
-        send(run, up, &[parent], &filter).await?;
-        receive(run, down, &[parent], |whole| filter = whole).await?;
+async fn unite(local: &SiteContext, motion: MotionId, mut filter: KeyFilter) -> Result<KeyFilter> {
+    let (here, (up, down)) = (local.segment()?.0, ((motion, Leg::First), (motion, Leg::Second)));
+    let children: Vec<_> = local.grid.children(here).map(Site::Segment).collect();
+    receive(local, up, &children, |theirs| filter.merge(&theirs)).await?;
+    if let Some(parent) = local.grid.parent(here).map(Site::Segment) {
+        send(local, up, &[parent], &filter).await?;
+        receive(local, down, &[parent], |whole| filter = whole).await?;
     }
-    send(run, down, &children, &filter).await?;
+    send(local, down, &children, &filter).await?;
     Ok(filter)
 }
 
-async fn send(run: &Run, channel: Channel, to: &[Site], filter: &KeyFilter) -> Result<()> {
+async fn send(local: &SiteContext, channel: Channel, to: &[Site], filter: &KeyFilter) -> Result<()> {
     if to.is_empty() {
         return Ok(());
     }
     let bytes = BinaryArray::from_iter_values([postcard::to_stdvec(filter).map_err(garbled)?]);
-    run.streams.sender(channel, to).broadcast(&Batch::new(vec![Arc::new(bytes)], 1), true).await
+    local.streams.sender(channel, to).broadcast(&Batch::new(vec![Arc::new(bytes)], 1), true).await
 }
 
-async fn receive(run: &Run, channel: Channel, from: &[Site], mut take: impl FnMut(KeyFilter)) -> Result<()> {
+async fn receive(local: &SiteContext, channel: Channel, from: &[Site], mut take: impl FnMut(KeyFilter)) -> Result<()> {
     if from.is_empty() {
         return Ok(());
     }
-    let receiver = run.streams.receiver(channel, from);
+    let receiver = local.streams.receiver(channel, from);
     while let Some(batch) = receiver.next().await? {
         take(postcard::from_bytes(batch.column(0).as_binary::<i32>().value(0)).map_err(garbled)?);
     }

@@ -32,7 +32,6 @@ use memory::Account;
 use model::{Batch, Result};
 
 pub use self::build::Builder;
-pub use self::columns::widest_value;
 pub use self::emptiness::is_empty_everywhere;
 pub use self::filters::ReadyFilter;
 use self::probe::Prober;

@@ -18,13 +18,13 @@ use model::copying::take;
 use model::{Batch, Result, Rule, SqlError, SqlState};
 use plan::physical::JoinKind;
 
-use super::columns::widest_value;
 use super::keys::NONE;
 use super::pairs::{Candidates, Pairs, Unmatched};
 use super::shape::{Shape, Source};
 use super::table::{Members, Table};
 use crate::operators::rowwise::keep;
 use crate::rowset::block::Widths;
+use crate::rowset::block::widest_value;
 use crate::stream::Output;
 
 /// The loop for each row is no worse once groups are larger than this.

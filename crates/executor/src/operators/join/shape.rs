@@ -7,7 +7,7 @@ use model::{Batch, Layout, Result, Rule, Rules};
 use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;
-use crate::operators::rowwise::{ids, position};
+use crate::rowset::columns::{ids, position};
 use crate::rowset::oversize::{self, Tally};
 
 pub struct Shape {
@@ -121,7 +121,7 @@ impl Side {
     ) -> Result<Self> {
         let available = input.column_ids();
         let mut side = Side {
-            payload: crate::operators::rowwise::positions(payload, &available)?,
+            payload: crate::rowset::columns::positions(payload, &available)?,
             other_keys: Vec::new(),
             keys: Vec::new(),
             layouts: payload.iter().map(|column| column.ty.layout()).collect(),

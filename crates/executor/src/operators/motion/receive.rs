@@ -7,16 +7,23 @@ use model::{Batch, Result, Site};
 use plan::physical::{Gang, Motion, Node, Routing};
 
 use super::in_step::InStep;
-use crate::operators::rowwise::{self, positions, usual_batches};
+use crate::operators::rowwise::{self, usual_batches};
 use crate::operators::sort::{MergeStep, Merger};
-use crate::runtime::run::Run;
+use crate::rowset::columns::positions;
 use crate::stream::{self, Output, Rows};
+use crate::worker::site::SiteContext;
 
 /// The rows that the motion `node` brings to this site, which is one of `receivers`.
-pub fn receive(run: &Run, node: &Node, motion: &Motion, receivers: Gang, workers: usize) -> Result<Vec<Rows>> {
-    let senders = run.grid.course(motion.senders, receivers, run.here).hears_from;
-    let leg = if run.grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
-    let workers = listen(run, node, motion, leg, &senders, workers)?;
+pub fn receive(
+    local: &SiteContext,
+    node: &Node,
+    motion: &Motion,
+    receivers: Gang,
+    workers: usize,
+) -> Result<Vec<Rows>> {
+    let senders = local.grid.course(motion.senders, receivers, local.here).hears_from;
+    let leg = if local.grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
+    let workers = listen(local, node, motion, leg, &senders, workers)?;
     if is_merged(motion) {
         return Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?));
     }
@@ -25,18 +32,18 @@ pub fn receive(run: &Run, node: &Node, motion: &Motion, receivers: Gang, workers
 
 /// The rows of one leg, with all the columns that they were sent with.
 pub fn listen(
-    run: &Run,
+    local: &SiteContext,
     node: &Node,
     motion: &Motion,
     leg: Leg,
     senders: &[Site],
     workers: usize,
 ) -> Result<Vec<Rows>> {
-    let receiver = run.streams.receiver((motion.id, leg), senders);
+    let receiver = local.streams.receiver((motion.id, leg), senders);
     if let Routing::Gather { merge } = &motion.routing
         && is_merged(motion)
     {
-        let mut merger = Merger::new(merge, &node.inputs[0].columns, senders.len(), &run.context)?;
+        let mut merger = Merger::new(merge, &node.inputs[0].columns, senders.len(), &local.context)?;
         return Ok(vec![stream::generate(|output| async move {
             loop {
                 match memory::refusable(|| merger.step())? {
@@ -50,8 +57,8 @@ pub fn listen(
             }
         })]);
     }
-    if senders.len() > 1 && run.loading.contains(&node.id) {
-        let mut in_step = InStep::new(receiver, senders.len(), run.grid.has_relays());
+    if senders.len() > 1 && local.loading.contains(&node.id) {
+        let mut in_step = InStep::new(receiver, senders.len(), local.grid.has_relays());
         return Ok(vec![stream::generate(|output| async move {
             while let Some(message) = in_step.next().await? {
                 emit(message, &output).await;

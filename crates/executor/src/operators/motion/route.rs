@@ -12,7 +12,7 @@ use model::{Batch, Result, SqlError, Type};
 use plan::Grid;
 use plan::physical::{HotKeys, Routing};
 
-use crate::operators::rowwise::position;
+use crate::rowset::columns::position;
 use crate::rowset::oversize::{self, Tally};
 
 pub enum Router {

@@ -17,13 +17,12 @@ use tokio::time::{Instant, sleep_until};
 
 use super::receive::{is_merged, listen};
 use super::route::{Destination, Router, is_by_row};
-use crate::operators::rowwise::positions;
 use crate::rowset::coalesce::coalesce;
+use crate::rowset::columns::positions;
 use crate::rowset::scatter::Scatter;
-use crate::runtime::phases;
-use crate::runtime::run::Run;
 use crate::stream::Rows;
 use crate::worker::meter::Meter;
+use crate::worker::site::SiteContext;
 
 /// A message costs system calls and wakes threads at both ends, so one of narrow rows holds several batches.
 const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
@@ -68,21 +67,28 @@ enum Cargo {
 }
 
 /// Sends the rows of `workers` to `receivers`, the gang above the motion `node`.
-pub async fn send(run: &Run, node: &Node, motion: &Motion, receivers: Gang, workers: Vec<Rows>) -> Result<()> {
-    let (grid, available) = (run.grid, node.inputs[0].column_ids());
+pub async fn send(
+    local: &SiteContext,
+    node: &Node,
+    motion: &Motion,
+    receivers: Gang,
+    workers: Vec<Rows>,
+) -> Result<()> {
+    let (grid, available) = (local.grid, node.inputs[0].column_ids());
     let sent = if is_merged(motion) { (0..available.len()).collect() } else { positions(&node.columns, &available)? };
-    let cargo = match Destination::new(&motion.routing, &available, &run.context, number(run.here), grid.segments())? {
-        Some(destination) if grid.has_relays() => Cargo::Rows(Router::ToRelay { destination, sent, grid }),
-        Some(destination) => Cargo::Rows(Router::Direct { destination, sent }),
-        None => Cargo::Batches(Some(sent)),
-    };
-    let stops = grid.course(motion.senders, receivers, run.here).sends_to;
-    send_leg(run, node, motion, (Leg::First, &stops), cargo, workers).await
+    let cargo =
+        match Destination::new(&motion.routing, &available, &local.context, number(local.here), grid.segments())? {
+            Some(destination) if grid.has_relays() => Cargo::Rows(Router::ToRelay { destination, sent, grid }),
+            Some(destination) => Cargo::Rows(Router::Direct { destination, sent }),
+            None => Cargo::Batches(Some(sent)),
+        };
+    let stops = grid.course(motion.senders, receivers, local.here).sends_to;
+    send_leg(local, node, motion, (Leg::First, &stops), cargo, workers).await
 }
 
 /// Passes on the rows of the senders for which this site is a relay, if there are any.
-pub async fn relay(run: &Run, node: &Node, motion: &Motion, receivers: Gang) -> Result<()> {
-    let Course { relays_from, relays_to, .. } = run.grid.course(motion.senders, receivers, run.here);
+pub async fn relay(local: &SiteContext, node: &Node, motion: &Motion, receivers: Gang) -> Result<()> {
+    let Course { relays_from, relays_to, .. } = local.grid.course(motion.senders, receivers, local.here);
     if relays_from.is_empty() {
         return Ok(());
     }
@@ -91,8 +97,8 @@ pub async fn relay(run: &Run, node: &Node, motion: &Motion, receivers: Gang) -> 
         false => Cargo::Batches(None),
     };
     // One worker has the whole buffer, and so makes the largest messages.
-    let rows = listen(run, node, motion, Leg::First, &relays_from, 1)?;
-    send_leg(run, node, motion, (Leg::Second, &relays_to), cargo, rows).await
+    let rows = listen(local, node, motion, Leg::First, &relays_from, 1)?;
+    send_leg(local, node, motion, (Leg::Second, &relays_to), cargo, rows).await
 }
 
 fn number(site: Site) -> u16 {
@@ -100,7 +106,7 @@ fn number(site: Site) -> u16 {
 }
 
 async fn send_leg(
-    run: &Run,
+    local: &SiteContext,
     node: &Node,
     motion: &Motion,
     (leg, stops): (Leg, &[Site]),
@@ -109,28 +115,28 @@ async fn send_leg(
 ) -> Result<()> {
     // A buffer's rows are mixed with those of other senders, so a load keeps its order better with a small one.
     // Each leg mixes them anew.
-    let is_loading = run.loading.contains(&node.id);
-    let legs = if run.grid.has_relays() { 2 } else { 1 };
+    let is_loading = local.loading.contains(&node.id);
+    let legs = if local.grid.has_relays() { 2 } else { 1 };
     let parts = if is_loading { 4 * legs } else { workers.len() };
     let outlet = Arc::new(Outlet {
-        sender: run.streams.sender((motion.id, leg), stops),
+        sender: local.streams.sender((motion.id, leg), stops),
         receivers: stops.len() as u16,
-        home: stops.iter().position(|stop| *stop == run.here).unwrap_or(0) as u16,
+        home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
         cargo,
         is_gather: matches!(motion.routing, Routing::Gather { .. }),
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
         most_under_way: if matches!(motion.routing, Routing::Deal) { DEALT_AT_ONCE.min(stops.len()) } else { 1 },
-        buffer_bytes: run.tuning.motion_buffer_bytes / parts,
-        is_thrifty: (run.grid.segments() > FEW_SEGMENTS || run.grid.has_relays())
+        buffer_bytes: local.tuning.motion_buffer_bytes / parts,
+        is_thrifty: (local.grid.segments() > FEW_SEGMENTS || local.grid.has_relays())
             && !is_loading
-            && run.context.rules.try_fire(Rule::ElasticMotionBuffers),
-        may_stop: !phases::writes(node),
+            && local.context.rules.try_fire(Rule::ElasticMotionBuffers),
+        may_stop: !node.writes_when_read(),
         at_work: AtomicUsize::new(workers.len()),
-        meter: run.meter(node),
+        meter: local.meter(node),
     });
     let start = |rows| {
         let outlet = outlet.clone();
-        run.tasks.spawn(async move {
+        local.tasks.spawn(async move {
             match &outlet.cargo {
                 Cargo::Rows(router) => outlet.send_by_row(router, rows).await?,
                 Cargo::Batches(sent) => outlet.send_by_batch(sent.as_deref(), rows).await?,

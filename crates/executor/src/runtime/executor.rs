@@ -1,0 +1,91 @@
+//! Starts jobs on this process's workers, and reports on them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use expr::{Context, Interest, Sleep};
+use interconnect::Network;
+use memory::Broker;
+use model::{Result, Rules, Site};
+use parking_lot::Mutex;
+
+use crate::job::{Job, JobReport, Role};
+use crate::runtime::memory_need::PLAN_COPIES;
+use crate::runtime::phases;
+use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
+use crate::runtime::run::{Run, results_closed};
+use crate::worker::scheduler::Scheduler;
+use crate::worker::site::SiteContext;
+
+/// One for each process: the worker threads, and the order in which queries get them.
+pub struct Executor {
+    scheduler: Scheduler,
+    broker: Arc<Broker>,
+    network: Arc<Network>,
+    jobs: Jobs,
+}
+
+impl Executor {
+    pub fn new(threads: usize, broker: Arc<Broker>, network: Arc<Network>) -> Arc<Executor> {
+        Arc::new(Executor { scheduler: Scheduler::new(threads), broker, network, jobs: Jobs::default() })
+    }
+
+    pub fn jobs(&self, question: ListJobs) -> Vec<JobProgress> {
+        self.jobs.list(question)
+    }
+
+    /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
+    pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
+        let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning } = job;
+        let (here, tables, load_folder, results, client_data) = match role {
+            Role::Segment { id, tables, load_folder } => {
+                (Site::Segment(id), Some(tables), Some(load_folder), None, None)
+            }
+            Role::Coordinator { results, client_data } => (Site::Coordinator, None, None, Some(results), client_data),
+        };
+        let memory = self.broker.account(minimum, tuning.force_spill);
+        let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
+        let sleep = Arc::new(Sleep::default());
+        let interest = Interest::default();
+        let rules = Rules::without(context.rules.disabled());
+        let most_senders = plan.grid.most_senders();
+        let buffer_bytes = tuning.motion_buffer_bytes;
+        let local = SiteContext {
+            here,
+            grid: plan.grid,
+            context: Arc::new(Context { sleep: Some(sleep.clone()), wanted: interest.wanted(), rules, ..context }),
+            sleep,
+            tuning,
+            loading: phases::loading(&plan.root),
+            streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, most_senders, memory.clone()),
+            tasks: self.scheduler.admit(memory.clone()),
+            memory,
+            tables,
+            load_folder,
+            meters: Mutex::default(),
+            wrote: Arc::default(),
+            rejected: Arc::default(),
+            file_bytes: Arc::default(),
+        };
+        let run = Arc::new(Run::new(local, most_workers, results.clone(), client_data));
+        let mut listed = self.jobs.add(query, run.clone(), plan.clone());
+        let work = run.local.tasks.spawn(run.clone().run_plan(plan.clone()));
+        let unwanted = async {
+            match results {
+                Some(results) => results.closed().await,
+                None => std::future::pending().await,
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = unwanted => return Err(results_closed()),
+            error = run.local.memory.cancelled() => Err(error),
+        };
+        listed.outcome = Some(outcome.clone());
+        outcome?;
+        let metrics = run.local.metrics();
+        let fired = run.local.context.rules.fired();
+        Ok(JobReport { load: run.load_tally(&plan, &metrics), metrics, wrote: run.local.wrote.load(Relaxed), fired })
+    }
+}

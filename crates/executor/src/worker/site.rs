@@ -1,0 +1,66 @@
+//! What the operators of one job share on one site.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use expr::Sleep;
+use interconnect::Streams;
+use memory::Account;
+use model::{Result, SegmentId, Site, SqlError};
+use parking_lot::Mutex;
+use plan::Grid;
+use plan::physical::{Node, NodeId, NodeMetrics};
+
+use crate::job::Tuning;
+use crate::operator::Setup;
+use crate::tables::Tables;
+use crate::worker::meter::Meter;
+use crate::worker::scheduler::Spawner;
+
+pub struct SiteContext {
+    pub here: Site,
+    pub grid: Grid,
+    pub context: Arc<expr::Context>,
+    pub tuning: Tuning,
+    /// The nodes whose rows flow into an `Insert`.
+    pub loading: HashSet<NodeId>,
+    pub streams: Streams,
+    pub tasks: Spawner,
+    pub memory: Account,
+    /// The coordinator has neither tables nor a load folder.
+    pub tables: Option<Arc<dyn Tables>>,
+    pub load_folder: Option<copy::LoadFolder>,
+    pub sleep: Arc<Sleep>,
+    pub meters: Mutex<BTreeMap<NodeId, Arc<Meter>>>,
+    /// Whether the job has added or deleted any row here.
+    pub wrote: Arc<AtomicBool>,
+    /// How many rows a load has left out.
+    pub rejected: Arc<AtomicU64>,
+    /// How many bytes a load has read from files.
+    pub file_bytes: Arc<AtomicU64>,
+}
+
+impl SiteContext {
+    pub fn meter(&self, node: &Node) -> Arc<Meter> {
+        let new_meter = || Arc::new(Meter::new(&self.memory, self.sleep.clone()));
+        self.meters.lock().entry(node.id).or_insert_with(new_meter).clone()
+    }
+
+    /// Returns the nodes' counters, in the order of their ids.
+    pub fn metrics(&self) -> Vec<NodeMetrics> {
+        self.meters.lock().iter().map(|(node, meter)| meter.report(*node)).collect()
+    }
+
+    pub fn setup(&self, node: &Node, workers: usize) -> Setup {
+        let sites = if self.here == Site::Coordinator { 1 } else { self.grid.segments().into() };
+        Setup { context: self.context.clone(), memory: self.meter(node).memory.clone(), workers, sites }
+    }
+
+    pub fn segment(&self) -> Result<(SegmentId, Arc<dyn Tables>)> {
+        match (self.here, &self.tables) {
+            (Site::Segment(segment), Some(tables)) => Ok((segment, tables.clone())),
+            _ => Err(SqlError::internal("the plan uses a table on the coordinator")),
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! What the planner and the executor must know about each physical operator.
+//!
+//! [`Operator::properties`] names every operator, so a new one does not compile until it has stated all of them.
+
+use crate::physical::{Gang, Node, Operator};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Properties {
+    pub flow: Flow,
+    /// Whether it changes a table, and so must be read to its end even if nobody wants its rows.
+    pub writes: bool,
+    /// Whether its output has the order of its only input.
+    pub keeps_order: bool,
+    /// Whether a row id that it outputs is still on the segment that holds the row, and the row is still there.
+    pub keeps_row_ids_local: bool,
+    /// Whether it uses the network, the store or a session, rather than only what belongs to its query.
+    /// The memory guard does not unwind such an operator.
+    pub shares_state: bool,
+}
+
+/// When an operator reads its inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flow {
+    /// It reads its inputs, if it has any, while it outputs rows.
+    Streaming,
+    /// It reads all of its second input first, and then streams its first.
+    HashJoin,
+    /// It reads all of its input before it outputs anything.
+    Breaker(BreakerKind),
+    /// These sites store all of its first input, and then it streams its second.
+    Spool(Gang),
+    /// It streams its first input, and runs its second by itself, once for each round.
+    Recursive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BreakerKind {
+    Aggregate,
+    Sort,
+    Window,
+}
+
+impl Operator {
+    pub fn properties(&self) -> Properties {
+        let plain = Properties {
+            flow: Flow::Streaming,
+            writes: false,
+            keeps_order: false,
+            keeps_row_ids_local: true,
+            shares_state: false,
+        };
+        let breaker = |kind| Properties { flow: Flow::Breaker(kind), ..plain };
+        match self {
+            // These reach the store only through calls that the memory guard never refuses.
+            Operator::Scan(_) | Operator::ParseCopy(_) | Operator::ReadParquet { .. } => plain,
+            Operator::Values { .. }
+            | Operator::SplitFiles { .. }
+            | Operator::Series { .. }
+            | Operator::Aggregate { partial: true, .. }
+            | Operator::Shortlist(_)
+            | Operator::UnionAll { .. }
+            | Operator::CteScan { .. }
+            | Operator::OnlyOn(_) => plain,
+            Operator::SystemScan { .. } | Operator::ClientData => Properties { shares_state: true, ..plain },
+            Operator::Filter(_) | Operator::Project(_) | Operator::Limit { .. } => {
+                Properties { keeps_order: true, ..plain }
+            }
+            Operator::Join(_) => Properties { flow: Flow::HashJoin, ..plain },
+            Operator::Aggregate { partial: false, .. } => breaker(BreakerKind::Aggregate),
+            Operator::Sort { .. } => breaker(BreakerKind::Sort),
+            Operator::Window(_) => breaker(BreakerKind::Window),
+            Operator::With { sites, .. } => Properties { flow: Flow::Spool(*sites), ..plain },
+            Operator::Recursive { .. } => Properties { flow: Flow::Recursive, shares_state: true, ..plain },
+            Operator::Motion(_) => Properties { keeps_row_ids_local: false, shares_state: true, ..plain },
+            Operator::Insert { .. } => Properties { writes: true, shares_state: true, ..plain },
+            Operator::Delete { .. } => {
+                Properties { writes: true, keeps_row_ids_local: false, shares_state: true, ..plain }
+            }
+        }
+    }
+}
+
+impl Node {
+    /// The inputs whose rows flow through this node in the phase in which it outputs.
+    pub fn streamed_inputs(&self) -> &[Node] {
+        match self.operator.properties().flow {
+            Flow::Streaming => &self.inputs,
+            Flow::HashJoin | Flow::Recursive => &self.inputs[..1],
+            Flow::Spool(_) => &self.inputs[1..],
+            Flow::Breaker(_) => &[],
+        }
+    }
+
+    /// Whether reading this node's rows changes a table.
+    pub fn writes_when_read(&self) -> bool {
+        self.operator.properties().writes || self.streamed_inputs().iter().any(Node::writes_when_read)
+    }
+}
