@@ -15,7 +15,7 @@ considered. This choice was reasoned, not measured.
   query's joins, on the one process that does not scale out.
 - **Every site derives the same list of phases and walks it alone.** No messages. A site that is ahead waits for credit.
 
-We built the third. `crates/executor/src/phases.rs` argues why it cannot deadlock. What it gives up: a plan cannot
+We built the third. `crates/executor/src/runtime/phases.rs` argues why it cannot deadlock. What it gives up: a plan cannot
 change between stages, and two independent build sides never overlap. A query that touches one segment and
 joins two small tables takes 0.6 ms of that segment's processor, network included.
 

@@ -31,7 +31,7 @@ panics rather than giving a wrong answer, and the test mode finds it: that happe
 ## The test mode
 
 `SET ledgerline.reencode = 7` checks every batch that leaves an operator, cuts it at random, and rebuilds each column in a random
-form (`executor/src/reencode.rs`). DuckDB's vector verification gave the idea. The SQL scripts run once more under it
+form (`executor/src/runtime/reencode.rs`). DuckDB's vector verification gave the idea. The SQL scripts run once more under it
 (`REENCODE_SEED` picks the seed), and so do 60% of the fuzzer's statements and half of its loads.
 
 It does not join batches. It does not reach a filter that runs inside a scan, which sees only the file's forms, or the steps
