@@ -5,7 +5,7 @@ use model::{Result, SqlError, SqlState, Type, Value};
 use plan::{Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 
 use super::function::{no_such_function, wrong_use};
-use super::{coerce_or, resolve_unknown, unify};
+use super::{coerce_or, comparable, unify};
 use crate::binder::Binder;
 use crate::scope::{Clause, refuse};
 use crate::syntax::ast::{self, Call};
@@ -39,6 +39,23 @@ fn windowing_error(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::WINDOWING_ERROR, message)
 }
 
+fn offsets(frame: &ast::Frame) -> impl Iterator<Item = &ast::Expr> {
+    [&frame.start, &frame.end].into_iter().filter_map(|bound| match bound {
+        ast::FrameBound::Preceding(offset) | ast::FrameBound::Following(offset) => Some(offset),
+        ast::FrameBound::CurrentRow | ast::FrameBound::Unbounded => None,
+    })
+}
+
+fn check_sort_keys(frame: &ast::Frame, count: usize) -> Result<()> {
+    match frame.units {
+        FrameUnits::Groups if count == 0 => Err(windowing_error("GROUPS mode requires an ORDER BY clause")),
+        FrameUnits::Range if count != 1 && offsets(frame).next().is_some() => {
+            Err(windowing_error("RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column"))
+        }
+        _ => Ok(()),
+    }
+}
+
 impl Binder<'_> {
     pub fn define_windows(&mut self, definitions: &[(String, ast::Window)]) -> Result<()> {
         for (name, definition) in definitions {
@@ -46,9 +63,18 @@ impl Binder<'_> {
                 return Err(windowing_error(format!("window \"{name}\" is already defined")));
             }
             let window = self.inherit(definition)?;
+            // A mistake in a definition is reported before one in a call, and even if there is no call.
+            if let Some(frame) = &window.frame {
+                self.check_frame(frame, window.order_by.len())?;
+            }
             self.level().named_windows.push((name.clone(), window));
         }
         Ok(())
+    }
+
+    fn check_frame(&mut self, frame: &ast::Frame, sort_keys: usize) -> Result<()> {
+        check_sort_keys(frame, sort_keys)?;
+        offsets(frame).try_for_each(|offset| self.without_variables(Clause::WindowDefinition, offset).map(drop))
     }
 
     fn named_window(&mut self, name: &str) -> Result<ast::Window> {
@@ -89,7 +115,13 @@ impl Binder<'_> {
         let args = self.in_clause(Clause::WindowArgument, |binder| binder.scalars(&call.args))?;
         let missing = no_such_function(name, &args);
         let integer = |arg: &Expr| coerce_or(arg.clone(), Type::Int4, Coercion::Implicit, |_| missing.clone());
-        let typed = |arg: &Expr| resolve_unknown(arg.clone()).map(|arg| (arg.ty(), arg));
+        let typed = |arg: &Expr| match arg.ty() {
+            Type::Unknown => Err(SqlError::new(
+                SqlState::DATATYPE_MISMATCH,
+                "could not determine polymorphic type because input has type unknown",
+            )),
+            ty => Ok((ty, arg.clone())),
+        };
         let (ty, function) = match (name, args.as_slice()) {
             ("row_number", []) => (Type::Int8, WindowFunction::RowNumber),
             ("rank", []) => (Type::Int8, WindowFunction::Rank),
@@ -105,7 +137,7 @@ impl Binder<'_> {
             }
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
                 let offset = rest.first().map_or_else(|| expr::number_literal("1"), integer)?;
-                let default = rest.get(1).cloned().unwrap_or_else(|| Expr::null(value.ty()));
+                let default = rest.get(1).cloned().map_or_else(|| typed(value).map(|(ty, _)| Expr::null(ty)), Ok)?;
                 let mut both = unify(name, vec![value.clone(), default])?;
                 both.iter_mut().try_for_each(|operand| self.record_operand(operand))?;
                 let [value, default] = <[Expr; 2]>::try_from(both).map_err(|_| missing.clone())?;
@@ -139,7 +171,7 @@ impl Binder<'_> {
         column.into()
     }
 
-    pub(super) fn over(&mut self, over: &ast::Window) -> Result<Over> {
+    pub(super) fn over(&mut self, over: &ast::Over) -> Result<Over> {
         match self.level().clause {
             Clause::Select => self.count_join()?,
             Clause::WindowArgument => return Err(windowing_error("window function calls cannot be nested")),
@@ -152,17 +184,12 @@ impl Binder<'_> {
             clause => return Err(windowing_error(format!("window functions are not allowed in {}", clause.name()))),
         }
         let window = match over {
-            // PostgreSQL lets only `OVER w` take a frame from its window. Greenplum lets `OVER (w)` too.
-            ast::Window { base: Some(name), partition_by, order_by, frame: None }
-                if partition_by.is_empty() && order_by.is_empty() =>
-            {
-                self.named_window(name)?
-            }
-            _ => self.inherit(over)?,
+            ast::Over::Named(name) => self.named_window(name)?,
+            ast::Over::Defined(window) => self.inherit(window)?,
         };
         self.record_window(over, &window);
         self.in_clause(Clause::WindowDefinition, |binder| {
-            let partition_by = binder.scalars(window.partition_by.iter())?.into_iter().map(resolve_unknown);
+            let partition_by = binder.scalars(window.partition_by.iter())?.into_iter().map(comparable);
             let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;
             let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::by_key).collect();
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
@@ -172,9 +199,7 @@ impl Binder<'_> {
 
     fn frame(&mut self, frame: &ast::Frame, order_by: &mut [SortKey]) -> Result<Frame> {
         let &ast::Frame { units, ref start, ref end, exclusion } = frame;
-        if units == FrameUnits::Groups && order_by.is_empty() {
-            return Err(windowing_error("GROUPS mode requires an ORDER BY clause"));
-        }
+        check_sort_keys(frame, order_by.len())?;
         let mut bind = |bound: &ast::FrameBound, which: &str| match bound {
             ast::FrameBound::CurrentRow => Ok(FrameBound::CurrentRow),
             ast::FrameBound::Unbounded => Ok(FrameBound::Unbounded),
@@ -184,9 +209,6 @@ impl Binder<'_> {
                     (FrameUnits::Range, [key]) => {
                         self.range_bound(key, offset, is_before, which).map(FrameBound::Value)
                     }
-                    (FrameUnits::Range, _) => Err(windowing_error(
-                        "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column",
-                    )),
                     _ => {
                         let count = self.count(Clause::WindowDefinition, offset)?;
                         let count = self.frame_offset(&count, which)?.as_int().unwrap_or(0) as i64;
@@ -211,7 +233,8 @@ impl Binder<'_> {
     }
 
     fn range_bound(&mut self, key: &SortKey, offset: &ast::Expr, is_before: bool, which: &str) -> Result<Expr> {
-        let (key_type, offset) = (key.expr.ty(), self.standalone(Clause::WindowDefinition, offset)?);
+        let key_type = key.expr.ty();
+        let offset = self.without_variables(Clause::WindowDefinition, offset)?;
         let unsupported = |rest: String| {
             SqlError::unsupported(format!("RANGE with offset PRECEDING/FOLLOWING for column type {key_type}{rest}"))
         };
