@@ -7,9 +7,9 @@ use model::call::Address;
 use model::{QueryId, RuleSet, SegmentStamp, Site};
 use plan::physical::{NodeMetrics, Plan};
 
-use crate::job::{JobReport, Tuning};
-use crate::order::{Recipient, RunJob};
-use crate::progress::{JobProgress, ListJobs};
+use crate::job::{JobReport, LoadTally, Tuning};
+use crate::runtime::dispatch::{Recipient, RunJob};
+use crate::runtime::progress::{JobProgress, ListJobs};
 use crate::{Job, LoadTally};
 
 model::formats! {

@@ -8,7 +8,7 @@ use model::{Batch, QueryId, Result, RuleSet, Site};
 use plan::physical::{NodeMetrics, Plan};
 use tokio::sync::mpsc;
 
-use crate::{LoadTally, Tables};
+use crate::tables::Tables;
 
 /// What every site of a query is told.
 #[derive(Clone, Debug)]
@@ -47,6 +47,15 @@ pub struct JobReport {
     pub load: LoadTally,
     /// The rules that fired while this site ran its share.
     pub fired: RuleSet,
+}
+
+/// What a COPY has got through on one site.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LoadTally {
+    pub file_bytes: u64,
+    pub rows: u64,
+    /// The rows that it could not read, and left out.
+    pub rejected: u64,
 }
 
 /// What differs between the sites of a query.

@@ -87,6 +87,11 @@ crate::formats! {
         27 => OidVector,
         28 => Numbered(0 => element: Element),
         29 => ZeroBasedArray(0 => element: Element),
+        30 => Xid,
+        31 => Xid8,
+        32 => AclItem,
+        33 => NodeTree,
+        34 => AnyArray,
     }
 
     enum Registry { 0 => Class, 1 => Type, 2 => Proc, 3 => Procedure, 4 => Namespace, 5 => Role }

@@ -68,6 +68,7 @@ crate::formats! {
         4 => next_column: ColumnNumber,
         5 => distribution: Distribution,
         6 => checks: Vec<CheckConstraint>,
+        7 => is_unlogged: bool,
     }
 
     struct TableColumn {

@@ -6,13 +6,13 @@
 use std::collections::HashMap;
 
 use expr::system::Pending;
-use model::catalog::{Distribution, Privileges, Table};
-use model::{Registry, Result, RoleId, StorageId, Type, Value};
+use model::catalog::{DATABASE, Distribution, Privileges, Table};
+use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 use system::{Args, Function, IntoValue, Module, function, relation};
 
 use super::{Watcher, skew};
 use crate::figures::TableSize;
-use crate::live::Live;
+use crate::live::{LISTING, Live};
 
 const RELATION: &[Type] = &[Type::Reg(Registry::Class)];
 
@@ -35,9 +35,11 @@ pub(crate) const SIZES: Module<Live> = Module {
     // There are no indexes and no TOAST, so these are all one.
     functions: &[
         of_relation("pg_relation_size"),
+        function("pg_relation_size", &[Type::Reg(Registry::Class), Type::Text], Type::Int8, fork_size)
+            .prepared_by(measure),
         of_relation("pg_table_size"),
         of_relation("pg_total_relation_size"),
-        function("pg_indexes_size", RELATION, Type::Int8, |_, _| Ok(Value::Int(0))),
+        function("pg_indexes_size", RELATION, Type::Int8, indexes_size),
         function("pg_database_size", &[Type::Name], Type::Int8, database_size).prepared_by(measure),
         function("pg_database_size", &[Type::Oid], Type::Int8, database_size).prepared_by(measure),
     ],
@@ -51,15 +53,45 @@ fn measure(live: &Live) -> Pending<'_, ()> {
     Box::pin(async { live.watcher.sizes().await.map(drop) })
 }
 
-/// NULL if there is no such relation of a user's.
+/// NULL if there is no such relation. Views and the system's relations store nothing.
 fn relation_size(live: &Live, args: Args) -> Result<Value> {
-    let relation = live.watcher.view.catalog.get(args.object(0));
     let size = |table: &Table| Some(live.watcher.sizes.get()?.get(&table.storage)?.total.bytes);
-    Ok(relation.and_then(|relation| relation.as_table().map_or(Some(0), |table| size(table))).into_value())
+    match live.watcher.view.catalog.get(args.object(0)).and_then(|relation| relation.as_table()) {
+        Some(table) => Ok(size(table).into_value()),
+        None => Ok(zero_if_exists(live, args.object(0))),
+    }
 }
 
-/// A cluster has one database, which answers to any name.
-fn database_size(live: &Live, _: Args) -> Result<Value> {
+fn indexes_size(live: &Live, args: Args) -> Result<Value> {
+    Ok(zero_if_exists(live, args.object(0)))
+}
+
+fn zero_if_exists(live: &Live, relation: ObjectId) -> Value {
+    let exists = live.watcher.view.catalog.get(relation).is_some() || LISTING.has_relation(relation);
+    exists.then_some(0).into_value()
+}
+
+/// PostgreSQL keeps a table's rows in its main fork. Ledgerline has nothing like the others.
+fn fork_size(live: &Live, args: Args) -> Result<Value> {
+    let size = relation_size(live, args)?;
+    match args.text(1) {
+        "main" => Ok(size),
+        "fsm" | "vm" | "init" => Ok(size.as_int().map(|_| 0).into_value()),
+        _ => Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "invalid fork name")),
+    }
+}
+
+/// A cluster has one database, which a session knows by the name that it connected to.
+fn database_size(live: &Live, args: Args) -> Result<Value> {
+    match &args.values[0] {
+        Value::Text(name) if *name == live.database => {}
+        Value::Int(_) if args.object(0) == DATABASE => {}
+        // Every PostgreSQL has the templates, so whoever asks for them is not at fault.
+        Value::Text(name) if !matches!(name.as_str(), "template0" | "template1") => {
+            return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist")));
+        }
+        _ => return Err(SqlError::unsupported("the size of another database")),
+    }
     Ok(live.watcher.sizes.get().map(|sizes| sizes.values().map(|size| size.total.bytes).sum::<u64>()).into_value())
 }
 

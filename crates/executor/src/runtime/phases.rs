@@ -1,0 +1,92 @@
+//! The order in which a plan runs, and why no site can wait for ever.
+//!
+//! Some operators take all of an input before they output anything: a join its build side, a sort, a window, a
+//! complete aggregate, a `With` its definition. Filling one of them is a *phase*, and so is sending the results.
+//! A phase runs the pipeline that ends in that sink, together with the pipelines that feed it through motions.
+//! Every site derives the same list of phases from the plan and goes through it alone. Nobody coordinates them:
+//! a site that is ahead simply waits for credit or for rows.
+//!
+//! # Why this cannot deadlock
+//!
+//! A worker waits only for rows or credit on a motion (or for the client). It never waits for memory, and holds no
+//! lock while it waits that a worker of another pipeline needs. Take the earliest phase that some site has not
+//! finished. Every site has either finished it, and owes it nothing, or is in it. Its motions form a tree.
+//!
+//! - A pipeline reads one motion at a time, from whichever sender has rows. So if a sender waits for credit, its
+//!   receiver has rows to read, and is itself waiting only to send, nearer the root. The root's sink never waits
+//!   on another site. If instead every receiver waits for rows, the leaves have credit, and they wait for nothing.
+//! - An ordered gather does wait for one particular sender. But ordered rows come from a sort that an earlier phase
+//!   filled, so that sender depends on none of the others. A load prefers one sender too, but only for a while.
+//! - `UNION ALL` reads its inputs one after another, and each site starts an input's senders when those of the input
+//!   before have finished. The argument above then holds for the earliest input that some site has not finished.
+//! - A `With` is written whole in its own phase, so its scans are leaves and cannot hold each other up.
+//! - A relay is one more pipeline of the tree, between a motion's two legs. It runs beside its site's senders.
+//! - Run-time filters are united at the end of their build's phase, up a tree of sites and then down it.
+//! - So is the news that a build side is empty everywhere. All sites then skip the same phases: those of its probe side.
+//! - A site that needs no more rows (a `LIMIT` is met, a build side is empty) drops its receivers, which hangs up,
+//!   so no sender waits for it. It still runs its own senders, for as long as any other site wants their rows.
+//!   Whatever has an `Insert` or `Delete` under it is never cut short: see [`Node::writes_when_read`].
+
+use std::collections::HashSet;
+
+use plan::physical::{Gang, Node, NodeId, Operator};
+use plan::{BreakerKind, Flow};
+
+pub struct Phase<'a> {
+    /// The rows that go into the sink.
+    pub input: &'a Node,
+    /// The sites that have the sink. Others may still take part, as senders.
+    pub gang: Gang,
+    pub sink: Sink<'a>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Sink<'a> {
+    /// The build side of this join.
+    Build(&'a Node),
+    /// This sort, window or complete aggregate.
+    Breaker(&'a Node, BreakerKind),
+    /// The definition of this `With`.
+    Spool(&'a Node),
+    Results,
+}
+
+/// All the phases of a statement.
+pub fn of_plan(root: &Node) -> Vec<Phase<'_>> {
+    let mut phases = before(root, Gang::Coordinator);
+    phases.push(Phase { input: root, gang: Gang::Coordinator, sink: Sink::Results });
+    phases
+}
+
+/// The phases that must be over before `node`, which `gang` runs, can output rows.
+pub fn before(node: &Node, gang: Gang) -> Vec<Phase<'_>> {
+    let mut phases = Vec::new();
+    collect(node, gang, &mut phases);
+    phases
+}
+
+fn collect<'a>(node: &'a Node, gang: Gang, phases: &mut Vec<Phase<'a>>) {
+    let filled = match node.operator.properties().flow {
+        Flow::HashJoin => Some(Phase { input: &node.inputs[1], gang, sink: Sink::Build(node) }),
+        Flow::Spool(sites) => Some(Phase { input: &node.inputs[0], gang: sites, sink: Sink::Spool(node) }),
+        Flow::Breaker(kind) => Some(Phase { input: &node.inputs[0], gang, sink: Sink::Breaker(node, kind) }),
+        Flow::Streaming | Flow::Recursive => None,
+    };
+    if let Some(phase) = filled {
+        collect(phase.input, phase.gang, phases);
+        phases.push(phase);
+    }
+    let below = if let Operator::Motion(motion) = &node.operator { motion.senders } else { gang };
+    node.streamed_inputs().iter().for_each(|input| collect(input, below, phases));
+}
+
+/// The nodes whose rows flow into an `Insert` without stopping on the way.
+pub fn loading(root: &Node) -> HashSet<NodeId> {
+    let (mut nodes, mut pending) = (HashSet::new(), Vec::new());
+    root.visit(&mut |node| pending.extend(matches!(node.operator, Operator::Insert { .. }).then_some(node)));
+    while let Some(node) = pending.pop() {
+        nodes.insert(node.id);
+        pending.extend(node.streamed_inputs());
+    }
+    nodes
+}
