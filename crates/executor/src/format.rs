@@ -10,7 +10,7 @@ use plan::physical::{NodeMetrics, Plan};
 use crate::job::{JobReport, LoadTally, Tuning};
 use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::progress::{JobProgress, ListJobs};
-use crate::{Job, LoadTally};
+use crate::{Job};
 
 model::formats! {
     struct Job {
