@@ -10,13 +10,12 @@ use std::borrow::Cow;
 
 use model::{Interval, Layout, Numeric, Result, SqlError, Type, Value};
 
-use crate::cell::{Cell, MAX_BATCH_BYTES, check_size};
-use crate::spelling::{text, without_padding};
-use crate::time::zone::Zone;
+use crate::padding::{missing_blanks, without_padding};
+use crate::vector::cell::{Cell, MAX_BATCH_BYTES, check_size};
 
 pub const MAX_ARRAY_BYTES: usize = MAX_BATCH_BYTES;
-/// The most by which an array grows when it is spelled: a NULL takes one byte, and `NULL,` five.
-pub(crate) const SPELLING_GROWTH: usize = 5;
+/// The most by which an array grows as text: a NULL takes one byte, and `NULL,` five.
+pub(crate) const TEXT_GROWTH: usize = 5;
 
 /// The tags are in this order so that a NULL sorts after any value.
 const PRESENT: u8 = 1;
@@ -50,9 +49,9 @@ pub(crate) fn other_lower_bound() -> SqlError {
 
 /// Adds an element, rounding it to its type and checking its range.
 pub(crate) fn push(cell: Cell, element: Type, array: &mut Vec<u8>) -> Result<()> {
-    // With its blanks, or a short array could be spelled in gigabytes.
-    let cell = if let (Cell::Text(_), Type::Char(Some(_))) = (&cell, element) {
-        text::to_string(&cell, element, &Zone::Utc).into()
+    // With its blanks, or a short array could take gigabytes as text.
+    let cell = if let (Cell::Text(text), Type::Char(Some(length))) = (&cell, element) {
+        format!("{text}{}", " ".repeat(missing_blanks(text, length as usize))).into()
     } else {
         cell
     };

@@ -6,6 +6,7 @@ use model::{Result, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::system::System;
+use crate::time::parse_datetime::Now;
 use crate::time::zone::Zone;
 use crate::{Sleep, Wanted};
 
@@ -50,6 +51,10 @@ impl Clock {
 
     /// What a clock on the session's wall showed when the transaction began.
     pub fn local_now(&self) -> i64 {
-        self.zone.to_local(self.transaction_start)
+        self.now().local()
+    }
+
+    pub fn now(&self) -> Now<'_> {
+        Now { zone: &self.zone, instant: self.transaction_start }
     }
 }

@@ -2,9 +2,9 @@
 
 use model::{Layout, Type, Value};
 
-use crate::cell::Cell;
-use crate::spelling::text;
 use crate::time::zone::Zone;
+use crate::value_formats::text;
+use crate::vector::cell::Cell;
 use crate::{ColumnId, CompareOp, Expr, is_lossless_cast};
 
 impl CompareOp {

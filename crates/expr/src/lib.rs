@@ -6,6 +6,9 @@
 //! Each function in `functions` is defined once, for one row, and that definition is its meaning. The few that
 //! dominate queries also have a kernel for whole arrays, which may decline any batch: when it meets an overflow, say.
 //! So kernels never word an error and never look at NULLs, and a test can hold each against its definition.
+//!
+//! The folders are layers, and each imports only from those after it: `eval`, `typing`, `functions`, `template` (the
+//! patterns of `to_char`), `value_formats` (text and binary), `vector`, `numeric` and `time`.
 
 /// An error with this SQLSTATE and message.
 macro_rules! error {
@@ -22,25 +25,28 @@ macro_rules! fail {
 
 mod aggregate;
 mod array;
-mod cell;
 mod context;
+mod errors;
 mod eval;
 mod explain;
 mod functions;
 mod interest;
 pub mod numeric;
+mod padding;
 mod periods;
 mod properties;
 mod reg;
 mod simplify;
 mod sleep;
-mod spelling;
 pub mod system;
 mod template;
 mod time;
 mod tree;
+mod type_properties;
 mod typing;
 mod unnest;
+mod value_formats;
+mod vector;
 
 pub use aggregate::{Aggregate, AggregateFunction, SortKey};
 pub use array::{MAX_ARRAY_BYTES, array_elements, array_value};
@@ -53,12 +59,13 @@ pub use numeric::fit as fit_numeric;
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};
 pub use simplify::simplify;
 pub use sleep::Sleep;
-pub use spelling::{Format, ValueReader, ValueWriter};
 pub use time::zone::check_time_zone;
 pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
+pub use type_properties::{is_lossless_cast, needs_key};
 pub use typing::{
     Coercion, array_type, call, coerce, common_type, compare, compare_any, empty_array, fixed_scale, in_list, inquire,
-    is_lossless_cast, key_of, needs_key, number_literal, unify,
+    key_of, number_literal, unify,
 };
 pub use unnest::Unnester;
+pub use value_formats::{Format, ValueReader, ValueWriter};

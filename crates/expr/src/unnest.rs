@@ -4,7 +4,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryArray};
 use model::{Result, Type};
 
 use crate::array::{self, Elements, element_of};
-use crate::cell::{Builder, Cell};
+use crate::vector::cell::{Builder, Cell};
 
 pub struct Unnester {
     arrays: BinaryArray,

@@ -13,8 +13,9 @@ use arrow::compute::FilterBuilder;
 use model::copying::take;
 use model::{Result, Rule};
 
-use super::merge::merge;
-use super::{Datum, Input, Kind, Node};
+use super::{Input, Kind, Node};
+use crate::vector::Datum;
+use crate::vector::merge::merge;
 
 type Run = fn(&Node, &Input) -> Result<Datum>;
 

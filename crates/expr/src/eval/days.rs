@@ -14,11 +14,12 @@ use model::{Result, Rule, Type, Value};
 use parking_lot::Mutex;
 
 use super::dictionary::{MAX_TABLE_BYTES, Table};
-use super::vector::array_of;
-use super::{Datum, Input, Node};
+use super::{Input, Node};
 use crate::functions::{Meaning, Overload, resolved};
 use crate::time::DATES;
 use crate::time::unit::Unit;
+use crate::vector::Datum;
+use crate::vector::loops::array_of;
 use crate::{Column, ColumnId, Expr};
 
 /// Stands for the date in its function, which reads nothing else.

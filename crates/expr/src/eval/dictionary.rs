@@ -15,11 +15,12 @@ use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Layout, Result, Rule, Type, Value};
 use parking_lot::Mutex;
 
-use super::merge::merge;
-use super::vector::{test_each, values};
-use super::{Datum, Input, Node};
+use super::{Input, Node};
 use crate::Expr;
-use crate::cell::{MAX_BATCH_BYTES, check_size};
+use crate::vector::Datum;
+use crate::vector::cell::{MAX_BATCH_BYTES, check_size};
+use crate::vector::loops::{test_each, values};
+use crate::vector::merge::merge;
 
 /// About one for each worker that may share the evaluator.
 const REMEMBERED_DICTIONARIES: usize = 8;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use model::{Result, Type, Value};
 
-use super::Datum;
-use crate::cell::check_size;
 use crate::system::{System, SystemFunction};
+use crate::vector::Datum;
+use crate::vector::cell::check_size;
 
 pub(super) struct Inquiry {
     pub system: Arc<dyn System>,

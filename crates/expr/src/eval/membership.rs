@@ -7,10 +7,11 @@ use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use hashbrown::HashSet;
 use model::{Layout, Result, Type, Value};
 
-use super::comparison::compare;
-use super::vector::{Native, values};
-use super::{Datum, Input, Node, all_or_none};
-use crate::cell::View;
+use super::{Input, Node};
+use crate::vector::cell::View;
+use crate::vector::comparison::compare;
+use crate::vector::loops::{Native, values};
+use crate::vector::{Datum, all_or_none};
 use crate::{CompareOp, Expr};
 
 /// A vectorised comparison takes about a twelfth of the time of a look-up.

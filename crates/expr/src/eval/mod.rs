@@ -7,15 +7,10 @@
 //! and a row that a CASE or an earlier conjunct turned away is none of a branch's business (see `branch`).
 
 mod branch;
-pub mod call;
-pub mod comparison;
-mod datum;
 mod days;
 mod dictionary;
 mod inquiry;
 mod membership;
-pub mod merge;
-pub mod vector;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,16 +21,15 @@ use arrow::compute;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, Result, Rule, Rules, SqlError, Type, Value};
 
-use self::call::Call;
-pub use self::datum::Datum;
-use self::datum::all_or_none;
 use self::days::PerDay;
 use self::dictionary::PerValue;
 use self::inquiry::Inquiry;
 use self::membership::Set;
-use crate::cell::check_size;
 use crate::context::Clock;
+use crate::functions::call::Call;
 use crate::functions::{self, cast};
+use crate::vector::cell::check_size;
+use crate::vector::{Datum, all_or_none, comparison};
 use crate::{Coercion, ColumnId, CompareOp, Context, Expr, coerce, inquire};
 
 /// An expression made ready for batches. It is `Send + Sync`, so workers share one.

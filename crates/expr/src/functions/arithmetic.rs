@@ -4,13 +4,14 @@ use arrow::array::ArrayRef;
 use model::Type::{Float4, Float8, Int2, Int4, Int8};
 use model::{Layout, Result, Type, Value};
 
+use super::call::{Call, Row};
 use super::{Overload, function, ok};
 use crate::Expr;
-use crate::cell::{Cell, out_of_range};
-use crate::eval::Datum;
-use crate::eval::call::{Call, Row};
-use crate::eval::vector::{map, values, zip};
+use crate::errors::out_of_range;
 use crate::numeric::division_by_zero;
+use crate::vector::Datum;
+use crate::vector::cell::Cell;
+use crate::vector::loops::{map, values, zip};
 
 /// Each operator, for each of the integer types.
 macro_rules! with_integer_operators {

@@ -6,12 +6,12 @@ use hashbrown::HashSet;
 use model::Type::{Bool, Bytea, Int4, Int8, Text};
 use model::{Result, Type};
 
+use super::call::Row;
 use super::{ANY, ANY_ARRAY, Overload, function, ok};
 use crate::array::{self, Elements, element_of, is_null};
-use crate::cell::{Cell, check_size};
-use crate::eval::call::Row;
-use crate::spelling::array::numbered_fields;
-use crate::spelling::text;
+use crate::value_formats::array::numbered_fields;
+use crate::value_formats::text;
+use crate::vector::cell::{Cell, check_size};
 use crate::{CompareOp, Expr};
 
 pub const FUNCTIONS: &[Overload] = &[

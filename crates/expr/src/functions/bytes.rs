@@ -7,12 +7,12 @@ use model::Type::{Bytea, Int4, Int8, Text, Uuid};
 use model::{Result, SqlError};
 use sha2::{Digest, Sha224, Sha256, Sha384, Sha512};
 
+use super::call::Row;
 use super::string::span;
 use super::{Overload, function, ok};
 use crate::ValueReader;
-use crate::cell::{Cell, check_size};
-use crate::eval::call::Row;
-use crate::spelling::text::{read_escaped, read_hex, write_hex};
+use crate::value_formats::text::{read_escaped, read_hex, write_hex};
+use crate::vector::cell::{Cell, check_size};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("||", &[Bytea, Bytea], Bytea, |r| {

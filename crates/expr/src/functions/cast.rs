@@ -3,19 +3,21 @@
 use arrow::array::ArrayRef;
 use model::{Interval, Layout, Numeric, Result, Type};
 
+use super::call::Call;
 use super::decimal::by_numerics;
 use super::string::build_text;
 use super::{ANY, Overload, function, ok};
 use crate::array::{self, Elements};
-use crate::cell::{Cell, View, out_of_range};
 use crate::context::Clock;
-use crate::eval::Datum;
-use crate::eval::call::Call;
-use crate::eval::vector::map;
+use crate::errors::out_of_range;
 use crate::numeric::digits::{self, EXACT_FLOAT_INTEGER, EXACT_FLOAT_SCALE};
 use crate::numeric::{self, Rounding, divide_rounding, pow10, product};
-use crate::spelling::{fit_text, internal_char, text, without_padding};
+use crate::padding::without_padding;
 use crate::time::{self, DAY};
+use crate::value_formats::{fit_text, internal_char, text};
+use crate::vector::Datum;
+use crate::vector::cell::{Cell, View};
+use crate::vector::loops::map;
 use crate::{is_lossless_cast, reg};
 
 pub const EXPLICIT: Overload =
@@ -98,7 +100,7 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
         (Cell::Int(value), Decimal { .. } | Numeric) => ok(numeric::from_int(value)),
         (Cell::Int(micros), Interval) => ok(model::Interval { micros, ..Default::default() }),
         (Cell::Int(value), Date | Time | Timestamp | TimestampTz) if from != to => {
-            convert_moment(value, from, to, clock)
+            convert_datetime(value, from, to, clock)
         }
         (Cell::Float(value), Int2 | Int4 | Int8) => match value.round_ties_even() {
             whole if whole >= i64::MIN as f64 && whole < i64::MAX as f64 => ok(whole as i64),
@@ -125,7 +127,7 @@ fn to_oid(value: i64, from: Type) -> Result<u32> {
     }
 }
 
-fn convert_moment(value: i64, from: Type, to: Type, clock: &Clock) -> Result<Cell<'static>> {
+fn convert_datetime(value: i64, from: Type, to: Type, clock: &Clock) -> Result<Cell<'static>> {
     let local = match from {
         Type::Date => time::date_to_timestamp(value)?,
         Type::TimestampTz => clock.zone.to_local(value),

@@ -5,14 +5,14 @@ use std::cmp::Ordering;
 use arrow::array::{ArrayRef, BooleanArray};
 use model::{Result, SqlError, SqlState, Type, Value};
 
+use super::call::{Call, Row};
 use super::{ANY, Meaning, Overload, function, ok};
 use crate::array::{self, Elements};
-use crate::cell::Cell;
-use crate::eval::Datum;
-use crate::eval::call::{Call, Row};
-use crate::eval::comparison::compare;
-use crate::eval::merge::merge;
-use crate::spelling::without_padding;
+use crate::padding::without_padding;
+use crate::vector::Datum;
+use crate::vector::cell::Cell;
+use crate::vector::comparison::compare;
+use crate::vector::merge::merge;
 use crate::{CompareOp, Expr, needs_key};
 
 pub const FUNCTIONS: &[Overload] = &[

@@ -7,17 +7,17 @@ use arrow::datatypes::IntervalMonthDayNano;
 use model::Result;
 use model::Type::{Bool, Date, Float8, Int4, Interval, Text, Time, Timestamp, TimestampTz};
 
+use super::call::{Call, Row};
 use super::cast::midnights;
 use super::{Overload, function, ok};
-use crate::cell::Cell;
-use crate::eval::Datum;
-use crate::eval::call::{Call, Row};
-use crate::eval::vector::{values, zip};
 use crate::numeric::division_by_zero;
 use crate::time::calendar::Civil;
 use crate::time::interval::{self, add_to, negate};
 use crate::time::zone::Zone;
 use crate::time::*;
+use crate::vector::Datum;
+use crate::vector::cell::Cell;
+use crate::vector::loops::{values, zip};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("pg_sleep", &[model::Type::Float8], model::Type::Void, |r| match &r.call.clock.sleep {
@@ -161,35 +161,37 @@ fn shifted(r: Row, position: usize, by: model::Interval) -> Result<Cell> {
 }
 
 fn later(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
-    shift_moments(call, args, 1)
+    shift_timestamps(call, args, 1)
 }
 
 fn earlier(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
-    shift_moments(call, args, -1)
+    shift_timestamps(call, args, -1)
 }
 
-/// Handles moments far from the ends of time, on a clock that never changes.
-fn shift_moments(call: &Call, args: &[Datum], sign: i64) -> Option<ArrayRef> {
+/// Handles timestamps far from the ends of time, on a clock that never changes.
+fn shift_timestamps(call: &Call, args: &[Datum], sign: i64) -> Option<ArrayRef> {
     const NEAR: u64 = TIMESTAMPS.start.unsigned_abs() / 3;
     const NEAR_MONTHS: u32 = 1200;
-    let mut moments = match call.argument_types[0] {
+    let mut timestamps = match call.argument_types[0] {
         Date => args[0].with_array(midnights(&args[0])?),
         TimestampTz if call.clock.zone.fixed_offset() != Some(0) => return None,
         _ => args[0].clone(),
     };
     if values::<IntervalMonthDayNano>(&args[1]).iter().any(|&by| model::Interval::unpack(by).months != 0) {
-        moments =
-            Datum::rows(zip(&moments, &args[1], |at: i64, by: IntervalMonthDayNano| {
-                match model::Interval::unpack(by).months {
+        timestamps =
+            Datum::rows(zip(
+                &timestamps,
+                &args[1],
+                |at: i64, by: IntervalMonthDayNano| match model::Interval::unpack(by).months {
                     months if at.unsigned_abs() > NEAR || months.unsigned_abs() > NEAR_MONTHS => (0, true),
                     months => {
                         let date = Civil::of(at.div_euclid(DAY)).plus_months(sign * i64::from(months));
                         (date.days() * DAY + at.rem_euclid(DAY), false)
                     }
-                }
-            })?);
+                },
+            )?);
     }
-    zip(&moments, &args[1], |at: i64, by: IntervalMonthDayNano| {
+    zip(&timestamps, &args[1], |at: i64, by: IntervalMonthDayNano| {
         let by = model::Interval::unpack(by);
         let length = i64::from(by.days).wrapping_mul(DAY).wrapping_add(by.micros);
         let is_far = at.unsigned_abs().max(by.micros.unsigned_abs()) > NEAR

@@ -9,14 +9,14 @@ use arrow::datatypes::i256;
 use model::Type::{Decimal, Int4, Numeric};
 use model::{Layout, Result, Type, Value};
 
+use super::call::{Call, Row};
 use super::cast::{self, fixed_scale_of};
 use super::{MEAN, Meaning, Overload, function, ok};
 use crate::Expr;
-use crate::cell::{Cell, View};
-use crate::eval::Datum;
-use crate::eval::call::{Call, Row};
-use crate::eval::vector::{array_of, either_null, map, values, zip};
 use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round};
+use crate::vector::Datum;
+use crate::vector::cell::{Cell, View};
+use crate::vector::loops::{array_of, either_null, map, values, zip};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("+", &[Numeric, Numeric], Numeric, |r| ok(numeric::add(r.numeric(0), r.numeric(1))?))

@@ -6,17 +6,17 @@ use model::Type::{Date, Decimal, Float8, Interval, Numeric, Text, Time, Timestam
 use model::{Result, Type, Value};
 
 use super::Meaning::{CalendarField, PeriodStart};
+use super::call::{Call, Row};
 use super::datetime::zone_at;
 use super::{Overload, function, ok};
-use crate::cell::Cell;
-use crate::eval::Datum;
-use crate::eval::call::{Call, Row};
-use crate::eval::vector::map;
 use crate::numeric::digits::to_float;
 use crate::time::calendar::{self, Civil, historical_year};
 use crate::time::unit::Unit;
 use crate::time::zone::Zone;
 use crate::time::*;
+use crate::vector::Datum;
+use crate::vector::cell::Cell;
+use crate::vector::loops::map;
 use crate::{Expr, numeric};
 
 pub const FUNCTIONS: &[Overload] = &[

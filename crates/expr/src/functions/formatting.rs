@@ -3,15 +3,15 @@
 use model::Result;
 use model::Type::{Date, Float4, Float8, Int4, Int8, Interval, Numeric, Text, Timestamp, TimestampTz};
 
+use super::call::{Compiled, Row};
 use super::string::spelled;
 use super::{ANY, Overload, function, ok};
-use crate::cell::{Cell, check_size};
-use crate::eval::call::{Compiled, Row};
 use crate::numeric::{Rounding, divide_rounding, round};
-use crate::template::moment::{Fields, Template};
-use crate::template::{number, read_moment};
+use crate::template::datetime::{Fields, Template};
+use crate::template::{number, read_datetime};
 use crate::time::zone::Zone;
 use crate::time::{self, checked_date};
+use crate::vector::cell::{Cell, check_size};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("to_char", &[Timestamp, Text], Text, |r| timestamp_to_char(r, None)),
@@ -20,11 +20,13 @@ pub const FUNCTIONS: &[Overload] = &[
         "" => Ok(Cell::Null),
         _ => ok(template(r)?.write(&Fields::of_interval(r.interval(0)))?),
     }),
-    function("to_date", &[Text, Text], Date, |r| ok(checked_date(read_moment::read(r.text(0), &*template(r)?)?.days)?)),
+    function("to_date", &[Text, Text], Date, |r| {
+        ok(checked_date(read_datetime::read(r.text(0), &*template(r)?)?.days)?)
+    }),
     function("to_timestamp", &[Text, Text], TimestampTz, |r| {
-        let moment = read_moment::read(r.text(0), &*template(r)?)?;
-        let zone = moment.offset.map_or_else(|| r.zone().clone(), Zone::Fixed);
-        ok(time::round_to_places(zone.instant_on(moment.days, moment.time)?, moment.places, time::POSTGRES_EPOCH))
+        let datetime = read_datetime::read(r.text(0), &*template(r)?)?;
+        let zone = datetime.offset.map_or_else(|| r.zone().clone(), Zone::Fixed);
+        ok(time::round_to_places(zone.instant_on(datetime.days, datetime.time)?, datetime.places, time::POSTGRES_EPOCH))
     }),
     function("to_char", &[Int4, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int4)?)),
     function("to_char", &[Int8, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int8)?)),

@@ -3,12 +3,12 @@
 use model::Type::Json;
 use model::{Result, Type};
 
+use super::call::Row;
 use super::{ANY, Overload, function, ok};
 use crate::array::Elements;
-use crate::cell::{Cell, check_size};
-use crate::eval::call::Row;
-use crate::spelling::text;
 use crate::time::zone::Zone;
+use crate::value_formats::text;
+use crate::vector::cell::{Cell, check_size};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("to_json", &[ANY], Json, |r| ok(value(r.cell(0), r.ty(0), r.zone())?)),

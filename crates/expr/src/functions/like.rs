@@ -13,12 +13,12 @@ use memchr::memmem::Finder;
 use model::Result;
 use model::Type::{Bool, Char, Text};
 
+use super::call::{Call, Row};
 use super::string::check_work;
 use super::{Overload, function, ok};
-use crate::cell::Cell;
-use crate::eval::Datum;
-use crate::eval::call::{Call, Row};
-use crate::eval::vector::either_null;
+use crate::vector::Datum;
+use crate::vector::cell::Cell;
+use crate::vector::loops::either_null;
 
 pub const FUNCTIONS: &[Overload] = &[
     function("~~ like", &[Text, Text], Bool, |r| ok(like(r, false)?)).kernel(|c, a| like_all(c, a, false)).infallible(),

@@ -7,12 +7,13 @@ use model::Result;
 use model::Type::{Float4, Float8, Int4, Int8, Numeric};
 
 use super::arithmetic::{checked, checked_float};
+use super::call::Row;
 use super::{Overload, function, ok};
-use crate::cell::{Cell, out_of_range};
-use crate::eval::Datum;
-use crate::eval::call::Row;
-use crate::eval::vector::map;
+use crate::errors::out_of_range;
 use crate::numeric::{self, from_int, transcendental};
+use crate::vector::Datum;
+use crate::vector::cell::Cell;
+use crate::vector::loops::map;
 
 pub const FUNCTIONS: &[Overload] = &[
     function("round", &[Float8], Float8, |r| ok(r.float(0).round_ties_even()))

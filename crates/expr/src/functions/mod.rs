@@ -6,6 +6,7 @@
 mod arithmetic;
 mod array;
 mod bytes;
+pub(crate) mod call;
 pub(crate) mod cast;
 mod conditional;
 mod datetime;
@@ -26,13 +27,13 @@ use hashbrown::HashMap;
 use memory::Global;
 use model::{Element, Result, Type, Value};
 
+use self::call::{Call, Row};
 pub(crate) use self::fields::start_of;
 pub use self::formatting::quote_identifier;
 use crate::Expr;
-use crate::cell::Cell;
-use crate::eval::Datum;
-use crate::eval::call::{Call, Row};
 use crate::system::Signature;
+use crate::vector::Datum;
+use crate::vector::cell::Cell;
 
 const FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
@@ -73,9 +74,9 @@ type Proof = fn(&[Expr], Type) -> bool;
 /// What rules and estimates may assume of a function, beyond its signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Meaning {
-    /// Takes a unit and a moment, and gives the start of the moment's period of that unit.
+    /// Takes a unit and a timestamp, and gives the start of the timestamp's period of that unit.
     PeriodStart,
-    /// Takes a unit and a moment, and gives that field of the moment.
+    /// Takes a unit and a timestamp, and gives that field of the timestamp.
     CalendarField,
     /// Divides a sum by the number of its terms.
     Average,

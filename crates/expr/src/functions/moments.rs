@@ -14,11 +14,11 @@ use model::Type::{Bytea, Float8, Int4};
 use model::{Result, SqlError};
 
 use super::arithmetic::checked_float;
+use super::call::Row;
 use super::{Overload, function, ok};
-use crate::cell::Cell;
-use crate::eval::Datum;
-use crate::eval::call::Row;
-use crate::eval::vector::{either_null, values};
+use crate::vector::Datum;
+use crate::vector::cell::Cell;
+use crate::vector::loops::{either_null, values};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("(moments)", &[Float8, Float8], Bytea, |r| ok(Moments::of(r.float(0), r.float(1)).to_bytes().to_vec()))

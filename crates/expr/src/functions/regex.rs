@@ -16,15 +16,15 @@ use regex_automata::meta::Regex;
 use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
 
+use super::call::{Call, Compiled, Row};
 use super::like::{negated, subject};
 use super::regex_dialect::{Dialect, from_similar, invalid, pop};
 use super::string::split;
 use super::submatch::{Part, Subject};
 use super::{Overload, function, ok};
 use crate::array;
-use crate::cell::{Cell, check_size};
-use crate::eval::Datum;
-use crate::eval::call::{Call, Compiled, Row};
+use crate::vector::Datum;
+use crate::vector::cell::{Cell, check_size};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("~", &[Text, Text], Bool, |r| ok(is_match(r, "")?)).kernel(|call, args| match_all(call, args, "")),

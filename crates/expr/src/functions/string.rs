@@ -7,12 +7,12 @@ use arrow::buffer::NullBuffer;
 use model::Result;
 use model::Type::{Bool, Int4, Text};
 
+use super::call::{Call, Row};
 use super::like::subject;
 use super::{ANY, Overload, function, ok};
-use crate::cell::{Builder, Cell, check_size};
-use crate::eval::Datum;
-use crate::eval::call::{Call, Row};
-use crate::spelling::text;
+use crate::value_formats::text;
+use crate::vector::Datum;
+use crate::vector::cell::{Builder, Cell, check_size};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("|| textcat", &[Text, Text], Text, |r| {

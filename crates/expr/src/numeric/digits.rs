@@ -3,7 +3,7 @@
 use model::{Numeric, Result, SqlError, Type};
 
 use super::{MAX_DIGITS, fits, overflow, pow10};
-use crate::spelling::text::invalid_syntax;
+use crate::errors::invalid_syntax;
 
 /// Reads `-12.5e3` and the like. Places beyond `max_scale` are rounded off; without one, all must fit.
 pub fn parse(text: &str, max_scale: Option<u8>) -> Result<Numeric> {

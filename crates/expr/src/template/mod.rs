@@ -1,8 +1,8 @@
 //! The templates of `to_char`, `to_date`, `to_timestamp` and `to_number`, in the C locale.
 
-pub mod moment;
+pub mod datetime;
 pub mod number;
-pub mod read_moment;
+pub mod read_datetime;
 
 use model::Result;
 

@@ -6,9 +6,10 @@ use std::str::Chars;
 use model::{Numeric, Result, SqlError, Type};
 
 use super::{check_length, ordinal_suffix, roman, take_keyword, take_literal};
-use crate::cell::{Cell, out_of_range};
+use crate::errors::out_of_range;
 use crate::numeric::transcendental::power;
 use crate::numeric::{self, MAX_DIGITS, Rounding, digits, pow10};
+use crate::vector::cell::Cell;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Mark {

@@ -5,8 +5,8 @@
 
 pub mod calendar;
 pub mod interval;
+pub mod parse_datetime;
 pub mod parse_interval;
-pub mod parse_moment;
 pub mod tokens;
 pub mod unit;
 pub mod zone;

@@ -92,7 +92,7 @@ fn take_letters<'a>(rest: &mut &'a str) -> Token<'a> {
     let is_compound = match rest.as_bytes().get(end) {
         Some(b'-' | b'/' | b'.') => true,
         // `est5edt` is one token, but `t0405` and `j2451187` are two.
-        Some(b'+' | b'0'..=b'9') => !super::parse_moment::is_keyword(&rest[..end]),
+        Some(b'+' | b'0'..=b'9') => !super::parse_datetime::is_keyword(&rest[..end]),
         _ => false,
     };
     if is_compound {

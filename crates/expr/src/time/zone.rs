@@ -187,7 +187,7 @@ fn posix_offset(rule: &str) -> Option<(&str, i64)> {
 }
 
 /// `+05`, `-03:30`, or with seconds if it has any.
-pub fn spell_offset(offset: i64) -> String {
+pub fn format_offset(offset: i64) -> String {
     let (sign, seconds) = (if offset < 0 { '-' } else { '+' }, offset.abs() / SECOND);
     match (seconds / 3600, seconds / 60 % 60, seconds % 60) {
         (hours, 0, 0) => format!("{sign}{hours:02}"),
@@ -201,7 +201,7 @@ pub fn check_time_zone(name: &str) -> Result<String> {
     let spelling = match name.parse::<f64>() {
         Ok(hours) if hours.abs() <= 24.0 => {
             let east = (hours * 3600.0) as i64 * SECOND;
-            format!("<{}>{}", spell_offset(east), spell_offset(-east))
+            format!("<{}>{}", format_offset(east), format_offset(-east))
         }
         _ => name.to_ascii_uppercase(),
     };

@@ -1,48 +1,20 @@
 //! Which casts are allowed where, and the type on which several expressions meet.
 
-use model::{Layout, Registry, Result, SqlError, SqlState, Type, Value};
+use model::{Registry, Result, SqlError, SqlState, Type, Value};
 
-use super::scale::{self, digits, fixed_scale};
-use crate::cell::Cell;
+use super::scale::{self, fixed_scale};
+use crate::Expr;
 use crate::context::Clock;
 use crate::functions::cast;
-use crate::time::parse_moment::mentions_present;
-use crate::{Expr, array};
+use crate::time::parse_datetime::mentions_present;
+use crate::type_properties::{Category, classify, digits, needs_key};
+use crate::vector::cell::Cell;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Coercion {
     Implicit,
     Assignment,
     Explicit,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Category {
-    Number,
-    String,
-    Moment,
-    Identifier,
-    Other(Type),
-}
-
-/// A type's category, and its rank there. A value converts implicitly to any higher rank.
-pub(super) fn classify(ty: Type) -> (Category, u8) {
-    match ty {
-        Type::Int2 => (Category::Number, 0),
-        Type::Int4 => (Category::Number, 1),
-        Type::Int8 => (Category::Number, 2),
-        Type::Decimal { .. } | Type::Numeric => (Category::Number, 3),
-        Type::Float4 => (Category::Number, 4),
-        Type::Float8 => (Category::Number, 5),
-        Type::InternalChar => (Category::String, 0),
-        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => (Category::String, 1),
-        Type::Reg(_) => (Category::Identifier, 0),
-        Type::Oid => (Category::Identifier, 1),
-        Type::Date => (Category::Moment, 0),
-        Type::Timestamp => (Category::Moment, 1),
-        Type::TimestampTz => (Category::Moment, 2),
-        other => (Category::Other(other), 0),
-    }
 }
 
 /// The weakest kind of place in which the cast is allowed.
@@ -64,21 +36,6 @@ pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
         (Type::Timestamp | Type::TimestampTz | Type::Interval, Type::Time) => Some(Coercion::Assignment),
         (Type::Int4, Type::Bool) | (Type::Bool, Type::Int4) => Some(Coercion::Explicit),
         _ => (from_category == Category::String).then_some(Coercion::Explicit),
-    }
-}
-
-/// Whether every value survives the cast, which therefore cannot fail and keeps equality and order.
-pub fn is_lossless_cast(from: Type, to: Type) -> bool {
-    match (from, to) {
-        _ if from == to => true,
-        _ if to.is_integer() && from.is_integer() => classify(from).1 <= classify(to).1,
-        (_, Type::Decimal { .. }) => digits(from).zip(digits(to)).is_some_and(|(a, b)| a.0 <= b.0 && a.1 <= b.1),
-        (_, Type::Numeric) => from.is_exact_number(),
-        (Type::Int2 | Type::Int4 | Type::Float4, Type::Float8) => true,
-        (Type::Char(None), _) => false,
-        (_, Type::Text | Type::Varchar(None)) => from.layout() == Layout::Text,
-        (Type::Varchar(Some(a)) | Type::Char(Some(a)), Type::Varchar(Some(b))) => a <= b,
-        _ => false,
     }
 }
 
@@ -131,12 +88,6 @@ pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
     Ok(if input.ty() == to { input } else { Expr::Cast { input: Box::new(input), to, explicit } })
 }
 
-/// Whether equal values may be held differently in a way that operators cannot allow for: by the blanks that pad
-/// them, or by the form of their elements.
-pub fn needs_key(ty: Type) -> bool {
-    ty == Type::Char(None) || ty.element().is_some_and(array::is_loose)
-}
-
 /// What to compare, group or sort by in place of a value: itself, unless it [`needs_key`].
 pub fn key_of(expr: Expr) -> Expr {
     match expr.ty() {
@@ -148,10 +99,10 @@ pub fn key_of(expr: Expr) -> Expr {
 
 fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {
     let (from, to) = (from.element().unwrap_or(from), to.element().unwrap_or(to));
-    let is_moment = matches!(to, Type::Date | Type::Time | Type::Timestamp);
+    let is_datetime = matches!(to, Type::Date | Type::Time | Type::Timestamp);
     matches!(from, Type::TimestampTz | Type::Numbered(_))
         || matches!(to, Type::TimestampTz | Type::Reg(_))
-        || is_moment && matches!(value, Value::Text(text) if mentions_present(text))
+        || is_datetime && matches!(value, Value::Text(text) if mentions_present(text))
 }
 
 pub(super) fn meet(a: Type, b: Type) -> Option<Type> {

@@ -5,14 +5,15 @@
 
 use model::{Result, Rule, Rules, Type, Value};
 
-use super::coercion::{Category, classify, key_of, meet};
+use super::coercion::{key_of, meet};
 use super::overload::no_such_operator;
 use super::scale::{self, covering};
-use super::{Coercion, coerce, is_lossless_cast};
-use crate::cell::Cell;
+use super::{Coercion, coerce};
 use crate::functions::cast::fixed_scale_of;
 use crate::numeric::{self, Rounding};
 use crate::time::{self, DAY};
+use crate::type_properties::{Category, classify, is_lossless_cast};
+use crate::vector::cell::Cell;
 use crate::{CompareOp, Expr};
 
 /// Coerces both sides to one type, in which they compare exactly as PostgreSQL's operator would.

@@ -11,7 +11,7 @@ mod overload;
 mod scale;
 
 pub use array::{array_type, compare_any, empty_array};
-pub use coercion::{Coercion, coerce, common_type, is_lossless_cast, key_of, needs_key, unify};
+pub use coercion::{Coercion, coerce, common_type, key_of, unify};
 pub(crate) use comparison::bare_operand;
 pub use comparison::{compare, in_list};
 pub use inquiry::inquire;

@@ -2,9 +2,10 @@
 
 use model::{Result, SqlError, SqlState, Type, Value};
 
-use super::coercion::{Category, classify, required};
+use super::coercion::required;
 use super::{Coercion, array, coerce, comparison, fixed_scale, key_of, scale, unify};
 use crate::functions::{ANY, Overload, family, is_known_but_absent, overloads};
+use crate::type_properties::{Category, classify};
 use crate::{CompareOp, Expr};
 
 /// Rounding to this many places makes zero of whatever `(zero_if_tiny)` does.

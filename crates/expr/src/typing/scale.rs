@@ -8,6 +8,7 @@ use model::{Numeric, Result, SqlState, Type, Value};
 use super::{Coercion, call, coerce};
 use crate::Expr;
 use crate::numeric::{MAX_DIGITS, digit_count, digits::parse};
+use crate::type_properties::digits;
 
 /// A number as SQL spells it: `integer`, `bigint` or a `Decimal` just wide enough.
 pub fn number_literal(text: &str) -> Result<Expr> {
@@ -31,17 +32,6 @@ pub fn number_literal(text: &str) -> Result<Expr> {
 fn decimal_literal(Numeric { mantissa, scale, .. }: Numeric) -> Expr {
     let precision = (digit_count(mantissa) as u8).max(scale).max(1);
     Expr::Literal(Value::Int(mantissa), Type::Decimal { precision, scale })
-}
-
-/// The most digits that an integer or a `Decimal` has before the point, and those it has after.
-pub(super) fn digits(ty: Type) -> Option<(u8, u8)> {
-    match ty {
-        Type::Int2 => Some((5, 0)),
-        Type::Int4 => Some((10, 0)),
-        Type::Int8 => Some((19, 0)),
-        Type::Decimal { precision, scale } => Some((precision.saturating_sub(scale), scale)),
-        _ => None,
-    }
 }
 
 pub(super) fn decimal(whole: u8, scale: u8) -> Option<Type> {

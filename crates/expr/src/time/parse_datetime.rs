@@ -9,18 +9,30 @@ use super::calendar::{Civil, DAY_NAMES, MONTH_NAMES, days_from_civil};
 use super::tokens::{self, Flaw, Token, fraction_micros, take, tokens};
 use super::zone::Zone;
 use super::*;
-use crate::context::Clock;
 
 /// As in `y2001m02d04`, which PostgreSQL 16 no longer reads either.
 const FIELD_LABELS: [&str; 10] = ["y", "m", "d", "h", "mm", "s", "dow", "doy", "isodow", "isoyear"];
 const OTHER_KEYWORDS: &str =
     "ad allballs am at bc dst epoch infinity -infinity j jd julian now on pm t today tomorrow yesterday";
 
+/// What `now` and `today` mean, and the zone of a text that names none.
+#[derive(Clone, Copy)]
+pub struct Now<'a> {
+    pub zone: &'a Zone,
+    pub instant: i64,
+}
+
+impl Now<'_> {
+    pub fn local(self) -> i64 {
+        self.zone.to_local(self.instant)
+    }
+}
+
 /// Reads a value of one of the four types.
-pub fn parse(text: &str, ty: Type, clock: &Clock) -> Result<i64> {
+pub fn parse(text: &str, ty: Type, now: Now) -> Result<i64> {
     let lower = text.to_ascii_lowercase();
     let fields = Fields { is_time_only: ty == Type::Time, ..Fields::default() };
-    match tokens(&lower).and_then(|tokens| fields.read(&tokens, clock)?.value(ty, clock)) {
+    match tokens(&lower).and_then(|tokens| fields.read(&tokens, now)?.value(ty, now)) {
         Ok(value) => Ok(value),
         Err(Flaw::Syntax) => {
             let name = ty.to_string().replace(" without time zone", "");
@@ -112,7 +124,7 @@ fn unsupported(what: &str) -> Flaw {
 }
 
 impl Fields {
-    fn read(mut self, tokens: &[Token], clock: &Clock) -> Result<Self, Flaw> {
+    fn read(mut self, tokens: &[Token], now: Now) -> Result<Self, Flaw> {
         let ends_with_compound = matches!(tokens, [_, .., Token::Compound(_)]);
         for (position, &token) in tokens.iter().enumerate() {
             let next = tokens.get(position + 1);
@@ -138,7 +150,7 @@ impl Fields {
                     }
                     self.label = Some(Label::Time);
                 }
-                Token::Word(word) => self.read_word(word, clock)?,
+                Token::Word(word) => self.read_word(word, now)?,
             }
         }
         Ok(self)
@@ -290,7 +302,7 @@ impl Fields {
         if self.is_time_only && (minutes > 59 || seconds > 60) { Err(Flaw::Range) } else { Ok(()) }
     }
 
-    fn read_word(&mut self, word: &str, clock: &Clock) -> Result<(), Flaw> {
+    fn read_word(&mut self, word: &str, now: Now) -> Result<(), Flaw> {
         match word {
             "at" | "on" => Ok(()),
             "am" | "pm" => set(&mut self.is_afternoon, word == "pm"),
@@ -304,11 +316,11 @@ impl Fields {
                 self.set_time(0)?;
                 set(&mut self.zone, Zone::Utc)
             }
-            "now" if self.is_time_only => self.set_time(clock.local_now().rem_euclid(DAY)),
+            "now" if self.is_time_only => self.set_time(now.local().rem_euclid(DAY)),
             "dst" => Err(unsupported("the word DST in a time")),
             _ if FIELD_LABELS.contains(&word) => Err(unsupported("labelling the fields of a date")),
             _ if is_keyword(word) && self.is_time_only => Err(Flaw::Syntax),
-            _ if is_keyword(word) => self.read_date_word(word, clock),
+            _ if is_keyword(word) => self.read_date_word(word, now),
             _ => {
                 let abbreviated = Zone::abbreviated(word);
                 self.is_zone_named = abbreviated.is_none();
@@ -317,7 +329,7 @@ impl Fields {
         }
     }
 
-    fn read_date_word(&mut self, word: &str, clock: &Clock) -> Result<(), Flaw> {
+    fn read_date_word(&mut self, word: &str, now: Now) -> Result<(), Flaw> {
         if let Some(position) = position_of(word, &MONTH_NAMES) {
             // In `8 jan 1999`, the 8 had been taken for the month.
             if !self.is_month_named && self.day.is_none() {
@@ -339,10 +351,10 @@ impl Fields {
         };
         self.special = None;
         if word == "now" {
-            self.set_time(clock.local_now().rem_euclid(DAY))?;
-            set(&mut self.zone, Zone::Fixed(clock.zone.offset_at(clock.transaction_start)))?;
+            self.set_time(now.local().rem_euclid(DAY))?;
+            set(&mut self.zone, Zone::Fixed(now.zone.offset_at(now.instant)))?;
         }
-        self.set_date(clock.local_now().div_euclid(DAY) + days_ahead)
+        self.set_date(now.local().div_euclid(DAY) + days_ahead)
     }
 
     /// `None` if a part is missing. Those that were given are checked all the same.
@@ -377,7 +389,7 @@ impl Fields {
         }
     }
 
-    fn value(&self, ty: Type, clock: &Clock) -> Result<i64, Flaw> {
+    fn value(&self, ty: Type, now: Now) -> Result<i64, Flaw> {
         let days = self.days()?;
         let micros = self.micros()?;
         if self.is_time_only {
@@ -397,7 +409,7 @@ impl Fields {
             (None, None, _) => return Err(Flaw::Syntax),
             (None, Some(days), Type::Date) => checked_date(days),
             (None, Some(days), Type::Timestamp) => timestamp_at(days, micros),
-            (None, Some(days), _) => self.zone.as_ref().unwrap_or(&clock.zone).instant_on(days, micros),
+            (None, Some(days), _) => self.zone.as_ref().unwrap_or(now.zone).instant_on(days, micros),
         };
         value.map_err(Flaw::Other)
     }

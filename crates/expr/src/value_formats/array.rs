@@ -1,4 +1,4 @@
-//! Arrays as clients spell them: `{1,NULL,"a b"}` in text, and in binary a header and then each element with its length.
+//! Arrays as clients see them: `{1,NULL,"a b"}` in text, and in binary a header and then each element with its length.
 
 use std::iter::Peekable;
 use std::str::Chars;
@@ -7,9 +7,9 @@ use model::{Result, SqlError, SqlState, Type};
 
 use super::{binary, text};
 use crate::array::{self, Elements, element_of, other_lower_bound, too_many_dimensions};
-use crate::cell::Cell;
 use crate::context::Clock;
 use crate::time::zone::Zone;
+use crate::vector::cell::Cell;
 
 const NULL_LENGTH: i32 = -1;
 

@@ -9,8 +9,8 @@ use arrow::datatypes::{IntervalMonthDayNano, i256};
 use model::{Layout, Result, Type};
 
 use super::Datum;
-use super::vector::{Native, array_of, values};
-use crate::cell::{Builder, View};
+use super::cell::{Builder, View};
+use super::loops::{Native, array_of, values};
 
 /// Values for all rows, and the rows at which they count.
 pub type Piece = (Datum, BooleanBuffer);

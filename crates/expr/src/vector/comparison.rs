@@ -8,8 +8,8 @@ use arrow::datatypes::{IntervalMonthDayNano, i256};
 use model::{Interval, Layout, Numeric, Type};
 
 use super::Datum;
-use super::vector::{Native, either_null, test_pairs, values};
-use crate::cell::View;
+use super::cell::View;
+use super::loops::{Native, either_null, test_pairs, values};
 use crate::{CompareOp, numeric};
 
 #[derive(Clone, Copy, PartialEq)]

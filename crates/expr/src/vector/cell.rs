@@ -13,7 +13,8 @@ use arrow::datatypes::*;
 use model::dictionary::TextDictionary;
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, Value};
 
-use crate::eval::vector::array_of;
+use super::loops::array_of;
+use crate::errors::out_of_range;
 use crate::numeric;
 
 /// The most text that an expression may produce for one batch, and the most that it may hold of its own operands.
@@ -114,11 +115,6 @@ impl<'a> Cell<'a> {
             (Cell::Bytes(value), _) => Value::Bytes(value.into_owned()),
         })
     }
-}
-
-#[cold]
-pub fn out_of_range(ty: Type) -> SqlError {
-    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, format!("{ty} out of range"))
 }
 
 #[inline]

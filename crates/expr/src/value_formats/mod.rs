@@ -1,4 +1,4 @@
-//! Values as clients spell them, in PostgreSQL's text and binary formats. Casts to and from text use the same rules.
+//! Reads and writes values in PostgreSQL's text and binary formats. Casts to and from text use the same rules.
 
 pub mod array;
 pub mod binary;
@@ -12,8 +12,9 @@ use arrow::array::ArrayRef;
 use model::{Layout, Result, SqlError, Type};
 
 use crate::Context;
-use crate::cell::{Builder, View};
 use crate::context::Clock;
+use crate::padding::prefix;
+use crate::vector::cell::{Builder, View};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -23,7 +24,7 @@ pub enum Format {
     Binary,
 }
 
-/// Spells the values of one array as PostgreSQL does.
+/// Writes the values of one array as PostgreSQL does.
 pub struct ValueWriter {
     values: View,
     format: Format,
@@ -56,7 +57,7 @@ impl ValueWriter {
     }
 }
 
-/// Builds an array from values as a client spells them, enforcing the type's length, precision and encoding.
+/// Builds an array from values as a client sends them, enforcing the type's length, precision and encoding.
 pub struct ValueReader {
     builder: Builder,
     ty: Type,
@@ -152,20 +153,5 @@ fn check_json(text: &str) -> Result<&str> {
     match serde_json::from_str::<serde::de::IgnoredAny>(text) {
         Ok(_) => Ok(text),
         Err(_) => fail!(INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json"),
-    }
-}
-
-pub(crate) fn without_padding(text: Cow<str>) -> Cow<str> {
-    let length = text.trim_end_matches(' ').len();
-    prefix(text, length)
-}
-
-fn prefix(text: Cow<str>, length: usize) -> Cow<str> {
-    match text {
-        Cow::Borrowed(text) => Cow::Borrowed(&text[..length]),
-        Cow::Owned(mut text) => {
-            text.truncate(length);
-            Cow::Owned(text)
-        }
     }
 }

@@ -9,13 +9,13 @@ use memory::CacheRoom;
 use model::{Interval, Layout, Numeric, Result, Rule, Type};
 use parking_lot::Mutex;
 
-use super::Datum;
+use super::Overload;
 use crate::Expr;
-use crate::array::SPELLING_GROWTH;
-use crate::cell::{Builder, Cell, View};
+use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
-use crate::functions::Overload;
 use crate::time::zone::Zone;
+use crate::vector::Datum;
+use crate::vector::cell::{Builder, Cell, View};
 
 pub struct Call {
     pub overload: &'static Overload,
@@ -56,13 +56,13 @@ impl<T> Deref for Compiled<'_, T> {
 }
 
 impl Call {
-    pub(super) fn new(overload: &'static Overload, args: &[Expr], ty: Type, clock: &Clock) -> Self {
+    pub fn new(overload: &'static Overload, args: &[Expr], ty: Type, clock: &Clock) -> Self {
         let is_literal = args.iter().map(|arg| matches!(arg, Expr::Literal(..))).collect();
         let argument_types = args.iter().map(Expr::ty).collect();
         Self { overload, argument_types, ty, clock: clock.clone(), is_literal, compiled: OnceLock::new() }
     }
 
-    pub(super) fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
+    pub fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
         self.clock.wanted.check()?;
         let result = self.apply_to_batch(args, rows);
         if let Some(Cache::ForABatch(compiled)) = self.compiled.get() {
@@ -88,7 +88,7 @@ impl Call {
         if self.ty.layout() == Layout::Text {
             let arrays = args.iter().zip(&self.argument_types).filter(|(_, ty)| ty.element().is_some());
             let longest = |(arg, _): (&Datum, _)| arg.array().as_binary::<i32>().offsets().lengths().max();
-            memory::make_room(SPELLING_GROWTH * arrays.filter_map(longest).sum::<usize>())?;
+            memory::make_room(TEXT_GROWTH * arrays.filter_map(longest).sum::<usize>())?;
         }
         let (views, rows) = (self.views(args), if scalar { 1 } else { rows });
         let checks_nulls = overload.is_strict && args.iter().any(|arg| arg.array().null_count() > 0);

@@ -7,7 +7,7 @@ use model::copying::take;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Result, Type};
 
-use crate::cell::check_size;
+use super::cell::check_size;
 
 /// A value for each row of a batch.
 ///
@@ -28,7 +28,7 @@ impl Datum {
         Self { array, scalar: false }
     }
 
-    pub(super) fn null(ty: Type) -> Self {
+    pub fn null(ty: Type) -> Self {
         Self::new(new_null_array(&ty.layout().data_type(), 1), true)
     }
 
@@ -48,7 +48,7 @@ impl Datum {
         self.scalar
     }
 
-    pub(super) fn is_null_scalar(&self) -> bool {
+    pub fn is_null_scalar(&self) -> bool {
         self.scalar && self.array.is_null(0)
     }
 
@@ -84,6 +84,6 @@ impl Datum {
     }
 }
 
-pub(super) fn all_or_none(all: bool, rows: usize) -> BooleanBuffer {
+pub fn all_or_none(all: bool, rows: usize) -> BooleanBuffer {
     if all { BooleanBuffer::new_set(rows) } else { BooleanBuffer::new_unset(rows) }
 }

@@ -7,7 +7,7 @@ use model::{Interval, Result, SqlError};
 use super::{check_length, ordinal_suffix, roman, take_keyword, take_literal};
 use crate::time::calendar::{self, Civil, DAY_NAMES, MONTH_NAMES, historical_year};
 use crate::time::interval::DAYS_PER_MONTH;
-use crate::time::zone::{Zone, spell_offset};
+use crate::time::zone::{Zone, format_offset};
 use crate::time::{DAY, HOUR, JULIAN_1970, MINUTE, SECOND};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -183,8 +183,8 @@ impl<'a> Fields<'a> {
                 return self.days().map(|_| None);
             }
             Field::ZoneName => self.zone.map(|(zone, instant)| zone.abbreviation_at(instant)).unwrap_or_default(),
-            Field::ZoneHour => spell_offset(self.offset())[..3].to_owned(),
-            Field::Offset => spell_offset(self.offset() / MINUTE * MINUTE),
+            Field::ZoneHour => format_offset(self.offset())[..3].to_owned(),
+            Field::Offset => format_offset(self.offset() / MINUTE * MINUTE),
             Field::YearWithComma => self.number(slot).map(|year| format!("{},{:03}", year / 1000, year % 1000))?,
             Field::Exact => String::new(),
             _ => return Ok(None),

@@ -3,12 +3,12 @@
 use model::{Interval, Numeric, Result, SqlError, SqlState, Type};
 
 use super::{ValueReader, array, fit_text, text};
-use crate::cell::Cell;
 use crate::numeric::{Rounding, digits, round};
 use crate::reg;
 use crate::time::calendar::days_from_civil;
 use crate::time::zone::Zone;
 use crate::time::{self, DAY};
+use crate::vector::cell::Cell;
 
 const DAYS_TO_2000: i64 = days_from_civil(2000, 1, 1);
 const NEGATIVE: u16 = 0x4000;

@@ -1,4 +1,4 @@
-//! A short cut for the spellings that programs write, which are nearly all that a load holds.
+//! A short cut for the forms that programs write, which are nearly all that a load holds.
 //!
 //! Invariant: whatever is read here, `text::read` reads as the same value. Anything else is left to it.
 

@@ -3,12 +3,12 @@
 
 use model::{Result, SqlError};
 
-use super::moment::{Field, Item, Slot, Template};
+use super::datetime::{Field, Item, Slot, Template};
 use super::roman;
 use crate::time::calendar::{Civil, DAY_NAMES, MONTH_NAMES, days_from_civil, iso_year_start};
 use crate::time::{HOUR, JULIAN_1970, MINUTE, SECOND};
 
-pub struct Moment {
+pub struct Datetime {
     pub days: i64,
     pub time: i64,
     pub offset: Option<i64>,
@@ -52,7 +52,7 @@ fn is_iso(field: Field) -> Option<bool> {
     }
 }
 
-pub fn read(text: &str, template: &Template) -> Result<Moment> {
+pub fn read(text: &str, template: &Template) -> Result<Datetime> {
     let mut reader = Reader { text, rest: text, places: 6, ..Reader::default() };
     let mut is_exact = false;
     for (position, item) in template.items.iter().enumerate() {
@@ -279,7 +279,7 @@ impl Reader<'_> {
         if checked.is_valid() && (1..=12).contains(&date.month) { Ok(date.days()) } else { self.out_of_range() }
     }
 
-    fn assemble(&self) -> Result<Moment> {
+    fn assemble(&self) -> Result<Datetime> {
         use Field::*;
         let or_zero = |field| self.get(field).unwrap_or(0);
         let seconds = or_zero(SecondOfDay);
@@ -308,6 +308,6 @@ impl Reader<'_> {
                 self.text
             );
         };
-        Ok(Moment { days, time, offset: self.zone_sign.map(|sign| sign * offset), places: self.places })
+        Ok(Datetime { days, time, offset: self.zone_sign.map(|sign| sign * offset), places: self.places })
     }
 }

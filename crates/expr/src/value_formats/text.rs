@@ -2,21 +2,18 @@
 
 use std::num::IntErrorKind;
 
-use model::{Interval, Result, SqlError, SqlState, Type};
+use model::{Interval, Result, SqlError, Type};
 
 use super::{array, fit_text, float};
-use crate::cell::Cell;
 use crate::context::Clock;
+use crate::errors::invalid_syntax;
 use crate::numeric::digits;
+use crate::padding::missing_blanks;
 use crate::reg;
 use crate::time::calendar::{Civil, historical_year};
-use crate::time::zone::{Zone, spell_offset};
-use crate::time::{self, DAY, SECOND, parse_interval, parse_moment};
-
-#[cold]
-pub fn invalid_syntax(ty: Type, text: &str) -> SqlError {
-    SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, format!("invalid input syntax for type {ty}: \"{text}\""))
-}
+use crate::time::zone::{Zone, format_offset};
+use crate::time::{self, DAY, SECOND, parse_datetime, parse_interval};
+use crate::vector::cell::Cell;
 
 pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
     Ok(match ty {
@@ -39,7 +36,7 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => {
             match super::plain::read(text.as_bytes(), ty) {
                 Some(value) => value.into(),
-                None => parse_moment::parse(text, ty, clock)?.into(),
+                None => parse_datetime::parse(text, ty, clock.now())?.into(),
             }
         }
         Type::Interval => parse_interval::parse(text)?.into(),
@@ -146,7 +143,7 @@ pub fn write(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
         (Cell::Null, _) => {}
         (&Cell::Bool(value), _) => out.push(if value { b't' } else { b'f' }),
         (&Cell::Int(time), Type::Time) => write_clock(time.unsigned_abs(), out),
-        (&Cell::Int(value), Type::Date | Type::Timestamp | Type::TimestampTz) => write_moment(value, ty, zone, out),
+        (&Cell::Int(value), Type::Date | Type::Timestamp | Type::TimestampTz) => write_datetime(value, ty, zone, out),
         (&Cell::Int(value), _) => out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes()),
         (&Cell::Float(value), _) => write_float(value, ty, out),
         (&Cell::Numeric(value), _) => digits::write(value, out),
@@ -154,7 +151,7 @@ pub fn write(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
         (Cell::Text(text), _) => {
             out.extend_from_slice(text.as_bytes());
             if let Type::Char(Some(length)) = ty {
-                out.resize(out.len() + (length as usize).saturating_sub(text.chars().count()), b' ');
+                out.resize(out.len() + missing_blanks(text, length as usize), b' ');
             }
         }
         (Cell::Bytes(bytes), Type::Uuid) => {
@@ -220,7 +217,7 @@ fn write_clock(micros: u64, out: &mut Vec<u8>) {
     }
 }
 
-fn write_moment(value: i64, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
+fn write_datetime(value: i64, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
     if !if ty == Type::Date { time::is_finite_date(value) } else { time::is_finite(value) } {
         return out.extend_from_slice(if value < 0 { b"-infinity" } else { b"infinity" });
     }
@@ -236,7 +233,7 @@ fn write_moment(value: i64, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
         write_clock(local.rem_euclid(DAY) as u64, out);
     }
     if let Some(offset) = offset {
-        out.extend_from_slice(spell_offset(offset).as_bytes());
+        out.extend_from_slice(format_offset(offset).as_bytes());
     }
     if date.year <= 0 {
         out.extend_from_slice(b" BC");
