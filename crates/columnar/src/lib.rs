@@ -12,6 +12,8 @@
 //!
 //! Invariant: no byte is used before it is checked. The [`FileSummary`] in the log holds the footer's checksum, and
 //! the footer holds all the others. `journal/file-format.md` says why this is not Parquet.
+//!
+//! The modules are layers: `scan` and `writer` use `file` and `footer`, those use `encoding`, and that uses `zone`.
 
 #[cfg(target_endian = "big")]
 compile_error!("column files are little-endian, and their bitmaps are used in place");
@@ -24,6 +26,7 @@ mod key_filter;
 mod mask;
 mod scan;
 mod sketch;
+mod strings;
 mod writer;
 mod zone;
 

@@ -12,7 +12,7 @@ use arrow::datatypes::*;
 use model::{Interval, Layout, Numeric, Value};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::Strings;
+use crate::strings::Strings;
 
 /// If every row is NULL, `min` is above `max`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -16,13 +16,13 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::*;
+use model::dictionary::DictionaryValues;
 use model::{Layout, Numeric, Result, SqlError};
 
 use model::bits;
 pub(crate) use model::bits::SLACK;
-pub(crate) use text::{Strings, SymbolTable, TextEncoder};
+pub(crate) use text::{SymbolTable, TextEncoder};
 
-use crate::footer::ColumnIndex;
 use crate::mask::mask_of;
 use crate::zone::{Zone, keys_are_values, order_keys, without_nulls};
 
@@ -119,7 +119,9 @@ pub(crate) struct EncodedBlock<'a> {
     pub zone: Zone,
     /// Empty if the block has no bytes. Otherwise they are followed by at least [`SLACK`] more.
     pub bytes: &'a [u8],
-    pub column: &'a ColumnIndex,
+    /// Both are its column's, from the footer.
+    pub dictionary: Option<&'a DictionaryValues>,
+    pub symbols: Option<&'a SymbolTable>,
 }
 
 impl EncodedBlock<'_> {

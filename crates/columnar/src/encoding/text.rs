@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::EncodedBlock;
 use super::integers::{self, FRAME_ROWS, take_below};
+use crate::strings::Strings;
 use model::bits::{put_varint, take_bytes, take_varint};
 
 const CODES: u8 = 0;
@@ -32,47 +33,6 @@ const MIN_TRAINING_BYTES: usize = 4 << 10;
 const COMPRESSOR_BYTES: usize = 192 << 10;
 /// FSST writes whole symbols, and takes a slower path when it is near the end of its output.
 const DECOMPRESSION_SLACK: usize = 64;
-
-/// A flat `StringArray` or `BinaryArray`.
-#[derive(Clone, Copy)]
-pub(crate) struct Strings<'a> {
-    offsets: &'a [i32],
-    bytes: &'a [u8],
-}
-
-impl<'a> Strings<'a> {
-    pub fn of(array: &'a dyn Array) -> Self {
-        match array.as_string_opt::<i32>() {
-            Some(text) => Strings { offsets: text.value_offsets(), bytes: text.value_data() },
-            None => Strings {
-                offsets: array.as_binary::<i32>().value_offsets(),
-                bytes: array.as_binary::<i32>().value_data(),
-            },
-        }
-    }
-
-    /// Applies a function to each row of an array, which may be a dictionary. NULL rows get any result.
-    pub fn map(array: &dyn Array, function: impl Fn(&[u8]) -> i64) -> Vec<i64> {
-        let Some(dictionary) = TextDictionary::of(array) else {
-            let strings = Strings::of(array);
-            return (0..array.len()).map(|row| function(strings.get(row))).collect();
-        };
-        let strings = Strings::of(dictionary.values());
-        dictionary.keys().iter().map(|code| code.map_or(0, |code| function(strings.get(code as usize)))).collect()
-    }
-
-    pub fn get(self, row: usize) -> &'a [u8] {
-        self.span(row, row + 1)
-    }
-
-    fn rows(self) -> usize {
-        self.offsets.len() - 1
-    }
-
-    fn span(self, start: usize, end: usize) -> &'a [u8] {
-        &self.bytes[self.offsets[start] as usize..self.offsets[end] as usize]
-    }
-}
 
 /// What one column's blocks share while a file is written.
 pub(crate) struct TextEncoder {
@@ -269,9 +229,9 @@ pub(super) fn decode(
     let kind = take_bytes(input, 1)[0];
     if kind == CODES {
         let codes = UInt32Array::new(integers::decode::<u32>(input, block.rows, positions).into(), nulls);
-        return TextDictionary::new(codes, block.column.dictionary.as_ref()?).ok().map(TextDictionary::into_array);
+        return TextDictionary::new(codes, block.dictionary?).ok().map(TextDictionary::into_array);
     }
-    let symbols = block.column.symbols.as_ref().filter(|_| kind == COMPRESSED);
+    let symbols = block.symbols.filter(|_| kind == COMPRESSED);
     let lengths = integers::decode::<i32>(input, block.rows, None);
     let (offsets, bytes) = match positions {
         Some(positions) => decode_some(input, &lengths, symbols, positions)?,
@@ -336,7 +296,6 @@ fn append_frame(stored: &[u8], length: usize, symbols: Option<&SymbolTable>, out
 mod tests {
     use super::*;
     use crate::encoding::SLACK;
-    use crate::footer::ColumnIndex;
     use crate::zone::Zone;
 
     /// Decodes a block of two rows that a faulty writer might have made, in a column with a dictionary of two values.
@@ -346,9 +305,15 @@ mod tests {
         put_varint(frame.len() as u64, &mut bytes);
         bytes.extend(frame.iter().chain(&[0; SLACK]));
         let dictionary = Some(DictionaryValues::new(&StringArray::from(vec!["a", "b"])));
-        let column = ColumnIndex { blocks: Vec::new(), dictionary, symbols: None };
         let zone = Zone::of_keys(&[0, 1], 0);
-        let block = EncodedBlock { layout: Layout::Text, rows: 2, zone, bytes: &bytes, column: &column };
+        let block = EncodedBlock {
+            layout: Layout::Text,
+            rows: 2,
+            zone,
+            bytes: &bytes,
+            dictionary: dictionary.as_ref(),
+            symbols: None,
+        };
         let is_accepted = block.decode(None).is_ok();
         assert_eq!(block.decode(Some(&[1])).is_ok(), is_accepted);
         is_accepted

@@ -16,8 +16,8 @@ use model::Layout;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::encoding::Strings;
 use crate::mask::{and_not_null, mask_of};
+use crate::strings::Strings;
 use crate::zone::{Verdict, Zone, bounds, order_keys, without_nulls};
 
 /// Up to this many keys are also kept as a list, which prunes blocks better than a Bloom filter can.

@@ -95,7 +95,8 @@ impl BlockReader {
             rows: footer.block_rows(block as usize) as usize,
             zone: entry.zone,
             bytes: if extent.length > 0 { &self.buffer[(extent.offset - self.start) as usize..] } else { &[] },
-            column: index,
+            dictionary: index.dictionary.as_ref(),
+            symbols: index.symbols.as_ref(),
         })
     }
 

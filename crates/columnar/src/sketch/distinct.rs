@@ -6,7 +6,8 @@ use model::Layout;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::encoding::{PlainBlock, Strings};
+use crate::encoding::PlainBlock;
+use crate::strings::Strings;
 use crate::zone::keys_are_values;
 
 const INDEX_BITS: u32 = 12;
