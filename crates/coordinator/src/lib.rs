@@ -14,6 +14,8 @@
 //! | `survey` | answers host processes and `ledgerline status` |
 //! | `history` | remembers elections and failovers, for operators |
 //!
+//! `raft` lies beneath all of these but `history`, and imports none of the others.
+//!
 //! The decisions are the `protocol` crate's. This one owns the sockets, clocks and tasks, and runs them all on the
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
@@ -25,6 +27,7 @@ mod leader;
 mod locks;
 mod office;
 mod raft;
+mod roster_file;
 mod routes;
 mod snapshot;
 mod survey;

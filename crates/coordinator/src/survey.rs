@@ -18,10 +18,10 @@ use protocol::{ClusterState, Member, Place, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::raft::ReplicatedLog;
+use crate::roster_file::ROSTER_FILE;
 use crate::{Coordinator, Leader};
 
 const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
-const ROSTER_FILE: &str = "roster";
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Waits until the copies that a host should run are other than `known`.
@@ -213,11 +213,6 @@ impl Leader {
         let standbys = standbys.into_iter().flatten().collect();
         Ok(Survey { leader: peers.me, term: self.term(), standbys, roster, error })
     }
-}
-
-/// Whether the coordinator in `dir` has ever been part of a running cluster.
-pub(crate) fn has_roster(dir: &Path) -> std::io::Result<bool> {
-    dir.join(ROSTER_FILE).try_exists()
 }
 
 /// Leaves `status` something to show when the whole cluster is down.

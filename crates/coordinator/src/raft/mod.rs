@@ -108,7 +108,7 @@ impl Joining {
     pub fn open(peers: Arc<Peers>, dir: &Path) -> io::Result<Joining> {
         let store = Store::open(dir, peers.config.cluster_id)?;
         let raft = Arc::new(SetOnce::new());
-        let had_a_log = Disk::was_damaged(dir)? || crate::survey::has_roster(dir)?;
+        let had_a_log = Disk::was_damaged(dir)? || crate::roster_file::has_roster(dir)?;
         rejoin::serve(&peers, &store, had_a_log);
         transport::serve(&peers, &raft);
         confirm::serve(&peers, &raft, &store);
