@@ -12,6 +12,8 @@
 //! | [`Outage`] | the leader | whether a standby could serve more segments |
 //! | [`Replica`] | every copy of a segment | what to apply, refuse and acknowledge |
 //!
+//! `watch` is the top layer: it reads the state and the messages, and no other module imports it.
+//!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
 mod lineage;
@@ -22,6 +24,7 @@ mod outcomes;
 mod placement;
 mod replica;
 mod state;
+mod timing;
 mod watch;
 mod write_gate;
 
@@ -33,5 +36,6 @@ pub use outcomes::TxnStatus;
 pub use placement::Layout;
 pub use replica::{Ledger, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, Rejection};
-pub use watch::{HEARTBEAT, PROBE_SILENCE, Penalty, Watch};
+pub use timing::HEARTBEAT;
+pub use watch::{PROBE_SILENCE, Penalty, Watch};
 pub use write_gate::WriteGate;

@@ -26,12 +26,12 @@ pub use self::penalty::Penalty;
 use self::roles::{PRIMARY_SILENCE, Roles, Trouble};
 use self::sightings::Sightings;
 use self::spares::Spares;
+use crate::timing::HEARTBEAT;
 use crate::{
     ClusterState, Command, CopyAhead, Declined, Directive, Member, OpenTransactions, Outage, Place, Report, Watermark,
     WriteGate,
 };
 
-pub const HEARTBEAT: Duration = Duration::from_millis(500);
 /// With a heartbeat to report it, this is no more than a mirror may stall. So a cut is known as such before the mirror
 /// beyond it is given up, which may be the only copy that can take over.
 pub const PROBE_SILENCE: Duration = Duration::from_secs(2);
