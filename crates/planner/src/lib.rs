@@ -12,6 +12,8 @@
 //! 5. [`validate`] checks the result.
 //!
 //! Whatever is optional in steps 2 to 4 is a [`model::Rule`].
+//!
+//! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
 mod cost;
 mod dataflow;
@@ -28,6 +30,7 @@ mod place;
 mod rewrite;
 mod runtime_filter;
 mod scalar;
+mod subquery_joins;
 mod validate;
 
 use std::collections::HashMap;
@@ -90,7 +93,7 @@ pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
     let wanted = scalar::ids(&outputs);
     let root = decorrelate::decorrelate(root, &wanted, &mut columns, environment.context, environment.options)?;
     let root = rewrite::rewrite(root, &wanted, &mut columns, environment.context);
-    let path = place::place(root, &outputs, &mut columns, environment)?;
+    let path = place::place(root, &outputs, &mut columns, environment, join::plan)?;
     let plan = finish::finish(&path, outputs, environment)?;
     validate::validate(&plan)?;
     Ok(Planned { plan, columns, fired: environment.rules().fired() })

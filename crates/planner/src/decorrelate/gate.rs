@@ -13,11 +13,6 @@ use plan::logical::{JoinKind, Logical};
 use super::Decorrelator;
 use crate::scalar::ids;
 
-/// Whether a join passes all of its left rows or none, as an uncorrelated EXISTS does too.
-pub fn is_gate(kind: &JoinKind, condition: &Expr) -> bool {
-    *kind == JoinKind::Semi && *condition == Expr::TRUE
-}
-
 /// Whether some row could make this node raise an error.
 pub(super) fn node_can_fail(node: &Logical) -> bool {
     let fails_by_itself = match node {

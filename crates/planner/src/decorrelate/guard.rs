@@ -12,8 +12,9 @@ use std::rc::Rc;
 use expr::{Aggregate, Column, Expr};
 use plan::logical::{JoinKind, Logical};
 
-use super::{is_subquery, uses_any};
+use super::uses_any;
 use crate::scalar::{ColumnSet, any, ids, size};
+use crate::subquery_joins::is_subquery;
 
 /// A CASE with a subquery in each of its branches has guards of quadratic size. A larger one than this is not used.
 const MAX_GUARD_NODES: usize = 2000;

@@ -37,13 +37,13 @@ use model::{Result, Rule, Rules, Type};
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
-pub use gate::is_gate;
 use gate::{can_fail, node_can_fail};
 use lift::Lifted;
 
 use crate::Options;
 use crate::rewrite::{self, Pushdown, contains};
 use crate::scalar::ColumnSet;
+use crate::subquery_joins::{correlated_columns, is_subquery, joins_subquery};
 
 pub fn decorrelate(
     mut root: Logical,
@@ -116,12 +116,7 @@ struct Outer {
 
 impl Outer {
     fn between(left: &Logical, right: &Logical) -> Outer {
-        let mut free = right.free_columns();
-        if !free.is_empty() {
-            let outputs: HashSet<_> = left.outputs().into_iter().collect();
-            free.retain(|column| outputs.contains(column));
-        }
-        Outer { columns: free, guard: Expr::TRUE, is_exact: false }
+        Outer { columns: correlated_columns(left, right), guard: Expr::TRUE, is_exact: false }
     }
 
     fn is_used_by(&self, expr: &Expr) -> bool {
@@ -302,17 +297,6 @@ impl Decorrelator<'_> {
         let within = limit.map(|limit| bound(expr::CompareOp::LtEq, offset.saturating_add(limit)));
         Logical::Window { input: Box::new(input), window }.filter(Expr::all(after.into_iter().chain(within).collect()))
     }
-}
-
-/// Whether a join is one that the binder makes for a subquery in an expression. Its condition is then its guard.
-fn is_subquery(kind: &JoinKind) -> bool {
-    matches!(kind, JoinKind::Single | JoinKind::Mark { .. })
-}
-
-/// Whether a node joins in a subquery of an expression, or a LATERAL item.
-pub fn joins_subquery(node: &Logical) -> bool {
-    let Logical::Join { kind, left, right, .. } = node else { return false };
-    is_subquery(kind) || !Outer::between(left, right).columns.is_empty()
 }
 
 fn has_no_from(plan: &Logical) -> bool {

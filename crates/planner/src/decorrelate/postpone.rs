@@ -12,9 +12,10 @@ use model::{Rule, Rules};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
+use super::pass_on;
 use super::reuse::Kept;
-use super::{is_subquery, pass_on};
 use crate::scalar::{ColumnSet, columns_of, ids, rename};
+use crate::subquery_joins::is_subquery;
 
 /// A join may also multiply rows, so subqueries pass joins only in an exact plan, which must not fail needlessly.
 pub(super) fn postpone_subqueries(root: Logical, columns: &mut Columns, rules: &Rules, is_exact: bool) -> Logical {

@@ -10,14 +10,14 @@ use plan::logical::JoinKind;
 use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter, RuntimeFilterId};
 
 use super::graph::{Condition, Operand};
+use super::is_within;
 use super::placement::{Placement, build_sides};
 use super::search::{Search, Step, Way, WayId};
 use super::split::{LEFT, RIGHT, Split};
-use super::{Joined, is_within};
 use crate::estimate::Profile;
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
-use crate::place::{LocalGroups, Move, Planner};
+use crate::place::{Joined, LocalGroups, Move, Planner};
 use crate::scalar::{ColumnSet, widened_column};
 
 /// Rows with a NULL key are dropped before they move, if they can match nothing and are at least this fraction.

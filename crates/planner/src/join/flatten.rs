@@ -10,7 +10,7 @@ use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use super::Set;
-use crate::decorrelate::is_gate;
+use crate::place::{is_join_tree, is_movable};
 use crate::scalar::{ids, substitute};
 
 /// A [`Set`] has 64 bits. What is left of a larger tree becomes one relation.
@@ -42,18 +42,6 @@ impl Projections {
     /// Spells an expression in the leaves' columns.
     pub fn expand(&self, expr: Expr) -> Expr {
         self.0.iter().rfold(expr, |expr, projection| substitute(expr, projection))
-    }
-}
-
-pub fn is_join_tree(node: &Logical) -> bool {
-    match node {
-        Logical::Join { .. } => true,
-        Logical::Filter { input, .. } | Logical::Project { input, .. } => {
-            // Nothing may be done before a join that cannot move, so what is above it is no part of its tree.
-            let is_fixed = matches!(&**input, Logical::Join { kind, condition, .. } if !is_movable(kind, condition));
-            !is_fixed && is_join_tree(input) && !node.exprs().into_iter().any(Expr::is_volatile)
-        }
-        _ => false,
     }
 }
 
@@ -137,8 +125,4 @@ impl Flat {
         let conjuncts = self.projections.expand(condition).into_conjuncts();
         self.conditions.extend(conjuncts.into_iter().map(|conjunct| (conjunct, owner)));
     }
-}
-
-fn is_movable(kind: &JoinKind, condition: &Expr) -> bool {
-    *kind != JoinKind::Full && !condition.is_volatile() && !is_gate(kind, condition)
 }

@@ -18,11 +18,7 @@ mod summary;
 use model::Result;
 use plan::logical::Logical;
 
-pub use flatten::is_join_tree;
-pub use summary::Summary;
-
-use crate::path::{Choices, Path};
-use crate::place::Planner;
+use crate::place::{Joined, Planner, Summary};
 use crate::scalar::ColumnSet;
 
 /// Some of a graph's relations, one bit for each.
@@ -38,12 +34,6 @@ fn members(mut set: Set) -> impl Iterator<Item = usize> {
 
 fn is_within(part: Set, whole: Set) -> bool {
     part & !whole == 0
-}
-
-pub struct Joined {
-    pub plain: Choices,
-    /// Paths that output the summary's keys and partial aggregates instead of the joined rows.
-    pub summarised: Vec<Path>,
 }
 
 /// `summary` is the grouping that will be applied to the result, if part of it may be done early.

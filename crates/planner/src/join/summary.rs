@@ -16,16 +16,11 @@ use super::graph::{Graph, Relation};
 use super::{Set, is_within};
 use crate::cost::{self, Flow};
 use crate::estimate::{ColumnProfile, combinations, drawn};
+use crate::place::Summary;
 use crate::scalar::{ColumnSet, equal_means_same};
 
 /// Estimates of groups are rough, so a smaller gain than this is not trusted.
 const LEAST_REDUCTION: f64 = 4.0;
-
-#[derive(Clone, Copy)]
-pub struct Summary<'a> {
-    pub keys: &'a [Column],
-    pub aggregates: &'a [(Column, Aggregate)],
-}
 
 /// A [`Summary`] in the relations' own columns.
 pub struct EarlyAggregation {

@@ -10,10 +10,9 @@ use model::{Result, Rule};
 use plan::logical::Logical;
 use plan::physical::{Gang, HotKeys, Operator};
 
-use super::Planner;
+use super::{Joined, Planner, Summary};
 use crate::cost::{self, Flow};
 use crate::estimate::{ColumnProfile, Profile, drawn};
-use crate::join::{self, Joined, Summary};
 use crate::locus::{MAX_KEYS, Sites, Term};
 use crate::path::{Choices, Path};
 use crate::rewrite::{Combination, combine};
@@ -54,7 +53,7 @@ impl Planner<'_> {
         let early = may_be_early.then(|| combine(&aggregates, keys.is_empty(), self.columns));
         let summary = early.as_ref().map(|early| Summary { keys: &keys, aggregates: &early.partial });
         let Joined { plain: Choices { profile: input, paths }, summarised } =
-            join::plan(self, input, &wanted, summary)?;
+            (self.search_joins)(self, input, &wanted, summary)?;
 
         let mut output = input.group(&keys);
         aggregates.iter().for_each(|(column, aggregate)| output.add_aggregate(*column, aggregate, &input));

@@ -9,6 +9,7 @@
 
 mod aggregate;
 mod cte;
+mod join_tree;
 mod leaves;
 mod motion;
 mod order;
@@ -27,19 +28,21 @@ use plan::logical::{CteId, Logical};
 use plan::physical::Operator;
 
 pub use aggregate::LocalGroups;
+pub use join_tree::{JoinSearch, Joined, Summary, is_join_tree, is_movable};
 pub use motion::{Cluster, Move};
 
 use crate::estimate::Profile;
 use crate::locus::{Sites, Terms};
 use crate::path::{Choices, Path};
 use crate::scalar::ids;
-use crate::{Environment, cost, join, rewrite};
+use crate::{Environment, cost, rewrite};
 
 pub struct Planner<'a> {
     pub environment: &'a Environment<'a>,
     pub cluster: Cluster,
     pub columns: &'a mut Columns,
     pub terms: Terms,
+    search_joins: JoinSearch,
     /// What the scans of each CTE will find.
     spools: HashMap<CteId, cte::Spool>,
     /// The CTEs' definitions, in the order in which they run.
@@ -51,7 +54,13 @@ pub struct Planner<'a> {
 }
 
 /// The cheapest path that brings the outputs to the coordinator.
-pub fn place(root: Logical, outputs: &[Column], columns: &mut Columns, environment: &Environment) -> Result<Path> {
+pub fn place(
+    root: Logical,
+    outputs: &[Column],
+    columns: &mut Columns,
+    environment: &Environment,
+    search_joins: JoinSearch,
+) -> Result<Path> {
     let touches_tables = rewrite::contains(&root, &|node| {
         matches!(node, Logical::Scan(_) | Logical::Insert { .. } | Logical::Delete { .. })
     });
@@ -61,6 +70,7 @@ pub fn place(root: Logical, outputs: &[Column], columns: &mut Columns, environme
         cluster: Cluster { segments: environment.segments.into(), grid: environment.grid(), worker },
         columns,
         terms: Terms::default(),
+        search_joins,
         spools: HashMap::new(),
         definitions: Vec::new(),
         changing: Vec::new(),
@@ -84,9 +94,9 @@ impl<'a> Planner<'a> {
 
     /// `home` is where to merge what must come together: the coordinator, if nothing but merging remains above.
     fn plan_towards(&mut self, node: Logical, home: Sites) -> Result<Choices> {
-        if join::is_join_tree(&node) {
+        if is_join_tree(&node) {
             let wanted = ids(&node.outputs());
-            return Ok(join::plan(self, node, &wanted, None)?.plain);
+            return Ok((self.search_joins)(self, node, &wanted, None)?.plain);
         }
         Ok(match node {
             Logical::Scan(scan) => self.scan(scan, Expr::TRUE)?,

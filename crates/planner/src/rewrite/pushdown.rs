@@ -12,8 +12,8 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
-use crate::decorrelate::{is_gate, joins_subquery};
 use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute};
+use crate::subquery_joins::{is_gate, joins_subquery};
 
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
 const GROWTH: usize = 100;
