@@ -6,12 +6,14 @@
 //!
 //! Formulas read a [`Snapshot`]. The session adds relations and functions over its own live state, as a [`Module`].
 //!
+//! The layers, from the top, are `registry`, `information_schema`, `pg_catalog`, `snapshot` and `listing`.
+//!
 //! Invariant: all that one statement reads here is of one catalog: its snapshot's, with its transaction's own changes.
 
 mod function;
 mod information_schema;
 mod listing;
-mod names;
+mod module;
 mod pg_catalog;
 mod registry;
 mod relation;
@@ -20,7 +22,8 @@ mod value;
 
 pub use function::{Args, Function, function};
 pub use listing::Listing;
-pub use registry::{Module, Registry};
+pub use module::Module;
+pub use registry::Registry;
 pub use relation::{Relation, batches};
 pub use snapshot::{Asker, Snapshot};
 pub use value::{IntoValue, NULL, array};

@@ -7,10 +7,6 @@ use expr::system::{FunctionId, Heading, Signature};
 use model::catalog::{QualifiedName, Relation, TableColumn, View};
 use model::{ColumnNumber, ObjectId, Type, Value};
 
-use crate::Module;
-use crate::pg_catalog::type_routines;
-use crate::registry::{functions, own_modules, relations};
-
 pub(crate) const PG_CATALOG: (&str, ObjectId) = ("pg_catalog", ObjectId(11));
 pub(crate) const SCHEMAS: [(&str, ObjectId); 2] = [PG_CATALOG, ("information_schema", ObjectId(13_000))];
 /// PostgreSQL's catalogs have lower ids, and its views of them higher ones.
@@ -44,14 +40,13 @@ impl Routine {
 }
 
 impl Listing {
-    pub fn with<Live>(modules: &'static [Module<Live>]) -> Self {
-        let own_headings = relations(own_modules()).map(|own| &own.heading);
-        let headings: Vec<_> = own_headings.chain(relations(modules).map(|live| &live.heading)).collect();
-        let own_signatures = functions(own_modules()).map(|own| &own.signature);
-        let signatures: Vec<_> = own_signatures.chain(functions(modules).map(|live| &live.signature)).collect();
-
+    pub(crate) fn new(
+        headings: Vec<&'static Heading>,
+        signatures: &[&'static Signature],
+        type_routines: impl Iterator<Item = (String, Signature)>,
+    ) -> Self {
         let mut overloads = HashMap::<_, Vec<_>>::new();
-        for (id, &signature) in (0..).map(FunctionId).zip(&signatures) {
+        for (id, &signature) in (0..).map(FunctionId).zip(signatures) {
             overloads.entry(signature.name).or_default().push((id, signature));
         }
         let mut routines = Vec::new();
@@ -61,7 +56,7 @@ impl Listing {
             let volatility = if is_volatile { 'v' } else { volatility };
             routines.push(Routine { id, name, parameters, returns, volatility, is_strict });
         };
-        type_routines().for_each(|(name, signature)| list(&name, &signature, 'i'));
+        type_routines.for_each(|(name, signature)| list(&name, &signature, 'i'));
         // Nothing records which of these depend on the time zone, and "stable" is true of them all.
         expr::signatures().for_each(|signature| list(signature.name, &signature, 's'));
         signatures.iter().for_each(|signature| list(signature.name, signature, 's'));

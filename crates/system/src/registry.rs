@@ -4,28 +4,21 @@ use expr::system::{Batches, FunctionId, Heading, Pending, Request, Signature, Sy
 use model::catalog::QualifiedName;
 use model::{ObjectId, Result, SqlError, Value};
 
-use crate::{Function, Relation, Snapshot, information_schema, pg_catalog};
+use crate::module::{functions, relations};
+use crate::{Function, Listing, Module, Snapshot, information_schema, pg_catalog};
 
-/// Some relations and functions whose formulas read a `State`.
-pub struct Module<State: 'static> {
-    pub relations: &'static [Relation<State>],
-    pub functions: &'static [Function<State>],
-}
-
-pub(crate) fn own_modules() -> impl Iterator<Item = &'static Module<Snapshot>> {
+fn own_modules() -> impl Iterator<Item = &'static Module<Snapshot>> {
     pg_catalog::MODULES.iter().chain(information_schema::MODULES)
 }
 
-pub(crate) fn relations<State: 'static>(
-    modules: impl IntoIterator<Item = &'static Module<State>>,
-) -> impl Iterator<Item = &'static Relation<State>> {
-    modules.into_iter().flat_map(|module| module.relations)
-}
-
-pub(crate) fn functions<State: 'static>(
-    modules: impl IntoIterator<Item = &'static Module<State>>,
-) -> impl Iterator<Item = &'static Function<State>> {
-    modules.into_iter().flat_map(|module| module.functions)
+impl Listing {
+    pub fn with<Live>(modules: &'static [Module<Live>]) -> Self {
+        let own_headings = relations(own_modules()).map(|own| &own.heading);
+        let headings: Vec<_> = own_headings.chain(relations(modules).map(|live| &live.heading)).collect();
+        let own_signatures = functions(own_modules()).map(|own| &own.signature);
+        let signatures: Vec<_> = own_signatures.chain(functions(modules).map(|live| &live.signature)).collect();
+        Self::new(headings, &signatures, pg_catalog::type_routines())
+    }
 }
 
 /// All that one statement may ask of the system.

@@ -6,6 +6,7 @@ mod absent;
 mod comments;
 mod database;
 mod definitions;
+mod names;
 mod object_names;
 mod privileges;
 mod relations;

@@ -2,10 +2,10 @@
 
 use model::{ObjectId, Registry, RoleId, Type};
 
+use super::names::spell_parameters;
 use super::types::no_routine;
 use super::{NO_OID, in_signature};
 use crate::listing::{PG_CATALOG, Routine};
-use crate::names::spell_parameters;
 use crate::{Args, IntoValue, Module, NULL, Snapshot, array, function, relation};
 
 type System = crate::Relation<Snapshot>;

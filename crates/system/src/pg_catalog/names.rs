@@ -6,9 +6,9 @@ use expr::quote_identifier;
 use model::catalog::{Privileges, QualifiedName, Relation, no_such_schema};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type};
 
+use super::{in_signature, spell_type_with_oid};
 use crate::Snapshot;
 use crate::listing::{PG_CATALOG, Routine};
-use crate::pg_catalog::{in_signature, spell_type_with_oid};
 
 fn invalid_name() -> SqlError {
     SqlError::new(SqlState::INVALID_NAME, "invalid name syntax")
