@@ -3,23 +3,21 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use expr::{Coercion, Column, ColumnId, Expr};
+use expr::{Column, ColumnId, Expr};
 use model::catalog::{Catalog, CatalogChange, Table, View};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::Columns;
 use plan::logical::Logical;
 
-use crate::query::Cte;
+use crate::ast::MAX_DEPTH;
+use crate::column_names::column_positions;
+use crate::deferred::Deferred;
+use crate::recorder::Recorder;
 use crate::relation::Usage;
-use crate::scalar::Deferred;
-use crate::scope::{Clause, Level};
-use crate::stored::Recorder;
+use crate::scope::{Clause, Cte, Level};
 use crate::syntax::{Command, Name, Parsed, ast, too_complex};
-use crate::write::column_positions;
 use crate::{Environment, Statement};
 
-/// The planner and the executor recurse over expressions and plans, so neither may be deeper than this.
-pub(crate) const MAX_DEPTH: usize = 1000;
 /// Views and BETWEEN can each double a statement with a few more words. These bound what it may grow to.
 const MAX_JOINS: usize = 5000;
 const MAX_COLUMNS: usize = 1_000_000;
@@ -316,12 +314,6 @@ impl<'a> Binder<'a> {
             }
             _ => Ok(None),
         }
-    }
-
-    /// Binds an expression that may not use the rows of the query around it, as a `bigint`.
-    pub fn count(&mut self, clause: Clause, count: &ast::Expr) -> Result<Expr> {
-        let count = self.without_variables(clause, count)?;
-        crate::scalar::argument_of(clause.name(), count, Type::Int8, Coercion::Assignment)
     }
 
     /// Binds an expression that may use the rows of outer queries, but not those of its own.

@@ -8,10 +8,10 @@ use plan::logical::{CopyIn, Logical};
 use plan::{CopyFormat, CopyOptions, CopyOrigin, RejectPolicy};
 
 use crate::binder::Binder;
+use crate::column_names::{check_distinct_columns, column_positions};
 use crate::query::Rows;
 use crate::scalar::round_time;
 use crate::syntax::{Copy, CopyRows, OptionValue, syntax_error};
-use crate::write::{check_distinct_columns, column_positions};
 use crate::{Statement, WriteVerb};
 
 impl Binder<'_> {

@@ -4,19 +4,31 @@
 //! [`Statement`]: a logical plan, changes to the catalog, or an order to the session. Binding changes nothing, so a
 //! statement can be bound again at a later snapshot.
 //!
+//! The plain modules at the bottom hold the trees (`ast`, `command`, `statement`), and `syntax` parses text into them.
+//! Above it lies the state of binding (`binder`, `scope`), and then `scalar`, `query`, `write`, `stored` and `define`,
+//! each of which imports only from those before it. They all add methods to one `Binder`, through which they recur
+//! into each other as the grammar does.
+//!
 //! Invariant: whatever is accepted means what it means in PostgreSQL 15. Syntax that is parsed and not implemented
 //! gives 0A000, which is why syntax trees are taken apart without `..` wherever a field could change an answer.
 
+mod ast;
 mod binder;
+mod column_names;
+mod command;
 mod copy;
+mod deferred;
 mod define;
 mod environment;
 mod in_memory;
 mod query;
+mod recorder;
+mod refusal;
 mod relation;
 mod rights;
 mod scalar;
 mod scope;
+mod set_functions;
 mod statement;
 mod stored;
 mod syntax;
@@ -24,8 +36,9 @@ mod type_name;
 mod write;
 
 pub use binder::{Bound, Parameters, bind};
+pub use command::Parsed;
 pub use environment::Environment;
 pub use in_memory::InMemory;
 pub use statement::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 pub use stored::{Printer, Reader};
-pub use syntax::{Parsed, parse, parse_type, without_passwords};
+pub use syntax::{parse, parse_type, without_passwords};

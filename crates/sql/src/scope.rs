@@ -9,9 +9,10 @@ use std::collections::BTreeSet;
 use expr::{Aggregate, Column, ColumnId, Expr};
 use model::{Result, SqlError, SqlState};
 use plan::Window;
+use plan::logical::CteId;
 
 use crate::binder::Binder;
-use crate::query::{Set, WrittenKey};
+use crate::set_functions::Set;
 use crate::syntax::{Name, ast};
 
 #[derive(Clone)]
@@ -98,6 +99,32 @@ pub(crate) struct Level {
     pub windows: Vec<Window>,
     /// The functions in the select list that return sets.
     pub sets: Vec<Set>,
+}
+
+/// A name that WITH has defined.
+pub(crate) struct Cte {
+    pub name: String,
+    pub rows: Result<(CteId, Vec<Field>), NotYet>,
+}
+
+/// Why a name that is in scope may not be used.
+#[derive(Clone, Copy)]
+pub(crate) enum NotYet {
+    InItsOwnSeed,
+    /// Under RECURSIVE it hides any table of its name, from the start of its list.
+    DefinedLater,
+}
+
+/// A key of GROUP BY as it was written. Equal subqueries are bound to different columns, so a key that holds one is
+/// recognised elsewhere in its query by its syntax.
+pub(crate) struct WrittenKey {
+    pub syntax: ast::Expr,
+    /// The copy that was bound first, and its value.
+    pub first: Option<(*const ast::Expr, Expr)>,
+}
+
+pub(crate) fn columns_of(fields: &[Field]) -> Vec<Column> {
+    fields.iter().map(|field| field.column).collect()
 }
 
 impl Level {
@@ -246,8 +273,4 @@ fn find_field<'a>(sources: impl Iterator<Item = &'a Source>, name: &str) -> Resu
         }
         (found, None) => Ok(found.map(|field| field.column)),
     }
-}
-
-pub(crate) fn refuse(present: bool, what: &str) -> Result<()> {
-    if present { Err(SqlError::unsupported(what)) } else { Ok(()) }
 }

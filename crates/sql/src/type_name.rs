@@ -3,8 +3,8 @@
 use model::oids::TYPES;
 use model::{Result, SqlError, SqlState, Type};
 
-use crate::scope::refuse;
-use crate::syntax::ast;
+use crate::ast;
+use crate::refusal::refuse;
 
 const MAX_TEXT_LENGTH: u64 = 10_485_760;
 
@@ -80,7 +80,7 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
             return Err(SqlError::unsupported(format!("type {name}")));
         }
         (_, [_, ..]) if by_name(name, &[]).is_ok() => {
-            return Err(crate::syntax::syntax_error(format!("type modifier is not allowed for type \"{name}\"")));
+            return Err(grammar::syntax_error(format!("type modifier is not allowed for type \"{name}\"")));
         }
         _ => return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"))),
     };
@@ -92,5 +92,12 @@ pub(crate) fn check_collation(name: &[String]) -> Result<()> {
     match name.last().map(String::as_str) {
         Some("C" | "POSIX" | "default" | "ucs_basic") => Ok(()),
         _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join(".")))),
+    }
+}
+
+pub(crate) fn check_collatable(ty: Type) -> Result<()> {
+    match ty.element().unwrap_or(ty) {
+        Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => Ok(()),
+        _ => Err(SqlError::new(SqlState::DATATYPE_MISMATCH, format!("collations are not supported by type {ty}"))),
     }
 }

@@ -13,6 +13,7 @@ use model::{LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::{Check, Logical, ScanColumn};
 
 use crate::binder::Binder;
+use crate::column_names::{column_position, column_positions};
 use crate::query::Rows;
 use crate::relation::no_such_relation;
 use crate::scalar::{coerce_or, is_null, not, round_time};
@@ -43,36 +44,6 @@ fn reads(plan: &Logical, column: Column) -> bool {
     let mut is_read = false;
     plan.visit(&mut |node| is_read |= node.exprs().iter().any(|expr| expr.columns().contains(&column.id)));
     is_read
-}
-
-pub(crate) fn no_such_column(table: &Table, name: &str) -> SqlError {
-    SqlError::new(
-        SqlState::UNDEFINED_COLUMN,
-        format!("column \"{name}\" of relation \"{}\" does not exist", table.name.name),
-    )
-}
-
-pub(crate) fn column_position(table: &Table, name: &str) -> Result<usize> {
-    table.columns.iter().position(|column| column.name == name).ok_or_else(|| no_such_column(table, name))
-}
-
-pub(crate) fn check_distinct_columns<'n>(names: impl IntoIterator<Item = &'n String>) -> Result<()> {
-    match names.into_iter().duplicates().next() {
-        Some(name) => {
-            Err(SqlError::new(SqlState::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once")))
-        }
-        None => Ok(()),
-    }
-}
-
-/// The positions of the columns in a list, or of all if there is none.
-pub(crate) fn column_positions(table: &Table, names: &[String]) -> Result<Vec<usize>> {
-    check_distinct_columns(names)?;
-    if names.is_empty() {
-        Ok((0..table.columns.len()).collect())
-    } else {
-        names.iter().map(|name| column_position(table, name)).collect()
-    }
 }
 
 pub(crate) fn assign(value: Expr, column: &TableColumn, what: &str) -> Result<Expr> {

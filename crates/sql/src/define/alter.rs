@@ -8,10 +8,10 @@ use model::{ObjectId, Result, SqlError, SqlState, Value};
 use super::table::check_column_name;
 use crate::Statement;
 use crate::binder::Binder;
+use crate::column_names::{column_position, no_such_column};
+use crate::refusal::refuse;
 use crate::relation::{no_such_relation, wrong_kind};
-use crate::scope::refuse;
 use crate::syntax::{Alteration, ColumnDefinition, ObjectKind};
-use crate::write::{column_position, no_such_column};
 
 fn column_exists(table: &Table, name: &str) -> SqlError {
     SqlError::new(

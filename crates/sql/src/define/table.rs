@@ -9,13 +9,13 @@ use model::catalog::{
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use crate::binder::Binder;
+use crate::column_names::{check_distinct_columns, column_position};
 use crate::query::Rows;
 use crate::relation::SEGMENT_ID;
 use crate::scope::Field;
 use crate::syntax::{
     CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, syntax_error,
 };
-use crate::write::{check_distinct_columns, column_position};
 use crate::{Statement, WriteVerb};
 
 const MAX_COLUMNS: u16 = 1600;
@@ -173,7 +173,7 @@ impl Binder<'_> {
         let &ColumnDefinition { ref name, ty, second_digits, not_null, ref default, checks: _ } = definition;
         // A `regclass` holds its name, which a table would go on showing after a rename.
         let is_transient = matches!(ty.element().unwrap_or(ty), Type::Reg(_) | Type::Void | Type::Numbered(_));
-        crate::scope::refuse(is_transient, &format!("a column of type {ty}"))?;
+        crate::refusal::refuse(is_transient, &format!("a column of type {ty}"))?;
         check_column_name(name)?;
         if table.next_column.0 > MAX_COLUMNS {
             return Err(SqlError::new(

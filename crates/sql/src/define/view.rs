@@ -8,10 +8,11 @@ use model::{ColumnNumber, Result, SqlError, SqlState, Type, Value};
 
 use crate::Statement;
 use crate::binder::Binder;
+use crate::column_names::check_distinct_columns;
+use crate::refusal::refuse;
 use crate::relation::wrong_kind;
-use crate::scope::{Field, refuse};
+use crate::scope::Field;
 use crate::syntax::{CreateView, syntax_error};
-use crate::write::check_distinct_columns;
 
 impl Binder<'_> {
     pub fn create_view(&mut self, create: &CreateView) -> Result<Statement> {

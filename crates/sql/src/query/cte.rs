@@ -8,23 +8,11 @@ use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type};
 use plan::logical::{CteId, JoinKind, Logical};
 
-use super::{Rows, columns_of};
+use super::Rows;
 use crate::binder::Binder;
-use crate::scope::{Field, Source, refuse, rename_fields};
+use crate::refusal::refuse;
+use crate::scope::{Cte, Field, NotYet, Source, columns_of, rename_fields};
 use crate::syntax::{ast, syntax_error};
-
-pub(crate) struct Cte {
-    name: String,
-    rows: Result<(CteId, Vec<Field>), NotYet>,
-}
-
-/// Why a name that is in scope may not be used.
-#[derive(Clone, Copy)]
-enum NotYet {
-    InItsOwnSeed,
-    /// Under RECURSIVE it hides any table of its name, from the start of its list.
-    DefinedLater,
-}
 
 fn invalid_recursion(name: &str, problem: &str) -> SqlError {
     SqlError::new(

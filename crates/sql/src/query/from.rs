@@ -6,9 +6,9 @@ use expr::{CompareOp, Expr};
 use model::{Result, SqlError, SqlState};
 use plan::logical::{JoinKind, Logical};
 
-use super::sets::{Set, column_names, returns_set};
 use crate::binder::Binder;
 use crate::scope::{Clause, Field, Source, check_distinct_names, unqualified_fields};
+use crate::set_functions::{Set, column_names, returns_set};
 use crate::syntax::ast;
 
 pub(super) struct FromItem {

@@ -12,8 +12,11 @@ use plan::logical::Logical;
 
 use super::ordering::Targets;
 use crate::binder::Binder;
-use crate::scalar::{Deferred, comparable, is_null};
-use crate::scope::{Clause, refuse, unqualified_fields};
+use crate::deferred::Deferred;
+use crate::refusal::refuse;
+use crate::scalar::{comparable, is_null};
+use crate::scope::{Clause, WrittenKey, unqualified_fields};
+use crate::set_functions::natural_order;
 use crate::syntax::ast;
 
 const MAX_SETS: usize = 4096;
@@ -57,14 +60,6 @@ fn grouping_error(message: impl Into<String>) -> SqlError {
 
 fn integer(value: usize) -> Expr {
     Expr::Literal(Value::Int(value as i128), Type::Int4)
-}
-
-/// A key of GROUP BY as it was written. Equal subqueries are bound to different columns, so a key that holds one is
-/// recognised elsewhere in its query by its syntax.
-pub(crate) struct WrittenKey {
-    syntax: ast::Expr,
-    /// The copy that was bound first, and its value.
-    first: Option<(*const ast::Expr, Expr)>,
 }
 
 impl Binder<'_> {
@@ -228,7 +223,7 @@ impl Binder<'_> {
             .filter(|aggregate| aggregate.is_swayed_by_order())
             .peekable();
         if collecting.peek().is_some() {
-            let order = super::natural_order(&mut plan);
+            let order = natural_order(&mut plan);
             collecting.for_each(|aggregate| aggregate.order_by.clone_from(&order));
         }
         let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs());

@@ -14,16 +14,15 @@ mod sets;
 
 use std::collections::HashSet;
 
-pub(crate) use cte::Cte;
 use expr::{Column, Expr};
-pub(crate) use grouping::WrittenKey;
 use model::{Result, Type};
 use plan::logical::{Logical, Query};
-pub(crate) use sets::{Set, natural_order, returns_set};
 
 use crate::binder::Binder;
-use crate::scalar::{Deferred, resolve_unknown, unify_in_place};
-use crate::scope::{Clause, Field, Level, Source, refuse};
+use crate::deferred::Deferred;
+use crate::refusal::refuse;
+use crate::scalar::{resolve_unknown, unify_in_place};
+use crate::scope::{Clause, Field, Level, Source, columns_of};
 use crate::syntax::{ast, syntax_error};
 
 pub(crate) struct Rows {
@@ -144,8 +143,4 @@ impl Binder<'_> {
         let outputs = fields.into_iter().map(|field| (field.name, field.column)).collect();
         Ok(Query { root, outputs, columns: std::mem::take(&mut self.columns) })
     }
-}
-
-pub(crate) fn columns_of(fields: &[Field]) -> Vec<Column> {
-    fields.iter().map(|field| field.column).collect()
 }

@@ -5,10 +5,11 @@ use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
 use plan::{Frame, Window, WindowCall, WindowFunction};
 
-use super::{Rows, Set};
+use super::Rows;
 use crate::binder::Binder;
 use crate::scalar::{comparable, is_null};
 use crate::scope::Clause;
+use crate::set_functions::Set;
 use crate::syntax::ast::{self, Ordering};
 use crate::syntax::syntax_error;
 

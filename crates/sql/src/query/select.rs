@@ -8,9 +8,10 @@ use expr::Expr;
 use model::{Result, SqlError, SqlState};
 use plan::logical::Logical;
 
-use super::{Rows, Set};
+use super::Rows;
 use crate::binder::Binder;
 use crate::scope::{Clause, Level, unqualified_fields};
+use crate::set_functions::Set;
 use crate::syntax::{ast, syntax_error};
 
 const MAX_OUTPUTS: usize = 1664;

@@ -9,10 +9,10 @@ use itertools::Itertools;
 use model::{Result, Type, Value};
 use plan::logical::{Logical, Series};
 
-use super::{Rows, columns_of};
+use super::Rows;
 use crate::binder::Binder;
 use crate::scalar::{check_comparable, resolve_unknown, unify_in_place};
-use crate::scope::Field;
+use crate::scope::{Field, columns_of};
 use crate::syntax::ast::{self, SetOperator};
 use crate::syntax::syntax_error;
 

@@ -3,52 +3,17 @@
 //! Each is a series or the elements of an array, or is made of those. Several together advance in step until the
 //! longest has ended. That is one series of places, 1, 2, 3 and so on, from which each set's value follows.
 
-use expr::{Coercion, Column, CompareOp, Expr, SortKey};
+use expr::{Coercion, Column, CompareOp, Expr};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::WindowFunction;
 use plan::logical::{Logical, Series};
 
 use crate::binder::Binder;
+use crate::refusal::refuse;
 use crate::scalar::{coerce_or, no_such_function};
-use crate::scope::{Clause, refuse};
+use crate::scope::Clause;
+use crate::set_functions::{EXPAND_ARRAY, Set, column_names, distance_from_start};
 use crate::syntax::reserved_words;
-
-const EXPAND_ARRAY: &str = "information_schema._pg_expandarray";
-
-pub(crate) fn returns_set(name: &str) -> bool {
-    const OF_VALUES: [&str; 5] =
-        ["generate_series", "generate_subscripts", "unnest", "string_to_table", "regexp_split_to_table"];
-    OF_VALUES.contains(&name) || column_names(name).is_some()
-}
-
-/// Those of a function that returns records.
-pub(super) fn column_names(function: &str) -> Option<&'static [&'static str]> {
-    match function {
-        EXPAND_ARRAY => Some(&["x", "n"]),
-        "pg_get_keywords" => Some(&["word", "catcode", "catdesc"]),
-        _ => None,
-    }
-}
-
-pub(crate) enum Set {
-    Series(Series),
-    Elements(Column, Expr),
-}
-
-impl Set {
-    pub fn column(&self) -> Column {
-        match self {
-            Set::Series(Series { column, .. }) | Set::Elements(column, _) => *column,
-        }
-    }
-
-    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
-        match self {
-            Set::Series(series) => vec![&mut series.start, &mut series.stop, &mut series.step],
-            Set::Elements(_, array) => vec![array],
-        }
-    }
-}
 
 impl Binder<'_> {
     /// The sets that a call stands for, which are the columns that it has in FROM.
@@ -238,48 +203,4 @@ fn at_place(Series { column, start, stop, step, .. }: &Series, place: Column) ->
     let has_value = expr::compare(CompareOp::LtEq, place.into(), length.clone())?;
     let branches = vec![(has_value, expr::coerce(value, column.ty, Coercion::Assignment)?)];
     Ok((length, Expr::Case { branches, otherwise: Box::new(Expr::null(column.ty)) }))
-}
-
-/// A key that rises along a series, whichever way it steps.
-fn distance_from_start(series: &Series) -> Result<SortKey> {
-    let difference = |a: Expr, b: Expr| expr::call("-", vec![a, b]);
-    let (value, start) = (Expr::Column(series.column), series.start.clone());
-    let expr = expr::call("greatest", vec![difference(value.clone(), start.clone())?, difference(start, value)?])?;
-    Ok(SortKey { expr, descending: false, nulls_first: false })
-}
-
-/// The order in which PostgreSQL would deliver these rows, if a sort or a set gives them one. Rows here keep no order
-/// on their way to an aggregate, so one that collects them must ask for it. The plan is made to give the keys' columns.
-pub(crate) fn natural_order(plan: &mut Logical) -> Vec<SortKey> {
-    match plan {
-        Logical::Sort { keys, .. } => keys.clone(),
-        Logical::Filter { input, .. } | Logical::Limit { input, .. } | Logical::With { body: input, .. } => {
-            natural_order(input)
-        }
-        Logical::Series { input, series } => {
-            let descending = matches!(&series.step, Expr::Literal(Value::Int(..0), _));
-            let own = match series.step {
-                Expr::Literal(Value::Int(_), _) => {
-                    Some(SortKey { expr: series.column.into(), descending, nulls_first: false })
-                }
-                _ => distance_from_start(series).ok().filter(|key| !key.expr.is_volatile()),
-            };
-            let outer = natural_order(input);
-            if outer.is_empty() && !input.has_at_most_one_row() {
-                outer
-            } else {
-                outer.into_iter().chain(own).collect()
-            }
-        }
-        Logical::Project { input, exprs } => {
-            let keys = natural_order(input);
-            let is_wanted = |column: &Column| keys.iter().any(|key| key.expr.columns().contains(&column.id));
-            let is_given = |column: &Column| exprs.iter().any(|(given, _)| given == column);
-            let missing: Vec<_> =
-                input.outputs().into_iter().filter(|column| is_wanted(column) && !is_given(column)).collect();
-            exprs.extend(missing.into_iter().map(|column| (column, column.into())));
-            keys
-        }
-        _ => Vec::new(),
-    }
 }

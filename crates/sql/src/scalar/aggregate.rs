@@ -14,7 +14,8 @@ use super::function::{no_such_function, wrong_use};
 use super::window::Over;
 use super::{check_comparable, coerce_or, resolve_unknown, statistics};
 use crate::binder::Binder;
-use crate::scope::{Clause, refuse, unqualified_fields};
+use crate::refusal::refuse;
+use crate::scope::{Clause, unqualified_fields};
 use crate::syntax::ast::{self, Call};
 
 const PLAIN: [&str; 12] = [

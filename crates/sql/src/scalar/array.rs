@@ -9,10 +9,11 @@ use plan::logical::{JoinKind, Logical};
 
 use super::comparison::{any, compare_op, opposite};
 use super::function::wrong_use;
-use super::{Deferred, coerce_or, not_if};
+use super::{coerce_or, not_if};
 use crate::binder::Binder;
-use crate::query::natural_order;
-use crate::scope::refuse;
+use crate::deferred::Deferred;
+use crate::refusal::refuse;
+use crate::set_functions::natural_order;
 use crate::syntax::{ast, syntax_error};
 
 /// A list takes a few hundred bytes for each item on every segment. A longer array is joined with instead.

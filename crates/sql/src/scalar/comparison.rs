@@ -54,7 +54,7 @@ impl Binder<'_> {
     }
 
     fn compare_rows(&mut self, op: CompareOp, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
-        crate::scope::refuse(left.is_empty() && right.is_empty(), "comparing rows without fields")?;
+        crate::refusal::refuse(left.is_empty() && right.is_empty(), "comparing rows without fields")?;
         if left.len() != right.len() {
             return Err(syntax_error("unequal number of entries in row expressions"));
         }

@@ -7,7 +7,7 @@ use model::{Registry, Result, SqlError, SqlState, Type, Value};
 use super::literal::round_time;
 use super::{aggregate, unify, window};
 use crate::binder::Binder;
-use crate::query::returns_set;
+use crate::set_functions::returns_set;
 use crate::syntax::ast::{self, Call};
 use crate::type_name;
 

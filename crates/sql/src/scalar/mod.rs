@@ -14,11 +14,11 @@ use expr::{Coercion, CompareOp, Expr, unify};
 pub(crate) use function::no_such_function;
 pub(crate) use literal::{INTERVAL_FIELDS, round_time};
 use model::{Result, SqlError, SqlState, Type};
-pub(crate) use subquery::Deferred;
 
 use crate::binder::Binder;
 use crate::scope::Clause;
 use crate::syntax::{ast, syntax_error};
+use crate::type_name::check_collatable;
 
 pub(crate) fn resolve_unknown(expr: Expr) -> Result<Expr> {
     if expr.ty() == Type::Unknown { expr::coerce(expr, Type::Text, Coercion::Implicit) } else { Ok(expr) }
@@ -48,13 +48,6 @@ pub(crate) fn not(expr: Expr) -> Expr {
 
 fn not_if(negated: bool, expr: Expr) -> Expr {
     if negated { not(expr) } else { expr }
-}
-
-pub(crate) fn check_collatable(ty: Type) -> Result<()> {
-    match ty.element().unwrap_or(ty) {
-        Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => Ok(()),
-        _ => Err(SqlError::new(SqlState::DATATYPE_MISMATCH, format!("collations are not supported by type {ty}"))),
-    }
 }
 
 /// Coerces, and words the error when no cast applies.
@@ -88,6 +81,12 @@ pub(crate) fn unify_in_place(construct: &str, mut exprs: Vec<&mut Expr>) -> Resu
 }
 
 impl Binder<'_> {
+    /// Binds an expression that may not use the rows of the query around it, as a `bigint`.
+    pub fn count(&mut self, clause: Clause, count: &ast::Expr) -> Result<Expr> {
+        let count = self.without_variables(clause, count)?;
+        argument_of(clause.name(), count, Type::Int8, Coercion::Assignment)
+    }
+
     pub fn scalar(&mut self, expr: &ast::Expr) -> Result<Expr> {
         let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))?;
         Ok(self.sharing_keys(expr, value))

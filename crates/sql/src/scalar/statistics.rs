@@ -8,7 +8,7 @@ use model::{Result, Type, Value};
 
 use super::aggregate::Request;
 use super::{is_null, not};
-use crate::scope::refuse;
+use crate::refusal::refuse;
 
 pub(super) const OF_ONE: [&str; 6] = ["variance", "var_samp", "var_pop", "stddev", "stddev_samp", "stddev_pop"];
 pub(super) const OF_TWO: [&str; 12] = [

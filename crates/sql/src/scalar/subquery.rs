@@ -12,48 +12,9 @@ use model::{Result, SqlError, Type};
 use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
-use crate::query::columns_of;
-use crate::scope::Clause;
+use crate::deferred::Deferred;
+use crate::scope::{Clause, columns_of};
 use crate::syntax::ast;
-
-/// How to make a column that an expression already uses.
-pub(crate) enum Deferred {
-    Subquery {
-        kind: JoinKind,
-        plan: Box<Logical>,
-    },
-    /// A later column of the subquery whose first column this is.
-    Alongside(Expr),
-    /// A volatile value that is used more than once.
-    Computed(Column, Expr),
-}
-
-impl Deferred {
-    pub fn is_mark(&self) -> bool {
-        matches!(self, Deferred::Subquery { kind: JoinKind::Mark { .. }, .. })
-    }
-
-    /// What must be computed first.
-    fn exprs(&self) -> Vec<&Expr> {
-        match self {
-            Deferred::Subquery { kind: JoinKind::Mark { test, .. }, .. } => vec![test],
-            Deferred::Subquery { .. } => Vec::new(),
-            Deferred::Alongside(expr) | Deferred::Computed(_, expr) => {
-                vec![expr]
-            }
-        }
-    }
-
-    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
-        match self {
-            Deferred::Subquery { kind: JoinKind::Mark { test, .. }, .. } => vec![test],
-            Deferred::Subquery { .. } => Vec::new(),
-            Deferred::Alongside(expr) | Deferred::Computed(_, expr) => {
-                vec![expr]
-            }
-        }
-    }
-}
 
 impl Binder<'_> {
     pub(super) fn subquery(&mut self, query: &ast::Query) -> Result<(Logical, Vec<Column>)> {

@@ -7,7 +7,8 @@ use plan::{Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 use super::function::{no_such_function, wrong_use};
 use super::{coerce_or, comparable, unify};
 use crate::binder::Binder;
-use crate::scope::{Clause, refuse};
+use crate::refusal::refuse;
+use crate::scope::Clause;
 use crate::syntax::ast::{self, Call};
 
 const FUNCTIONS: [&str; 11] = [

@@ -17,7 +17,6 @@ use expr::Expr;
 use model::catalog::{Catalog, Definition, Table, TableColumn};
 use model::{ObjectId, Result};
 pub use print::{Printer, Reader};
-pub(crate) use record::Recorder;
 use writer::Writer;
 
 use crate::binder::Binder;

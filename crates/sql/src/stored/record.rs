@@ -7,7 +7,6 @@
 //! their text with the literals that were still untyped. Each use of a text, copies included, must have a cast to one
 //! and the same type. Otherwise there is no telling which literal is the moment, and the definition is refused.
 
-use std::collections::HashMap;
 use std::ptr::from_ref;
 
 use expr::{Column, Expr};
@@ -16,50 +15,11 @@ use model::{Registry, Result, SqlError, Type, Value};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
-use crate::query::{Rows, returns_set};
+use crate::query::Rows;
+use crate::recorder::{Recorder, Untyped, Using};
 use crate::scope::{Field, Source};
+use crate::set_functions::returns_set;
 use crate::syntax::ast;
-
-#[derive(Default)]
-pub(crate) struct Recorder {
-    pub(super) columns: HashMap<*const ast::Expr, Column>,
-    /// The columns that each `*` stands for.
-    pub(super) stars: HashMap<*const ast::Expr, Vec<Field>>,
-    pub(super) labels: HashMap<*const ast::Expr, String>,
-    /// The items of ORDER BY, DISTINCT ON and GROUP BY that mean an output, with its position.
-    pub(super) outputs: HashMap<*const ast::Expr, usize>,
-    /// Each copy of a grouping key that holds a subquery, with the first of them.
-    pub(super) shared_keys: HashMap<*const ast::Expr, *const ast::Expr>,
-    /// Each FROM item, before its alias is applied.
-    pub(super) sources: HashMap<*const ast::FromItem, Source>,
-    pub(super) usings: HashMap<*const ast::JoinConstraint, Using>,
-    /// Each OVER clause, with what it takes from named windows filled in.
-    pub(super) windows: HashMap<*const ast::Over, ast::Window>,
-    pub(super) constants: HashMap<*const ast::Expr, (Value, Type)>,
-    /// The literals that the expression around them may yet give a type.
-    untyped: Vec<Untyped>,
-    /// The literals whose casts are in the plan of their query rather than in the expression around them.
-    in_plan: Vec<Untyped>,
-    readings: Vec<Reading>,
-}
-
-/// What USING or NATURAL stands for.
-pub(super) struct Using {
-    pub equal: Vec<(Column, Column)>,
-    /// The merged columns that are not simply one side's.
-    pub computed: Vec<(Column, Expr)>,
-}
-
-struct Untyped {
-    node: *const ast::Expr,
-    text: String,
-    /// Its position, if it is a whole value in a row of VALUES or a whole output. Each column has a type of its own.
-    column: Option<usize>,
-    /// Whether it is a whole output of the query that is being bound, which gives it no type but text.
-    is_output: bool,
-    /// Whether it only counts one more use of a literal that has an entry of its own.
-    is_copy: bool,
-}
 
 /// How much had been noted when a construct began to be bound.
 #[derive(Clone, Copy, Default)]
@@ -68,9 +28,6 @@ pub(crate) struct Mark {
     in_plan: usize,
     readings: usize,
 }
-
-/// A text with its column, as in [`Untyped`], and the value and type that it was read as.
-type Reading = ((String, Option<usize>), (Value, Type));
 
 /// The text and the type, if this is a literal that cannot be read without the session.
 fn session_literal(expr: &Expr) -> Option<(&str, Type)> {

@@ -8,10 +8,10 @@ use expr::{ColumnId, Expr};
 use model::catalog::{Catalog, Definition, RangeEntry, Term};
 use model::{ObjectId, Result, SqlError};
 
-use super::Recorder;
 use super::expression::spell_type;
 use super::print::UniqueNames;
 use crate::binder::Binder;
+use crate::recorder::Recorder;
 use crate::syntax::{ast, too_complex};
 
 /// Named windows and merged columns are written out at each use. This bounds what a definition may grow to.

@@ -8,13 +8,8 @@ use grammar::{Token, TokenKind};
 use model::{Result, SqlError, SqlState};
 use plan::RejectLimit;
 
+use super::extension_clauses::Extensions;
 use super::{DistributedBy, Name, RejectClause, Text, ast, parse_expr, syntax_error};
-
-#[derive(Default)]
-pub(super) struct Extensions {
-    pub distribution: Option<DistributedBy>,
-    pub rejects: Option<RejectClause>,
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
@@ -169,7 +164,7 @@ fn storage_options(reader: &mut Reader, _: &mut Extensions) -> Result<()> {
             let value = reader.text.sql[value.range()].trim_matches(['\'', '"']).to_lowercase();
             is_off = matches!(value.as_str(), "false" | "off" | "0");
         }
-        crate::scope::refuse(name == "oids" && !is_off, "a table WITH OIDS")?;
+        crate::refusal::refuse(name == "oids" && !is_off, "a table WITH OIDS")?;
         if STORAGE_OPTIONS.contains(&name.as_str()) {
             return Ok(());
         }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use grammar::{MAX_NESTING, Token, TokenKind};
 
-use super::Text;
+use super::text::Text;
 
 const ITEMS_PER_PIECE: usize = 500;
 
@@ -116,7 +116,7 @@ mod tests {
     use itertools::Itertools;
 
     use super::*;
-    use crate::syntax::extensions::Extensions;
+    use crate::syntax::extension_clauses::Extensions;
     use crate::syntax::{Command, lower, parse_query};
 
     fn rows(count: usize) -> String {

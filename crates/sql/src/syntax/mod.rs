@@ -6,28 +6,20 @@
 //!
 //! Invariant: names in a tree are folded to lower case unless they were quoted.
 
-pub(crate) mod ast;
-mod command;
+mod extension_clauses;
 mod extensions;
 mod long_lists;
 mod lower;
 mod redact;
 mod text;
 
-use std::fmt;
-use std::sync::Arc;
-
-pub(crate) use command::*;
 pub(crate) use grammar::{syntax_error, too_complex};
 use model::Result;
 pub use redact::without_passwords;
 use text::Text;
 
-use crate::Statement;
-
-/// One statement whose syntax is good. Cheap to clone.
-#[derive(Clone)]
-pub struct Parsed(Arc<Command>);
+pub(crate) use crate::ast;
+pub(crate) use crate::command::*;
 
 /// Splits and parses a query string. Empty statements are left out.
 ///
@@ -97,29 +89,4 @@ pub(crate) fn reserved_words() -> Vec<&'static str> {
      window with"
         .split_whitespace()
         .collect()
-}
-
-impl Parsed {
-    fn new(command: Command) -> Self {
-        Self(Arc::new(command))
-    }
-
-    pub(crate) fn command(&self) -> &Command {
-        &self.0
-    }
-
-    /// The statement, if it is one that names no table (BEGIN, SET, FETCH, ...) and so needs no snapshot to bind.
-    pub fn as_session_statement(&self) -> Option<Statement> {
-        if let Command::Session(statement) = self.command() { Some(Statement::clone(statement)) } else { None }
-    }
-
-    pub fn is_lock_table(&self) -> bool {
-        matches!(self.command(), Command::Lock(..))
-    }
-}
-
-impl fmt::Debug for Parsed {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Parsed")
-    }
 }

@@ -6,14 +6,14 @@ use model::{Result, SqlError};
 use super::expression::type_name;
 use super::roles::role_name;
 use super::{Kind, Lowering, contents, items, kind, malformed, non_empty, relation_name, required, string, strings};
-use crate::scalar::check_collatable;
-use crate::scope::refuse;
-use crate::syntax::ast::Query;
-use crate::syntax::{
+use crate::ast::Query;
+use crate::command::{
     Alteration, CheckDefinition, ColumnDefinition, Command, CreateTable, CreateView, ObjectKind, RoleCommand, RoleName,
-    TableContent, TableElement, syntax_error,
+    TableContent, TableElement,
 };
-use crate::type_name::{NamedType, check_collation, resolve};
+use crate::refusal::refuse;
+use crate::syntax::syntax_error;
+use crate::type_name::{NamedType, check_collatable, check_collation, resolve};
 
 impl Lowering<'_> {
     pub(super) fn object_kind(&self, kind: ObjectType) -> Result<ObjectKind> {

@@ -8,10 +8,8 @@ use model::{Result, SqlError};
 use plan::{FrameExclusion, FrameUnits};
 
 use super::{Kind, Lowering, builtin_name, contents, items, kind, malformed, non_empty, required, string, strings};
-use crate::scope::refuse;
-use crate::syntax::ast::{
-    Access, Call, Expr, Frame, FrameBound, Literal, OrderKey, Over, QuantifiedSet, TypeName, Window,
-};
+use crate::ast::{Access, Call, Expr, Frame, FrameBound, Literal, OrderKey, Over, QuantifiedSet, TypeName, Window};
+use crate::refusal::refuse;
 use crate::syntax::syntax_error;
 use crate::type_name::{by_name, check_collation};
 

@@ -7,8 +7,9 @@ use model::{Result, SqlError, SqlState};
 
 use super::roles::{role_name, role_names};
 use super::{contents, items, options, relation_names, required, string, strings};
-use crate::scope::refuse;
-use crate::syntax::{Grant, GrantCommand, GrantVerb, Granted, syntax_error};
+use crate::command::{Grant, GrantCommand, GrantVerb, Granted};
+use crate::refusal::refuse;
+use crate::syntax::syntax_error;
 
 pub(super) fn on_objects(statement: &raw::GrantStmt) -> Result<GrantCommand> {
     let class = object_class(statement.objtype())?;

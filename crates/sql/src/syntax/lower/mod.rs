@@ -17,11 +17,13 @@ use grammar::raw::node::Node as Kind;
 use grammar::raw::{self, Node};
 use model::{Result, SqlError};
 
-use super::extensions::Extensions;
+use super::extension_clauses::Extensions;
 use super::long_lists::LongList;
-use super::{Command, Name, Text, too_complex};
+use super::text::Text;
+use super::too_complex;
 use crate::Statement;
-use crate::binder::MAX_DEPTH;
+use crate::ast::MAX_DEPTH;
+use crate::command::{Command, Name};
 
 struct Lowering<'a> {
     text: &'a Text<'a>,
@@ -155,7 +157,7 @@ macro_rules! contents {
     ($node:expr, $kind:ident) => {
         match &$node.node {
             Some(grammar::raw::node::Node::$kind(contents)) => Ok(contents),
-            _ => Err(super::malformed()),
+            _ => Err($crate::syntax::lower::malformed()),
         }
     };
 }

@@ -4,12 +4,13 @@ use grammar::raw::{self, GroupingSetKind, JoinType, Node, SelectStmt};
 use model::{Result, SqlError};
 
 use super::{Kind, Lowering, contents, items, kind, malformed, non_empty, relation_name, required, strings};
-use crate::scope::refuse;
-use crate::syntax::ast::{
+use crate::ast::{
     Alias, Body, Cte, Distinct, Expr, FromItem, FromSource, GroupingItem, Join, JoinConstraint, Ordering, Output,
     Preserved, Query, Select, SetOperation, SetOperator, With,
 };
-use crate::syntax::{Command, syntax_error};
+use crate::command::Command;
+use crate::refusal::refuse;
+use crate::syntax::syntax_error;
 
 impl Lowering<'_> {
     /// `SELECT ... INTO` is another spelling of CREATE TABLE AS.

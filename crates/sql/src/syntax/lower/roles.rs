@@ -6,8 +6,9 @@ use model::{Result, SqlError, SqlState};
 
 use super::{contents, items, malformed, options, required, session, string};
 use crate::Statement;
-use crate::scope::refuse;
-use crate::syntax::{RoleCommand, RoleName, RoleOption, syntax_error};
+use crate::command::{RoleCommand, RoleName, RoleOption};
+use crate::refusal::refuse;
+use crate::syntax::syntax_error;
 
 pub(super) fn role_name(role: &raw::RoleSpec) -> Result<RoleName> {
     Ok(match role.roletype() {

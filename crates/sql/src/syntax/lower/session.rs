@@ -5,8 +5,8 @@ use model::{Result, SqlError};
 
 use super::expression::type_name;
 use super::{Kind, Lowering, contents, malformed, options, required, value_text};
-use crate::scope::refuse;
-use crate::syntax::Parsed;
+use crate::command::Parsed;
+use crate::refusal::refuse;
 use crate::type_name::resolve;
 use crate::{Fetch, Isolation, Statement, TransactionMode};
 

@@ -8,8 +8,9 @@ use super::{
     Kind, Lowering, contents, items, kind, malformed, options, relation_name, relation_names, required, string,
     strings, value_text,
 };
-use crate::scope::refuse;
-use crate::syntax::{Command, Commented, Copy, CopyRows, OptionValue, syntax_error};
+use crate::command::{Command, Commented, Copy, CopyRows, OptionValue};
+use crate::refusal::refuse;
+use crate::syntax::syntax_error;
 
 impl Lowering<'_> {
     pub(super) fn explain(&mut self, explain: &raw::ExplainStmt) -> Result<Command> {

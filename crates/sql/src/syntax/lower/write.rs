@@ -5,9 +5,9 @@ use model::Result;
 
 use super::query::alias;
 use super::{Kind, Lowering, contents, kind, malformed, relation_name, required};
-use crate::scope::refuse;
-use crate::syntax::Command;
-use crate::syntax::ast::{Assignment, Search, Write, WriteAction};
+use crate::ast::{Assignment, Search, Write, WriteAction};
+use crate::command::Command;
+use crate::refusal::refuse;
 
 impl Lowering<'_> {
     /// There are no identity columns for OVERRIDING to apply to.

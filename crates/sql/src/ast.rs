@@ -3,13 +3,16 @@
 //! There is room here only for what Ledgerline implements. Parentheses leave no trace, and syntax that PostgreSQL
 //! defines as a call (`EXTRACT`, `TRIM`, `AT TIME ZONE`, `CURRENT_DATE`) or an operator (`LIKE`) is that call or operator.
 //!
-//! Invariant: no tree is deeper than [`crate::binder::MAX_DEPTH`], so any thread may compare, clone or drop one.
+//! Invariant: no tree is deeper than [`MAX_DEPTH`], so any thread may compare, clone or drop one.
 
 use std::sync::Arc;
 
 use plan::{FrameExclusion, FrameUnits};
 
-use super::Name;
+use crate::command::Name;
+
+/// The planner and the executor recurse over expressions and plans, so neither may be deeper than this.
+pub(crate) const MAX_DEPTH: usize = 1000;
 
 #[derive(Clone, PartialEq)]
 pub(crate) enum Expr {

@@ -1,10 +1,12 @@
 //! Statements as they were written, before their names are looked up.
 
+use std::fmt;
+use std::sync::Arc;
+
 use model::catalog::{ObjectClass, Privileges};
 use model::{LockMode, SqlError, Type};
 
-use super::ast;
-use crate::Statement;
+use crate::{Statement, ast};
 
 /// The dotted parts of a name.
 pub(crate) type Name = Vec<String>;
@@ -284,4 +286,33 @@ pub(crate) enum Granted {
     AllRelationsIn(Vec<String>),
     Schemas(Vec<String>),
     Database(String),
+}
+
+/// One statement whose syntax is good. Cheap to clone.
+#[derive(Clone)]
+pub struct Parsed(Arc<Command>);
+
+impl Parsed {
+    pub(crate) fn new(command: Command) -> Self {
+        Self(Arc::new(command))
+    }
+
+    pub(crate) fn command(&self) -> &Command {
+        &self.0
+    }
+
+    /// The statement, if it is one that names no table (BEGIN, SET, FETCH, ...) and so needs no snapshot to bind.
+    pub fn as_session_statement(&self) -> Option<Statement> {
+        if let Command::Session(statement) = self.command() { Some(Statement::clone(statement)) } else { None }
+    }
+
+    pub fn is_lock_table(&self) -> bool {
+        matches!(self.command(), Command::Lock(..))
+    }
+}
+
+impl fmt::Debug for Parsed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Parsed")
+    }
 }

@@ -1,0 +1,53 @@
+//! What the binder notes about a syntax tree that is to be stored. [`crate::stored`] takes the notes and reads them.
+
+use std::collections::HashMap;
+
+use expr::{Column, Expr};
+use model::{Type, Value};
+
+use crate::ast;
+use crate::scope::{Field, Source};
+
+#[derive(Default)]
+pub(crate) struct Recorder {
+    pub columns: HashMap<*const ast::Expr, Column>,
+    /// The columns that each `*` stands for.
+    pub stars: HashMap<*const ast::Expr, Vec<Field>>,
+    pub labels: HashMap<*const ast::Expr, String>,
+    /// The items of ORDER BY, DISTINCT ON and GROUP BY that mean an output, with its position.
+    pub outputs: HashMap<*const ast::Expr, usize>,
+    /// Each copy of a grouping key that holds a subquery, with the first of them.
+    pub shared_keys: HashMap<*const ast::Expr, *const ast::Expr>,
+    /// Each FROM item, before its alias is applied.
+    pub sources: HashMap<*const ast::FromItem, Source>,
+    pub usings: HashMap<*const ast::JoinConstraint, Using>,
+    /// Each OVER clause, with what it takes from named windows filled in.
+    pub windows: HashMap<*const ast::Over, ast::Window>,
+    pub constants: HashMap<*const ast::Expr, (Value, Type)>,
+    /// The literals that the expression around them may yet give a type.
+    pub untyped: Vec<Untyped>,
+    /// The literals whose casts are in the plan of their query rather than in the expression around them.
+    pub in_plan: Vec<Untyped>,
+    pub readings: Vec<Reading>,
+}
+
+/// What USING or NATURAL stands for.
+pub(crate) struct Using {
+    pub equal: Vec<(Column, Column)>,
+    /// The merged columns that are not simply one side's.
+    pub computed: Vec<(Column, Expr)>,
+}
+
+pub(crate) struct Untyped {
+    pub node: *const ast::Expr,
+    pub text: String,
+    /// Its position, if it is a whole value in a row of VALUES or a whole output. Each column has a type of its own.
+    pub column: Option<usize>,
+    /// Whether it is a whole output of the query that is being bound, which gives it no type but text.
+    pub is_output: bool,
+    /// Whether it only counts one more use of a literal that has an entry of its own.
+    pub is_copy: bool,
+}
+
+/// A text with its column, as in [`Untyped`], and the value and type that it was read as.
+pub(crate) type Reading = ((String, Option<usize>), (Value, Type));
