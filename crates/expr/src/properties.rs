@@ -44,6 +44,11 @@ impl Expr {
         resolved(name, args)?.meaning
     }
 
+    /// Whether it is a call that was written as an operator, such as `a % b`, rather than by name.
+    pub fn is_operator(&self) -> bool {
+        matches!(self, Expr::Call { name, .. } if !name.starts_with(char::is_alphabetic))
+    }
+
     /// Whether two evaluations on one row may differ, as `random()` does.
     pub fn is_volatile(&self) -> bool {
         self.any_node(|node| match node {

@@ -71,7 +71,7 @@ pub fn expression(expr: &Expr) -> f64 {
     let own = match expr {
         Expr::Column(_) | Expr::Literal(..) => 0.0,
         Expr::Call { .. } | Expr::Cast { .. } if matches!(expr.ty().layout(), Layout::Text | Layout::Numeric) => 30.0,
-        Expr::Call { name, .. } if name.starts_with(char::is_alphabetic) => 6.0,
+        Expr::Call { .. } if !expr.is_operator() => 6.0,
         _ => 1.0,
     };
     own + expr.children().into_iter().map(expression).sum::<f64>()

@@ -5,7 +5,7 @@ use model::Type::{Float4, Float8, Int2, Int4, Int8};
 use model::{Layout, Result, Type, Value};
 
 use super::call::{Call, Row};
-use super::{Overload, function, ok};
+use super::{Meaning, Overload, function, ok};
 use crate::Expr;
 use crate::errors::out_of_range;
 use crate::numeric::division_by_zero;
@@ -20,8 +20,8 @@ macro_rules! with_integer_operators {
             function("+", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_add(r.int(1)))).kernel(add),
             function("-", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_sub(r.int(1)))).kernel(subtract),
             function("*", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_mul(r.int(1)))).kernel(multiply),
-            function("/", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_div(divisor(r)?))).kernel(divide).infallible_if(has_positive_divisor),
-            function("% mod", &[$ty, $ty], $ty, |r| ok(r.int(0).wrapping_rem(divisor(r)?))).kernel(remainder).infallible_if(has_positive_divisor),
+            function("/", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_div(divisor(r)?))).kernel(divide).infallible_if(has_positive_divisor).means(Meaning::IntegerQuotient),
+            function("% mod", &[$ty, $ty], $ty, |r| ok(r.int(0).wrapping_rem(divisor(r)?))).kernel(remainder).infallible_if(has_positive_divisor).means(Meaning::Remainder),
             function("+", &[$ty], $ty, |r| ok(r.int(0))).infallible(),
             function("-", &[$ty], $ty, |r| checked(r.int(0).checked_neg())).kernel(|_, args| signed(args, false)),
             function("@ abs", &[$ty], $ty, |r| checked(r.int(0).checked_abs())).kernel(|_, args| signed(args, true)),

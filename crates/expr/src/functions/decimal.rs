@@ -40,7 +40,8 @@ pub const FUNCTIONS: &[Overload] = &[
         .infallible(),
     function("% mod", &[Numeric, Numeric], Numeric, |r| ok(numeric::remainder(r.numeric(0), r.numeric(1))?))
         .refined(|args| digits(&args[0]).zip(digits(&args[1])).and_then(|(a, b)| decimal(a.0.min(b.0), a.1.max(b.1))))
-        .kernel(|call, args| by_pairs(call, args, numeric::remainder)),
+        .kernel(|call, args| by_pairs(call, args, numeric::remainder))
+        .means(Meaning::Remainder),
     function("div", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide_truncating(r.numeric(0), r.numeric(1))?))
         .refined(|_| decimal(MAX_DIGITS, 0)),
     function("+", &[Numeric], Numeric, |r| ok(r.numeric(0))).refined(same_type).infallible(),

@@ -5,7 +5,7 @@ use arrow::datatypes::IntervalMonthDayNano;
 use model::Type::{Date, Decimal, Float8, Interval, Numeric, Text, Time, Timestamp, TimestampTz};
 use model::{Result, Type, Value};
 
-use super::Meaning::{CalendarField, PeriodStart};
+use super::Meaning::{CalendarField, DurationField, OtherTruncation, PeriodStart};
 use super::call::{Call, Row};
 use super::datetime::zone_at;
 use super::{Overload, function, ok};
@@ -26,7 +26,7 @@ pub const FUNCTIONS: &[Overload] = &[
         .kernel(extract_all)
         .infallible()
         .means(CalendarField),
-    function("extract", &[Text, Time], Numeric, extract).refined(field_type).infallible(),
+    function("extract", &[Text, Time], Numeric, extract).refined(field_type).infallible().means(DurationField),
     function("extract", &[Text, Timestamp], Numeric, extract)
         .refined(field_type)
         .kernel(extract_all)
@@ -37,23 +37,27 @@ pub const FUNCTIONS: &[Overload] = &[
         .kernel(extract_all)
         .infallible()
         .means(CalendarField),
-    function("extract", &[Text, Interval], Numeric, extract).refined(field_type).kernel(extract_all).infallible(),
+    function("extract", &[Text, Interval], Numeric, extract)
+        .refined(field_type)
+        .kernel(extract_all)
+        .infallible()
+        .means(DurationField),
     function("date_part", &[Text, Date], Float8, date_part).kernel(date_part_all).infallible().means(CalendarField),
-    function("date_part", &[Text, Time], Float8, date_part).infallible(),
+    function("date_part", &[Text, Time], Float8, date_part).infallible().means(DurationField),
     function("date_part", &[Text, Timestamp], Float8, date_part)
         .kernel(date_part_all)
         .infallible()
         .means(CalendarField),
     function("date_part", &[Text, TimestampTz], Float8, date_part).infallible().means(CalendarField),
-    function("date_part", &[Text, Interval], Float8, date_part).infallible(),
+    function("date_part", &[Text, Interval], Float8, date_part).infallible().means(DurationField),
     function("date_trunc", &[Text, Timestamp], Timestamp, |r| truncate(r, &Zone::Utc))
         .kernel(truncate_all)
         .means(PeriodStart),
     function("date_trunc", &[Text, TimestampTz], TimestampTz, |r| truncate(r, r.zone()))
         .kernel(truncate_all)
         .means(PeriodStart),
-    function("date_trunc", &[Text, TimestampTz, Text], TimestampTz, truncate_in_zone),
-    function("date_trunc", &[Text, Interval], Interval, truncate_interval),
+    function("date_trunc", &[Text, TimestampTz, Text], TimestampTz, truncate_in_zone).means(OtherTruncation),
+    function("date_trunc", &[Text, Interval], Interval, truncate_interval).means(OtherTruncation),
 ];
 
 fn unit_named(name: &str, ty: Type) -> Result<Unit> {

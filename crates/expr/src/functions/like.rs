@@ -15,20 +15,28 @@ use model::Type::{Bool, Char, Text};
 
 use super::call::{Call, Row};
 use super::string::check_work;
-use super::{Overload, function, ok};
+use super::{Meaning, Overload, function, ok};
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
 use crate::vector::loops::either_null;
 
 pub const FUNCTIONS: &[Overload] = &[
-    function("~~ like", &[Text, Text], Bool, |r| ok(like(r, false)?)).kernel(|c, a| like_all(c, a, false)).infallible(),
+    function("~~ like", &[Text, Text], Bool, |r| ok(like(r, false)?))
+        .kernel(|c, a| like_all(c, a, false))
+        .infallible()
+        .means(Meaning::Like),
     function("!~~", &[Text, Text], Bool, |r| ok(!like(r, false)?))
         .kernel(|c, a| negated(like_all(c, a, false)))
-        .infallible(),
-    function("~~*", &[Text, Text], Bool, |r| ok(like(r, true)?)).kernel(|c, a| like_all(c, a, true)).infallible(),
+        .infallible()
+        .means(Meaning::Mismatch),
+    function("~~*", &[Text, Text], Bool, |r| ok(like(r, true)?))
+        .kernel(|c, a| like_all(c, a, true))
+        .infallible()
+        .means(Meaning::Like),
     function("!~~*", &[Text, Text], Bool, |r| ok(!like(r, true)?))
         .kernel(|c, a| negated(like_all(c, a, true)))
-        .infallible(),
+        .infallible()
+        .means(Meaning::Mismatch),
     function("like_escape", &[Text, Text], Text, with_backslashes),
 ];
 

@@ -78,6 +78,18 @@ pub enum Meaning {
     PeriodStart,
     /// Takes a unit and a timestamp, and gives that field of the timestamp.
     CalendarField,
+    /// Takes a unit and an interval, or a timestamp with a zone of its own, and drops all smaller units.
+    OtherTruncation,
+    /// Takes a unit and a time of day or an interval, and gives that field of it.
+    DurationField,
+    /// Divides one integer by another, and drops the fraction.
+    IntegerQuotient,
+    /// Gives what is left of its first argument after dividing it by its second.
+    Remainder,
+    /// Tests whether a text matches a LIKE pattern, with or without regard to case.
+    Like,
+    /// Tests whether a text fails to match a LIKE pattern or a regular expression.
+    Mismatch,
     /// Divides a sum by the number of its terms.
     Average,
     /// Gives its first argument, or NULL.

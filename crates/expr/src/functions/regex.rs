@@ -21,7 +21,7 @@ use super::like::{negated, subject};
 use super::regex_dialect::{Dialect, from_similar, invalid, pop};
 use super::string::split;
 use super::submatch::{Part, Subject};
-use super::{Overload, function, ok};
+use super::{Meaning, Overload, function, ok};
 use crate::array;
 use crate::vector::Datum;
 use crate::vector::cell::{Cell, check_size};
@@ -29,9 +29,10 @@ use crate::vector::cell::{Cell, check_size};
 pub const FUNCTIONS: &[Overload] = &[
     function("~", &[Text, Text], Bool, |r| ok(is_match(r, "")?)).kernel(|call, args| match_all(call, args, "")),
     function("!~", &[Text, Text], Bool, |r| ok(!is_match(r, "")?))
-        .kernel(|call, args| negated(match_all(call, args, ""))),
+        .kernel(|call, args| negated(match_all(call, args, "")))
+        .means(Meaning::Mismatch),
     function("~*", &[Text, Text], Bool, |r| ok(is_match(r, "i")?)).kernel(|call, args| match_all(call, args, "i")),
-    function("!~*", &[Text, Text], Bool, |r| ok(!is_match(r, "i")?)),
+    function("!~*", &[Text, Text], Bool, |r| ok(!is_match(r, "i")?)).means(Meaning::Mismatch),
     function("regexp_like", &[Text, Text, Text], Bool, |r| ok(single(r, 2)?.first.is_match(r.text(0)))).optional(1),
     function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0))?)),
     function("substring", &[Text, Text, Text], Text, |r| {

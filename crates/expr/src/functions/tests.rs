@@ -115,3 +115,12 @@ fn no_value_makes_a_cast_panic() {
         }
     }
 }
+
+/// The planner's estimates go by meanings, so an overload without its name's meaning would be estimated blindly.
+#[test]
+fn every_overload_of_these_names_declares_a_meaning() {
+    for name in ["%", "~~", "~~*", "!~", "!~*", "!~~", "!~~*", "extract", "date_part", "date_trunc"] {
+        let overloads = super::overloads(name);
+        assert!(!overloads.is_empty() && overloads.iter().all(|overload| overload.meaning.is_some()), "{name}");
+    }
+}

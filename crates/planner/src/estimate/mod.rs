@@ -12,7 +12,7 @@ mod skew;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, Meaning};
 use model::statistics::ColumnStatistics;
 use model::vocabulary::MOST_WORDS;
 use model::{Interval, Layout, Type, Value};
@@ -193,7 +193,7 @@ impl Profile {
                 profile.range = position(value, *ty).map(|only| (only, only));
                 profile.frequent = Rc::new([(value.clone(), 1.0)]);
             }
-            Expr::Call { name, args, .. } if name == "%" => {
+            Expr::Call { args, .. } if expr.is_operator() && expr.meaning() == Some(Meaning::Remainder) => {
                 if let [_, Expr::Literal(Value::Int(modulus @ 1..), ty)] = args.as_slice() {
                     profile.range = position(&Value::Int(modulus - 1), *ty).map(|high| (0.0, high));
                 }
@@ -209,31 +209,39 @@ impl Profile {
             Expr::Case { branches, otherwise } => {
                 Some(branches.iter().map(|(_, then)| then).chain([&**otherwise]).map(|arm| self.of(arm).distinct).sum())
             }
-            Expr::Call { name, args, ty } => match (name.as_str(), args.as_slice()) {
-                ("%" | "mod", [_, Expr::Literal(Value::Int(modulus), _)]) if ty.is_integer() => {
+            Expr::Call { args, ty, .. } => match (expr.meaning()?, args.as_slice()) {
+                (Meaning::Remainder, [_, Expr::Literal(Value::Int(modulus), _)]) if ty.is_integer() => {
                     Some(modulus.abs() as f64)
                 }
-                ("/", [dividend, Expr::Literal(Value::Int(divisor), _)]) if ty.is_integer() => {
+                (Meaning::IntegerQuotient, [dividend, Expr::Literal(Value::Int(divisor), _)]) => {
                     Some(self.of(dividend).distinct / (divisor.abs() as f64).max(1.0) + 1.0)
                 }
-                ("extract" | "date_part" | "date_trunc", [Expr::Literal(Value::Text(field), _), time, ..]) => {
-                    let (days, cycle) = match field.to_lowercase().as_str() {
-                        "year" | "isoyear" => (365.0, f64::MAX),
-                        "quarter" => (91.0, 4.0),
-                        "month" => (30.0, 12.0),
-                        "week" => (7.0, 53.0),
-                        "day" => (1.0, 31.0),
-                        "dow" | "isodow" => (1.0, 7.0),
-                        "hour" => (1.0 / 24.0, 24.0),
-                        _ => return None,
-                    };
-                    let span = self.of(time).range.map_or(3650.0, |(low, high)| high - low);
-                    Some((span / days + 1.0).min(if name == "date_trunc" { f64::MAX } else { cycle }))
+                (Meaning::PeriodStart | Meaning::OtherTruncation, [Expr::Literal(Value::Text(unit), _), time, ..]) => {
+                    Some(self.periods_in(time, unit)?.0)
+                }
+                (Meaning::CalendarField | Meaning::DurationField, [Expr::Literal(Value::Text(unit), _), time]) => {
+                    self.periods_in(time, unit).map(|(periods, cycle)| periods.min(cycle))
                 }
                 _ => None,
             },
             _ => None,
         }
+    }
+
+    /// How many periods of a unit a time spans, and after how many of them the field of that unit repeats.
+    fn periods_in(&self, time: &Expr, unit: &str) -> Option<(f64, f64)> {
+        let (days, cycle) = match unit.to_lowercase().as_str() {
+            "year" | "isoyear" => (365.0, f64::MAX),
+            "quarter" => (91.0, 4.0),
+            "month" => (30.0, 12.0),
+            "week" => (7.0, 53.0),
+            "day" => (1.0, 31.0),
+            "dow" | "isodow" => (1.0, 7.0),
+            "hour" => (1.0 / 24.0, 24.0),
+            _ => return None,
+        };
+        let span = self.of(time).range.map_or(3650.0, |(low, high)| high - low);
+        Some((span / days + 1.0, cycle))
     }
 
     pub fn project(&self, exprs: &[(Column, Expr)]) -> Profile {

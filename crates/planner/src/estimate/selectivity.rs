@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use expr::{CompareOp, Expr};
+use expr::{CompareOp, Expr, Meaning};
 use model::{Type, Value};
 
 use super::{ColumnProfile, Profile, position, step};
@@ -71,9 +71,11 @@ impl Profile {
                 }
             }
             Expr::Column(_) => one_of(self.of(predicate), &[&Value::Bool(true)], Type::Bool).0,
-            Expr::Call { name, .. } if name.starts_with('!') => 1.0 - OPAQUE_TEST,
-            Expr::Call { name, args, .. }
-                if let ("~~" | "~~*", [_, Expr::Literal(Value::Text(pattern), _)]) = (name.as_str(), &args[..]) =>
+            Expr::Call { .. } if predicate.meaning() == Some(Meaning::Mismatch) => 1.0 - OPAQUE_TEST,
+            Expr::Call { args, .. }
+                if predicate.is_operator()
+                    && predicate.meaning() == Some(Meaning::Like)
+                    && let [_, Expr::Literal(Value::Text(pattern), _)] = &args[..] =>
             {
                 let fixed = pattern.chars().filter(|c| !"%_".contains(*c)).count().saturating_sub(TELLING_CHARACTERS);
                 (OPAQUE_TEST * FURTHER_CHARACTER.powf(fixed as f64)).max(COMPUTED_EQUALITY)
