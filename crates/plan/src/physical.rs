@@ -291,7 +291,29 @@ impl Operator {
         match self {
             Operator::Motion(motion) => motion.senders,
             Operator::With { sites, .. } if position == 0 => *sites,
-            _ => gang,
+            Operator::Scan(_)
+            | Operator::SystemScan { .. }
+            | Operator::Values { .. }
+            | Operator::ClientData
+            | Operator::SplitFiles { .. }
+            | Operator::ParseCopy(_)
+            | Operator::ReadParquet { .. }
+            | Operator::Series { .. }
+            | Operator::Filter(_)
+            | Operator::Project(_)
+            | Operator::Join(_)
+            | Operator::Aggregate { .. }
+            | Operator::Window(_)
+            | Operator::Shortlist(_)
+            | Operator::Sort { .. }
+            | Operator::Limit { .. }
+            | Operator::UnionAll { .. }
+            | Operator::With { .. }
+            | Operator::CteScan { .. }
+            | Operator::Recursive { .. }
+            | Operator::OnlyOn(_)
+            | Operator::Delete { .. }
+            | Operator::Insert { .. } => gang,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What the planner and the executor must know about each physical operator.
 //!
-//! [`Operator::properties`] names every operator, so a new one does not compile until it has stated all of them.
+//! [`Operator::properties`] names every operator, so a new one does not compile until it has been given its own.
 
 use crate::physical::{Gang, Node, Operator};
 

@@ -39,6 +39,30 @@ impl Logical {
         self.exprs().into_iter().any(Expr::is_volatile) || self.inputs().into_iter().any(Logical::is_volatile)
     }
 
+    /// Whether this node itself changes a table.
+    pub fn writes(&self) -> bool {
+        match self {
+            Logical::Insert { .. } | Logical::Delete { .. } => true,
+            Logical::Scan(_)
+            | Logical::SystemScan(_)
+            | Logical::Values { .. }
+            | Logical::CopyIn(_)
+            | Logical::Series { .. }
+            | Logical::Filter { .. }
+            | Logical::Project { .. }
+            | Logical::Join { .. }
+            | Logical::Aggregate { .. }
+            | Logical::GroupingSets { .. }
+            | Logical::Window { .. }
+            | Logical::Sort { .. }
+            | Logical::Limit { .. }
+            | Logical::UnionAll { .. }
+            | Logical::With { .. }
+            | Logical::CteScan { .. }
+            | Logical::Recursive { .. } => false,
+        }
+    }
+
     /// Whether its shape alone shows that it outputs one row or none.
     pub fn has_at_most_one_row(&self) -> bool {
         use Logical::*;

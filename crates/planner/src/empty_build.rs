@@ -5,6 +5,7 @@
 //! whether they have any build rows. CTEs that only its probe side reads are moved there, to be skipped with it.
 
 use model::{Result, Rule, Rules};
+use plan::Flow;
 use plan::logical::CteId;
 use plan::physical::{Gang, Join, Node, Operator};
 
@@ -35,13 +36,7 @@ fn writes(operator: &Operator) -> bool {
 }
 
 fn is_computed_beforehand(operator: &Operator) -> bool {
-    matches!(
-        operator,
-        Operator::Aggregate { partial: false, .. }
-            | Operator::Sort { .. }
-            | Operator::Window(_)
-            | Operator::CteScan { .. }
-    )
+    matches!(operator.properties().flow, Flow::Breaker(_)) || matches!(operator, Operator::CteScan { .. })
 }
 
 fn mark_joins(node: &mut Node, motions: &mut MotionIds) -> Result<()> {

@@ -95,7 +95,19 @@ impl Validator {
                 });
                 require(is_kept, "a CTE is read where it was kept")
             }
-            _ => Ok(()),
+            Operator::Values { .. }
+            | Operator::SplitFiles { .. }
+            | Operator::ParseCopy(_)
+            | Operator::ReadParquet { .. }
+            | Operator::Series { .. }
+            | Operator::Filter(_)
+            | Operator::Project(_)
+            | Operator::Aggregate { .. }
+            | Operator::Window(_)
+            | Operator::Shortlist(_)
+            | Operator::Sort { .. }
+            | Operator::Limit { .. }
+            | Operator::UnionAll { .. } => Ok(()),
         }
     }
 }

@@ -52,7 +52,18 @@ fn can_be_copied(plan: &Logical) -> bool {
                 })
             }
             Logical::CopyIn(_) | Logical::Insert { .. } | Logical::Delete { .. } => false,
-            _ => true,
+            Logical::Scan(_)
+            | Logical::SystemScan(_)
+            | Logical::Values { .. }
+            | Logical::Series { .. }
+            | Logical::Filter { .. }
+            | Logical::Project { .. }
+            | Logical::Join { .. }
+            | Logical::Sort { .. }
+            | Logical::UnionAll { .. }
+            | Logical::With { .. }
+            | Logical::CteScan { .. }
+            | Logical::Recursive { .. } => true,
         };
     });
     repeats && nodes <= MAX_COPIED_NODES

@@ -61,9 +61,7 @@ pub fn place(
     environment: &Environment,
     search_joins: JoinSearch,
 ) -> Result<Path> {
-    let touches_tables = rewrite::contains(&root, &|node| {
-        matches!(node, Logical::Scan(_) | Logical::Insert { .. } | Logical::Delete { .. })
-    });
+    let touches_tables = rewrite::contains(&root, &|node| matches!(node, Logical::Scan(_)) || node.writes());
     let worker = if touches_tables { Sites::One(environment.any_segment) } else { Sites::Coordinator };
     let mut planner = Planner {
         environment,

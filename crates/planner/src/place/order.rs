@@ -78,6 +78,5 @@ impl Planner<'_> {
 
 /// A limit stops its input early, which a write must never be.
 fn writes(path: &Path) -> bool {
-    matches!(path.operator, Operator::Insert { .. } | Operator::Delete { .. })
-        || path.inputs.iter().any(|input| writes(input))
+    path.operator.properties().writes || path.inputs.iter().any(|input| writes(input))
 }

@@ -57,7 +57,7 @@ pub fn is_cheap_to_repeat(node: &Logical) -> bool {
 
 /// Whether the subtree must run even if nobody wants its rows.
 fn writes(node: &Logical) -> bool {
-    contains(node, &|node| matches!(node, Logical::Insert { .. } | Logical::Delete { .. }))
+    contains(node, &Logical::writes)
 }
 
 fn map_inputs(mut node: Logical, mut transform: impl FnMut(Logical) -> Logical) -> Logical {
