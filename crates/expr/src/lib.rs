@@ -68,4 +68,4 @@ pub use typing::{
     key_of, number_literal, unify,
 };
 pub use unnest::Unnester;
-pub use value_formats::{Format, ValueReader, ValueWriter};
+pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

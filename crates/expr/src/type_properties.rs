@@ -22,7 +22,7 @@ pub(crate) fn classify(ty: Type) -> (Category, u8) {
         Type::Decimal { .. } | Type::Numeric => (Category::Number, 3),
         Type::Float4 => (Category::Number, 4),
         Type::Float8 => (Category::Number, 5),
-        Type::InternalChar => (Category::String, 0),
+        Type::InternalChar | Type::NodeTree => (Category::String, 0),
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => (Category::String, 1),
         Type::Reg(_) => (Category::Identifier, 0),
         Type::Oid => (Category::Identifier, 1),

@@ -17,6 +17,7 @@ mod module;
 mod pg_catalog;
 mod registry;
 mod relation;
+mod row_types;
 mod snapshot;
 mod value;
 

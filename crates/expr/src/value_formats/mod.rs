@@ -16,7 +16,7 @@ use crate::context::Clock;
 use crate::padding::prefix;
 use crate::vector::cell::{Builder, View};
 
-const MAX_NAME_BYTES: usize = 63;
+pub const MAX_NAME_BYTES: usize = 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
