@@ -63,8 +63,8 @@ fn guard(node: &mut Logical, mut readers: Readers) {
                 readers.exprs.push(only_if(condition, test.clone()));
                 readers.unavailable.extend(ids(&inner));
             }
-            readers.always.extend(ids(&right.free_columns()));
             let of_subquery = readers.of_all(&inner);
+            readers.add_correlated(right, condition);
             guard(left, readers);
             guard(right, of_subquery);
         }
@@ -76,8 +76,10 @@ fn guard(node: &mut Logical, mut readers: Readers) {
             readers.exprs.push(condition.clone());
             let mut readers = readers.beneath_filter(Vec::new());
             let lateral = ids(&right.free_columns());
-            readers.always.extend(&lateral);
-            guard(left, Readers { unavailable: &readers.unavailable | &ids(&right.outputs()), ..readers.clone() });
+            let mut of_left = readers.clone();
+            of_left.unavailable.extend(ids(&right.outputs()));
+            of_left.add_correlated(right, &Expr::TRUE);
+            guard(left, of_left);
             readers.unavailable.extend(ids(&left.outputs()).difference(&lateral));
             guard(right, readers);
         }
@@ -133,6 +135,19 @@ impl Readers {
     fn beneath_filter(mut self, exprs: Vec<Expr>) -> Readers {
         self.later_exprs.extend(std::mem::replace(&mut self.exprs, exprs).into_iter().map(Rc::new));
         self
+    }
+
+    /// Adds the expressions by which a subquery or LATERAL item reads the rows that pass its guard.
+    fn add_correlated(&mut self, plan: &Logical, guard: &Expr) {
+        let free = plan.free_columns();
+        if free.is_empty() {
+            return;
+        }
+        plan.visit(&mut |node| {
+            self.unavailable.extend(ids(&node.new_columns()));
+            let correlated = node.exprs().into_iter().filter(|expr| uses_any(expr, &free));
+            self.later_exprs.extend(correlated.map(|expr| Rc::new(only_if(guard, expr.clone()))));
+        });
     }
 
     fn of_grouping(&self, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> Readers {

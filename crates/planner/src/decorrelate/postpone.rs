@@ -102,7 +102,9 @@ impl Partial {
         // Columns that do not read each other share a projection.
         let mut computed: Vec<(Column, Expr)> = Vec::new();
         for Pending { computation, reads, .. } in self.pending {
-            if computed.iter().any(|(column, _)| reads.contains(&column.id)) {
+            // A subquery's guard may need any column that was computed before it.
+            let is_subquery = matches!(computation, Computation::Subquery(..));
+            if computed.iter().any(|(column, _)| is_subquery || reads.contains(&column.id)) {
                 plan = plan.extend(std::mem::take(&mut computed));
             }
             match computation {

@@ -1,0 +1,21 @@
+-- Found by the fuzzer. A guard must hold even if another subquery reads the guarded one, or computes a column that the guard tests.
+CREATE TABLE t (id int, a int) DISTRIBUTED BY (id);
+INSERT INTO t SELECT n, n % 3 FROM generate_series(1, 9) n;
+CREATE TABLE u (k int, x int) DISTRIBUTED BY (k);
+INSERT INTO u VALUES (6, 0), (12, 1), (3, 2);
+
+-- The second subquery is about both sides, so the whole condition is evaluated inside a LATERAL item.
+SELECT t.id, u.k FROM t LEFT JOIN u ON CASE WHEN t.id % 3 <> 0 THEN (SELECT min(x) FROM u v WHERE v.k = 12 / (t.id % 3)) END
+    >= (SELECT count(*) FROM t s WHERE s.id > u.k + t.id);
+SELECT t.id, u.k FROM u RIGHT JOIN t ON t.id % 2 = 0 OR 1 IN (SELECT x FROM u v WHERE v.k = 12 / (t.id % 2))
+    OR EXISTS (SELECT FROM t s WHERE s.id > u.k + t.id);
+
+-- A subquery reads the result of another.
+SELECT id, (SELECT count(*) FROM u WHERE x < CASE WHEN id % 3 <> 0 THEN found END)
+FROM (SELECT id, (SELECT max(x) FROM u WHERE k = 12 / (id % 3)) AS found FROM t) f WHERE id % 3 <> 0;
+
+-- The guard tests a column that is computed from an earlier subquery.
+SELECT id FROM (SELECT id, (SELECT count(*) FROM u) / id AS share FROM t) s
+WHERE CASE WHEN share % 4 > 5 THEN 1 < (SELECT x FROM u) ELSE share > 0 END;
+SELECT id FROM (SELECT id, length(CASE WHEN a IN (SELECT x FROM u WHERE x > 0) THEN 'abc' END) AS n FROM t) s
+WHERE CASE WHEN n % 4 > 5 THEN 1 < (SELECT sum(12 / x) FROM u) ELSE n > 0 END;
