@@ -61,7 +61,8 @@ impl Kind {
             Integer => n.to_owned(),
             Money => format!("({n} * 0.50)"),
             Numeric => format!("CASE WHEN {n} % 3 = 0 THEN {n} * 0.500 ELSE {n} END"),
-            Float => format!("({n} * 0.5::float8)"),
+            // Below 2^34, the sum of a few hundred thousand is still exact.
+            Float => format!("({n} % 17179869184 * 0.5::float8)"),
             Text => {
                 format!("CASE {n} % 11 WHEN 5 THEN '' WHEN 3 THEN 'a prefix that many share ' || {n} ELSE {word} END")
             }

@@ -8,6 +8,15 @@ use crate::kind::Kind::{self, *};
 use crate::scope::{NESTED_LOOP_ROWS, Scope};
 use crate::tables::{Column, Relation};
 
+const LOOKUP_STARTS: &str = "/* lookup */";
+const LOOKUP_ENDS: &str = "/* end of lookup */";
+
+/// The queries inside a statement that fail, if they are run at all, once a write has repeated an id.
+pub fn lookups(sql: &str) -> impl Iterator<Item = String> {
+    let bodies = sql.split(LOOKUP_STARTS).skip(1).filter_map(|rest| rest.split_once(LOOKUP_ENDS));
+    bodies.map(|(body, _)| format!("SELECT {body}"))
+}
+
 impl Scope<'_> {
     /// A query of two integer columns.
     pub fn pattern(&self) -> Relation {
@@ -129,10 +138,10 @@ impl Scope<'_> {
                 few.sql,
                 dice.below(14)
             ),
-            // Nothing stops early here, so an id that a write has repeated must fail on both sides.
+            // It fails on an id that a write has repeated, unless a query around it does not need its rows.
             22 => {
                 let lookup = format!("SELECT {} FROM {} WHERE {other_id} = {}", other.columns[1].sql, other.sql, key());
-                format!("{id}, ({lookup}) FROM {from} WHERE {id} < 40")
+                format!("{LOOKUP_STARTS} {id}, ({lookup}) FROM {from} WHERE {id} < 40 {LOOKUP_ENDS}")
             }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);

@@ -10,6 +10,7 @@ use testbed::{Reply, Wire, difference};
 use crate::dice::{Dice, Part};
 use crate::errors::{Mistake, without_mistake};
 use crate::from::parenthesized;
+use crate::patterns::lookups;
 use crate::query::{FENCE, digest};
 use crate::scope::Scope;
 use crate::tables::{Table, tables};
@@ -68,6 +69,8 @@ enum Outcome {
     DependsOnOrder {
         we_failed: bool,
     },
+    /// Ledgerline found a second row in a lookup on which PostgreSQL fails too, but which its plan happened not to run.
+    RanAFailingLookup,
     /// Both rejected a statement that may be wrong in several places, with different SQLSTATEs.
     ReportedAnotherMistake,
     /// A statement with a mistake also used something that Ledgerline says it does not support.
@@ -146,6 +149,7 @@ impl Round {
                 let who = if we_failed { "both" } else { "only PostgreSQL" };
                 tally.count(&format!("depends on the order of evaluation: {who} failed"));
             }
+            Outcome::RanAFailingLookup => tally.count("depends on the order of evaluation: only Ledgerline ran a lookup"),
             Outcome::ReportedAnotherMistake => tally.count("depends on the order of analysis: both failed"),
             Outcome::NeedsRules => {
                 println!(
@@ -220,7 +224,20 @@ impl Round {
             };
             must(&mut self.ours, &format!("SET ledgerline.disabled_rules = '{}'", self.disabled)).await;
         }
-        if let Outcome::FailedAlone(how) = outcome { Outcome::Differed(how) } else { outcome }
+        let Outcome::FailedAlone(how) = outcome else { return outcome };
+        if how.contains("Ledgerline: 21000") && self.has_failing_lookup(&statement.sql).await {
+            return Outcome::RanAFailingLookup;
+        }
+        Outcome::Differed(how)
+    }
+
+    async fn has_failing_lookup(&mut self, sql: &str) -> bool {
+        for lookup in lookups(sql) {
+            if matches!(error(&self.reference.query(&lookup).await), Some(("21000", _))) {
+                return true;
+            }
+        }
+        false
     }
 
     async fn compare_once(&mut self, statement: &Statement, commits: bool) -> Outcome {
