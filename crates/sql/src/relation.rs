@@ -184,7 +184,7 @@ impl Binder<'_> {
         columns.push((segment_id, ScanColumn::SegmentId));
         let hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
         let name = vec![table.name.schema.clone(), table.name.name.clone()];
-        (Scan { table: table.clone(), alias, columns }, Source { name, fields, hidden, needs_qualifier: false })
+        (Scan { table: table.clone(), alias, columns }, Source { name, fields, hidden, ..Source::default() })
     }
 
     pub fn expand_view(&mut self, view: &Arc<View>) -> Result<(Logical, Vec<Field>)> {

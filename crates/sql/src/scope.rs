@@ -28,6 +28,8 @@ pub(crate) struct Source {
     pub hidden: Vec<Field>,
     /// Set under a join with USING, which offers the columns itself.
     pub needs_qualifier: bool,
+    /// Set while the FROM items that may not refer to it are bound: it is being changed, or is left of a RIGHT or FULL JOIN.
+    pub is_off_limits: bool,
 }
 
 /// The part of a statement that an expression is in, which decides what it may contain.
@@ -84,6 +86,8 @@ impl Clause {
 pub(crate) struct Level {
     pub sources: Vec<Source>,
     pub clause: Clause,
+    /// The clause that holds the aggregate whose arguments are being bound.
+    pub around_aggregate: Option<Clause>,
     /// Equal subqueries are bound to different columns, so an output that has one is recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
     pub aggregates: Vec<(Column, Aggregate)>,
@@ -98,6 +102,17 @@ pub(crate) struct Level {
 impl Source {
     pub fn anonymous(fields: Vec<Field>) -> Self {
         Self { fields, ..Self::default() }
+    }
+
+    fn check_allowed(&self) -> Result<()> {
+        if !self.is_off_limits {
+            return Ok(());
+        }
+        let table = self.name.last().map_or("unnamed_join", String::as_str);
+        let message = format!("invalid reference to FROM-clause entry for table \"{table}\"");
+        Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message).detail(
+            "A LATERAL item may not refer to the table that is being changed, nor across a RIGHT or FULL JOIN.",
+        ))
     }
 
     /// Applies `AS name (columns)`.
@@ -209,7 +224,7 @@ impl Binder<'_> {
             let mut matches = level.sources.iter().filter(|source| source.name.ends_with(name));
             match (matches.next(), matches.next()) {
                 (None, _) => {}
-                (Some(source), None) => return Ok((depth, source)),
+                (Some(source), None) => return source.check_allowed().map(|()| (depth, source)),
                 _ => {
                     return Err(SqlError::new(
                         SqlState::AMBIGUOUS_ALIAS,
@@ -223,13 +238,13 @@ impl Binder<'_> {
 }
 
 fn find_field<'a>(sources: impl Iterator<Item = &'a Source>, name: &str) -> Result<Option<Column>> {
-    let mut matches =
-        sources.flat_map(|source| source.fields.iter().chain(&source.hidden)).filter(|field| field.name == name);
+    let fields = |source: &'a Source| source.fields.iter().chain(&source.hidden).map(move |field| (source, field));
+    let mut matches = sources.flat_map(fields).filter(|(_, field)| field.name == name);
     match (matches.next(), matches.next()) {
         (_, Some(_)) => {
             Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous")))
         }
-        (found, None) => Ok(found.map(|field| field.column)),
+        (found, None) => found.map(|(source, field)| source.check_allowed().map(|()| field.column)).transpose(),
     }
 }
 

@@ -149,7 +149,9 @@ impl Round {
                 let who = if we_failed { "both" } else { "only PostgreSQL" };
                 tally.count(&format!("depends on the order of evaluation: {who} failed"));
             }
-            Outcome::RanAFailingLookup => tally.count("depends on the order of evaluation: only Ledgerline ran a lookup"),
+            Outcome::RanAFailingLookup => {
+                tally.count("depends on the order of evaluation: only Ledgerline ran a lookup")
+            }
             Outcome::ReportedAnotherMistake => tally.count("depends on the order of analysis: both failed"),
             Outcome::NeedsRules => {
                 println!(

@@ -19,6 +19,8 @@ pub(super) struct FromItem {
 impl Binder<'_> {
     /// Cross-joins the items, after the target of an UPDATE or DELETE, and leaves them visible in the level.
     pub fn cross_join_items(&mut self, target: Option<Logical>, items: &[ast::FromItem]) -> Result<Logical> {
+        let targets = usize::from(target.is_some());
+        self.level().sources[..targets].iter_mut().for_each(|source| source.is_off_limits = true);
         let mut plan = target;
         for item in items {
             let item = self.table_reference(item)?;
@@ -32,15 +34,17 @@ impl Binder<'_> {
                 None => item.plan,
             });
         }
+        self.level().sources[..targets].iter_mut().for_each(|source| source.is_off_limits = false);
         Ok(plan.unwrap_or_else(Logical::unit))
     }
 
     fn joined_tables(&mut self, join: &ast::Join) -> Result<FromItem> {
-        let mut left = self.table_reference(&join.left)?;
+        let left = self.table_reference(&join.left)?;
         let visible = self.level().sources.len();
-        self.level().sources.extend(left.sources);
+        let is_off_limits = matches!(join.preserved, ast::Preserved::Right | ast::Preserved::Both);
+        self.level().sources.extend(left.sources.iter().map(|source| Source { is_off_limits, ..source.clone() }));
         let right = self.table_reference(&join.right)?;
-        left.sources = self.level().sources.split_off(visible);
+        self.level().sources.truncate(visible);
         self.join(left, right, join.preserved, &join.constraint)
     }
 

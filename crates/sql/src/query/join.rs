@@ -30,10 +30,6 @@ impl Binder<'_> {
     ) -> Result<FromItem> {
         self.count_join()?;
         check_distinct_names(&left.sources, &right.sources)?;
-        if matches!(preserved, Preserved::Right | Preserved::Both) && uses_any(right.plan.free_columns(), &left.plan) {
-            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, "invalid reference to FROM-clause entry")
-                .detail("The combining JOIN type must be INNER or LEFT for a LATERAL reference."));
-        }
         let mut sources = [left.sources.as_slice(), &right.sources].concat();
         let names: Vec<String> = match constraint {
             JoinConstraint::Cross => Vec::new(),
@@ -130,10 +126,6 @@ impl Binder<'_> {
             Err(SqlError::unsupported("FULL JOIN on a subquery about both sides"))
         }
     }
-}
-
-fn uses_any(columns: Vec<Column>, plan: &Logical) -> bool {
-    !columns.is_empty() && plan.outputs().iter().any(|output| columns.contains(output))
 }
 
 fn using_column(name: &str, sources: &[Source], side: &str) -> Result<Column> {

@@ -233,8 +233,11 @@ impl Binder<'_> {
         let first_reference = self.referenced_levels.len();
         let clause = if call.over.is_some() { Clause::WindowArgument } else { Clause::AggregateArgument };
         let keys = if call.within_group.is_empty() { &call.order_by } else { &call.within_group };
-        let (args, mut order_by) =
-            self.in_clause(clause, |binder| Ok((binder.aggregate_arguments(call)?, binder.sort_keys(keys)?)))?;
+        let around = self.level().clause;
+        self.level().around_aggregate = Some(around);
+        let args = self.in_clause(clause, |binder| binder.aggregate_arguments(call))?;
+        self.level().around_aggregate = None;
+        let mut order_by = self.in_clause(clause, |binder| binder.sort_keys(keys))?;
         let args: Vec<_> = args.into_iter().map(expr::fixed_scale).collect();
         let filter = call.filter.as_ref().map(|filter| self.condition(Clause::Filter, filter)).transpose()?;
         if call.distinct && order_by.iter().any(|key| !args.contains(&expr::fixed_scale(key.expr.clone()))) {

@@ -139,7 +139,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn over(&mut self, over: &ast::Window) -> Result<Over> {
-        match self.level().clause {
+        // PostgreSQL asks whether the clause allows windows before it looks at an aggregate around one.
+        let clause = match self.level().around_aggregate {
+            Some(
+                around @ (Clause::Having | Clause::WindowDefinition | Clause::Where | Clause::On | Clause::Filter),
+            ) => around,
+            _ => self.level().clause,
+        };
+        match clause {
             Clause::Select => self.count_join()?,
             Clause::WindowArgument => return Err(windowing_error("window function calls cannot be nested")),
             Clause::AggregateArgument => {
