@@ -40,8 +40,6 @@ pub enum Rule {
     // Rewrites of the logical plan, in `planner::rewrite`.
     /// Computes a subquery for rows that may not reach it, and runs the statement again without that if it fails.
     SpeculativeSubqueries,
-    /// Computes a speculative subquery only for the rows that a limit keeps. An exact one always waits for the limit.
-    SubqueryAfterLimit,
     /// Takes a subquery's limit once for all outer rows, before its one inequality with them is tested.
     LimitBeforeInequality,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.

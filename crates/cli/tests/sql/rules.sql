@@ -58,10 +58,6 @@ SELECT count(*) FROM fact WHERE extract(month FROM at) = 3;
 SELECT a, CASE WHEN a > 2 THEN (SELECT max(low) FROM dim WHERE grp = b) END FROM tiny;
 -- does not fire: speculative_subqueries
 SELECT a, low FROM tiny JOIN dim ON grp = b;
--- fires: subquery_after_limit
-SELECT id, (SELECT max(low) FROM dim WHERE low > fact.d) FROM fact ORDER BY k DESC, id LIMIT 3;
--- does not fire: subquery_after_limit
-SELECT a, (SELECT max(low) FROM dim WHERE grp = b) FROM tiny ORDER BY 2, 1 LIMIT 3;
 -- fires: limit_before_inequality
 SELECT a, (SELECT low FROM dim WHERE low > a * 10 ORDER BY low DESC LIMIT 1) FROM tiny;
 -- does not fire: limit_before_inequality

@@ -63,7 +63,7 @@ pub fn decorrelate(
             root = Pushdown { context, has_subqueries: true }.normalise(root);
         }
         rewrite::prune(&mut root, outputs.clone(), &context.rules);
-        root = postpone::postpone_subqueries(root, decorrelator.columns, &context.rules, !speculates);
+        root = postpone::postpone_subqueries(root, decorrelator.columns, !speculates);
         if !speculates {
             // A subquery that was copied into a join's condition may have no reader left where it was.
             rewrite::prune(&mut root, outputs.clone(), &context.rules);

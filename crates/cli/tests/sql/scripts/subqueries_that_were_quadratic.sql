@@ -1,0 +1,11 @@
+-- Found by the fuzzer. Each takes milliseconds, and used to try billions of pairs of rows.
+CREATE TABLE big (id int, a int) DISTRIBUTED BY (id);
+INSERT INTO big SELECT n, n % 7 FROM generate_series(1, 150000) n;
+CREATE TABLE small (k int, x int) DISTRIBUTED BY (k);
+INSERT INTO small VALUES (1, 10), (2, 20), (3, 0);
+ANALYZE;
+SET statement_timeout = '30s';
+
+-- A subquery waits for the limit whichever rules are disabled, unless the order depends on it.
+SELECT id, (SELECT count(*) FROM big b WHERE b.id > big.id) FROM big ORDER BY 1 DESC LIMIT 3;
+SELECT k, (SELECT max(id) FROM big WHERE a = k) FROM small ORDER BY 2, 1 LIMIT 2;
