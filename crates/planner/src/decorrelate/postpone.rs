@@ -7,7 +7,7 @@
 //!
 //! Invariant: a plan with its pending columns attached has the rows of the original, and at least its columns.
 
-use expr::{Column, Expr, SortKey};
+use expr::{Column, CompareOp, Expr, SortKey};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
@@ -62,6 +62,13 @@ impl Partial {
         Partial { plan, pending: Vec::new(), ctes: Vec::new() }
     }
 
+    /// Those of the plan, and those that are pending.
+    fn columns(&self) -> ColumnSet {
+        let mut columns = ids(&self.plan.outputs());
+        columns.extend(self.pending.iter().flat_map(|pending| &pending.makes));
+        columns
+    }
+
     fn is_waited_for_by(&self, expr: &Expr) -> bool {
         let read = expr.columns();
         self.pending.iter().any(|pending| !pending.makes.is_disjoint(&read))
@@ -75,7 +82,13 @@ impl Partial {
     fn filter(self, predicate: Expr) -> Partial {
         let (late, early): (Vec<_>, Vec<_>) =
             predicate.into_conjuncts().into_iter().partition(|conjunct| self.is_waited_for_by(conjunct));
-        let filtered = self.map(|plan| plan.filter(Expr::all(early))).attach(columns_of(&late));
+        let mut filtered = self.map(|plan| plan.filter(Expr::all(early)));
+        // A guard is written before what it guards, so in this order it has the columns that it tests.
+        let mut read = Vec::new();
+        late.iter().for_each(|conjunct| conjunct.visit(&mut |part| read.extend(part.as_column())));
+        for column in read {
+            filtered = filtered.attach(ids(&[column]));
+        }
         filtered.map(|plan| plan.filter(Expr::all(late)))
     }
 
@@ -193,7 +206,13 @@ impl Postponer<'_> {
 
     /// A subquery in an outer join's condition is asked about pairs of rows, and those exist only inside the join.
     /// So the condition becomes a filter of the right side, which is then LATERAL, with a copy of each such subquery.
-    fn left_join(&mut self, left: Partial, mut right: Partial, mut condition: Expr) -> Partial {
+    fn left_join(&mut self, mut left: Partial, mut right: Partial, mut condition: Expr) -> Partial {
+        // If every equality waited, all pairs would be formed. PostgreSQL too computes a hash key for all rows of its side.
+        let keys = equalities_between(&condition, &left.columns(), &right.columns());
+        if keys.iter().all(|key| left.is_waited_for_by(key) || right.is_waited_for_by(key)) {
+            left = left.attach(columns_of(&keys));
+            right = right.attach(columns_of(&keys));
+        }
         let needed = left.with_sources(condition.columns());
         let pending = left.pending.iter().filter(|pending| !pending.makes.is_disjoint(&needed)).cloned().collect();
         let originals = Partial { pending, ..Partial::complete(Logical::unit()) };
@@ -205,6 +224,17 @@ impl Postponer<'_> {
         }
         left.map(|left| left.join(JoinKind::Left, right.attach_all(), condition))
     }
+}
+
+/// The conjuncts that equate something of one side of a join with something of the other.
+fn equalities_between(condition: &Expr, left: &ColumnSet, right: &ColumnSet) -> Vec<Expr> {
+    let is_of = |expr: &Expr, side: &ColumnSet| !expr.columns().is_empty() && expr.columns().is_subset(side);
+    let mut conjuncts = condition.clone().into_conjuncts();
+    conjuncts.retain(|conjunct| match conjunct {
+        Expr::Compare(CompareOp::Eq, a, b) => is_of(a, left) && is_of(b, right) || is_of(a, right) && is_of(b, left),
+        _ => false,
+    });
+    conjuncts
 }
 
 /// How often a volatile subquery is evaluated shows in the answer, so it stays where it was written.

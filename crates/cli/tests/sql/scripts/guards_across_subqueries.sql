@@ -19,3 +19,6 @@ SELECT id FROM (SELECT id, (SELECT count(*) FROM u) / id AS share FROM t) s
 WHERE CASE WHEN share % 4 > 5 THEN 1 < (SELECT x FROM u) ELSE share > 0 END;
 SELECT id FROM (SELECT id, length(CASE WHEN a IN (SELECT x FROM u WHERE x > 0) THEN 'abc' END) AS n FROM t) s
 WHERE CASE WHEN n % 4 > 5 THEN 1 < (SELECT sum(12 / x) FROM u) ELSE n > 0 END;
+-- The same in an outer join's condition, where the two subqueries come from different sides.
+SELECT s.id, u.k FROM (SELECT id, (SELECT min(k) FROM u WHERE k > id) AS next FROM t) s
+LEFT JOIN u ON s.id = u.x AND CASE WHEN next % 3 > 5 AND 1 < (SELECT x FROM u) THEN 0 ELSE 1 END <= u.k;

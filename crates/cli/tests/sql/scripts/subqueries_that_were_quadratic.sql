@@ -9,3 +9,8 @@ SET statement_timeout = '30s';
 -- A subquery waits for the limit whichever rules are disabled, unless the order depends on it.
 SELECT id, (SELECT count(*) FROM big b WHERE b.id > big.id) FROM big ORDER BY 1 DESC LIMIT 3;
 SELECT k, (SELECT max(id) FROM big WHERE a = k) FROM small ORDER BY 2, 1 LIMIT 2;
+
+-- An outer join whose only key is a subquery's result is still a hash join when subqueries are exact.
+SET ledgerline.speculative_subqueries = off;
+SELECT count(*), count(b.id) FROM (SELECT (SELECT x FROM small WHERE k = a) + id AS next FROM big) s LEFT JOIN big b ON b.id = s.next;
+SELECT count(*), count(next) FROM big b LEFT JOIN (SELECT (SELECT x FROM small WHERE k = a) + id AS next FROM big) s ON b.id = s.next;
