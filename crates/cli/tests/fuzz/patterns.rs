@@ -5,6 +5,7 @@
 use std::rc::Rc;
 
 use crate::kind::Kind::{self, *};
+use crate::query::FENCE;
 use crate::scope::{NESTED_LOOP_ROWS, Scope};
 use crate::tables::{Column, Relation};
 
@@ -85,7 +86,7 @@ impl Scope<'_> {
             9 | 10 => {
                 let call = dice.pick(&["rank()".to_owned(), "count(*)".to_owned(), format!("sum({})", key())]);
                 format!(
-                    "{id}, ({call} OVER ({partition} ORDER BY {}{}))::bigint FROM {from}{filter}",
+                    "{id}, ({call} OVER ({partition} ORDER BY {}{}))::bigint FROM {from}{filter} {FENCE}",
                     key(),
                     self.direction()
                 )

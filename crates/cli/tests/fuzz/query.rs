@@ -70,6 +70,8 @@ impl Scope<'_> {
             (clauses, scope) = (clauses + &grouping, grouped);
         }
         let outputs = dice.maybe(18, || scope.windowed(kinds));
+        // PostgreSQL 15 pushes a correlated test of a rank into the window, and then keeps the first outer row's result.
+        let needs_fence = outputs.is_some() && !self.outer.is_empty();
         let outputs = outputs.unwrap_or_else(|| kinds.iter().map(|&kind| scope.operand(kind)).collect());
         let (items, columns) = named(&outputs);
         let (distinct, ending, rows) = dice.part(|| match dice.below(100) {
@@ -81,7 +83,9 @@ impl Scope<'_> {
             }
             _ => ("", String::new(), scope.rows),
         });
-        Relation { sql: format!("SELECT {distinct}{items} {clauses}{ending}"), columns, rows }
+        let is_limited = ["LIMIT", "OFFSET", "FETCH"].iter().any(|word| ending.contains(word));
+        let fence = if needs_fence && !is_limited { format!(" {FENCE}") } else { String::new() };
+        Relation { sql: format!("SELECT {distinct}{items} {clauses}{ending}{fence}"), columns, rows }
     }
 
     /// The first few rows of each group, by a filter on their rank.
