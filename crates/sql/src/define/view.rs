@@ -1,5 +1,6 @@
-//! CREATE VIEW. How a view keeps its meaning is told in [`crate::relation`].
+//! CREATE VIEW. How a view keeps its meaning is told in [`crate::stored`].
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use model::catalog::{Relation, TableColumn, View};
@@ -8,16 +9,14 @@ use model::{ColumnNumber, Result, SqlError, SqlState, Value};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::relation::wrong_kind;
-use crate::scope::Field;
-use crate::syntax::{CreateView, parse_query, syntax_error};
+use crate::scope::{Field, refuse};
+use crate::syntax::{CreateView, syntax_error};
 use crate::write::check_distinct_columns;
 
 impl Binder<'_> {
     pub fn create_view(&mut self, create: &CreateView) -> Result<Statement> {
-        let CreateView { name, temporary, replace, column_names, sql } = create;
-        let mut binder = self.for_stored_text();
-        let rows = binder.query(&*parse_query(sql)?)?;
-        let (_, mut fields) = binder.materialize(rows)?;
+        let CreateView { name, temporary, replace, column_names, query } = create;
+        let (query, binder, mut fields) = self.define_query(query, column_names)?;
         if column_names.len() > fields.len() {
             return Err(syntax_error("CREATE VIEW specifies more column names than columns"));
         }
@@ -32,13 +31,22 @@ impl Binder<'_> {
         let columns = (1..=u16::MAX).zip(&fields).map(column).collect();
 
         // A view of a temporary relation must go when that does.
-        let (references, temp_schema) = (binder.usage.relations, self.environment.temp_schema());
-        let mut referenced = references.iter().filter_map(|reference| self.catalog.get(reference.relation));
-        let is_temporary = *temporary || referenced.any(|relation| relation.name().schema == temp_schema);
+        let temp_schema = self.environment.temp_schema();
+        let is_temporary = *temporary
+            || query
+                .range_table
+                .iter()
+                .filter_map(|entry| self.catalog.get(entry.relation))
+                .any(|relation| relation.name().schema == temp_schema);
         let name = self.place(name, is_temporary)?;
-        let view = |id| Arc::new(View { id, name: name.clone(), columns, sql: sql.clone(), references });
+        let view = |id| Arc::new(View { id, name: name.clone(), columns, query });
         match self.catalog.find(&name).filter(|_| *replace).cloned() {
-            None => self.create_relation(Relation::View(view(self.fresh_object())))?,
+            None => {
+                let new = view(self.fresh_object());
+                // Written out in full, the query may pass a limit. It must fail now rather than when it is read.
+                self.for_stored_text().expand_view(&new)?;
+                self.create_relation(Relation::View(new))?;
+            }
             Some(Relation::Table(_)) => return Err(wrong_kind(&name, "view")),
             Some(Relation::View(old)) => {
                 self.require_owner(old.id)?;
@@ -46,10 +54,22 @@ impl Binder<'_> {
                 let new = view(old.id);
                 // This fails if the view would now read itself.
                 self.for_stored_text().expand_view(&new)?;
+                refuse(self.depends_on_itself(&new), "a view that depends on itself through a regclass")?;
                 self.replace(Relation::View(old), Relation::View(new))?;
             }
         }
         Ok(self.defined("CREATE VIEW"))
+    }
+
+    fn depends_on_itself(&self, view: &View) -> bool {
+        let mut pending: Vec<_> = view.query.relations().collect();
+        let mut seen = HashSet::new();
+        while let Some(id) = pending.pop() {
+            if let (true, Some(Relation::View(other))) = (seen.insert(id), self.catalog.get(id)) {
+                pending.extend(other.query.relations());
+            }
+        }
+        seen.contains(&view.id)
     }
 
     /// Other views may read this one, so it can only gain columns at its end.
