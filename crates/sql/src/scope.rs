@@ -95,6 +95,8 @@ pub(crate) struct Level {
     pub groupings: Vec<(Column, Vec<Expr>)>,
     pub named_windows: Vec<(String, ast::Window)>,
     pub windows: Vec<Window>,
+    /// The first mistake in a window's definition, which PostgreSQL reports only if the other clauses have none.
+    pub window_error: Option<SqlError>,
     /// The functions in the select list that return sets.
     pub sets: Vec<Set>,
 }
@@ -160,8 +162,8 @@ impl Binder<'_> {
     pub fn in_level<T>(&mut self, level: Level, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.levels.push(level);
         let bound = bind(self);
-        self.levels.pop();
-        bound
+        let window_error = self.levels.pop().and_then(|level| level.window_error);
+        bound.and_then(|bound| window_error.map_or(Ok(bound), Err))
     }
 
     pub fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

@@ -80,7 +80,7 @@ impl Scope<'_> {
                 format!("{id}, k FROM {from} {join} ({sorted}) once ON k = {}", key())
             }
             8 => format!(
-                "{id}, {} FROM {from}{filter}",
+                "{id}, {} FROM {from}{filter} {FENCE}",
                 scope.streaming_aggregate(Integer, "", &format!(" OVER ({partition})"))
             ),
             9 | 10 => {

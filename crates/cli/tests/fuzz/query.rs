@@ -70,7 +70,7 @@ impl Scope<'_> {
             (clauses, scope) = (clauses + &grouping, grouped);
         }
         let outputs = dice.maybe(18, || scope.windowed(kinds));
-        // PostgreSQL 15 pushes a correlated test of a rank into the window, and then keeps the first outer row's result.
+        // PostgreSQL 15 pushes a correlated test of a rank or count into the window, and then keeps the first outer row's result.
         let needs_fence = outputs.is_some() && !self.outer.is_empty();
         let outputs = outputs.unwrap_or_else(|| kinds.iter().map(|&kind| scope.operand(kind)).collect());
         let (items, columns) = named(&outputs);

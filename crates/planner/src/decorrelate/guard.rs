@@ -25,6 +25,9 @@ struct Readers {
     exprs: Vec<Expr>,
     /// Expressions that are evaluated only for the rows that a filter, join or limit passes on.
     later_exprs: Vec<Rc<Expr>>,
+    /// Expressions of later subqueries and LATERAL items, each with its guard. That guard reads nothing that the
+    /// expression it came from does not, so it is kept apart: as a reader itself it would double each guard's size.
+    guarded_exprs: Vec<(Rc<Expr>, Rc<Expr>)>,
     /// The columns that are read in any other way, which is taken to be for every row.
     always: ColumnSet,
     /// The columns in those expressions that are computed above the node, so that a guard beneath it cannot use them.
@@ -59,8 +62,8 @@ fn guard(node: &mut Logical, mut readers: Readers) {
             readers.unavailable.extend(ids(&results));
             *condition = readers.guard_of(&results);
             if let JoinKind::Mark { test, .. } = kind {
+                readers.guarded_exprs.push((Rc::new(condition.clone()), Rc::new(test.clone())));
                 guard_sought_values(test, condition, &inner);
-                readers.exprs.push(only_if(condition, test.clone()));
                 readers.unavailable.extend(ids(&inner));
             }
             let of_subquery = readers.of_all(&inner);
@@ -143,10 +146,11 @@ impl Readers {
         if free.is_empty() {
             return;
         }
+        let guard = Rc::new(guard.clone());
         plan.visit(&mut |node| {
             self.unavailable.extend(ids(&node.new_columns()));
             let correlated = node.exprs().into_iter().filter(|expr| uses_any(expr, &free));
-            self.later_exprs.extend(correlated.map(|expr| Rc::new(only_if(guard, expr.clone()))));
+            self.guarded_exprs.extend(correlated.map(|expr| (guard.clone(), Rc::new(expr.clone()))));
         });
     }
 
@@ -167,7 +171,12 @@ impl Readers {
         }
         let reaches = self.exprs.iter().filter_map(|expr| self.reach(expr, columns, true));
         let later_reaches = self.later_exprs.iter().filter_map(|expr| self.reach(expr, columns, false));
-        either(reaches.chain(later_reaches)).filter(|guard| size(guard) <= MAX_GUARD_NODES).unwrap_or(Expr::TRUE)
+        let guarded = self.guarded_exprs.iter().filter(|(_, expr)| uses_any(expr, columns));
+        let guarded_reaches =
+            guarded.filter_map(|(guard, expr)| self.reach(&only_if(guard, Expr::clone(expr)), columns, false));
+        either(reaches.chain(later_reaches).chain(guarded_reaches))
+            .filter(|guard| size(guard) <= MAX_GUARD_NODES)
+            .unwrap_or(Expr::TRUE)
     }
 
     /// The condition under which evaluating an expression reads any of the columns, or `None` if it never does.

@@ -28,6 +28,9 @@ impl Binder<'_> {
             let mut having = having.transpose()?;
             let mut targets = binder.targets(outputs, ordering, select.distinct.as_ref())?;
             let group_by = binder.group_by(&select.group_by, select.distinct_sets, &mut targets)?;
+            if let Some(error) = binder.level().window_error.take() {
+                return Err(error);
+            }
 
             let Level { aggregates, groupings, mut windows, mut sets, .. } = std::mem::take(binder.level());
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {

@@ -235,8 +235,9 @@ impl Binder<'_> {
         let keys = if call.within_group.is_empty() { &call.order_by } else { &call.within_group };
         let around = self.level().clause;
         self.level().around_aggregate = Some(around);
-        let args = self.in_clause(clause, |binder| binder.aggregate_arguments(call))?;
+        let args = self.in_clause(clause, |binder| binder.aggregate_arguments(call));
         self.level().around_aggregate = None;
+        let args = args?;
         let mut order_by = self.in_clause(clause, |binder| binder.sort_keys(keys))?;
         let args: Vec<_> = args.into_iter().map(expr::fixed_scale).collect();
         let filter = call.filter.as_ref().map(|filter| self.condition(Clause::Filter, filter)).transpose()?;

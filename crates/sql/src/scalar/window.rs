@@ -29,6 +29,7 @@ pub(super) fn is_window_function(name: &str) -> bool {
 }
 
 /// What follows OVER.
+#[derive(Default)]
 pub(super) struct Over {
     partition_by: Vec<Expr>,
     order_by: Vec<SortKey>,
@@ -168,13 +169,17 @@ impl Binder<'_> {
             _ => self.inherit(over)?,
         };
         self.record_window(over, &window);
-        self.in_clause(Clause::WindowDefinition, |binder| {
+        let defined = self.in_clause(Clause::WindowDefinition, |binder| {
             let partition_by = binder.scalars(window.partition_by.iter())?.into_iter().map(resolve_unknown);
             let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;
             let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::by_key).collect();
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
             Ok(Over { partition_by, order_by, frame: frame.unwrap_or_default() })
-        })
+        });
+        Ok(defined.unwrap_or_else(|error| {
+            self.level().window_error.get_or_insert(error);
+            Over::default()
+        }))
     }
 
     fn frame(&mut self, frame: &ast::Frame, order_by: &mut [SortKey]) -> Result<Frame> {

@@ -22,3 +22,14 @@ WHERE CASE WHEN n % 4 > 5 THEN 1 < (SELECT sum(12 / x) FROM u) ELSE n > 0 END;
 -- The same in an outer join's condition, where the two subqueries come from different sides.
 SELECT s.id, u.k FROM (SELECT id, (SELECT min(k) FROM u WHERE k > id) AS next FROM t) s
 LEFT JOIN u ON s.id = u.x AND CASE WHEN next % 3 > 5 AND 1 < (SELECT x FROM u) THEN 0 ELSE 1 END <= u.k;
+
+-- Many subqueries after it must not make a guard too large to use.
+SELECT id FROM t WHERE CASE WHEN id % 3 > 5 THEN 1 < (SELECT x FROM u) END
+    OR a IN (SELECT x + 1 FROM u WHERE k = id * 1)
+    OR a IN (SELECT x + 2 FROM u WHERE k = id * 2)
+    OR a IN (SELECT x + 3 FROM u WHERE k = id * 3)
+    OR a IN (SELECT x + 4 FROM u WHERE k = id * 4)
+    OR a IN (SELECT x + 5 FROM u WHERE k = id * 5)
+    OR a IN (SELECT x + 6 FROM u WHERE k = id * 6)
+    OR a IN (SELECT x + 7 FROM u WHERE k = id * 7)
+    OR a IN (SELECT x + 8 FROM u WHERE k = id * 8);

@@ -15,3 +15,6 @@ SELECT count(*) FROM t HAVING max(row_number() OVER ()) > 0;
 SELECT count(*) FROM t HAVING sum(a ORDER BY row_number() OVER ()) > 0;
 SELECT max(row_number() OVER ()) FROM t;
 SELECT sum(max(row_number() OVER ())) OVER () FROM t;
+SELECT count(*) OVER (ORDER BY max(row_number() OVER ())), max(row_number() OVER ()) FROM t;
+SELECT count(*) OVER (ORDER BY nothing), no_such_function() FROM t;
+SELECT count(*) OVER (ORDER BY nothing) FROM t;
