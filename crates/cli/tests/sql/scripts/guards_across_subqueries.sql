@@ -24,12 +24,23 @@ SELECT s.id, u.k FROM (SELECT id, (SELECT min(k) FROM u WHERE k > id) AS next FR
 LEFT JOIN u ON s.id = u.x AND CASE WHEN next % 3 > 5 AND 1 < (SELECT x FROM u) THEN 0 ELSE 1 END <= u.k;
 
 -- Many subqueries after it must not make a guard too large to use.
-SELECT id FROM t WHERE CASE WHEN id % 3 > 5 THEN 1 < (SELECT x FROM u) END
-    OR a IN (SELECT x + 1 FROM u WHERE k = id * 1)
-    OR a IN (SELECT x + 2 FROM u WHERE k = id * 2)
-    OR a IN (SELECT x + 3 FROM u WHERE k = id * 3)
-    OR a IN (SELECT x + 4 FROM u WHERE k = id * 4)
-    OR a IN (SELECT x + 5 FROM u WHERE k = id * 5)
-    OR a IN (SELECT x + 6 FROM u WHERE k = id * 6)
-    OR a IN (SELECT x + 7 FROM u WHERE k = id * 7)
-    OR a IN (SELECT x + 8 FROM u WHERE k = id * 8);
+SELECT id FROM t WHERE CASE WHEN id > 100 OR id > 101 OR id > 102 OR id > 103 OR id > 104 OR id > 105 OR id > 106 OR id > 107 OR id > 108 OR id > 109
+    THEN 1 < (SELECT x FROM u) END
+    OR a IN (SELECT x FROM u WHERE k = 0) OR a IN (SELECT x FROM u WHERE k = 1) OR a IN (SELECT x FROM u WHERE k = 2)
+    OR a IN (SELECT x FROM u WHERE k = 4) OR a IN (SELECT x FROM u WHERE k = 5) OR a IN (SELECT x FROM u WHERE k = 6)
+    OR a IN (SELECT x FROM u WHERE k = 8) OR a IN (SELECT x FROM u WHERE k = 9) OR a IN (SELECT x FROM u WHERE k = 10)
+    OR a IN (SELECT x FROM u WHERE k = 12) OR a IN (SELECT x FROM u WHERE k = 13) OR a IN (SELECT x FROM u WHERE k = 14)
+    OR a IN (SELECT x FROM u WHERE k = 16) OR a IN (SELECT x FROM u WHERE k = 17) OR a IN (SELECT x FROM u WHERE k = 18)
+    OR a IN (SELECT x FROM u WHERE k = 20) OR a IN (SELECT x FROM u WHERE k = 21) OR a IN (SELECT x FROM u WHERE k = 22)
+    OR a IN (SELECT x FROM u WHERE k = 24) OR a IN (SELECT x FROM u WHERE k = 25) OR a IN (SELECT x FROM u WHERE k = 26)
+    OR a IN (SELECT x FROM u WHERE k = 28) OR a IN (SELECT x FROM u WHERE k = 29) OR a IN (SELECT x FROM u WHERE k = 30)
+    OR a IN (SELECT x FROM u WHERE k = 32) OR a IN (SELECT x FROM u WHERE k = 33) OR a IN (SELECT x FROM u WHERE k = 34)
+    OR a IN (SELECT x FROM u WHERE k = 36) OR a IN (SELECT x FROM u WHERE k = 37) OR a IN (SELECT x FROM u WHERE k = 38)
+    OR a IN (SELECT x FROM u WHERE k = 40) OR a IN (SELECT x FROM u WHERE k = 41) OR a IN (SELECT x FROM u WHERE k = 42)
+    OR a IN (SELECT x FROM u WHERE k = 44) OR a IN (SELECT x FROM u WHERE k = 45) OR a IN (SELECT x FROM u WHERE k = 46)
+    OR a IN (SELECT x FROM u WHERE k = 48) OR a IN (SELECT x FROM u WHERE k = 49) OR a IN (SELECT x FROM u WHERE k = 50)
+    OR a IN (SELECT x FROM u WHERE k = 52) OR a IN (SELECT x FROM u WHERE k = 53) OR a IN (SELECT x FROM u WHERE k = 54)
+    OR a IN (SELECT x FROM u WHERE k = 56) OR a IN (SELECT x FROM u WHERE k = 57) OR a IN (SELECT x FROM u WHERE k = 58)
+    OR a IN (SELECT x FROM u WHERE k = 60) OR a IN (SELECT x FROM u WHERE k = 61) OR a IN (SELECT x FROM u WHERE k = 62)
+    OR a IN (SELECT x FROM u WHERE k = 64) OR a IN (SELECT x FROM u WHERE k = 65) OR a IN (SELECT x FROM u WHERE k = 66)
+    OR a IN (SELECT x FROM u WHERE k = 68) OR a IN (SELECT x FROM u WHERE k = 69) OR a IN (SELECT x FROM u WHERE k = 70);
