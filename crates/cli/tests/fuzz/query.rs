@@ -71,7 +71,7 @@ impl Scope<'_> {
         }
         let outputs = dice.maybe(18, || scope.windowed(kinds));
         // PostgreSQL 15 pushes a correlated test of a rank or count into the window, and then keeps the first outer row's result.
-        let needs_fence = outputs.is_some() && !self.outer.is_empty();
+        let needs_fence = outputs.is_some();
         let outputs = outputs.unwrap_or_else(|| kinds.iter().map(|&kind| scope.operand(kind)).collect());
         let (items, columns) = named(&outputs);
         let (distinct, ending, rows) = dice.part(|| match dice.below(100) {
