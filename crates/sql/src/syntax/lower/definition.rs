@@ -6,6 +6,7 @@ use model::{Result, SqlError};
 use super::expression::type_name;
 use super::roles::role_name;
 use super::{Kind, Lowering, contents, items, kind, malformed, non_empty, relation_name, required, string, strings};
+use crate::scalar::check_collatable;
 use crate::scope::refuse;
 use crate::syntax::ast::Query;
 use crate::syntax::{
@@ -90,6 +91,10 @@ impl Lowering<'_> {
         content: TableContent,
     ) -> Result<Command> {
         refuse(on_commit == OnCommitAction::OncommitDeleteRows, "CREATE TABLE ... ON COMMIT DELETE ROWS")?;
+        if relation.relpersistence == "u" && relation.schemaname == "pg_temp" {
+            let message = "only temporary relations may be created in temporary schemas";
+            return Err(SqlError::new(model::SqlState::INVALID_TABLE_DEFINITION, message));
+        }
         Ok(Command::CreateTable(CreateTable {
             name: relation_name(relation),
             temporary: is_temporary(relation),
@@ -138,12 +143,16 @@ impl Lowering<'_> {
         refuse(!definition.compression.is_empty(), "COMPRESSION")?;
         refuse(!definition.storage_name.is_empty(), "STORAGE")?;
         refuse(!definition.fdwoptions.is_empty(), "OPTIONS")?;
-        if let Some(collate) = &definition.coll_clause {
-            check_collation(&strings(&collate.collname)?)?;
-        }
         let name = definition.colname.clone();
         let conflict = |problem: &str| Err(syntax_error(format!("{problem} for column \"{}\"", definition.colname)));
-        let NamedType { ty, second_digits } = resolve(&type_name(required(&definition.type_name)?)?)?;
+        let written = type_name(required(&definition.type_name)?)?;
+        // In a cast this name stands for bigint, for the sake of `pg_xact_status`.
+        refuse(written.name == "xid8", "a column of type xid8")?;
+        let NamedType { ty, second_digits } = resolve(&written)?;
+        if let Some(collate) = &definition.coll_clause {
+            check_collation(&strings(&collate.collname)?)?;
+            check_collatable(ty)?;
+        }
         let mut column =
             ColumnDefinition { name, ty, second_digits, not_null: false, default: None, checks: Vec::new() };
         let mut nullable = false;
