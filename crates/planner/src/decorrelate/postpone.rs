@@ -69,6 +69,16 @@ impl Partial {
         columns
     }
 
+    /// The pending columns whose subqueries have all been attached already.
+    fn ready_columns(&self) -> ColumnSet {
+        let (mut ready, mut waiting) = (ColumnSet::new(), ColumnSet::new());
+        for Pending { computation, reads, makes } in &self.pending {
+            let is_ready = matches!(computation, Computation::Column(..)) && reads.is_disjoint(&waiting);
+            if is_ready { ready.extend(makes) } else { waiting.extend(makes) }
+        }
+        ready
+    }
+
     fn is_waited_for_by(&self, expr: &Expr) -> bool {
         let read = expr.columns();
         self.pending.iter().any(|pending| !pending.makes.is_disjoint(&read))
@@ -213,6 +223,9 @@ impl Postponer<'_> {
             left = left.attach(columns_of(&keys));
             right = right.attach(columns_of(&keys));
         }
+        // Only what waits for a subquery stays pending when it is copied.
+        let ready = &left.ready_columns() & &left.with_sources(condition.columns());
+        left = left.attach(ready);
         let needed = left.with_sources(condition.columns());
         let pending = left.pending.iter().filter(|pending| !pending.makes.is_disjoint(&needed)).cloned().collect();
         let originals = Partial { pending, ..Partial::complete(Logical::unit()) };

@@ -44,3 +44,9 @@ SELECT id FROM t WHERE CASE WHEN id > 100 OR id > 101 OR id > 102 OR id > 103 OR
     OR a IN (SELECT x FROM u WHERE k = 60) OR a IN (SELECT x FROM u WHERE k = 61) OR a IN (SELECT x FROM u WHERE k = 62)
     OR a IN (SELECT x FROM u WHERE k = 64) OR a IN (SELECT x FROM u WHERE k = 65) OR a IN (SELECT x FROM u WHERE k = 66)
     OR a IN (SELECT x FROM u WHERE k = 68) OR a IN (SELECT x FROM u WHERE k = 69) OR a IN (SELECT x FROM u WHERE k = 70);
+
+-- An outer join's key needs a subquery, and the rest of its condition another column that is computed from it.
+SET ledgerline.speculative_subqueries = off;
+SET ledgerline.disabled_rules = 'predicate_pushdown';
+SELECT s.id, u.k FROM (SELECT id, next, next * 0.5 AS half FROM (SELECT id, (SELECT k FROM u WHERE x = a) AS next FROM t) n) s
+LEFT JOIN u ON s.next = u.k AND s.half > u.x;
