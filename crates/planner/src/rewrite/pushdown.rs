@@ -123,8 +123,10 @@ impl Pushdown<'_> {
     ) -> Logical {
         let mut condition = condition.into_conjuncts();
         let (lefts, rights) = (ids(&left.outputs()), ids(&right.outputs()));
-        if let Some((position, kind, constants)) =
-            as_existence_test(&kind, &right, &condition, &predicates, self.rules())
+        // A subquery in the condition can be given its guard only while the join is still an outer join.
+        if !self.has_subqueries
+            && let Some((position, kind, constants)) =
+                as_existence_test(&kind, &right, &condition, &predicates, self.rules())
         {
             predicates.remove(position);
             let join = self.join(kind, [left, right], Expr::all(condition), false, Vec::new());

@@ -22,6 +22,8 @@ WHERE CASE WHEN n % 4 > 5 THEN 1 < (SELECT sum(12 / x) FROM u) ELSE n > 0 END;
 -- The same in an outer join's condition, where the two subqueries come from different sides.
 SELECT s.id, u.k FROM (SELECT id, (SELECT min(k) FROM u WHERE k > id) AS next FROM t) s
 LEFT JOIN u ON s.id = u.x AND CASE WHEN next % 3 > 5 AND 1 < (SELECT x FROM u) THEN 0 ELSE 1 END <= u.k;
+-- An outer join that keeps only its unmatched rows.
+SELECT t.id FROM t LEFT JOIN (SELECT k + 0 AS k FROM u) v ON t.id = v.k AND CASE WHEN t.a > 5 THEN 1 < (SELECT x FROM u) END WHERE v.k IS NULL;
 
 -- Many subqueries after it must not make a guard too large to use.
 SELECT id FROM t WHERE CASE WHEN id > 100 OR id > 101 OR id > 102 OR id > 103 OR id > 104 OR id > 105 OR id > 106 OR id > 107 OR id > 108 OR id > 109
