@@ -86,7 +86,7 @@ factored before it is unnested, and query 59 computes its CTE at another point.
 
 The price of the third is that a true error is reported only after two runs, the second of them slower. And a statement cannot be run
 again once rows have gone to its client. Nor can one that calls `set_config` or `pg_cancel_backend`: an independent review saw a setting
-changed twice. Such a statement is exact from the start.
+changed twice. Such a statement is exact from the start. The retries after a failover or refused memory had the same fault, so it now gets their error instead.
 
 Processor seconds of all processes, on 3 segments of a busy machine. `m` has 100,000 rows, and the timeout was 2 s. "Before" is a release build of
 `2ae11d2`, and "after" a development build.
@@ -117,6 +117,10 @@ That costs two small messages a segment for each such join, even when nothing is
 build, a join of 100 groups with one row took 27 ms of processor time with `probe_side_skipping` and 24 ms without (the mean of 900 runs each).
 It has not been measured on a large cluster. Small plans are not exempt, because skipping also spares them errors that PostgreSQL does not raise.
 
+All that helps only if the empty side is the build side, and under `ledgerline.force_motions` one of those statements still timed out. PostgreSQL reads a first
+probe row before it builds. Here that would mean storing the probe side and one more exchange, so it was not built. Instead `cheap_side_build` swaps the sides when the probe side has
+at most 1,000 rows and a twentieth of the other's cost. It is applied after the search, so it changes no join order, and it rests on estimates, which reading a first row would not.
+
 Moving those CTEs first gave wrong answers, which the fuzzer found before it was committed: the node that took the CTE's place at the top of the
 plan had its columns in another order.
 
@@ -141,8 +145,7 @@ to keep a row from the subquery, so the row did reach it. The generator's guard 
 - A correlated LIMIT under `<>`, or under two inequalities, still pairs each outer row with every inner row that matches. It needs a join that
   stops at its first match and returns it.
 - A subquery that PostgreSQL stops reading early can fail here on a later row. So can one whose guard is volatile, or has over 2,000 nodes.
-- A join whose *probe* side is empty still computes its build side. So `empty_join_over_a_cte.sql` depends on the planner's choice of sides,
-  and still times out under `ledgerline.force_motions`, which reverses that choice. The script turns that setting off.
+- A join whose *probe* side is empty still computes its build side, if that probe side is large or costly, or the join is a subquery's mark or single join.
 - NOT IN on several columns compares each row that has a NULL field with all rows of the other side.
 
 `subqueries.sql` and `unreached_subqueries.sql`, in `crates/cli/tests/sql/scripts`, compare the answers with PostgreSQL's.

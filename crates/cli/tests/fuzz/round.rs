@@ -20,7 +20,8 @@ pub const STATEMENTS: usize = 500;
 const STATEMENTS_PER_SETTINGS: usize = 10;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
 const HANG: Duration = Duration::from_secs(120);
-const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0";
+/// PostgreSQL 15's Memoize forgets the outer columns in a LATERAL item's select list, and gives another row's values.
+const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0 -c enable_memoize=off";
 const LONGEST_STATEMENT: usize = 5000;
 /// This share of the statements is run again under EXPLAIN, to count the rules that fire.
 const EXPLAINED_PERCENT: usize = 10;
