@@ -14,11 +14,12 @@ use crate::watching::{CLUSTER, QUERIES, SESSIONS, SIZES, Watcher};
 pub(crate) struct Live {
     pub settings: StatementSettings,
     pub watcher: Watcher,
+    pub database: String,
 }
 
 const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES];
 
-static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));
+pub(crate) static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));
 
 impl Session {
     /// The context of a statement that runs on this view.
@@ -34,7 +35,7 @@ impl Session {
         };
         let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
         let watcher = Watcher::new(self.warehouse.clone(), view.clone(), role, self.handle().pid);
-        let live = Live { settings: self.statement_settings(), watcher };
+        let live = Live { settings: self.statement_settings(), watcher, database: self.database.clone() };
         expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
     }
 }

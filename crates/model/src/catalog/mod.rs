@@ -17,7 +17,7 @@ use std::sync::Arc;
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
-pub use numbering::Numbering;
+pub use numbering::{LAST_ID, Numbering};
 pub use roles::{BOOTSTRAP_ROLE, Membership, Role, Roles, no_such_role};
 
 use imbl::OrdMap;
@@ -44,6 +44,8 @@ pub struct Table {
     pub next_column: ColumnNumber,
     pub distribution: Distribution,
     pub checks: Vec<CheckConstraint>,
+    /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
+    pub is_unlogged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

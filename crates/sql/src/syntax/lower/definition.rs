@@ -98,6 +98,7 @@ impl Lowering<'_> {
         Ok(Command::CreateTable(CreateTable {
             name: relation_name(relation),
             temporary: is_temporary(relation),
+            unlogged: relation.relpersistence == "u",
             if_not_exists,
             drops_at_commit: on_commit == OnCommitAction::OncommitDrop,
             content,
@@ -146,8 +147,6 @@ impl Lowering<'_> {
         let name = definition.colname.clone();
         let conflict = |problem: &str| Err(syntax_error(format!("{problem} for column \"{}\"", definition.colname)));
         let written = type_name(required(&definition.type_name)?)?;
-        // In a cast this name stands for bigint, for the sake of `pg_xact_status`.
-        refuse(written.name == "xid8", "a column of type xid8")?;
         let NamedType { ty, second_digits } = resolve(&written)?;
         if let Some(collate) = &definition.coll_clause {
             check_collation(&strings(&collate.collname)?)?;
@@ -249,7 +248,6 @@ impl Lowering<'_> {
     }
 }
 
-/// UNLOGGED only gives leave to lose rows, so it is the same as permanent.
 fn is_temporary(relation: &raw::RangeVar) -> bool {
     relation.relpersistence == "t"
 }
