@@ -138,3 +138,44 @@ still counts as failed**, for three statements that PostgreSQL answers and Ledge
   rows on one side of a join whose result is empty, and PostgreSQL ends within 3 s. A release build gave its answers in 91 and 69 s.
 
 All three have since been fixed, and with every rule enabled no error of Ledgerline alone is tolerated any more: see [subqueries](subqueries.md).
+
+## A million at a time
+
+Five runs on 30 VMs of 8 cores, each on fresh seeds. VM *i* ran `FUZZ_SEED=`*first* + 1000 *i* with `FUZZ_CLIENTS=10`, as the fuzzer's header describes.
+Together they did about 270,000 statements a minute. A release build was only some 6% quicker, so the first four kept their assertions, but for 9 VMs of the first.
+**All five failed.** The first four were stopped before every shard had ended, once their findings were mended.
+
+| First seed | Code | Statements that agreed | Findings |
+| --- | --- | ---: | --- |
+| 1100000 | `db7df26` | 1,569,598 | 28 lost guards, 6 timeouts, 5 other SQLSTATEs, 6 with no single answer |
+| 1200000 | `fa480ab` | 1,037,279 | 3 lost guards, 3 timeouts, 1 other SQLSTATE, 2 mistakes of PostgreSQL's |
+| 1300000 | `5a664ce` | 990,436 | 1 lost guard, 1 invalid plan, 3 timeouts, 2 with no single answer, 1 mistake of PostgreSQL's |
+| 1400000 | `4b24478` | 589,814 | 1 timeout, 1 number of over 38 digits, 1 mistake of PostgreSQL's |
+| 1500000, 84 rounds each | `bdf1453`, release | 1,257,394, of which 1,038,055 queries | 6 timeouts, 1 number of over 38 digits, 1 with no single answer |
+
+No finding was a wrong row of Ledgerline's. Six shards of the first run did not start, because their VMs give outgoing connections the ports that test clusters use; five were started again.
+
+**Mended**
+
+- A subquery lost its guard, and failed for rows that never reach it: when a later subquery or LATERAL item read it, when the guard tested a column
+  computed from another subquery, when many later subqueries made the guard too large, and when its outer join became an anti join. See `guards_across_subqueries.sql`.
+- A name or call that is wrong in two ways got the other way's SQLSTATE. See `two_mistakes_at_once.sql`.
+- An exact plan formed all pairs of an outer join whose only key was a subquery. My first fix for that made the invalid plan, which validation refused.
+- Three timeouts had `subquery_after_limit` disabled, and so compared 200,000 rows with up to as many. That order is PostgreSQL's and decides which errors are raised,
+  so it is no longer a rule and has no switch. That removes the slow plan; it does not make it quicker.
+
+**Changed in the fuzzer**, because it had broken its own rule of one right answer
+
+- A sum of floats passed 2^52, where the order of its terms shows. Floats are now made from numbers below 2^34.
+- A lookup that fails on a repeated id was put inside queries that PostgreSQL's plan cut short. It is still generated. Ledgerline's 21000 is now counted as
+  dependent on order, but only if PostgreSQL fails with 21000 on that very lookup. The last run had 3.
+- PostgreSQL 15 gave wrong rows four times, each shown by its own answer under another plan. Three came from a window's run condition on an outer column,
+  so it now gets windowed queries behind `OFFSET 0`. One came from Memoize, which is now off. Ledgerline gets the same statements as before.
+
+**Still failing**
+
+- **Timeouts, about 3 in a million.** Those that I looked into were at work on a join of many millions of rows, which PostgreSQL's plan never makes because some input is empty.
+  Of the 19, 14 end within 8 s under default settings, so it is the fuzzer's switches that slow them. Seeds 1110074, 1308015, 1324010, 1402004 and 1506000 do not.
+  The first of those computes a CTE that nothing turns out to read, and the fourth estimates a skewed join at 3 rows. CTEs that are computed on demand would help; they were not built.
+- **An overflow in rows that the result does not need** (seeds 1126084, 1303053, 1304027 and 1505077). SQL leaves open whether they are computed, so these have no single answer.
+- **A product of over 38 digits** (seeds 1413012 and 1521051), which is Ledgerline's documented limit.
