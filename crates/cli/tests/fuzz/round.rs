@@ -156,9 +156,7 @@ impl Round {
                 let who = if we_failed { "both" } else { "only PostgreSQL" };
                 tally.count(&format!("depends on the order of evaluation: {who} failed"));
             }
-            Outcome::RanAFailingLookup => {
-                tally.count("depends on the order of evaluation: only Ledgerline ran a lookup")
-            }
+            Outcome::RanAFailingLookup => tally.count("tolerated: only Ledgerline ran a lookup that fails on both"),
             Outcome::ReportedAnotherMistake => tally.count("depends on the order of analysis: both failed"),
             Outcome::NeedsRules => {
                 println!(
