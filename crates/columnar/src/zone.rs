@@ -11,7 +11,7 @@ use arrow::array::{Array, AsArray};
 use arrow::datatypes::*;
 use model::{Interval, Layout, Numeric, Value};
 
-use crate::encoding::Strings;
+use crate::strings::Strings;
 
 /// If every row is NULL, `min` is above `max`.
 #[derive(Clone, Copy, Debug, PartialEq)]

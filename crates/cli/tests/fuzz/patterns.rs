@@ -5,8 +5,18 @@
 use std::rc::Rc;
 
 use crate::kind::Kind::{self, *};
+use crate::query::FENCE;
 use crate::scope::{NESTED_LOOP_ROWS, Scope};
 use crate::tables::{Column, Relation};
+
+const LOOKUP_STARTS: &str = "/* lookup */";
+const LOOKUP_ENDS: &str = "/* end of lookup */";
+
+/// The queries inside a statement that fail, if they are run at all, once a write has repeated an id.
+pub fn lookups(sql: &str) -> impl Iterator<Item = String> {
+    let bodies = sql.split(LOOKUP_STARTS).skip(1).filter_map(|rest| rest.split_once(LOOKUP_ENDS));
+    bodies.map(|(body, _)| format!("SELECT {body}"))
+}
 
 impl Scope<'_> {
     /// A query of two integer columns.
@@ -70,13 +80,13 @@ impl Scope<'_> {
                 format!("{id}, k FROM {from} {join} ({sorted}) once ON k = {}", key())
             }
             8 => format!(
-                "{id}, {} FROM {from}{filter}",
+                "{id}, {} FROM {from}{filter} {FENCE}",
                 scope.streaming_aggregate(Integer, "", &format!(" OVER ({partition})"))
             ),
             9 | 10 => {
                 let call = dice.pick(&["rank()".to_owned(), "count(*)".to_owned(), format!("sum({})", key())]);
                 format!(
-                    "{id}, ({call} OVER ({partition} ORDER BY {}{}))::bigint FROM {from}{filter}",
+                    "{id}, ({call} OVER ({partition} ORDER BY {}{}))::bigint FROM {from}{filter} {FENCE}",
                     key(),
                     self.direction()
                 )
@@ -129,10 +139,10 @@ impl Scope<'_> {
                 few.sql,
                 dice.below(14)
             ),
-            // Nothing stops early here, so an id that a write has repeated must fail on both sides.
+            // It fails on an id that a write has repeated, unless a query around it does not need its rows.
             22 => {
                 let lookup = format!("SELECT {} FROM {} WHERE {other_id} = {}", other.columns[1].sql, other.sql, key());
-                format!("{id}, ({lookup}) FROM {from} WHERE {id} < 40")
+                format!("{LOOKUP_STARTS} {id}, ({lookup}) FROM {from} WHERE {id} < 40 {LOOKUP_ENDS}")
             }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);

@@ -8,9 +8,10 @@ use expr::Expr;
 use model::{Result, SqlError, SqlState};
 use plan::logical::Logical;
 
-use super::{Rows, Set};
+use super::Rows;
 use crate::binder::Binder;
 use crate::scope::{Clause, Level, unqualified_fields};
+use crate::set_functions::Set;
 use crate::syntax::{ast, syntax_error};
 
 const MAX_OUTPUTS: usize = 1664;
@@ -29,6 +30,9 @@ impl Binder<'_> {
             let mut having = having.transpose()?;
             let mut targets = binder.targets(outputs, ordering, select.distinct.as_ref())?;
             let group_by = binder.group_by(&select.group_by, select.distinct_sets, &mut targets)?;
+            if let Some(error) = binder.level().window_error.take() {
+                return Err(error);
+            }
 
             let Level { sources, aggregates, direct_arguments, groupings, mut windows, mut sets, .. } =
                 std::mem::take(binder.level());

@@ -14,7 +14,8 @@ use super::function::{no_such_function, wrong_use};
 use super::window::Over;
 use super::{check_comparable, coerce_or, resolve_unknown, statistics};
 use crate::binder::Binder;
-use crate::scope::{Clause, refuse, unqualified_fields};
+use crate::refusal::refuse;
+use crate::scope::{Clause, unqualified_fields};
 use crate::syntax::ast::{self, Call};
 
 const PLAIN: [&str; 12] = [
@@ -235,8 +236,11 @@ impl Binder<'_> {
         let first_reference = self.referenced_levels.len();
         let clause = if call.over.is_some() { Clause::WindowArgument } else { Clause::AggregateArgument };
         let keys = if call.within_group.is_empty() { &call.order_by } else { &call.within_group };
-        let args = self.in_clause(clause, |binder| binder.aggregate_arguments(call))?;
-        let args: Vec<_> = args.into_iter().map(expr::fixed_scale).collect();
+        let around = self.level().clause;
+        self.level().around_aggregate = Some(around);
+        let args = self.in_clause(clause, |binder| binder.aggregate_arguments(call));
+        self.level().around_aggregate = None;
+        let args: Vec<_> = args?.into_iter().map(expr::fixed_scale).collect();
         let after_arguments = self.referenced_levels.len();
         let mut order_by = self.in_clause(clause, |binder| binder.sort_keys(keys))?;
         if call.distinct {

@@ -7,7 +7,8 @@ use plan::{Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 use super::function::{no_such_function, wrong_use};
 use super::{coerce_or, comparable, unify};
 use crate::binder::Binder;
-use crate::scope::{Clause, refuse};
+use crate::refusal::refuse;
+use crate::scope::Clause;
 use crate::syntax::ast::{self, Call};
 
 const FUNCTIONS: [&str; 11] = [
@@ -29,6 +30,7 @@ pub(super) fn is_window_function(name: &str) -> bool {
 }
 
 /// What follows OVER.
+#[derive(Default)]
 pub(super) struct Over {
     partition_by: Vec<Expr>,
     order_by: Vec<SortKey>,
@@ -172,7 +174,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn over(&mut self, over: &ast::Over) -> Result<Over> {
-        match self.level().clause {
+        // PostgreSQL asks whether the clause allows windows before it looks at an aggregate around one.
+        let clause = match self.level().around_aggregate {
+            Some(
+                around @ (Clause::Having | Clause::WindowDefinition | Clause::Where | Clause::On | Clause::Filter),
+            ) => around,
+            _ => self.level().clause,
+        };
+        match clause {
             Clause::Select => self.count_join()?,
             Clause::WindowArgument => return Err(windowing_error("window function calls cannot be nested")),
             Clause::AggregateArgument => {
@@ -188,13 +197,17 @@ impl Binder<'_> {
             ast::Over::Defined(window) => self.inherit(window)?,
         };
         self.record_window(over, &window);
-        self.in_clause(Clause::WindowDefinition, |binder| {
+        let defined = self.in_clause(Clause::WindowDefinition, |binder| {
             let partition_by = binder.scalars(window.partition_by.iter())?.into_iter().map(comparable);
             let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;
             let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::by_key).collect();
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
             Ok(Over { partition_by, order_by, frame: frame.unwrap_or_default() })
-        })
+        });
+        Ok(defined.unwrap_or_else(|error| {
+            self.level().window_error.get_or_insert(error);
+            Over::default()
+        }))
     }
 
     fn frame(&mut self, frame: &ast::Frame, order_by: &mut [SortKey]) -> Result<Frame> {
