@@ -236,7 +236,9 @@ async fn a_garbled_watermark_does_not_stop_the_cluster() {
     let (cluster, config, credentials) = start(&[]).await;
     let (leader, member) = (leaders_address(&cluster, &config).await, Network::new(credentials));
     assert!(member.call(&leader, &Garbled(vec![0u8; 5])).await.is_err());
-    assert!(member.call(&leader, &Garbled(vec![0u8; 6])).await.is_err());
+    let other_shape = model::codec::from_bytes(&[0]).unwrap();
+    let of_other_shape = CheckWatermark { shape: other_shape, ..unknown_watermark(&config, HostId(0)) };
+    assert!(member.call(&leader, &of_other_shape).await.is_err());
     assert!(member.call(&leader, &unknown_watermark(&config, HostId(3))).await.is_err());
     cluster.connect().await.run("CREATE TABLE t AS SELECT 1 AS n").await;
     cluster.assert_nothing_panicked();

@@ -70,7 +70,12 @@ async fn check_writes(session: &Session) {
     session.run("DELETE FROM books.entries WHERE id > 20000").await;
     session.run("VACUUM books.entries").await;
     session.run("CREATE TABLE books.copied AS SELECT * FROM books.entries DISTRIBUTED BY (id)").await;
-    // Old rows and new ones must hash to the same segments, or this join would miss some.
     assert_eq!(session.value("SELECT count(*) FROM books.entries JOIN books.copied USING (id)").await, "18001");
     assert_eq!(session.value("SELECT has_table_privilege('alice', 'books.copied', 'select')").await, "t");
+
+    // The same keys are hashed again by this build, and must go to the segments that already have them.
+    session.run("CREATE TABLE scattered AS SELECT * FROM keys DISTRIBUTED RANDOMLY").await;
+    session.run("INSERT INTO keys SELECT * FROM scattered").await;
+    let homes = "SELECT count(*) FROM (SELECT DISTINCT n, gp_segment_id FROM keys) homes";
+    assert_eq!(session.value(homes).await, "50");
 }

@@ -23,6 +23,15 @@ INSERT INTO every_type VALUES
      '{1,NULL,3}', '{"a b",""}');
 INSERT INTO every_type (id) VALUES (2);
 
+-- Its key has every layout, so a change to the hash of any would move its rows.
+CREATE TABLE keys AS
+SELECT n, n % 2 = 0 AS a, n::smallint AS b, n * 10000000000 AS c, (n / 4.0)::real AS d, (n / 8.0)::float8 AS e,
+    (n / 4.0)::numeric(12, 2) AS f, (n / 4.0)::numeric(38, 10) AS g, n * 0.125 AS h, 'key ' || n AS i, n::text::char(4) AS k,
+    date '2024-01-01' + n AS l, timestamp '2024-01-01' + n * interval '1 hour' AS m, n * interval '25 hours' AS p,
+    md5(n::text)::uuid AS q, n::text::bytea AS r
+FROM generate_series(1, 50) n
+DISTRIBUTED BY (n, a, b, c, d, e, f, g, h, i, k, l, m, p, q, r);
+
 -- Files of many blocks, with dictionaries, FSST symbols, sketches and deletes.
 CREATE TABLE books.entries (
     id bigint NOT NULL, account text, memo text, amount numeric(12, 2) CONSTRAINT is_positive CHECK (amount > 0),

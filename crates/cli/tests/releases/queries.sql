@@ -10,3 +10,5 @@ SELECT conname FROM pg_constraint WHERE contype = 'c' ORDER BY 1;
 SELECT obj_description('books.entries'::regclass), col_description('books.entries'::regclass, 4), obj_description('late_view'::regclass);
 SELECT rolname, rolcanlogin, rolconnlimit, rolvaliduntil, rolconfig FROM pg_roles WHERE rolname IN ('alice', 'readers') ORDER BY 1;
 SELECT pg_has_role('alice', 'readers', 'member'), has_table_privilege('alice', 'books.entries', 'select'), has_table_privilege('alice', 'every_type', 'select');
+SELECT id FROM every_type WHERE a = true AND b = -32768 AND c = 9223372036854775807 AND d = 1.5::real AND e = '-Infinity' AND f = -1234567890.12 AND g = 1234567890123456789012345678.0123456789 AND h = 1.5 AND i = 'grüße' AND j = 'short' AND k = 'ab' AND l = '2024-02-29' AND m = '23:59:59.999999' AND n = '1999-12-31 23:59:59.123' AND o = '2024-06-01 12:00+02' AND p = '1 year 2 days 3 seconds' AND q = 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11' AND r = '\x00ff' AND s = 4000000000 AND t = 'a_name' AND u = 'c';
+SELECT id FROM books.entries WHERE memo = 'invoice number 39999 of the month' AND amount = 999.25 AND booked = '2024-02-09';

@@ -159,3 +159,9 @@ impl Format for Privileges {
         Privileges::all()
     }
 }
+
+#[test]
+fn each_privilege_keeps_its_bit() {
+    let bits: Vec<_> = Privileges::all().iter_names().map(|(name, bit)| format!("{name}={}", bit.bits())).collect();
+    insta::assert_snapshot!(bits.join(" "));
+}
