@@ -15,6 +15,7 @@
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
 //! | `vitals` | tells an operator of its memory, backfill and damage |
 
+#[path = "../../segment-api/src/calls.rs"]
 mod calls;
 mod compaction;
 mod fetch;
@@ -25,6 +26,7 @@ mod server;
 mod statements;
 mod traffic;
 mod upkeep;
+#[path = "../../segment-api/src/vitals.rs"]
 mod vitals;
 
 use std::convert::Infallible;
