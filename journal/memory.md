@@ -1,7 +1,7 @@
 # Holding the memory cap
 
 No process's peak resident size (VmHWM) may pass its cap, 256 MiB for a segment and 1 GiB for a coordinator, without
-help from cgroups. A query that cannot fit must fail alone. [Admission](../crates/session/src/admission.rs) is the first
+help from cgroups. A query that cannot fit must fail alone. [Admission](../crates/admission/src/lib.rs) is the first
 layer; this is about the other two, in `crates/memory`.
 
 The figures come from `bench/caps.py --hosts 2` (four segments, 2 million events), which resets every process's peak

@@ -1,16 +1,22 @@
 //! Decides when a query may start, so that the segments' memory is never promised twice.
 //!
-//! The coordinator sees every query, and nearly every query runs on every segment, so one ledger here stands for
+//! The leader sees every query, and nearly every query runs on every segment, so one queue here stands for
 //! all segments and nothing has to be reserved over the network.
 //!
 //! Invariant: the minimums of the running queries fit in a segment's pool. That alone lets each of them finish.
 //!
-//! The rest is about who waits for whom. Short queries have a quarter of the pool to themselves. Loads go at their
-//! sources' pace, so they may hold only half of the remainder. But a load may be five rows in a transaction that holds
-//! locks, so loads go first, and room for one like the last is kept free. Long queries are sorted into classes by their
-//! work, each class four times the last, and a few of each class run at once: enough to keep the processors busy, and
-//! few enough to spill little. So a query waits only for others of its own size, and first come is first served.
-//! One that holds a lock for which others are waiting goes first in its lane, since they would all wait with it.
+//! The rest of the policy decides who waits for whom. There are three lanes:
+//!
+//! - **Short** queries have a quarter of the pool to themselves.
+//! - **Loads** run at the pace of their sources, so together they may hold only half of the remainder. A load may also
+//!   be five rows in a transaction that holds locks, so loads start before long queries, and room for another load of
+//!   the last one's size is kept free.
+//! - **Long** queries are sorted into classes by their estimated work, each class four times the last. A few of each
+//!   class run at once: enough to keep the processors busy, and few enough to spill little. So a query waits only for
+//!   others of its own size, in order of arrival.
+//!
+//! A query whose transaction holds a lock for which others are waiting goes first in its lane, since they would all
+//! wait with it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,7 +38,7 @@ const MOST_PASSED: u64 = 1000;
 const RECHECK: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Demand {
+pub struct Demand {
     pub memory: MemoryNeed,
     /// The processor time that it is expected to take on each segment.
     pub work: Duration,
@@ -49,7 +55,7 @@ enum Lane {
     Long,
 }
 
-/// The pure part: who is running and since when, and who is next. Both are kept by order of arrival.
+/// The policy, without clocks or tasks. The running and the waiting queries are both keyed by order of arrival.
 struct Queue<T> {
     pool: usize,
     running: BTreeMap<u64, (Demand, Instant)>,
@@ -82,7 +88,7 @@ impl<T> Queue<T> {
         self.waiting.remove(&place);
     }
 
-    /// Starts the first query whose turn it is. If that lacks only memory, none may pass it, or a large one would starve.
+    /// Starts the first query whose turn it is. If it lacks only memory, no other may pass it, or large queries would starve.
     fn start_next(&mut self, now: Instant) -> Option<T> {
         let first_in = |lane: Lane| {
             let mut due =
@@ -95,6 +101,10 @@ impl<T> Queue<T> {
         let (&place, _) = firsts.into_iter().flatten().find(|(_, (demand, _))| self.has_memory(demand))?;
         let (demand, waiter) = self.waiting.remove(&place)?;
         self.running.insert(place, (demand, now));
+        assert!(
+            self.running.values().map(|(demand, _)| demand.memory.minimum).sum::<usize>() <= self.pool,
+            "the running queries were promised more memory than a segment has"
+        );
         Some(waiter)
     }
 
@@ -124,10 +134,12 @@ impl<T> Queue<T> {
     }
 
     fn has_memory(&self, demand: &Demand) -> bool {
-        let (minimum, loads, long) = (demand.memory.minimum, self.held_by(Lane::Load), self.held_by(Lane::Long));
+        let minimum = demand.memory.minimum;
+        let loads = self.held_by(Lane::Load);
+        let long = self.held_by(Lane::Long);
         match self.lane(demand) {
             Lane::Short => self.held_by(Lane::Short) + minimum <= self.pool - self.main_pool(),
-            // One that runs alone may take that room too, or it might never run.
+            // Only a long query that runs alone may take the room kept for loads. Otherwise it might never run.
             Lane::Long if long > 0 => loads.max(self.load_room) + long + minimum <= self.main_pool(),
             _ => loads + long + minimum <= self.main_pool(),
         }
@@ -141,31 +153,41 @@ impl<T> Queue<T> {
         self.running_in(lane).map(|(demand, _)| demand.memory.minimum).sum()
     }
 
-    /// What the short lane leaves.
+    /// The part of the pool that loads and long queries share.
     fn main_pool(&self) -> usize {
         self.pool - self.pool / 4
     }
 }
 
-pub(crate) struct Admission(Mutex<Queue<oneshot::Sender<()>>>);
+pub struct Admission {
+    queue: Mutex<Queue<oneshot::Sender<()>>>,
+    /// Held by the one query that is running again after it was refused memory.
+    memory_retry: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// The right to run again after being refused memory. One query holds it at a time.
+pub struct MemoryRetryPermit {
+    _guard: tokio::sync::OwnedMutexGuard<()>,
+}
 
 /// A place in the queue, and then the right to run. Dropping it gives up either.
-pub(crate) struct Ticket {
+pub struct Ticket {
     admission: Arc<Admission>,
     place: u64,
 }
 
 impl Admission {
-    /// `pool` is what one segment has to lend.
-    pub(crate) fn new(pool: usize) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(Queue::new(pool))))
+    /// `pool` is the memory that one segment can lend to queries, in bytes.
+    pub fn new(pool: usize) -> Arc<Self> {
+        Arc::new(Self { queue: Mutex::new(Queue::new(pool)), memory_retry: Arc::default() })
     }
 
-    pub(crate) async fn admit(self: &Arc<Self>, demand: Demand) -> Result<Ticket> {
+    pub async fn admit(self: &Arc<Self>, demand: Demand) -> Result<Ticket> {
         let (admit, mut admitted) = oneshot::channel();
         let place = self.change(|queue| {
             if demand.memory.minimum > queue.main_pool() {
-                let (needs, has) = (demand.memory.minimum >> 20, queue.main_pool() >> 20);
+                let needs = demand.memory.minimum >> 20;
+                let has = queue.main_pool() >> 20;
                 return Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
                     .detail(format!(
                         "Even if it spills, the query needs {needs} MiB on each segment, and may have {has}."
@@ -182,17 +204,22 @@ impl Admission {
         Ok(ticket)
     }
 
-    /// The most that a query is promised beyond its estimate: enough for a few of the longest rows.
-    pub(crate) fn generous_minimum(&self) -> usize {
-        self.0.lock().pool / 2
+    /// Retries for memory ask for a large minimum, so they take turns outside the queue and cannot clog it.
+    pub async fn permit_memory_retry(&self) -> MemoryRetryPermit {
+        MemoryRetryPermit { _guard: self.memory_retry.clone().lock_owned().await }
     }
 
-    pub(crate) fn has_waiters(&self) -> bool {
-        !self.0.lock().waiting.is_empty()
+    /// The most that a query is promised beyond its estimate: enough for a few of the longest rows.
+    pub fn generous_minimum(&self) -> usize {
+        self.queue.lock().pool / 2
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.queue.lock().waiting.is_empty()
     }
 
     fn change<R>(&self, change: impl FnOnce(&mut Queue<oneshot::Sender<()>>) -> R) -> R {
-        let mut queue = self.0.lock();
+        let mut queue = self.queue.lock();
         let outcome = change(&mut queue);
         while let Some(admit) = queue.start_next(Instant::now()) {
             let _ = admit.send(());

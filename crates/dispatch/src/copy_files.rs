@@ -6,15 +6,15 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use coordinator::Leader;
 use copy::{HostFiles, Sharing};
 use futures::future::try_join_all;
+use leader::{LeaderHandle, Route};
 use model::{HostId, Result, SegmentId, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical, Query};
 use plan::{CopyOrigin, LoadFile};
-use segment::ListFiles;
+use segment_api::ListFiles;
 
-use crate::Warehouse;
+use crate::dispatcher::Dispatcher;
 
 /// What the query loads, if it is a COPY FROM.
 pub(crate) fn load_of(query: &Query) -> Option<&CopyIn> {
@@ -24,12 +24,16 @@ pub(crate) fn load_of(query: &Query) -> Option<&CopyIn> {
 }
 
 /// The query with its files filled in, if it loads any.
-pub(crate) async fn look_up<'q>(query: &'q Query, warehouse: &Warehouse, leader: &Leader) -> Result<Cow<'q, Query>> {
+pub(crate) async fn look_up<'q>(
+    query: &'q Query,
+    dispatcher: &Dispatcher,
+    leader: &LeaderHandle,
+) -> Result<Cow<'q, Query>> {
     let Some(CopyIn { origin: CopyOrigin::Files { pattern, is_parquet, .. }, .. }) = load_of(query) else {
         return Ok(Cow::Borrowed(query));
     };
-    let sharing = if warehouse.config.load_folder.is_some() { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
-    let files = copy::share_out(ask_hosts(pattern, sharing, warehouse, leader).await?, sharing, *is_parquet)?;
+    let sharing = if dispatcher.config.load_folder.is_some() { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
+    let files = copy::share_out(ask_hosts(pattern, sharing, dispatcher, leader).await?, sharing, *is_parquet)?;
     if files.is_empty() {
         return Err(SqlError::new(
             SqlState::UNDEFINED_FILE,
@@ -48,8 +52,13 @@ fn fill_in(plan: &mut Logical, found: &[LoadFile]) {
     plan.inputs_mut().into_iter().for_each(|input| fill_in(input, found));
 }
 
-async fn ask_hosts(pattern: &str, sharing: Sharing, warehouse: &Warehouse, leader: &Leader) -> Result<Vec<HostFiles>> {
-    let config = &warehouse.config;
+async fn ask_hosts(
+    pattern: &str,
+    sharing: Sharing,
+    dispatcher: &Dispatcher,
+    leader: &LeaderHandle,
+) -> Result<Vec<HostFiles>> {
+    let config = &dispatcher.config;
     let with_folder = config.host_ids().filter(|&host| config.load_folder_of(host).is_some());
     let mut hosts: BTreeMap<HostId, Vec<_>> = with_folder.map(|host| (host, Vec::new())).collect();
     if hosts.is_empty() {
@@ -62,12 +71,12 @@ async fn ask_hosts(pattern: &str, sharing: Sharing, warehouse: &Warehouse, leade
     if sharing == Sharing::OneFolder {
         hosts.retain(|_, primaries| !primaries.is_empty());
     }
-    let ask = |(host, primaries): (HostId, Vec<(SegmentId, coordinator::Route)>)| async move {
+    let ask = |(host, primaries): (HostId, Vec<(SegmentId, Route)>)| async move {
         let name = config.host(host).name.clone();
         let (segment, route) = primaries.first().ok_or_else(|| cannot_ask(&name))?;
         let call = ListFiles { pattern: pattern.to_owned() };
         let files = tokio::select! {
-            files = warehouse.network.call(&route.address, &call) => files.map_err(|error| SqlError::from(error).context(format!("on host {name}")))?,
+            files = dispatcher.network.call(&route.address, &call) => files.map_err(|error| SqlError::from(error).context(format!("on host {name}")))?,
             () = leader.route_lost(*segment, route) => return Err(SqlError::interrupted(format!("segment {segment} lost its primary"))),
         };
         Ok(HostFiles { host, name, primaries: primaries.iter().map(|(segment, _)| *segment).collect(), files })

@@ -4,7 +4,7 @@
 //! few statements with hundreds of them could hold all those threads, and nobody could log in, commit or cancel. Such
 //! statements give their thread's other tasks away while they are planned. Ordinary ones never queue.
 //!
-//! Invariant: only a few are planned so at once, since each holds a thread, and a constant's memory for a moment.
+//! Invariant: only a few such statements are planned at once, since each holds a thread, and a constant's memory for a moment.
 
 use expr::Expr;
 use plan::logical::Query;
@@ -29,7 +29,7 @@ impl PlanQueue {
     }
 }
 
-/// All count, since any may become constant as the query is rewritten.
+/// Counts every function call, since any may become constant as the query is rewritten.
 fn calls_in(query: &Query) -> usize {
     let mut calls = 0;
     let mut count = |part: &Expr| calls += usize::from(matches!(part, Expr::Call { .. } | Expr::Inquiry { .. }));

@@ -40,7 +40,7 @@ pub(crate) enum Piece {
 }
 
 /// Rows in order: those in `memory`, then those on `disk`.
-pub(crate) struct Spool {
+pub struct Spool {
     account: Account,
     memory: VecDeque<(Batch, Reservation)>,
     held_bytes: usize,
@@ -49,17 +49,18 @@ pub(crate) struct Spool {
 }
 
 impl Spool {
-    pub(crate) fn new(account: Account) -> Self {
+    pub fn new(account: Account) -> Self {
         Self { account, memory: VecDeque::new(), held_bytes: 0, disk: None, rows_pushed: 0 }
     }
 
-    pub(crate) fn rows_pushed(&self) -> u64 {
+    pub fn rows_pushed(&self) -> u64 {
         self.rows_pushed
     }
 
-    pub(crate) fn push(&mut self, batch: Batch) -> Result<()> {
+    pub fn push(&mut self, batch: Batch) -> Result<()> {
         self.rows_pushed += batch.rows() as u64;
-        let (batch, mut held) = (batch.flatten()?, self.account.reservation());
+        let batch = batch.flatten()?;
+        let mut held = self.account.reservation();
         if !self.is_full() && batch.flat_bytes() <= OVERSIZE_BYTES && held.try_resize(batch.held_bytes()) {
             self.held_bytes += held.size();
             self.memory.push_back((batch, held));
@@ -88,8 +89,25 @@ impl Spool {
     }
 }
 
-/// The way to a client that is reading while the query runs.
-pub(crate) struct Outlet {
+/// What becomes of the rows of a query.
+pub enum Delivery<'a> {
+    /// Rows go to the client as they come. Nobody waits for the segments' reports.
+    Stream(&'a Outlet),
+    /// All rows are kept, and every segment reports.
+    Keep,
+    /// The rows are thrown away, and every segment reports.
+    Discard,
+}
+
+impl Delivery<'_> {
+    /// Whether the client has been sent any rows.
+    pub(crate) fn has_begun(&self) -> bool {
+        matches!(self, Delivery::Stream(outlet) if outlet.is_used())
+    }
+}
+
+/// The channel to a client that is reading while the query runs.
+pub struct Outlet {
     pieces: mpsc::Sender<Piece>,
     used: AtomicBool,
 }
@@ -107,19 +125,21 @@ impl Outlet {
     }
 }
 
-/// Moves a query's `batches` through `spool` to `outlet` until they end. The last of them stay in the spool.
-/// Without an outlet, all do.
+/// Moves a query's `batches` through `spool` to `outlet` until they end. The last batches stay in the spool.
+/// Without an outlet, all batches stay there.
 pub(crate) async fn deliver(
     mut batches: mpsc::Receiver<Batch>,
     spool: &mut Spool,
     outlet: Option<&Outlet>,
     holds_others_up: impl Fn() -> bool,
 ) -> Result<()> {
-    let (mut waited, mut runs_ahead) = (Duration::ZERO, outlet.is_none());
+    let mut waited = Duration::ZERO;
+    let mut runs_ahead = outlet.is_none();
     let mut stalled = spool.account.reservation();
     loop {
         let outlet = outlet.filter(|outlet| !spool.is_empty() && (outlet.is_used() || spool.is_full()));
-        let (is_stalled, since) = (spool.is_full() && !runs_ahead, tokio::time::Instant::now());
+        let is_stalled = spool.is_full() && !runs_ahead;
+        let since = tokio::time::Instant::now();
         tokio::select! {
             biased;
             Some((outlet, Ok(slot))) = async { Some((outlet?, outlet?.pieces.reserve().await)) } => {
@@ -146,9 +166,9 @@ pub struct Rows {
     batch: Option<Batch>,
     file: Option<SpillReader>,
     source: Source,
-    /// For `batch`.
+    /// Accounts for `batch`.
     held: Option<Reservation>,
-    /// The session's, if any rows can come from disk.
+    /// The session's account, which pays for rows that are read back from disk.
     account: Option<Account>,
 }
 
@@ -163,7 +183,7 @@ impl Rows {
         Self { fields, batch: None, file: None, source, held: None, account }
     }
 
-    pub(crate) fn finished(fields: Fields, spool: Spool) -> Self {
+    pub fn finished(fields: Fields, spool: Spool) -> Self {
         let account = spool.account.clone();
         Self::new(fields, Source::Finished(spool), Some(account))
     }
@@ -182,19 +202,19 @@ impl Rows {
         ))
     }
 
-    pub(crate) fn of_text(fields: Fields, rows: Vec<Vec<String>>) -> Self {
+    pub fn of_text(fields: Fields, rows: Vec<Vec<String>>) -> Self {
         let rows: Vec<Vec<_>> = rows.into_iter().map(|row| row.into_iter().map(Value::Text).collect()).collect();
         let batch = Batch::from_rows(&vec![Type::Text.layout(); fields.len()], &rows);
         Self { batch: Some(batch), ..Self::new(fields, Source::Ended(Ok(())), None) }
     }
 
     /// The next rows, at least one and at most `limit`, or `None` at the end.
-    pub(crate) async fn next(&mut self, limit: usize) -> Result<Option<Batch>> {
+    pub async fn next(&mut self, limit: usize) -> Result<Option<Batch>> {
         self.next_slice(limit, usize::MAX).await
     }
 
-    /// The same, but about so many bytes of them at most.
-    pub(crate) async fn next_slice(&mut self, limit: usize, bytes: usize) -> Result<Option<Batch>> {
+    /// Like [`Rows::next`], but returns at most about `bytes` of rows.
+    pub async fn next_slice(&mut self, limit: usize, bytes: usize) -> Result<Option<Batch>> {
         loop {
             if let Some(batch) = self.batch.take().filter(|batch| batch.rows() > 0) {
                 let rows = (bytes / (batch.flat_bytes() / batch.rows() + 1)).clamp(1, batch.rows()).min(limit);
@@ -205,14 +225,18 @@ impl Rows {
             if let (Some(file), Some(account)) = (&mut self.file, &self.account)
                 && let Some(batch) = account.step(|| file.next()).transpose()?
             {
-                // An oversize batch is one row, which is spelt out whole, and `bytea` at twice its length.
+                // An oversize batch is one row, which is formatted whole, and `bytea` at twice its length.
                 let copies = if batch.flat_bytes() > OVERSIZE_BYTES { 3 } else { 1 };
-                (self.held, self.batch) = (Some(account.require(copies * batch.held_bytes())?), Some(batch));
+                self.held = Some(account.require(copies * batch.held_bytes())?);
+                self.batch = Some(batch);
                 continue;
             }
             self.file = None;
             match self.next_piece().await? {
-                Some(Piece::Memory(batch, held)) => (self.batch, self.held) = (Some(batch), Some(held)),
+                Some(Piece::Memory(batch, held)) => {
+                    self.batch = Some(batch);
+                    self.held = Some(held);
+                }
                 Some(Piece::Disk(file)) => self.file = Some(file.reader()),
                 None => return Ok(None),
             }
@@ -227,7 +251,7 @@ impl Rows {
                 if let Some(piece) = pieces.recv().await {
                     return Ok(Some(piece));
                 }
-                // Only the query's own word ends a result. A closed channel might be a panic.
+                // Only the task's outcome ends a result, since the channel also closes when the task panics.
                 let outcome =
                     query.await.unwrap_or_else(|error| Err(SqlError::internal(format!("the query failed: {error}"))));
                 self.source = Source::Ended(outcome.clone());

@@ -15,15 +15,15 @@ use model::statistics::TableStatistics;
 use model::{SegmentId, StorageId};
 use parking_lot::Mutex;
 use plan::Grid;
-use segment::{Describe, Description};
+use segment_api::{Describe, Description};
 
-use crate::transaction::View;
+use crate::read_view::ReadView;
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Bounds the sketches in the coordinator's memory at once.
 const CONCURRENT_CALLS: usize = 32;
 
-pub(crate) struct Statistics {
+pub struct Statistics {
     network: Arc<Network>,
     tables: Mutex<HashMap<StorageId, Arc<Entry>>>,
 }
@@ -32,7 +32,7 @@ pub(crate) struct Statistics {
 struct Entry {
     /// Locked while gathering, so that forty queries on a new table gather once.
     known: tokio::sync::Mutex<Option<Arc<TableStatistics>>>,
-    /// Rows written by commits since then.
+    /// How many rows commits have written since `known` was gathered.
     changed: AtomicU64,
 }
 
@@ -49,20 +49,20 @@ impl Statistics {
         self.tables.lock().entry(storage).or_default().clone()
     }
 
-    pub(crate) fn note_commit(&self, storage: StorageId, changed_rows: u64) {
+    pub fn note_commit(&self, storage: StorageId, changed_rows: u64) {
         self.entry(storage).changed.fetch_add(changed_rows, Relaxed);
     }
 
-    pub(crate) fn forget(&self, storage: StorageId) {
+    pub fn forget(&self, storage: StorageId) {
         self.tables.lock().remove(&storage);
     }
 
-    pub(crate) fn forget_all_but(&self, catalog: &Catalog) {
+    pub fn forget_all_but(&self, catalog: &Catalog) {
         let live: std::collections::HashSet<_> = catalog.tables().map(|table| table.storage).collect();
         self.tables.lock().retain(|storage, _| live.contains(storage));
     }
 
-    pub(crate) async fn of(&self, table: &Table, view: &View) -> Option<Arc<TableStatistics>> {
+    pub async fn of(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
         let entry = self.entry(table.storage);
         let own_rows = view.work.changed_rows.get(&table.storage).copied().unwrap_or(0);
         let mut known = entry.known.lock().await;
@@ -71,7 +71,7 @@ impl Statistics {
             return known.clone();
         }
         let gathered = self.gather(table, view).await;
-        // What an open transaction sees, or an old snapshot, is not for others.
+        // Statistics that include uncommitted rows, or come from an old snapshot, are not cached for other queries.
         if gathered.is_some() && own_rows == 0 && view.is_fresh {
             known.clone_from(&gathered);
             entry.changed.fetch_sub(changed, Relaxed);
@@ -79,7 +79,7 @@ impl Statistics {
         gathered.or_else(|| known.clone())
     }
 
-    async fn gather(&self, table: &Table, view: &View) -> Option<Arc<TableStatistics>> {
+    async fn gather(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
         let slices = if table.distribution == Distribution::Replicated { 1 } else { view.leader.segments() };
         let up = (0..view.leader.segments()).map(SegmentId).filter(|&segment| view.leader.is_up(segment));
         let segments: Vec<_> = up.take(slices.into()).collect();
@@ -96,7 +96,7 @@ impl Statistics {
         })
     }
 
-    async fn ask(&self, segments: Vec<SegmentId>, table: &Table, view: &View) -> Option<Description> {
+    async fn ask(&self, segments: Vec<SegmentId>, table: &Table, view: &ReadView) -> Option<Description> {
         let mut routes = Vec::new();
         for segment in segments {
             routes.extend(view.leader.route(segment).await.ok().map(|route| (segment, route)));

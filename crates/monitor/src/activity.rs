@@ -10,14 +10,20 @@ use std::time::SystemTime;
 
 use model::{ObjectId, QueryId};
 
-use crate::{Prepared, Session, Status};
-
 /// PostgreSQL's `track_activity_query_size`, made larger for analysts' long queries.
 const TEXT_BYTES: usize = 4096;
 const NAME_BYTES: usize = 63;
 
+/// Where a session stands between statements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    Idle,
+    InTransaction,
+    Failed,
+}
+
 #[derive(Clone)]
-pub(crate) struct Activity {
+pub struct Activity {
     pub database: Arc<str>,
     pub application_name: String,
     pub client: Option<SocketAddr>,
@@ -27,8 +33,8 @@ pub(crate) struct Activity {
     pub query_start: Option<SystemTime>,
     pub state_change: SystemTime,
     /// `None` while a statement runs.
-    pub idle: Option<Status>,
-    /// Of the statement that is running, or else of the last.
+    pub idle: Option<TransactionStatus>,
+    /// The text of the running statement, or else of the last one.
     pub text: Arc<str>,
     pub query: Option<QueryId>,
     pub waits_for_lock: bool,
@@ -36,18 +42,18 @@ pub(crate) struct Activity {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct CopyProgress {
+pub struct CopyProgress {
     pub kind: CopyKind,
     /// `None` for COPY TO.
     pub table: Option<ObjectId>,
-    /// To or from the client. The segments count those of files.
+    /// The bytes sent to or received from the client. The segments count the bytes of files.
     pub bytes: u64,
-    /// To the client. The segments count those that are loaded.
+    /// The rows sent to the client. The segments count the rows that are loaded.
     pub rows: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum CopyKind {
+pub enum CopyKind {
     FromClient,
     FromFiles,
     ToClient,
@@ -64,7 +70,7 @@ impl Activity {
             transaction_start: None,
             query_start: None,
             state_change: now,
-            idle: Some(Status::Idle),
+            idle: Some(TransactionStatus::Idle),
             text: Arc::default(),
             query: None,
             waits_for_lock: false,
@@ -72,48 +78,37 @@ impl Activity {
         }
     }
 
-    pub(crate) fn begin_copy(&mut self, kind: CopyKind, table: Option<ObjectId>) {
+    pub fn begin_statement(&mut self, text: Arc<str>) {
+        let now = SystemTime::now();
+        self.text = text;
+        self.query = None;
+        self.copy = None;
+        self.idle = None;
+        self.query_start = Some(now);
+        self.state_change = now;
+    }
+
+    pub fn become_idle(&mut self, status: TransactionStatus, application_name: &str) {
+        application_name[..application_name.floor_char_boundary(NAME_BYTES)].clone_into(&mut self.application_name);
+        self.idle = Some(status);
+        self.state_change = SystemTime::now();
+        self.waits_for_lock = false;
+        self.copy = None;
+    }
+
+    pub fn begin_copy(&mut self, kind: CopyKind, table: Option<ObjectId>) {
         self.copy = Some(CopyProgress { kind, table, bytes: 0, rows: 0 });
     }
 
-    pub(crate) fn add_copied(&mut self, rows: u64, bytes: u64) {
+    pub fn add_copied(&mut self, rows: u64, bytes: u64) {
         if let Some(copy) = &mut self.copy {
-            (copy.rows, copy.bytes) = (copy.rows + rows, copy.bytes + bytes);
+            copy.rows += rows;
+            copy.bytes += bytes;
         }
     }
 }
 
 /// A query string as others may be shown it.
-pub(crate) fn shown_text(sql: &str) -> Arc<str> {
+pub fn shown_text(sql: &str) -> Arc<str> {
     sql::without_passwords(&sql[..sql.floor_char_boundary(TEXT_BYTES)]).into()
-}
-
-impl Session {
-    pub(crate) fn show_active(&self, text: Arc<str>) {
-        let (now, mut activity) = (SystemTime::now(), self.handle().activity());
-        (activity.text, activity.query, activity.copy) = (text, None, None);
-        (activity.idle, activity.query_start, activity.state_change) = (None, Some(now), now);
-    }
-
-    pub fn show_client(&self, address: SocketAddr) {
-        self.handle().activity().client = Some(address);
-    }
-
-    /// The protocol's Execute has come, perhaps long after its Parse.
-    pub fn show_executing(&self, prepared: &Prepared) {
-        self.show_active(prepared.text.clone());
-    }
-
-    /// The client is being told that the session is ready.
-    pub fn show_idle(&self) {
-        let (name, mut activity) = (self.settings.text("application_name"), self.handle().activity());
-        name[..name.floor_char_boundary(NAME_BYTES)].clone_into(&mut activity.application_name);
-        (activity.idle, activity.state_change) = (Some(self.status()), SystemTime::now());
-        (activity.waits_for_lock, activity.copy) = (false, None);
-    }
-
-    /// COPY TO has sent so much more.
-    pub fn show_copied(&self, rows: u64, bytes: u64) {
-        self.handle().activity().add_copied(rows, bytes);
-    }
 }

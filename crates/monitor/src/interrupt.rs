@@ -18,7 +18,7 @@ pub struct Handle {
     pub pid: i32,
     /// The role that logged in.
     pub role: RoleId,
-    /// What a cancel request must show.
+    /// The key that a cancel request must present.
     pub secret: i32,
     interruption: watch::Sender<Option<SqlError>>,
     is_writing: AtomicBool,
@@ -37,7 +37,7 @@ impl Handle {
         }
     }
 
-    pub(crate) fn activity(&self) -> MutexGuard<'_, Activity> {
+    pub fn activity(&self) -> MutexGuard<'_, Activity> {
         self.activity.lock()
     }
 
@@ -46,7 +46,7 @@ impl Handle {
         self.is_writing.load(Relaxed)
     }
 
-    pub(crate) fn set_writing(&self, is_writing: bool) {
+    pub fn set_writing(&self, is_writing: bool) {
         self.is_writing.store(is_writing, Relaxed);
     }
 
@@ -70,20 +70,21 @@ impl Handle {
     }
 
     /// Begins a statement. A cancel that came between statements was meant for the last one.
-    pub(crate) fn arm(&self, timeout: Option<Duration>) -> Guard {
+    pub fn arm(&self, timeout: Option<Duration>) -> Guard {
         self.interruption.send_if_modified(|error| error.take_if(|e| e.state == SqlState::QUERY_CANCELED).is_some());
         Guard { interruption: self.interruption.subscribe(), deadline: timeout.map(|timeout| Instant::now() + timeout) }
     }
 }
 
+/// Abandons a statement's work when the statement is cancelled, terminated or timed out.
 #[derive(Clone)]
-pub(crate) struct Guard {
+pub struct Guard {
     interruption: watch::Receiver<Option<SqlError>>,
     deadline: Option<Instant>,
 }
 
 impl Guard {
-    pub(crate) async fn run<T>(mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn run<T>(mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let timed_out = async {
             match self.deadline {
                 Some(deadline) => tokio::time::sleep_until(deadline).await,

@@ -1,37 +1,39 @@
-//! Asks the cluster's processes for their live figures, when somebody looks at a view of them.
+//! Asks the cluster's processes for their live metrics, when somebody looks at a view of them.
 //!
-//! Nothing is pushed and nothing is sampled, so queries pay nothing to be watched and an idle cluster stays quiet.
+//! Nothing is pushed and nothing is sampled, so queries pay nothing to be monitored and an idle cluster stays quiet.
 //!
-//! Invariant: a process that is dead or paused delays an answer by at most [`PATIENCE`], and its figures are left out.
+//! Invariant: a process that is dead or paused delays an answer by at most [`PATIENCE`], and its metrics are left out.
 //! Sizes of tables are the exception, since a part of one would be a wrong answer: they wait for a failover, or fail.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use coordinator::{CopyStatus, Leader};
+use dispatch::{Dispatcher, QueryState, QueryStatus, ReadView};
 use executor::{JobProgress, ListJobs};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
+use interconnect::Network;
+use leader::{CopyStatus, LeaderHandle};
 use model::call::{Address, Call};
+use model::config::ClusterConfig;
 use model::{ByteSize, CoordinatorId, HostId, Result, SegmentId, Site, SqlError, StorageId};
-use segment::{Measure, SliceSize, TakeVitals, Vitals};
+use segment_api::{Measure, SliceSize, TakeVitals, Vitals};
 use serde::{Deserialize, Serialize};
 
-use crate::Warehouse;
-use crate::queries::{Course, State};
-use crate::transaction::View;
+use crate::sessions::SessionRegistry;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Bounds the answers in the coordinator's memory at once.
 const CONCURRENT_MEASUREMENTS: usize = 32;
-/// Once, and once more after a failover.
+/// A measurement is tried once, and once more after a failover.
 const MEASUREMENT_ATTEMPTS: usize = 2;
 
 /// A coordinator, or a copy of a segment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Process {
-    pub post: Post,
+    pub kind: ProcessKind,
     pub host: HostId,
     /// Where clients reach a coordinator, or the cluster a copy.
     pub address: Address,
@@ -41,17 +43,17 @@ pub struct Process {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Post {
+pub enum ProcessKind {
     Coordinator { id: CoordinatorId, leads: bool },
     Copy(CopyStatus),
 }
 
-/// One table over all the segments.
+/// The size of one table over all the segments.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct TableSize {
+pub struct TableSize {
     pub total: SliceSize,
     pub fewest_rows: Option<u64>,
-    /// With the segment that has them.
+    /// The most rows on one segment, and that segment.
     pub most_rows: Option<(u64, SegmentId)>,
 }
 
@@ -66,17 +68,39 @@ impl TableSize {
     }
 }
 
-impl Warehouse {
+/// The source of every live metric on one coordinator.
+pub struct Monitor {
+    pub sessions: SessionRegistry,
+    pub dispatcher: Arc<Dispatcher>,
+    pub config: Arc<ClusterConfig>,
+    pub(crate) network: Arc<Network>,
+    /// The coordinator that this process is.
+    coordinator: CoordinatorId,
+    /// Held by the one statement that is asking the segments about the nodes of their jobs.
+    node_metrics_turn: tokio::sync::Mutex<()>,
+}
+
+impl Monitor {
+    pub fn new(
+        dispatcher: Arc<Dispatcher>,
+        network: Arc<Network>,
+        config: Arc<ClusterConfig>,
+        coordinator: CoordinatorId,
+    ) -> Monitor {
+        let sessions = SessionRegistry::default();
+        Monitor { sessions, dispatcher, config, network, coordinator, node_metrics_turn: tokio::sync::Mutex::default() }
+    }
+
     async fn ask<C: Call>(&self, address: &str, question: &C) -> Option<C::Reply> {
         tokio::time::timeout(PATIENCE, self.network.call(address, question)).await.ok()?.ok()
     }
 
     /// The coordinators, and then the copies in the order of their segments.
-    pub(crate) async fn processes(&self, leader: &Leader) -> Vec<Process> {
+    pub async fn processes(&self, leader: &LeaderHandle) -> Vec<Process> {
         let config = &self.config;
         let coordinators = config.coordinator_ids().map(|id| async move {
             Process {
-                post: Post::Coordinator { id, leads: id == self.coordinator().id() },
+                kind: ProcessKind::Coordinator { id, leads: id == self.coordinator },
                 host: config.coordinator_host(id),
                 address: config.sql_address(id),
                 memory_cap: config.coordinator_memory,
@@ -86,27 +110,28 @@ impl Warehouse {
         let copies = leader.roster().copies.into_iter().map(|copy| async move {
             let (host, address) = (copy.place.host, config.slot_address(copy.place.host, copy.place.slot));
             let vitals = if copy.is_up { self.ask(&address, &TakeVitals).await } else { None };
-            Process { post: Post::Copy(copy), host, address, memory_cap: config.segment_memory, vitals }
+            Process { kind: ProcessKind::Copy(copy), host, address, memory_cap: config.segment_memory, vitals }
         });
         <[_; 2]>::from(tokio::join!(join_all(coordinators), join_all(copies))).concat()
     }
 
     /// The open and the recent queries that are `wanted`, with what their sites have done so far.
-    pub(crate) async fn courses(
+    pub async fn queries(
         &self,
-        leader: &Leader,
+        leader: &LeaderHandle,
         question: ListJobs,
-        wanted: impl Fn(&Course) -> bool,
-    ) -> Vec<Course> {
-        // Every node of every job is megabytes from a large cluster, so such looks take turns.
-        let _turn = if question.with_nodes { Some(self.detailed_look.lock().await) } else { None };
-        let mut courses: Vec<_> = self.queries.records().iter().map(|record| record.course()).filter(wanted).collect();
-        courses.sort_by_key(|course| course.id);
-        let running = courses.iter_mut().filter(|course| course.state == State::Running);
-        let mut running: HashMap<_, _> = running.map(|course| (course.id, course)).collect();
+        wanted: impl Fn(&QueryStatus) -> bool,
+    ) -> Vec<QueryStatus> {
+        // Every node of every job is megabytes from a large cluster, so such requests take turns.
+        let _turn = if question.with_nodes { Some(self.node_metrics_turn.lock().await) } else { None };
+        let mut statuses: Vec<_> =
+            self.dispatcher.queries.records().iter().map(|record| record.status()).filter(wanted).collect();
+        statuses.sort_by_key(|status| status.id);
+        let running = statuses.iter_mut().filter(|status| status.state == QueryState::Running);
+        let mut running: HashMap<_, _> = running.map(|status| (status.id, status)).collect();
 
         let copies =
-            if running.values().any(|course| course.segments > 0) { leader.roster().copies } else { Vec::new() };
+            if running.values().any(|status| status.segments > 0) { leader.roster().copies } else { Vec::new() };
         let mut answers = FuturesUnordered::new();
         for copy in copies.iter().filter(|copy| copy.is_primary && copy.is_up) {
             let (site, address) =
@@ -114,17 +139,18 @@ impl Warehouse {
             answers.push(async move { (site, self.ask(&address, &question).await.unwrap_or_default()) });
         }
         let mut count = |site, jobs: Vec<JobProgress>| {
-            jobs.iter().for_each(|job| running.get_mut(&job.query).into_iter().for_each(|it| it.count(site, job)));
+            jobs.iter()
+                .for_each(|job| running.get_mut(&job.query).into_iter().for_each(|it| _ = it.add_progress(site, job)));
         };
-        count(Site::Coordinator, self.executor.jobs(question));
+        count(Site::Coordinator, self.dispatcher.executor.jobs(question));
         while let Some((site, jobs)) = answers.next().await {
             count(site, jobs);
         }
-        courses
+        statuses
     }
 
     /// The sizes of these tables, as the view sees them.
-    pub(crate) async fn measure(&self, view: &View, storages: Vec<StorageId>) -> Result<HashMap<StorageId, TableSize>> {
+    pub async fn measure(&self, view: &ReadView, storages: Vec<StorageId>) -> Result<HashMap<StorageId, TableSize>> {
         let slices = (0..view.leader.segments()).map(|segment| self.measure_on(SegmentId(segment), view, &storages));
         let mut slices = futures::stream::iter(slices.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_MEASUREMENTS);
         let mut sizes = HashMap::<_, TableSize>::new();
@@ -140,7 +166,7 @@ impl Warehouse {
     async fn measure_on(
         &self,
         segment: SegmentId,
-        view: &View,
+        view: &ReadView,
         storages: &[StorageId],
     ) -> Result<(SegmentId, Vec<SliceSize>)> {
         for _ in 0..MEASUREMENT_ATTEMPTS {

@@ -7,21 +7,14 @@ use std::collections::HashMap;
 
 use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use itertools::Itertools;
-use model::Site;
-use plan::physical::{
-    FilterBasis, Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, Routing, Scan,
-};
+use plan::physical::{FilterBasis, Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, Operator, Routing, Scan};
 use plan::{Grid, Window, WindowFunction};
 
-use crate::Planned;
+use crate::{NodeActuals, Planned};
 
 /// EXPLAIN's lines; EXPLAIN ANALYZE's if there are `actuals`.
-pub fn explain(planned: &Planned, costs: bool, actuals: Option<&[(Site, Vec<NodeMetrics>)]>) -> Vec<String> {
-    let by_node = |actuals: &'_ [(Site, Vec<NodeMetrics>)]| {
-        let all = actuals.iter().flat_map(|(site, nodes)| nodes.iter().map(|node| (node.node, (*site, node.clone()))));
-        all.into_group_map()
-    };
-    let mut writer = Writer { planned, costs, actuals: actuals.map(by_node), lines: Vec::new() };
+pub fn explain(planned: &Planned, costs: bool, actuals: Option<&HashMap<NodeId, NodeActuals>>) -> Vec<String> {
+    let mut writer = Writer { planned, costs, actuals, lines: Vec::new() };
     writer.node(&planned.plan.root, Gang::Coordinator, 0);
     if costs {
         writer.lines.push(format!("Estimated processor time: {}", milliseconds(planned.plan.cost)));
@@ -32,7 +25,7 @@ pub fn explain(planned: &Planned, costs: bool, actuals: Option<&[(Site, Vec<Node
 struct Writer<'a> {
     planned: &'a Planned,
     costs: bool,
-    actuals: Option<HashMap<NodeId, Vec<(Site, NodeMetrics)>>>,
+    actuals: Option<&'a HashMap<NodeId, NodeActuals>>,
     lines: Vec<String>,
 }
 
@@ -47,10 +40,10 @@ impl Writer<'_> {
             heading += &format!("  (rows={:.0})", node.estimated_rows);
         }
         if let Some(actuals) = &self.actuals {
-            match actuals.get(&node.id) {
-                Some(sites) => {
-                    heading += &format!("  (actual rows={})", sites.iter().map(|(_, node)| node.rows).sum::<u64>());
-                    details.push(("Actual", summarise(sites, gang, self.sites(gang))));
+            match actuals.get(&node.id).filter(|actual| actual.most_rows.is_some()) {
+                Some(actual) => {
+                    heading += &format!("  (actual rows={})", actual.rows);
+                    details.push(("Actual", summarise(actual, gang, self.sites(gang))));
                 }
                 None => heading += "  (never executed)",
             }
@@ -289,28 +282,26 @@ fn place(gang: Gang) -> String {
 }
 
 /// The mean and the worst over the `count` sites that ran a node.
-fn summarise(sites: &[(Site, NodeMetrics)], gang: Gang, count: u16) -> String {
-    let mean = |measure: fn(&NodeMetrics) -> u64| {
-        sites.iter().map(|(_, node)| measure(node)).sum::<u64>() as f64 / f64::from(count)
-    };
-    let worst = |measure: fn(&NodeMetrics) -> u64| sites.iter().map(|(_, node)| measure(node)).max().unwrap_or(0);
+fn summarise(actual: &NodeActuals, gang: Gang, count: u16) -> String {
+    let mean = |total: u64| total as f64 / f64::from(count);
     let mut parts = Vec::new();
-    let (mean_time, worst_time) = (mean(|node| node.busy_nanos), worst(|node| node.busy_nanos) as f64);
-    match sites.iter().max_by_key(|(_, node)| node.rows) {
-        Some((site, most)) if matches!(gang, Gang::All | Gang::Hubs) => {
-            parts.push(format!("rows avg {:.0} max {} ({site})", mean(|node| node.rows), most.rows));
-            parts.push(format!("time avg {} max {}", milliseconds(mean_time), milliseconds(worst_time)));
+    let worst_time = milliseconds(actual.most_busy_nanos as f64);
+    match actual.most_rows {
+        Some((most, site)) if matches!(gang, Gang::All | Gang::Hubs) => {
+            parts.push(format!("rows avg {:.0} max {most} ({site})", mean(actual.rows)));
+            parts.push(format!("time avg {} max {worst_time}", milliseconds(mean(actual.busy_nanos))));
         }
-        _ => parts.push(format!("time {}", milliseconds(worst_time))),
+        _ => parts.push(format!("time {worst_time}")),
     }
-    let (memory, spilled) = (worst(|node| node.peak_memory_bytes), worst(|node| node.spilled_bytes));
+    let memory = actual.peak_memory_bytes;
+    let spilled = actual.most_spilled_bytes;
     if memory > 0 {
         parts.push(format!("peak memory {} kB", memory.div_ceil(1024)));
     }
     if spilled > 0 {
         parts.push(format!(
             "spill avg {:.0} kB max {} kB",
-            mean(|node| node.spilled_bytes) / 1024.0,
+            mean(actual.spilled_bytes) / 1024.0,
             spilled.div_ceil(1024)
         ));
     }

@@ -13,6 +13,7 @@
 //!
 //! Whatever is optional in steps 2 to 4 is a [`model::Rule`].
 
+mod actuals;
 mod cost;
 mod dataflow;
 mod decorrelate;
@@ -39,6 +40,7 @@ use plan::logical::Query;
 use plan::physical::Plan;
 use plan::{Columns, Grid};
 
+pub use actuals::NodeActuals;
 pub use decorrelate::may_fail_needlessly;
 pub use explain::explain;
 pub use outline::{OutlineNode, outline};

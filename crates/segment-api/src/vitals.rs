@@ -5,7 +5,6 @@ use std::time::SystemTime;
 use memory::Broker;
 use model::call::{Call, Lane};
 use serde::{Deserialize, Serialize};
-use storage::{Condition, Store};
 
 /// Any copy of a segment answers this, and so does any coordinator.
 #[derive(Serialize, Deserialize)]
@@ -68,16 +67,5 @@ impl Vitals {
             backfill: None,
             integrity: None,
         }
-    }
-
-    pub(crate) fn of_copy(broker: &Broker, store: &Store) -> Vitals {
-        let missing_bytes = store.files_that_are(Condition::Missing).iter().map(|file| file.length).sum();
-        let backfill = (missing_bytes > 0).then(|| Backfill { missing_bytes, total_bytes: store.stored_bytes() });
-        let integrity = Integrity {
-            last_scrub: store.last_scrub(),
-            damaged_files: store.census().damaged + u64::from(store.has_damaged_log()),
-            has_quarantine: store.has_quarantine(),
-        };
-        Vitals { backfill, integrity: Some(integrity), ..Vitals::of_this_process(broker) }
     }
 }

@@ -15,8 +15,6 @@
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
 //! | `vitals` | tells an operator of its memory, backfill and damage |
 
-#[path = "../../segment-api/src/calls.rs"]
-mod calls;
 mod compaction;
 mod fetch;
 mod mirroring;
@@ -26,7 +24,6 @@ mod server;
 mod statements;
 mod traffic;
 mod upkeep;
-#[path = "../../segment-api/src/vitals.rs"]
 mod vitals;
 
 use std::convert::Infallible;
@@ -41,10 +38,9 @@ use model::call::Call;
 use model::config::ClusterConfig;
 use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
 use protocol::{Compact, Directive, Place, Prepare};
+use segment_api::{Describe, ListFiles, Measure, TakeVitals};
 
-pub use calls::{Describe, Description, ListFiles, Measure, SliceSize};
 pub use storage::{Identity, last_scrub, watermark_in};
-pub use vitals::{Backfill, Integrity, TakeVitals, Vitals};
 
 use crate::mirroring::{Mirror, Offer};
 use crate::peers::{ReadFile, ReadLog};
@@ -79,7 +75,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: Describe| statements::describe(server, call));
     answer(&network, &server, |server, call: Measure| statements::measure(server, call));
     let (watched, store) = (broker.clone(), server.store.clone());
-    network.handle(move |TakeVitals| std::future::ready(Ok(Vitals::of_copy(&watched, &store))));
+    network.handle(move |TakeVitals| std::future::ready(Ok(vitals::of_copy(&watched, &store))));
     let watched = executor.clone();
     network.handle(move |call: ListJobs| std::future::ready(Ok(watched.jobs(call))));
     network.handle(|Probe| std::future::ready(Ok(())));

@@ -14,11 +14,12 @@ use memory::{Broker, on_the_house};
 use model::call::Address;
 use model::{Result, SegmentStamp, Site, SqlError, StorageId};
 use roaring::RoaringBitmap;
+use segment_api::{Describe, Description, Measure, SliceSize};
 use storage::{FileBuilder, Statement};
 use tokio::runtime::Handle;
 
 use crate::server::Server;
-use crate::{Describe, Description, Measure, SliceSize, blocking, compaction, mirroring};
+use crate::{blocking, compaction, mirroring};
 
 /// Bounds the sketches of others that are in memory.
 const SKETCHES_AT_ONCE: usize = 4;

@@ -1,15 +1,14 @@
 //! COPY FROM STDIN. The coordinator only cuts the client's bytes at the ends of rows; the segments parse them.
 
 use bytes::Bytes;
+use dispatch::{Delivery, Dispatch, Finished};
 use memory::Reservation;
 use model::{Batch, Result};
+use monitor::Handle;
 use plan::CopyOptions;
 use tokio::sync::mpsc;
 
-use crate::Handle;
-use crate::dispatch::{Delivery, Dispatch, Finished};
-
-/// One that is being cut, in a buffer that doubles; one that waits for the channel; and one in it.
+/// Two pieces' worth for the buffer that is being cut, which doubles; one waiting for the channel; and one in it.
 const PIECES_HELD: usize = 4;
 
 /// The client's side of a COPY.
@@ -28,7 +27,8 @@ pub(crate) async fn load(
     session: &Handle,
 ) -> Result<Finished> {
     client.begin(options, columns).await?;
-    let (mut splitter, mut memory) = (copy::Splitter::new(options), dispatch.memory.reservation());
+    let mut splitter = copy::Splitter::new(options);
+    let mut memory = dispatch.memory.reservation();
     // The load is admitted only once it has data, so a client that dawdles before its first piece holds nothing.
     let mut first = None;
     while first.is_none() {

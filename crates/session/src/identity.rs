@@ -9,8 +9,6 @@
 use model::catalog::{Role, Roles};
 use model::{Result, RoleId, SqlError, SqlState};
 
-use crate::Session;
-
 #[derive(Clone, Default)]
 pub(crate) struct Identity {
     session: Named,
@@ -39,6 +37,14 @@ impl Identity {
 
     pub(crate) fn user_name(&self) -> &str {
         &self.session.name
+    }
+
+    pub(crate) fn current_role(&self) -> RoleId {
+        self.current().id
+    }
+
+    pub(crate) fn session_role(&self) -> RoleId {
+        self.session.id
     }
 
     fn current(&self) -> &Named {
@@ -78,16 +84,4 @@ impl Identity {
 fn to_become(name: &str, roles: &Roles) -> Result<Named> {
     let role = roles.named(name).map_err(|error| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, &error.message))?;
     Ok(Named::of(role))
-}
-
-impl Session {
-    /// `current_user`: the role whose rights its statements have.
-    pub fn current_role(&self) -> RoleId {
-        self.settings.identity().current().id
-    }
-
-    /// `session_user`.
-    pub fn session_role(&self) -> RoleId {
-        self.settings.identity().session.id
-    }
 }

@@ -12,8 +12,6 @@ use model::catalog::{Catalog, DATABASE, Privileges, Role};
 use model::scram::{Key, Verifier};
 use model::{Result, RoleId, SqlError, SqlState};
 
-use crate::Warehouse;
-
 /// What the cluster's configuration and secrets say about logging in.
 pub struct Entry {
     /// Otherwise a role that has no password is taken at its word. One that has a password must always give it.
@@ -39,22 +37,21 @@ pub struct Challenge {
     verifier: Verifier,
 }
 
-impl Warehouse {
-    pub async fn knock(&self, name: &str) -> Result<Demand> {
-        let (snapshot, entry) = (self.leader().await?.snapshot().await?, &self.entry);
+impl Entry {
+    pub(crate) fn demand(&self, name: &str, catalog: &Catalog) -> Demand {
         // Made for every name, so that the time taken tells nothing.
-        let verifier = Verifier::decoy(name, &entry.bootstrap);
+        let verifier = Verifier::decoy(name, &self.bootstrap);
         let decoy = Challenge { name: name.to_owned(), role: None, verifier };
-        let Some(role) = snapshot.catalog().roles().find(name) else { return Ok(Demand::Password(decoy)) };
+        let Some(role) = catalog.roles().find(name) else { return Demand::Password(decoy) };
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
-        let bootstrap_password = (entry.requires_password && role.id == RoleId::BOOTSTRAP).then_some(&entry.bootstrap);
-        Ok(match role.password.as_ref().or(bootstrap_password) {
-            None if !entry.requires_password => Demand::Nothing(Login(role.clone())),
+        let bootstrap_password = (self.requires_password && role.id == RoleId::BOOTSTRAP).then_some(&self.bootstrap);
+        match role.password.as_ref().or(bootstrap_password) {
+            None if !self.requires_password => Demand::Nothing(Login(role.clone())),
             Some(verifier) if role.valid_until.is_none_or(|until| now <= until) => {
                 Demand::Password(Challenge { role: Some(role.clone()), verifier: verifier.clone(), ..decoy })
             }
             _ => Demand::Password(decoy),
-        })
+        }
     }
 }
 

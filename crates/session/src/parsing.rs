@@ -6,29 +6,28 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use memory::Reservation;
+use memory::{Account, Reservation};
 use model::Result;
+use monitor::Guard;
 use sql::Parsed;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-use crate::Session;
 
 /// What the tokenizer may take before its first checkpoint: copies of a string, or a token for each space or mark.
 const TEXT_COPIES: usize = 4;
 const TOKEN_BYTES: usize = 128;
-/// What a typical statement takes for each of those, as tree and plans. This only decides who queues.
+/// What a typical statement takes for each space or mark, as tree and plans. This only decides who queues.
 const TREE_BYTES: usize = 512;
 /// A session that holds all it may must still be able to say ROLLBACK, CLOSE or DEALLOCATE.
 const ALWAYS_PARSED_BYTES: usize = 80;
-/// What a permit stands for.
+/// The memory that one permit of the queue stands for.
 const UNIT_BYTES: usize = 4 << 20;
-/// Whoever has the turn may be waiting for a lock that this session holds. After this long it tries its luck.
+/// Whoever has the turn may be waiting for a lock that this session holds. After this long it parses without a turn.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The statements of a query string, and what they hold while they are in use.
 pub struct Script {
     pub statements: Vec<Parsed>,
-    _memory: Arc<Reservation>,
+    pub(crate) memory: Arc<Reservation>,
     _turn: Option<OwnedSemaphorePermit>,
 }
 
@@ -47,24 +46,18 @@ impl ParseQueue {
         let units = Some((bytes / UNIT_BYTES).min(self.units)).filter(|&units| units > 0)?;
         tokio::time::timeout(PATIENCE, self.permits.clone().acquire_many_owned(units as u32)).await.ok()?.ok()
     }
-}
 
-impl Session {
-    pub async fn parse(&mut self, sql: &str) -> Result<Script> {
+    pub(crate) async fn parse(&self, sql: &str, account: &Account, guard: Guard) -> Result<Script> {
         let marks = sql.bytes().filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).count();
         let bytes = |each_mark: usize| TEXT_COPIES * sql.len() + marks * each_mark;
-        self.arm();
-        self.show_active(crate::activity::shown_text(sql));
-        let turn = self.guard().run(async { Ok(self.warehouse.parse_queue.turn(bytes(TREE_BYTES)).await) }).await?;
-        let parse = || self.memory.require(bytes(TOKEN_BYTES))?.weigh(|| sql::parse(sql));
+        let turn = guard.run(async { Ok(self.turn(bytes(TREE_BYTES)).await) }).await?;
+        let parse = || account.require(bytes(TOKEN_BYTES))?.weigh(|| sql::parse(sql));
         // A long statement takes seconds, and other sessions' tasks may be queued on this thread.
         let weighed = if turn.is_some() { tokio::task::block_in_place(parse) } else { parse() };
         let (statements, memory) = match weighed {
-            Err(_) if sql.len() <= ALWAYS_PARSED_BYTES => (sql::parse(sql)?, self.memory.reservation()),
+            Err(_) if sql.len() <= ALWAYS_PARSED_BYTES => (sql::parse(sql)?, account.reservation()),
             weighed => weighed?,
         };
-        let memory = Arc::new(memory);
-        self.script_memory = Arc::downgrade(&memory);
-        Ok(Script { statements, _memory: memory, _turn: turn })
+        Ok(Script { statements, memory: Arc::new(memory), _turn: turn })
     }
 }

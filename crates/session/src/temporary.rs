@@ -1,13 +1,11 @@
 //! Temporary tables are ordinary tables in a schema named for their session, which is dropped when that ends.
 
-use std::sync::Arc;
-
-use coordinator::{Changes, Leader};
+use leader::{Changes, LeaderHandle};
 use model::catalog::{Catalog, CatalogChange, TEMP_SCHEMA_PREFIX};
 use model::{ObjectId, Result};
 
 /// Drops the chosen schemas with all that is in them.
-pub(crate) async fn drop_schemas(leader: &Arc<Leader>, chosen: impl Fn(&str) -> bool) -> Result<()> {
+pub(crate) async fn drop_schemas(leader: &LeaderHandle, chosen: impl Fn(&str) -> bool) -> Result<()> {
     let snapshot = leader.snapshot().await?;
     let (catalog, mut changes) = (snapshot.catalog(), Vec::new());
     for relation in catalog.relations().filter(|relation| chosen(&relation.name().schema)) {

@@ -3,43 +3,22 @@
 //! The segments hold a transaction's writes by statement number, and show or commit only the statements that they
 //! are told to. So undoing a statement, or everything since a savepoint, is forgetting some numbers here.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, OnceLock};
 
-use coordinator::{Changes, HeldLocks, Leader, Route, Snapshot};
+use dispatch::{ReadView, Statistics, Work};
+use leader::{Changes, HeldLocks, LeaderHandle, Snapshot};
 use memory::Reservation;
-use model::catalog::{Catalog, CatalogChange};
-use model::{
-    ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError, SqlState, StatementNumber, StorageId, TxnId,
-};
-use roaring::RoaringBitmap;
+use model::catalog::CatalogChange;
+use model::{ObjectId, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId};
 use sql::{Isolation, Parsed, TransactionMode};
 
-use crate::Warehouse;
 use crate::settings::Settings;
 use crate::temporary::drop_with_dependents;
 
-/// What would be committed now.
-#[derive(Clone, Default)]
-pub(crate) struct Work {
-    pub statements: BTreeMap<SegmentId, RoaringBitmap>,
-    pub changed_rows: BTreeMap<StorageId, u64>,
-    pub catalog: Vec<CatalogChange>,
-    /// For `catalog`: what binding took, for each statement that added to it.
-    memory: Vec<Arc<Reservation>>,
-}
-
-impl Work {
-    /// About what a clone takes.
-    pub(crate) fn bytes(&self) -> usize {
-        size_of_val(&*self.catalog) + size_of_val(&*self.memory)
-    }
-}
-
 pub(crate) struct Savepoint {
     pub name: String,
-    /// How many its session has made, itself included.
+    /// How many savepoints its session has made, this one included.
     pub number: u64,
     pub work: Arc<Work>,
     pub locks: HeldLocks,
@@ -49,7 +28,7 @@ pub(crate) struct Savepoint {
 }
 
 pub(crate) struct Transaction {
-    pub leader: Arc<Leader>,
+    pub leader: LeaderHandle,
     /// Begun by BEGIN. Otherwise it ends with its query string, or at the next Sync.
     pub is_explicit: bool,
     pub has_failed: bool,
@@ -67,12 +46,12 @@ pub(crate) struct Transaction {
     snapshot: Option<Snapshot>,
     has_read: bool,
     /// Begun at the first lock or write; a transaction that only reads is unknown to the cluster.
-    writer: OnceLock<coordinator::Transaction>,
+    writer: OnceLock<leader::Transaction>,
     statements: Arc<AtomicU32>,
 }
 
 impl Transaction {
-    pub(crate) fn begin(leader: Arc<Leader>, settings: &Settings, started: i64) -> Self {
+    pub(crate) fn begin(leader: LeaderHandle, settings: &Settings, started: i64) -> Self {
         let repeatable = settings.text("default_transaction_isolation") == "repeatable read";
         Self {
             leader,
@@ -114,7 +93,7 @@ impl Transaction {
         Ok(())
     }
 
-    pub(crate) fn writer(&self) -> &coordinator::Transaction {
+    pub(crate) fn writer(&self) -> &leader::Transaction {
         self.writer.get_or_init(|| self.leader.begin())
     }
 
@@ -127,12 +106,12 @@ impl Transaction {
     }
 
     pub(crate) fn locks(&self) -> HeldLocks {
-        self.writer.get().map(coordinator::Transaction::locks).unwrap_or_default()
+        self.writer.get().map(leader::Transaction::locks).unwrap_or_default()
     }
 
     /// What a statement that starts now must see. The first fixes the snapshot of REPEATABLE READ, unless it is LOCK
     /// TABLE, whose purpose is that the snapshot be taken after the wait.
-    pub(crate) async fn view_for(&mut self, statement: &Parsed) -> Result<View> {
+    pub(crate) async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
         let view = self.view().await?;
         if !statement.is_lock_table() {
             self.has_read = true;
@@ -141,8 +120,9 @@ impl Transaction {
         Ok(view)
     }
 
-    pub(crate) async fn view(&self) -> Result<View> {
-        let (is_fresh, latest) = (self.snapshot.is_none(), self.leader.snapshot().await?);
+    pub(crate) async fn view(&self) -> Result<ReadView> {
+        let is_fresh = self.snapshot.is_none();
+        let latest = self.leader.snapshot().await?;
         // Rights are always the latest. Otherwise a transaction that was kept open would never notice a REVOKE.
         let committed = match &self.snapshot {
             Some(fixed) => fixed.catalog().with_rights_of(latest.catalog()),
@@ -151,14 +131,21 @@ impl Transaction {
         let snapshot = self.snapshot.clone().unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
         let catalog = committed.with(&self.work.catalog)?;
-        let txn = self.writer.get().map(coordinator::Transaction::id);
-        let (leader, work, statements) = (self.leader.clone(), self.work.clone(), self.statements.clone());
-        Ok(View { leader, snapshot, is_fresh, catalog, work, txn, statements })
+        let txn = self.writer.get().map(leader::Transaction::id);
+        Ok(ReadView {
+            leader: self.leader.clone(),
+            snapshot,
+            is_fresh,
+            catalog,
+            work: self.work.clone(),
+            txn,
+            statements: self.statements.clone(),
+        })
     }
 
     pub(crate) fn change_catalog(
         &mut self,
-        view: &View,
+        view: &ReadView,
         changes: Vec<CatalogChange>,
         memory: Option<Arc<Reservation>>,
     ) -> Result<()> {
@@ -180,6 +167,7 @@ impl Transaction {
         rows: u64,
     ) {
         if !segments.is_empty() {
+            assert!(self.has_locked_or_written(), "rows were written by a transaction that the leader does not know");
             let work = Arc::make_mut(&mut self.work);
             segments.iter().for_each(|&segment| _ = work.statements.entry(segment).or_default().insert(statement.0));
             *work.changed_rows.entry(storage).or_default() += rows;
@@ -190,7 +178,8 @@ impl Transaction {
     pub(crate) fn roll_back_to(&mut self, position: usize) -> &Savepoint {
         self.savepoints.truncate(position + 1);
         let savepoint = &self.savepoints[position];
-        (self.work, self.has_failed) = (savepoint.work.clone(), false);
+        self.work = savepoint.work.clone();
+        self.has_failed = false;
         self.read_only = savepoint.read_only;
         self.writer.get().inspect(|writer| writer.release_locks_since(&savepoint.locks));
         savepoint
@@ -213,9 +202,11 @@ impl Transaction {
         self.has_failed = true;
     }
 
-    pub(crate) async fn commit(mut self, warehouse: &Warehouse) -> Result<()> {
+    /// Drops the tables made ON COMMIT DROP, and then has the leader commit all the work, if there is any.
+    pub(crate) async fn commit(mut self, statistics: &Statistics) -> Result<()> {
         if !self.dropped_at_commit.is_empty() {
-            let (view, mut drops) = (self.view().await?, Vec::new());
+            let view = self.view().await?;
+            let mut drops = Vec::new();
             for &table in self.dropped_at_commit.iter().filter(|table| view.catalog.get(**table).is_some()) {
                 drop_with_dependents(&view.catalog, table, &mut drops);
             }
@@ -230,48 +221,10 @@ impl Transaction {
         writer
             .commit(Changes { writes: statements, storages: changed_rows.keys().copied().collect(), catalog })
             .await?;
-        changed_rows.into_iter().for_each(|(storage, rows)| warehouse.statistics.note_commit(storage, rows));
+        changed_rows.into_iter().for_each(|(storage, rows)| statistics.note_commit(storage, rows));
         if changes_catalog && let Ok(snapshot) = self.leader.snapshot().await {
-            warehouse.statistics.forget_all_but(snapshot.catalog());
+            statistics.forget_all_but(snapshot.catalog());
         }
         Ok(())
-    }
-}
-
-/// What one statement sees: a snapshot, with its transaction's earlier work laid over it.
-#[derive(Clone)]
-pub(crate) struct View {
-    pub leader: Arc<Leader>,
-    pub snapshot: Snapshot,
-    /// Whether the snapshot was taken for this statement.
-    pub is_fresh: bool,
-    pub catalog: Catalog,
-    pub work: Arc<Work>,
-    txn: Option<TxnId>,
-    statements: Arc<AtomicU32>,
-}
-
-impl View {
-    /// Each attempt at a statement has its own number, so whatever a failed attempt wrote is never seen.
-    pub(crate) fn next_statement(&self) -> StatementNumber {
-        StatementNumber(self.statements.fetch_add(1, Relaxed) + 1)
-    }
-
-    /// Whether another transaction is waiting for a lock that this one holds.
-    pub(crate) fn blocks_others(&self) -> bool {
-        self.txn.is_some_and(|txn| self.leader.blocks_others(txn))
-    }
-
-    /// Where to send a statement that must not be lost to a planned switchover.
-    pub(crate) async fn route(&self, segment: SegmentId) -> Result<Route> {
-        match self.txn {
-            Some(txn) => self.leader.route_for(txn, segment).await,
-            None => self.leader.route(segment).await,
-        }
-    }
-
-    pub(crate) fn stamp(&self, segment: SegmentId, route: &Route, current: StatementNumber) -> SegmentStamp {
-        let earlier = self.work.statements.get(&segment).cloned().unwrap_or_default();
-        self.snapshot.stamp(segment, route, self.txn.map(|txn| OwnWrites { txn, current, earlier }))
     }
 }

@@ -1,6 +1,6 @@
 //! Transaction ids as clients see them: `pg_current_xact_id` before COMMIT, and `pg_xact_status` if its answer is lost.
 
-use coordinator::Leader;
+use leader::LeaderHandle;
 use model::{Result, SqlError, SqlState, Term, TxnId, Value};
 use protocol::TxnStatus;
 
@@ -10,7 +10,7 @@ pub(crate) fn number(txn: TxnId) -> i128 {
 }
 
 /// `None` if the id is NULL, or too old to tell.
-pub(crate) fn status(leader: &Leader, id: &Value) -> Result<Option<&'static str>> {
+pub(crate) fn status(leader: &LeaderHandle, id: &Value) -> Result<Option<&'static str>> {
     let number = match id {
         Value::Null => return Ok(None),
         Value::Int(number) => u64::try_from(*number).ok(),
@@ -19,8 +19,8 @@ pub(crate) fn status(leader: &Leader, id: &Value) -> Result<Option<&'static str>
     };
     let invalid = |message| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message);
     let number = number.ok_or_else(|| invalid("that is not a transaction ID".to_owned()))?;
-    let txn = leader.txn_id(Term(number >> TxnId::COUNT_BITS), number % (1 << TxnId::COUNT_BITS));
-    Ok(match leader.status(txn).ok_or_else(|| invalid(format!("transaction ID {number} is in the future")))? {
+    let status = leader.transaction_status(Term(number >> TxnId::COUNT_BITS), number % (1 << TxnId::COUNT_BITS));
+    Ok(match status.ok_or_else(|| invalid(format!("transaction ID {number} is in the future")))? {
         TxnStatus::InProgress => Some("in progress"),
         TxnStatus::Committed => Some("committed"),
         TxnStatus::Aborted => Some("aborted"),

@@ -1,7 +1,7 @@
 //! Shows a cluster's processes.
 //!
 //! Two sources are joined, and either may be missing. The leader knows each process's role and whether it is working.
-//! Each host's folder, or on another machine its host process, knows the pids. A person is also shown a [`Glance`].
+//! Each host's folder, or on another machine its host process, knows the pids. A person is also shown a [`LiveStatus`].
 
 mod table;
 
@@ -15,9 +15,9 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{CoordinatorId, HostId, SegmentId};
-use segment::{Backfill, Vitals};
+use monitor::{GetLiveStatus, LiveStatus, ProcessKind};
+use segment_api::{Backfill, Vitals};
 use serde::{Serialize, Serializer};
-use session::{Glance, Post, TakeGlance};
 
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
 use crate::host::ListProcesses;
@@ -156,11 +156,11 @@ impl Status {
         self.processes.iter().filter(|process| process.error.is_some()).find(has_no_substitute)?.error.as_deref()
     }
 
-    fn add_vitals(&mut self, config: &ClusterConfig, glance: &Glance) {
+    fn add_vitals(&mut self, config: &ClusterConfig, glance: &LiveStatus) {
         for seen in &glance.processes {
-            let process = match &seen.post {
-                Post::Coordinator { id, .. } => Process::Coordinator(*id),
-                Post::Copy(copy) => Process::Segment(copy.segment),
+            let process = match &seen.kind {
+                ProcessKind::Coordinator { id, .. } => Process::Coordinator(*id),
+                ProcessKind::Copy(copy) => Process::Segment(copy.segment),
             };
             let is_it =
                 |status: &&mut ProcessStatus| status.process == process && status.host == config.host(seen.host).name;
@@ -236,7 +236,10 @@ pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
     let glance = match status.leader.filter(|_| is_wanted) {
         Some(leader) => {
             let address = config.motion_address(leader);
-            tokio::time::timeout(LEADER_PATIENCE, network.call(&address, &TakeGlance)).await.ok().and_then(Result::ok)
+            tokio::time::timeout(LEADER_PATIENCE, network.call(&address, &GetLiveStatus))
+                .await
+                .ok()
+                .and_then(Result::ok)
         }
         None => None,
     };

@@ -3,7 +3,7 @@
 use indicatif::{HumanBytes, HumanDuration};
 use itertools::Itertools;
 use model::config::ClusterConfig;
-use session::Glance;
+use monitor::LiveStatus;
 
 use super::{ProcessStatus, State, Status};
 
@@ -11,7 +11,7 @@ const HEADINGS: [&str; 7] = ["HOST", "STATE", "COORDINATOR", "PRIMARIES", "MIRRO
 /// The table marks every one of them.
 const MOST_TROUBLES: usize = 12;
 
-pub(super) fn describe(config: &ClusterConfig, status: &Status, glance: Option<&Glance>) -> String {
+pub(super) fn describe(config: &ClusterConfig, status: &Status, glance: Option<&LiveStatus>) -> String {
     let hosts: Vec<_> = status.processes.chunk_by(|a, b| a.host == b.host).collect();
     let mut rows = vec![HEADINGS.map(str::to_owned)];
     rows.extend(hosts.iter().map(|processes| host_row(processes)));
@@ -27,7 +27,7 @@ pub(super) fn describe(config: &ClusterConfig, status: &Status, glance: Option<&
         let more = (troubles.len() > MOST_TROUBLES).then(|| format!("and {} more", troubles.len() - MOST_TROUBLES));
         paragraphs.push(list("Not yet in order:", troubles.into_iter().take(MOST_TROUBLES).chain(more)));
     }
-    if let Some(Glance { sessions, running, queued, events, .. }) = glance {
+    if let Some(LiveStatus { sessions, running, queued, events, .. }) = glance {
         let when = |at| jiff::Timestamp::try_from(at).unwrap_or_default().strftime("%F %T UTC");
         let events = events.iter().map(|event| format!("{}  {}", when(event.at), event.change.describe(config)));
         paragraphs.push(list("The latest changes of role:", events));

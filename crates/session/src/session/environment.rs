@@ -1,17 +1,19 @@
 //! What the binder may ask of a session.
 
+use dispatch::ReadView;
 use model::catalog::{Catalog, Numbering, Privileges};
 use model::scram::Salt;
 use model::{Result, RoleId, Type, Value};
 
+use super::Session;
 use crate::settings::{self, SERVER_VERSION};
-use crate::transaction::{Transaction, View};
-use crate::{Session, xact_id};
+use crate::transaction::Transaction;
+use crate::xact_id;
 
 pub(crate) struct Environment<'a> {
     pub session: &'a Session,
     pub transaction: &'a Transaction,
-    pub view: &'a View,
+    pub view: &'a ReadView,
     pub context: expr::Context,
 }
 
@@ -33,7 +35,8 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn search_path(&self) -> Vec<String> {
-        let (catalog, user) = (self.catalog(), self.current_role());
+        let catalog = self.catalog();
+        let user = self.current_role();
         let mut schemas = self.session.settings.search_path(&catalog.roles().name_of(user));
         schemas.retain(|name| {
             catalog.schema_id(name).is_none_or(|id| catalog.privileges(user, id).contains(Privileges::USAGE))
@@ -50,7 +53,7 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn numbering(&self) -> &Numbering {
-        &self.transaction.leader.numbering
+        self.transaction.leader.numbering()
     }
 
     fn fresh_salt(&self) -> Salt {

@@ -1,24 +1,23 @@
 //! What each kind of statement does, once it is bound.
 
+use std::sync::Arc;
 use std::time::Instant;
 
+use dispatch::{Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, Spool, fields};
 use model::catalog::CatalogChange;
-use model::{Result, RuleSet, Rules, SegmentId, Site, SqlError, SqlState, Type};
+use model::{QueryId, Result, RuleSet, Rules, SegmentId, Site, SqlError, SqlState, Type};
+use monitor::{CopyKind, TransactionStatus as Status};
 use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
 use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
 
-use crate::activity::CopyKind;
-use crate::dispatch::{Delivery, Dispatch, Finished, fields};
-use crate::queries::QueryRecord;
-use crate::rows::{Field, Fields, Rows, Spool};
-use crate::session::Cursor;
+use super::{Cursor, ENTRY_BYTES, Session};
+use crate::copy_in::CopySource;
 use crate::settings::{self, Settings};
-use crate::transaction::{Savepoint, View};
-use crate::{CopySource, ENTRY_BYTES, Session, Status};
+use crate::transaction::Savepoint;
 
 pub enum Outcome {
-    /// With its command tag.
+    /// The statement returns no rows. This is its command tag.
     Done(String),
     Rows(Rows, Tag),
     CopyOut(Rows, CopyOptions),
@@ -43,7 +42,7 @@ impl Tag {
     }
 }
 
-pub(crate) fn verb_name(verb: &WriteVerb) -> &'static str {
+pub(super) fn verb_name(verb: &WriteVerb) -> &'static str {
     match verb {
         WriteVerb::Insert => "INSERT",
         WriteVerb::Update => "UPDATE",
@@ -63,7 +62,7 @@ fn text_fields(names: &[&str]) -> Fields {
 
 impl Session {
     /// The columns that a statement returns, if it returns rows.
-    pub(crate) fn fields_of(&self, statement: &Statement) -> Option<Fields> {
+    pub(super) fn fields_of(&self, statement: &Statement) -> Option<Fields> {
         match statement {
             Statement::Query(query) | Statement::Write(Write { query, returning: true, .. }) => Some(fields(query)),
             Statement::Explain { .. } => Some(text_fields(&["QUERY PLAN"])),
@@ -75,32 +74,40 @@ impl Session {
         }
     }
 
-    fn dispatch(&mut self, query: Query, view: View) -> Dispatch {
-        let (options, tuning) = (self.settings.planner_options(), self.settings.tuning());
-        let (warehouse, memory) = (self.warehouse.clone(), self.memory.clone());
+    fn dispatch(&mut self, query: Query, view: ReadView) -> Dispatch {
         let context = expr::Context { rules: Rules::without(self.settings.disabled_rules()), ..self.context_at(&view) };
-        let record = QueryRecord::new(
-            warehouse.next_query(view.leader.term()),
-            self.handle(),
-            self.settings.login().user_name(),
-        );
+        let record = self.record_query(view.leader.next_query_id());
         Dispatch {
-            warehouse,
+            dispatcher: self.warehouse.dispatcher.clone(),
             view,
             query,
             context,
-            options,
-            tuning,
-            memory,
+            options: self.settings.planner_options(),
+            tuning: self.settings.tuning(),
+            memory: self.memory.clone(),
             record,
             _query_memory: self.bound_memory.take(),
         }
     }
 
-    pub(crate) async fn run_on_tables(
+    /// Makes the record of a new query, and notes that it is this session's latest.
+    fn record_query(&self, id: QueryId) -> Arc<QueryRecord> {
+        let mut activity = self.handle.activity();
+        activity.query = Some(id);
+        let origin = QueryOrigin {
+            pid: self.handle.pid,
+            role: self.handle.role,
+            user: self.settings.login().user_name().to_owned(),
+            application_name: activity.application_name.clone(),
+            text: activity.text.clone(),
+        };
+        QueryRecord::new(id, origin)
+    }
+
+    pub(super) async fn run_on_tables(
         &mut self,
         statement: Statement,
-        view: View,
+        view: ReadView,
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         match statement {
@@ -119,8 +126,8 @@ impl Session {
             }
             Statement::Analyze(tables) => {
                 for table in tables {
-                    self.warehouse.statistics.forget(table.storage);
-                    self.warehouse.statistics.of(&table, &view).await;
+                    self.warehouse.dispatcher.statistics.forget(table.storage);
+                    self.warehouse.dispatcher.statistics.of(&table, &view).await;
                 }
                 done("ANALYZE")
             }
@@ -137,12 +144,17 @@ impl Session {
         }
     }
 
-    fn change_catalog(&mut self, view: &View, changes: Vec<CatalogChange>) -> Result<()> {
+    fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
         let memory = self.bound_memory.clone();
         self.open_transaction().change_catalog(view, changes, memory)
     }
 
-    async fn write(&mut self, write: Write, view: View, client: &mut impl CopySource) -> Result<(Outcome, Finished)> {
+    async fn write(
+        &mut self,
+        write: Write,
+        view: ReadView,
+        client: &mut impl CopySource,
+    ) -> Result<(Outcome, Finished)> {
         let Write { verb, table, changes, query, returning } = write;
         self.change_catalog(&view, changes)?;
         let dispatch = self.dispatch(query, view);
@@ -158,7 +170,8 @@ impl Session {
             _ => dispatch.run(&Delivery::Keep, None).await?,
         };
         let spool = std::mem::replace(&mut finished.spool, Spool::new(self.memory.clone()));
-        let (tag, returned_rows) = (Tag::Counted(verb_name(&verb)), spool.rows_pushed());
+        let tag = Tag::Counted(verb_name(&verb));
+        let returned_rows = spool.rows_pushed();
         let mut rows = Rows::finished(fields(&dispatch.query), spool);
         let (outcome, count) = if returning {
             (Outcome::Rows(rows, tag), returned_rows)
@@ -189,8 +202,8 @@ impl Session {
         loaded: u64,
     ) -> Result<()> {
         let rejected = load.reports.iter().map(|(_, report)| report.load.rejected).sum();
-        let tally = || format!("Rejected {rejected} of {} rows.", rejected + loaded);
-        policy.limit.check(rejected, Some(loaded)).map_err(|reached| reached.detail(tally()))?;
+        let summary = || format!("Rejected {rejected} of {} rows.", rejected + loaded);
+        policy.limit.check(rejected, Some(loaded)).map_err(|reached| reached.detail(summary()))?;
         if rejected > 0 {
             let message = format!("found {rejected} data formatting errors, rejected related input data");
             self.notices.push(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
@@ -207,7 +220,7 @@ impl Session {
         analyze: bool,
         costs: bool,
         rules: bool,
-        view: View,
+        view: ReadView,
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         let started = Instant::now();
@@ -224,13 +237,13 @@ impl Session {
         };
         let elapsed = format!("Execution Time: {:.3} ms", started.elapsed().as_secs_f64() * 1e3);
         let fired = finished.reports.iter().fold(finished.planned.fired, |all, (_, report)| all.union(report.fired));
-        let actuals: Vec<_> = finished.reports.into_iter().map(|(site, report)| (site, report.metrics)).collect();
+        let actuals = finished.stages.actuals();
         Ok(explanation(
             [planner::explain(&finished.planned, costs, Some(&actuals)), list(fired), vec![elapsed]].concat(),
         ))
     }
 
-    async fn declare(&mut self, name: String, query: Query, hold: bool, view: View) -> Result<Outcome> {
+    async fn declare(&mut self, name: String, query: Query, hold: bool, view: ReadView) -> Result<Outcome> {
         if self.cursors.contains_key(&name) {
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
         }
@@ -249,7 +262,7 @@ impl Session {
     }
 
     /// The statements that need no snapshot. COMMIT is not among them, because it may not be interrupted.
-    pub(crate) async fn run_on_session(&mut self, statement: Statement) -> Result<Outcome> {
+    pub(super) async fn run_on_session(&mut self, statement: Statement) -> Result<Outcome> {
         let fields = self.fields_of(&statement).unwrap_or_default();
         match statement {
             Statement::Begin { tag, mode } => {
@@ -267,18 +280,7 @@ impl Session {
                 self.roll_back();
                 done("ROLLBACK")
             }
-            Statement::Savepoint(name) => {
-                self.require_block("SAVEPOINT")?;
-                let (locks, work) = (self.open_transaction().locks(), self.open_transaction().work.clone());
-                let _memory =
-                    self.memory.require(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
-                self.savepoints_made += 1;
-                let (number, settings) = (self.savepoints_made, self.settings.clone());
-                let transaction = self.open_transaction();
-                let read_only = transaction.read_only;
-                transaction.savepoints.push(Savepoint { name, number, work, locks, settings, read_only, _memory });
-                done("SAVEPOINT")
-            }
+            Statement::Savepoint(name) => self.savepoint(name),
             Statement::Release(name) => {
                 let position = self.find_savepoint("RELEASE SAVEPOINT", &name)?;
                 self.open_transaction().release(position);
@@ -337,9 +339,25 @@ impl Session {
         }
     }
 
+    fn savepoint(&mut self, name: String) -> Result<Outcome> {
+        self.require_block("SAVEPOINT")?;
+        let locks = self.open_transaction().locks();
+        let work = self.open_transaction().work.clone();
+        let _memory = self.memory.require(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
+        self.savepoints_made += 1;
+        let number = self.savepoints_made;
+        let settings = self.settings.clone();
+        let transaction = self.open_transaction();
+        let read_only = transaction.read_only;
+        transaction.savepoints.push(Savepoint { name, number, work, locks, settings, read_only, _memory });
+        done("SAVEPOINT")
+    }
+
     async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
         let source = &mut self.cursors.get_mut(&cursor).ok_or_else(|| no_such_cursor(&cursor))?.rows;
-        let (wanted, mut count, mut spool) = (rows.unwrap_or(u64::MAX), 0, Spool::new(self.memory.clone()));
+        let wanted = rows.unwrap_or(u64::MAX);
+        let mut count = 0;
+        let mut spool = Spool::new(self.memory.clone());
         while count < wanted
             && let Some(batch) = source.next((wanted - count) as usize).await?
         {
@@ -354,7 +372,7 @@ impl Session {
         })
     }
 
-    pub(crate) async fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+    pub(super) async fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         match name {
             "transaction_isolation" | "transaction_read_only" => return self.set_transaction_mode(name, value),
             "role" | "session_authorization" => return self.set_identity(name, value, local).await,
@@ -379,7 +397,8 @@ impl Session {
 
     fn set_transaction_mode(&mut self, name: &str, value: Option<&str>) -> Result<()> {
         // These take the same values as their defaults do.
-        let (mut scratch, default_name) = (self.settings.clone(), format!("default_{name}"));
+        let mut scratch = self.settings.clone();
+        let default_name = format!("default_{name}");
         scratch.set(&default_name, value, false)?;
         let mode = match scratch.text(&default_name) {
             "repeatable read" => TransactionMode { isolation: Some(Isolation::RepeatableRead), read_only: None },
@@ -389,7 +408,7 @@ impl Session {
         self.open_transaction().set_mode(mode)
     }
 
-    pub(crate) fn show(&self, name: &str) -> Result<String> {
+    pub(super) fn show(&self, name: &str) -> Result<String> {
         let value = match (name, &self.transaction) {
             ("transaction_isolation", Some(transaction)) => match transaction.isolation {
                 Isolation::ReadCommitted => "read committed",

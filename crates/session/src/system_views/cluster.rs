@@ -1,12 +1,11 @@
 //! The cluster's processes and its failovers, under Greenplum's names and with its columns first.
 
-use coordinator::{Change, Event};
+use leader::{Change, Event};
 use model::config::ClusterConfig;
+use monitor::{Process, ProcessKind};
 use system::{Module, NULL, relation};
 
-use super::{Watcher, timestamp, two_places};
-use crate::live::Live;
-use crate::{Post, Process};
+use super::{Live, Watcher, timestamp, two_places};
 
 /// The `content` of a coordinator.
 const NO_SEGMENT: i32 = -1;
@@ -14,22 +13,22 @@ const NO_SEGMENT: i32 = -1;
 pub(crate) const CLUSTER: Module<Live> = Module {
     relations: &[
         relation!(pg_catalog.gp_segment_configuration(12220), |live|
-            for process in live.watcher.warehouse.processes(&live.watcher.view.leader).await => {
+            for process in live.watcher.monitor.processes(&live.watcher.view.leader).await => {
                 dbid: Int4 = dbid(process, live.watcher.config()),
-                content: Int4 = match &process.post {
-                    Post::Coordinator { .. } => NO_SEGMENT,
-                    Post::Copy(copy) => copy.segment.0.into(),
+                content: Int4 = match &process.kind {
+                    ProcessKind::Coordinator { .. } => NO_SEGMENT,
+                    ProcessKind::Copy(copy) => copy.segment.0.into(),
                 },
-                role: InternalChar = role(match &process.post {
-                    Post::Coordinator { leads, .. } => *leads,
-                    Post::Copy(copy) => copy.is_primary,
+                role: InternalChar = role(match &process.kind {
+                    ProcessKind::Coordinator { leads, .. } => *leads,
+                    ProcessKind::Copy(copy) => copy.is_primary,
                 }),
-                preferred_role: InternalChar = role(match &process.post {
-                    Post::Coordinator { leads, .. } => *leads,
-                    Post::Copy(copy) => copy.is_preferred,
+                preferred_role: InternalChar = role(match &process.kind {
+                    ProcessKind::Coordinator { leads, .. } => *leads,
+                    ProcessKind::Copy(copy) => copy.is_preferred,
                 }),
-                mode: InternalChar = match &process.post {
-                    Post::Copy(copy) if !copy.is_in_sync => 'n',
+                mode: InternalChar = match &process.kind {
+                    ProcessKind::Copy(copy) if !copy.is_in_sync => 'n',
                     _ => if is_up(process) { 's' } else { 'n' },
                 },
                 status: InternalChar = if is_up(process) { 'u' } else { 'd' },
@@ -65,7 +64,7 @@ pub(crate) const CLUSTER: Module<Live> = Module {
 
 impl Watcher {
     fn config(&self) -> &ClusterConfig {
-        &self.warehouse.config
+        &self.monitor.config
     }
 
     fn events(&self) -> Vec<(u64, Event)> {
@@ -75,9 +74,9 @@ impl Watcher {
 
 /// From 1: the coordinators, and then every host's slots.
 fn dbid(process: &Process, config: &ClusterConfig) -> u32 {
-    1 + match &process.post {
-        Post::Coordinator { id, .. } => id.0.into(),
-        Post::Copy(copy) => {
+    1 + match &process.kind {
+        ProcessKind::Coordinator { id, .. } => id.0.into(),
+        ProcessKind::Copy(copy) => {
             let slot = u32::from(copy.place.host.0) * u32::from(config.slots_per_host()) + u32::from(copy.place.slot.0);
             config.coordinators.len() as u32 + slot
         }
@@ -90,8 +89,8 @@ fn role(is_primary: bool) -> char {
 
 /// A copy is what the heartbeats say, since those decide a failover.
 fn is_up(process: &Process) -> bool {
-    match &process.post {
-        Post::Coordinator { .. } => process.vitals.is_some(),
-        Post::Copy(copy) => copy.is_up,
+    match &process.kind {
+        ProcessKind::Coordinator { .. } => process.vitals.is_some(),
+        ProcessKind::Copy(copy) => copy.is_up,
     }
 }

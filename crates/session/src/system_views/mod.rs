@@ -1,11 +1,12 @@
-//! The system relations and functions by which a cluster is operated. `docs/operating.md` is their manual.
+//! The system relations and functions that show a session and the cluster as they are now, at no snapshot.
 //!
-//! They only spell out what `activity`, `queries` and `figures` know. The web console and the metrics read these and
-//! nothing else.
+//! They only present what `monitor` and the settings know. The web console and the metrics read these and nothing
+//! else. `docs/operating.md` is their manual.
 //!
-//! Invariant: what a session is doing is shown, and it is stopped, only by PostgreSQL's rules for whose it is.
+//! Invariant: a role sees what a session is doing, or stops it, only if PostgreSQL's rules would allow that.
 
 mod cluster;
+pub(crate) mod pg_settings;
 mod queries;
 mod sessions;
 mod sizes;
@@ -15,33 +16,45 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 
+use dispatch::ReadView;
+use memory::Global;
 use model::{RoleId, StorageId};
+use monitor::{Monitor, TableSize};
+use system::{Listing, Module};
 use tokio::sync::OnceCell;
 
-pub(crate) use self::cluster::CLUSTER;
-pub(crate) use self::queries::QUERIES;
-pub(crate) use self::sessions::SESSIONS;
-pub(crate) use self::sizes::SIZES;
-use crate::Warehouse;
-use crate::figures::TableSize;
-use crate::transaction::View;
+use self::cluster::CLUSTER;
+use self::pg_settings::StatementSettings;
+use self::queries::QUERIES;
+use self::sessions::SESSIONS;
+use self::sizes::SIZES;
 
-/// One statement that may look at the cluster.
+/// What the formulas of these relations and functions read. Each statement has its own.
+pub(crate) struct Live {
+    pub settings: StatementSettings,
+    pub watcher: Watcher,
+}
+
+pub(crate) const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES];
+
+pub(crate) static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));
+
+/// A statement that may look at the cluster, and the role whose rights it has.
 pub(crate) struct Watcher {
-    warehouse: Arc<Warehouse>,
-    view: View,
+    monitor: Arc<Monitor>,
+    view: ReadView,
     role: RoleId,
-    /// Its own session's.
+    /// The pid of the statement's own session.
     pid: i32,
     /// A statement that is cancelled finishes its batch, by when its session may have begun the next.
     has_cancelled_itself: AtomicBool,
-    /// Measured once, however many rows ask.
+    /// The tables' sizes are measured once, however many rows ask for them.
     sizes: OnceCell<HashMap<StorageId, TableSize>>,
 }
 
 impl Watcher {
-    pub(crate) fn new(warehouse: Arc<Warehouse>, view: View, role: RoleId, pid: i32) -> Watcher {
-        Watcher { warehouse, view, role, pid, has_cancelled_itself: false.into(), sizes: OnceCell::new() }
+    pub(crate) fn new(monitor: Arc<Monitor>, view: ReadView, role: RoleId, pid: i32) -> Watcher {
+        Watcher { monitor, view, role, pid, has_cancelled_itself: false.into(), sizes: OnceCell::new() }
     }
 
     fn may_watch(&self, user: RoleId) -> bool {
@@ -62,12 +75,12 @@ fn milliseconds(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1e3
 }
 
-/// How many times the mean the most is: 1 when all have the same, and the number of sites when one has everything.
+/// The ratio of the largest share to the mean: 1 when all have the same, and the number of sites when one has everything.
 fn skew(most: u64, total: u64, sites: u16) -> Option<f64> {
     (total > 0 && sites > 1).then(|| two_places(most as f64 * f64::from(sites) / total as f64))
 }
 
-/// A share that is not whole never shows as 1.
+/// Rounds down, so that an unfinished query never shows a progress of 1.
 fn two_places(number: f64) -> f64 {
     (number * 100.0).floor() / 100.0
 }

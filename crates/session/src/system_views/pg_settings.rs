@@ -13,13 +13,12 @@ use plan::logical::Logical;
 use sql::Statement;
 use system::{Args, IntoValue, Module, NULL, array, function, relation};
 
-use crate::Session;
-use crate::live::Live;
+use super::Live;
 use crate::settings::{self, Kind, Settings};
 
 /// One statement may make so many. Each has been checked to be of a bounded size.
 const MOST_ASSIGNMENTS: usize = 100;
-/// These are not kept among the others.
+/// These settings are kept by the transaction, and not in [`Settings`].
 const OF_TRANSACTION: [&str; 2] = ["transaction_isolation", "transaction_read_only"];
 
 pub(crate) const MODULE: Module<Live> = Module {
@@ -62,9 +61,9 @@ pub(crate) const MODULE: Module<Live> = Module {
 };
 
 pub(crate) struct Assignment {
-    name: String,
-    value: Option<String>,
-    is_local: bool,
+    pub name: String,
+    pub value: Option<String>,
+    pub is_local: bool,
 }
 
 pub(crate) type Assignments = Arc<Mutex<Vec<Assignment>>>;
@@ -74,6 +73,13 @@ pub(crate) struct StatementSettings {
     current: Mutex<Settings>,
     of_transaction: [Option<String>; 2],
     assignments: Assignments,
+}
+
+impl StatementSettings {
+    /// `show` gives the value of a setting that belongs to the transaction.
+    pub(crate) fn new(settings: Settings, assignments: Assignments, show: impl Fn(&str) -> Option<String>) -> Self {
+        Self { current: Mutex::new(settings), of_transaction: OF_TRANSACTION.map(show), assignments }
+    }
 }
 
 fn current_setting(live: &Live, args: Args) -> Result<Value> {
@@ -91,11 +97,14 @@ fn set_config(live: &Live, args: Args) -> Result<Value> {
     let [Value::Text(name), value, _] = args.values else {
         return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "SET requires parameter name"));
     };
-    let (name, value, is_local) = (name.to_lowercase(), (!value.is_null()).then(|| args.text(1)), args.is_true(2));
+    let name = name.to_lowercase();
+    let value = (!value.is_null()).then(|| args.text(1));
+    let is_local = args.is_true(2);
     if OF_TRANSACTION.contains(&&*name) || matches!(&*name, "role" | "session_authorization") {
         return Err(SqlError::unsupported(format!("set_config of {name}")).hint("Use SET."));
     }
-    let (mut settings, mut assignments) = (live.settings.current.lock(), live.settings.assignments.lock());
+    let mut settings = live.settings.current.lock();
+    let mut assignments = live.settings.assignments.lock();
     if assignments.len() >= MOST_ASSIGNMENTS {
         let message = format!("a statement may call set_config at most {MOST_ASSIGNMENTS} times");
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
@@ -175,23 +184,4 @@ fn keep_from_folding(expr: &mut Expr) {
         function.is_volatile |= function.name == "current_setting";
     }
     expr.children_mut().into_iter().for_each(keep_from_folding);
-}
-
-impl Session {
-    pub(crate) fn statement_settings(&self) -> StatementSettings {
-        StatementSettings {
-            current: Mutex::new(self.settings.clone()),
-            of_transaction: OF_TRANSACTION.map(|name| self.show(name).ok()),
-            assignments: self.assignments.clone(),
-        }
-    }
-
-    /// Carries out what `set_config` has asked for, in the open transaction.
-    pub(crate) async fn adopt_assignments(&mut self) -> Result<()> {
-        let assignments = std::mem::take(&mut *self.assignments.lock());
-        for Assignment { name, value, is_local } in assignments {
-            self.set(&name, value.as_deref(), is_local).await?;
-        }
-        Ok(())
-    }
 }

@@ -1,41 +1,40 @@
-//! The queries that are open or have lately ended, the nodes of their plans, and counts of all that have ended.
+//! The queries that are open or have lately ended, the stages and nodes of their plans, and counts of all that have ended.
 
 use std::time::Duration;
 
+use dispatch::{DURATIONS, QueryState, QueryStatus, Stage, Total};
 use executor::ListJobs;
 use model::{Site, SqlState};
-use planner::OutlineNode;
+use planner::{NodeActuals, OutlineNode};
 use system::{Module, relation};
 
-use super::{Watcher, milliseconds, skew, timestamp, two_places};
-use crate::live::Live;
-use crate::queries::{Course, DURATIONS, NodeTally, State, Total};
+use super::{Live, Watcher, milliseconds, skew, timestamp, two_places};
 
 pub(crate) const QUERIES: Module<Live> = Module {
     relations: &[
         relation!(pg_catalog.gp_stat_queries(12210), |live|
-            for course in live.watcher.courses(ListJobs { with_nodes: false }).await => {
-                query_id: Int8 = course.id.number(),
-                pid: Int4 = course.pid,
-                usename: Name = &course.user,
-                application_name: Text = &course.application_name,
-                state: Text = course.state.name(),
-                attempt: Int4 = course.id.attempt + 1,
-                query_start: TimestampTz = timestamp(course.arrived),
-                query_end: TimestampTz = course.state.has_ended().then(|| timestamp(course.arrived + course.elapsed())),
-                elapsed_ms: Float8 = milliseconds(course.elapsed()),
-                queued_ms: Float8 = milliseconds(course.queued()),
-                progress: Float8 = course.progress().map(two_places),
-                memory_bytes: Int8 = (!course.state.has_ended()).then_some(course.tally.memory_bytes),
-                spill_bytes: Int8 = course.tally.spilled_bytes,
-                segments: Int4 = course.segments,
-                segments_heard: Int4 = course.tally.segments.len(),
-                sqlstate: Text = course.error.as_ref().map(SqlState::as_str),
-                query: Text = &*course.text,
+            for status in live.watcher.queries(ListJobs { with_nodes: false }).await => {
+                query_id: Int8 = status.id.number(),
+                pid: Int4 = status.origin.pid,
+                usename: Name = &status.origin.user,
+                application_name: Text = &status.origin.application_name,
+                state: Text = status.state.name(),
+                attempt: Int4 = status.id.attempt + 1,
+                query_start: TimestampTz = timestamp(status.arrived),
+                query_end: TimestampTz = status.state.has_ended().then(|| timestamp(status.arrived + status.elapsed())),
+                elapsed_ms: Float8 = milliseconds(status.elapsed()),
+                queued_ms: Float8 = milliseconds(status.queued()),
+                progress: Float8 = status.progress().map(two_places),
+                memory_bytes: Int8 = (!status.state.has_ended()).then_some(status.counters.memory_bytes),
+                spill_bytes: Int8 = status.counters.spilled_bytes,
+                segments: Int4 = status.segments,
+                segments_heard: Int4 = status.counters.segments.len(),
+                sqlstate: Text = status.error.as_ref().map(SqlState::as_str),
+                query: Text = &*status.origin.text,
             }
         ),
         relation!(pg_catalog.gp_stat_query_nodes(12211), |live|
-            for (query, node, tally) in nodes(live.watcher.courses(ListJobs { with_nodes: true }).await) => {
+            for (query, node, actuals) in nodes(live.watcher.queries(ListJobs { with_nodes: true }).await) => {
                 query_id: Int8 = *query,
                 stage: Int4 = node.stage,
                 node: Int4 = node.id.0,
@@ -43,14 +42,14 @@ pub(crate) const QUERIES: Module<Live> = Module {
                 operator: Text = &node.heading,
                 sites: Int4 = node.sites,
                 estimated_rows: Float8 = node.estimated_rows.round(),
-                rows: Int8 = tally.rows,
-                max_rows: Int8 = tally.most_rows.map_or(0, |(rows, _)| rows),
-                max_segment: Int4 = if let Some((_, Site::Segment(segment))) = tally.most_rows { Some(segment.0) } else { None },
-                skew: Float8 = tally.most_rows.and_then(|(most, _)| skew(most, tally.rows, node.sites)),
-                busy_ms: Float8 = milliseconds(Duration::from_nanos(tally.busy_nanos)),
-                max_busy_ms: Float8 = milliseconds(Duration::from_nanos(tally.most_busy_nanos)),
-                peak_memory_bytes: Int8 = tally.peak_memory_bytes,
-                spill_bytes: Int8 = tally.spilled_bytes,
+                rows: Int8 = actuals.rows,
+                max_rows: Int8 = actuals.most_rows.map_or(0, |(rows, _)| rows),
+                max_segment: Int4 = if let Some((1.., Site::Segment(segment))) = actuals.most_rows { Some(segment.0) } else { None },
+                skew: Float8 = actuals.most_rows.and_then(|(most, _)| skew(most, actuals.rows, node.sites)),
+                busy_ms: Float8 = milliseconds(Duration::from_nanos(actuals.busy_nanos)),
+                max_busy_ms: Float8 = milliseconds(Duration::from_nanos(actuals.most_busy_nanos)),
+                peak_memory_bytes: Int8 = actuals.peak_memory_bytes,
+                spill_bytes: Int8 = actuals.spilled_bytes,
             }
         ),
         relation!(pg_catalog.gp_stat_query_totals(12212), |live| for (ending, bound, total) in live.watcher.totals() => {
@@ -60,28 +59,50 @@ pub(crate) const QUERIES: Module<Live> = Module {
             elapsed_ms: Float8 = milliseconds(total.elapsed),
             queued_ms: Float8 = milliseconds(total.queued),
         }),
+        relation!(pg_catalog.gp_stat_query_stages(12213), |live|
+            for (query, stage) in live.watcher.stages() => {
+                query_id: Int8 = *query,
+                stage: Int4 = stage.id.0,
+                attempt: Int4 = stage.attempt + 1,
+                state: Text = stage.state.name(),
+                sites: Int4 = stage.site_count(),
+                sites_finished: Int4 = stage.report.finished_sites,
+            }
+        ),
     ],
     functions: &[],
 };
 
 impl Watcher {
-    async fn courses(&self, question: ListJobs) -> Vec<Course> {
-        self.warehouse.courses(&self.view.leader, question, |course| self.may_watch(course.role)).await
+    async fn queries(&self, question: ListJobs) -> Vec<QueryStatus> {
+        self.monitor.queries(&self.view.leader, question, |status| self.may_watch(status.origin.role)).await
     }
 
-    fn totals(&self) -> Vec<(State, f64, Total)> {
-        let all = State::ENDINGS.into_iter().flat_map(|ending| (0..DURATIONS.len()).map(move |at| (ending, at)));
-        all.map(|(ending, at)| (ending, DURATIONS[at], self.warehouse.queries.total(ending, at))).collect()
+    fn stages(&self) -> Vec<(u64, Stage)> {
+        let mut rows = Vec::new();
+        for record in self.monitor.dispatcher.queries.records() {
+            let status = record.status();
+            if let Some(stages) = status.stages.filter(|_| self.may_watch(status.origin.role)) {
+                rows.extend(stages.iter().map(|stage| (status.id.number(), stage.clone())));
+            }
+        }
+        rows
+    }
+
+    fn totals(&self) -> Vec<(QueryState, f64, Total)> {
+        let all = QueryState::ENDINGS.into_iter().flat_map(|ending| (0..DURATIONS.len()).map(move |at| (ending, at)));
+        all.map(|(ending, at)| (ending, DURATIONS[at], self.monitor.dispatcher.queries.total(ending, at))).collect()
     }
 }
 
-/// Each query's, parents first.
-fn nodes(courses: Vec<Course>) -> impl Iterator<Item = (u64, OutlineNode, NodeTally)> {
-    courses.into_iter().flat_map(|Course { id, outline, tally, .. }| {
-        let with_tally = move |node: OutlineNode| {
-            let tally = tally.nodes.get(&node.id).copied().unwrap_or_default();
-            (id.number(), node, tally)
+/// The outlined nodes of each query, parents first.
+fn nodes(statuses: Vec<QueryStatus>) -> impl Iterator<Item = (u64, OutlineNode, NodeActuals)> {
+    statuses.into_iter().flat_map(|QueryStatus { id, outline, stages, .. }| {
+        let actuals = stages.map(|stages| stages.actuals()).unwrap_or_default();
+        let with_actuals = move |node: OutlineNode| {
+            let actuals = actuals.get(&node.id).copied().unwrap_or_default();
+            (id.number(), node, actuals)
         };
-        Vec::from(&*outline).into_iter().map(with_tally)
+        Vec::from(&*outline).into_iter().map(with_actuals)
     })
 }

@@ -4,16 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use dispatch::{QueryState, QueryStatus};
 use executor::ListJobs;
 use model::catalog::DATABASE;
 use model::{Result, SqlError, Type, Value};
+use monitor::{Activity, CopyKind, Handle, TransactionStatus};
 use system::{Args, Module, NULL, function, relation};
 
-use super::{Watcher, timestamp, two_places};
-use crate::activity::{Activity, CopyKind};
-use crate::live::Live;
-use crate::queries::{Course, State};
-use crate::{Handle, Status};
+use super::{Live, Watcher, timestamp, two_places};
 
 pub(crate) const SESSIONS: Module<Live> = Module {
     relations: &[
@@ -40,10 +38,10 @@ pub(crate) const SESSIONS: Module<Live> = Module {
             query_id: Int8 = backend.shown(|it| Some(it.query?.number())),
             query: Text = if backend.is_shown { &backend.activity.text } else { "<insufficient privilege>" },
             backend_type: Text = backend.shown(|_| Some("client backend")),
-            query_state: Text = backend.course.as_ref().map(|course| course.state.name()),
-            progress: Float8 = backend.course.as_ref().and_then(Course::progress).map(two_places),
-            memory_bytes: Int8 = backend.course.as_ref().map(|course| course.tally.memory_bytes),
-            spill_bytes: Int8 = backend.course.as_ref().map(|course| course.tally.spilled_bytes),
+            query_state: Text = backend.status.as_ref().map(|status| status.state.name()),
+            progress: Float8 = backend.status.as_ref().and_then(QueryStatus::progress).map(two_places),
+            memory_bytes: Int8 = backend.status.as_ref().map(|status| status.counters.memory_bytes),
+            spill_bytes: Int8 = backend.status.as_ref().map(|status| status.counters.spilled_bytes),
         }),
         relation!(pg_catalog.pg_stat_progress_copy(12201), |live|
             for backend in live.watcher.backends(|activity| activity.copy.is_some()).await => {
@@ -55,11 +53,11 @@ pub(crate) const SESSIONS: Module<Live> = Module {
                     backend.shown(|it| Some(if it.copy?.kind == CopyKind::ToClient { "COPY TO" } else { "COPY FROM" })),
                 r#type: Text = backend.shown(|it| Some(if it.copy?.kind == CopyKind::FromFiles { "FILE" } else { "PIPE" })),
                 bytes_processed: Int8 =
-                    backend.shown(|it| Some(it.copy?.bytes + backend.counted(|course| course.tally.load.file_bytes))),
-                bytes_total: Int8 = backend.shown(|_| Some(backend.counted(|course| course.file_bytes))),
+                    backend.shown(|it| Some(it.copy?.bytes + backend.counted(|status| status.counters.load.file_bytes))),
+                bytes_total: Int8 = backend.shown(|_| Some(backend.counted(|status| status.file_bytes))),
                 tuples_processed: Int8 =
-                    backend.shown(|it| Some(it.copy?.rows + backend.counted(|course| course.tally.load.rows))),
-                tuples_excluded: Int8 = backend.shown(|_| Some(backend.counted(|course| course.tally.load.rejected))),
+                    backend.shown(|it| Some(it.copy?.rows + backend.counted(|status| status.counters.load.rows))),
+                tuples_excluded: Int8 = backend.shown(|_| Some(backend.counted(|status| status.counters.load.rejected))),
             }
         ),
     ],
@@ -80,8 +78,8 @@ struct Backend {
     handle: Arc<Handle>,
     activity: Activity,
     is_shown: bool,
-    /// Of its latest query, while that is open, or its statement is still sending rows or committing.
-    course: Option<Course>,
+    /// The status of its latest query, while that is open or its statement is still sending rows or committing.
+    status: Option<QueryStatus>,
 }
 
 impl Backend {
@@ -89,12 +87,12 @@ impl Backend {
         Some(&self.activity).filter(|_| self.is_shown).and_then(detail)
     }
 
-    fn counted(&self, count: fn(&Course) -> u64) -> u64 {
-        self.course.as_ref().map_or(0, count)
+    fn counted(&self, count: fn(&QueryStatus) -> u64) -> u64 {
+        self.status.as_ref().map_or(0, count)
     }
 
     fn wait(&self) -> Option<(&'static str, &'static str)> {
-        let is_queued = self.course.as_ref().is_some_and(|course| course.state == State::Queued);
+        let is_queued = self.status.as_ref().is_some_and(|status| status.state == QueryState::Queued);
         self.shown(|activity| match activity {
             Activity { idle: Some(_), .. } => Some(("Client", "ClientRead")),
             Activity { waits_for_lock: true, .. } => Some(("Lock", "relation")),
@@ -103,12 +101,12 @@ impl Backend {
     }
 }
 
-fn state_name(idle: Option<Status>) -> &'static str {
+fn state_name(idle: Option<TransactionStatus>) -> &'static str {
     match idle {
         None => "active",
-        Some(Status::Idle) => "idle",
-        Some(Status::InTransaction) => "idle in transaction",
-        Some(Status::Failed) => "idle in transaction (aborted)",
+        Some(TransactionStatus::Idle) => "idle",
+        Some(TransactionStatus::InTransaction) => "idle in transaction",
+        Some(TransactionStatus::Failed) => "idle in transaction (aborted)",
     }
 }
 
@@ -122,26 +120,26 @@ impl Watcher {
     async fn backends(&self, wanted: fn(&Activity) -> bool) -> Vec<Backend> {
         let backend = |handle: Arc<Handle>| {
             let activity = Some(handle.activity().clone()).filter(wanted)?;
-            Some(Backend { is_shown: self.may_watch(handle.role), handle, activity, course: None })
+            Some(Backend { is_shown: self.may_watch(handle.role), handle, activity, status: None })
         };
-        let mut backends: Vec<_> = self.warehouse.sessions().into_iter().filter_map(backend).collect();
+        let mut backends: Vec<_> = self.monitor.sessions.all().into_iter().filter_map(backend).collect();
         backends.sort_by_key(|backend| backend.activity.backend_start);
         let latest = |(position, backend): (usize, &Backend)| Some((backend.shown(|it| it.query)?.number(), position));
         let positions: HashMap<_, _> = backends.iter().enumerate().filter_map(latest).collect();
-        let is_wanted = |course: &Course| {
-            let backend = positions.get(&course.id.number()).map(|&position| &backends[position]);
-            backend.is_some_and(|backend| backend.activity.idle.is_none() || !course.state.has_ended())
+        let is_wanted = |status: &QueryStatus| {
+            let backend = positions.get(&status.id.number()).map(|&position| &backends[position]);
+            backend.is_some_and(|backend| backend.activity.idle.is_none() || !status.state.has_ended())
         };
-        for course in self.warehouse.courses(&self.view.leader, ListJobs { with_nodes: false }, is_wanted).await {
-            let position = positions[&course.id.number()];
-            backends[position].course = Some(course);
+        for status in self.monitor.queries(&self.view.leader, ListJobs { with_nodes: false }, is_wanted).await {
+            let position = positions[&status.id.number()];
+            backends[position].status = Some(status);
         }
         backends
     }
 
     /// Whether there was such a session.
     fn signal(&self, args: Args, signal: Signal) -> Result<Value> {
-        let Some(session) = self.warehouse.session(args.int(0) as i32) else { return Ok(Value::Bool(false)) };
+        let Some(session) = self.monitor.sessions.get(args.int(0) as i32) else { return Ok(Value::Bool(false)) };
         let roles = self.view.catalog.roles();
         let (verb, noun) = if let Signal::Cancel = signal { ("cancel", "query") } else { ("terminate", "process") };
         if !roles.may_signal(self.role, session.role) {

@@ -8,11 +8,10 @@ use std::collections::HashMap;
 use expr::system::Pending;
 use model::catalog::{Distribution, Privileges, Table};
 use model::{Registry, Result, RoleId, StorageId, Type, Value};
+use monitor::TableSize;
 use system::{Args, Function, IntoValue, Module, function, relation};
 
-use super::{Watcher, skew};
-use crate::figures::TableSize;
-use crate::live::Live;
+use super::{Live, Watcher, skew};
 
 const RELATION: &[Type] = &[Type::Reg(Registry::Class)];
 
@@ -66,7 +65,7 @@ fn database_size(live: &Live, _: Args) -> Result<Value> {
 impl Watcher {
     async fn sizes(&self) -> Result<&HashMap<StorageId, TableSize>> {
         let storages = || self.view.catalog.tables().map(|table| table.storage).collect();
-        self.sizes.get_or_try_init(|| self.warehouse.measure(&self.view, storages())).await
+        self.sizes.get_or_try_init(|| self.monitor.measure(&self.view, storages())).await
     }
 
     async fn tables(&self) -> Result<Vec<(&Table, TableSize)>> {

@@ -1,0 +1,255 @@
+//! One attempt at a planned query: admit it, send it to the segments, run the root here, and collect the reports.
+//!
+//! Invariant: an attempt succeeds only if the root of its plan ran to its end, which takes the counted end of every
+//! stream beneath it. Whatever else happens is an error, so a result is never short.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use admission::{Demand, Ticket};
+use executor::{Job, JobReport, MemoryNeed, Role, Tuning};
+use futures::future::try_join_all;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use leader::Route;
+use memory::{Account, Reservation};
+use model::{Batch, QueryId, Result, SegmentId, Site, SqlError, StatementNumber};
+use plan::physical::Plan;
+use planner::Planned;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use crate::dispatcher::Dispatcher;
+use crate::read_view::ReadView;
+use crate::rows::{Delivery, Spool, deliver};
+use crate::stage::Stages;
+use crate::status::QueryRecord;
+
+/// A query that wants more memory than this on a segment does not keep it for the sake of a slow client.
+const SMALL_HOLDING_BYTES: usize = 16 << 20;
+/// After a streamed query's last row, late reports are collected for this fraction of its running time.
+const GRACE_DIVISOR: u32 = 5;
+const LONGEST_GRACE: Duration = Duration::from_millis(100);
+/// A shorter plan fits in a socket's buffer.
+const LONG_PLAN_BYTES: usize = 256 << 10;
+
+/// The data of a COPY FROM STDIN.
+pub(crate) type ClientData = mpsc::Receiver<Result<Batch>>;
+type Reports = Vec<(Site, JobReport)>;
+
+pub(crate) struct Attempt<'a> {
+    pub dispatcher: &'a Dispatcher,
+    pub view: &'a ReadView,
+    pub context: &'a expr::Context,
+    pub tuning: Tuning,
+    pub memory: &'a Account,
+    pub record: &'a Arc<QueryRecord>,
+    pub delivery: &'a Delivery<'a>,
+    pub is_load: bool,
+    /// Whether an earlier attempt was refused memory.
+    pub is_memory_retry: bool,
+}
+
+/// An attempt that succeeded. Its reports and stages are complete unless its rows were streamed.
+pub struct Finished {
+    pub planned: Planned,
+    /// The number under which the segments hold what it wrote.
+    pub statement: StatementNumber,
+    pub stages: Arc<Stages>,
+    pub reports: Reports,
+    /// The rows that have not been sent to the client.
+    pub spool: Spool,
+}
+
+/// The segments that take part, and the route to each one's primary, in the same order.
+struct Participants {
+    segments: Vec<SegmentId>,
+    routes: Vec<Route>,
+}
+
+impl Attempt<'_> {
+    pub(crate) async fn run(self, planned: Planned, client_data: Option<ClientData>) -> Result<Finished> {
+        let segments = planned.plan.participants();
+        let (own_plan, own_memory) = self.copy_plan(&planned, Plan::clone)?;
+        let (sent_plan, sent_memory) = self.copy_plan(&planned, Plan::for_segments)?;
+        let need = self.memory_need(&sent_plan, sent_memory.size());
+
+        self.record.queue(&planned, segments.len());
+        // Wait out any failover before queueing, so as not to keep other queries from the segments that are up.
+        self.find_routes(&segments).await?;
+        let _ticket = self.admit(&planned, need, segments.len()).await?;
+        let participants = Participants { routes: self.find_routes(&segments).await?, segments };
+
+        let query = self.record.start();
+        let began = Instant::now();
+        let job = self.job(query, sent_plan, sent_memory.size(), need, &participants);
+        let _messages = self.reserve_messages(&job, participants.segments.len())?;
+        let statement = self.view.next_statement();
+        let mut calls = self.send(&job, statement, &participants)?;
+
+        let own_job = Job { plan: own_plan, plan_bytes: own_memory.size(), ..job };
+        // From here on, the executor accounts for this copy of the plan.
+        drop(own_memory);
+        let mut spool = Spool::new(self.memory.clone());
+        let root = self.run_root(own_job, need, client_data, &mut spool).boxed();
+        let (reports, have_all_reported) = self.wait(root, &mut calls, &participants).await?;
+        if !have_all_reported {
+            // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
+            let grace = LONGEST_GRACE.min(began.elapsed() / GRACE_DIVISOR);
+            tokio::spawn(tokio::time::timeout(grace, calls.count()));
+        }
+        Ok(Finished { planned, statement, stages: self.record.stages(), reports, spool })
+    }
+
+    fn copy_plan(&self, planned: &Planned, copy: fn(&Plan) -> Plan) -> Result<(Arc<Plan>, Reservation)> {
+        self.memory.reservation().weigh(|| Ok(Arc::new(copy(&planned.plan))))
+    }
+
+    fn memory_need(&self, plan: &Plan, plan_bytes: usize) -> MemoryNeed {
+        let mut need = executor::memory_need(plan, plan_bytes, &self.tuning);
+        if self.is_memory_retry {
+            need.minimum = need.minimum.max(self.view.leader.generous_minimum());
+            need.wanted = need.wanted.max(need.minimum);
+        }
+        need
+    }
+
+    async fn find_routes(&self, segments: &[SegmentId]) -> Result<Vec<Route>> {
+        try_join_all(segments.iter().map(|&segment| self.view.route(segment))).await
+    }
+
+    /// A query that runs only on the coordinator needs no ticket.
+    async fn admit(&self, planned: &Planned, memory: MemoryNeed, segments: usize) -> Result<Option<Ticket>> {
+        if segments == 0 {
+            return Ok(None);
+        }
+        let work = Duration::from_nanos((planned.plan.cost / segments as f64) as u64);
+        let demand = Demand { memory, work, is_load: self.is_load, blocks_others: self.view.blocks_others() };
+        self.view.leader.admit(demand).await.map(Some)
+    }
+
+    fn job(
+        &self,
+        query: QueryId,
+        plan: Arc<Plan>,
+        plan_bytes: usize,
+        need: MemoryNeed,
+        participants: &Participants,
+    ) -> Job {
+        let coordinator = (Site::Coordinator, self.dispatcher.address.clone());
+        let segments = participants.iter().map(|(segment, route)| (Site::Segment(segment), route.address.clone()));
+        Job {
+            query,
+            plan,
+            plan_bytes,
+            minimum: need.minimum,
+            most_workers: if self.is_memory_retry { 1 } else { usize::MAX },
+            routes: std::iter::once(coordinator).chain(segments).collect(),
+            context: self.context.clone(),
+            tuning: self.tuning,
+        }
+    }
+
+    /// Accounts for the messages of a long plan, each of which stays in memory until its socket has taken it.
+    fn reserve_messages(&self, job: &Job, segments: usize) -> Result<Reservation> {
+        self.memory.require(if has_long_plan(job) { (segments + 1) * interconnect::encoded_bytes(job) } else { 0 })
+    }
+
+    /// Returns the calls to the segments. They are made when first polled, and dropping them cancels the jobs.
+    fn send(
+        &self,
+        job: &Job,
+        statement: StatementNumber,
+        participants: &Participants,
+    ) -> Result<impl Stream<Item = Result<Reports>> + use<>> {
+        let stamp = |(segment, route)| (segment, self.view.stamp(segment, route, statement));
+        let recipients: Vec<_> = participants.iter().map(stamp).collect();
+        let grid = job.plan.grid;
+        // A hub has no memory to spare for a row's worth of long messages.
+        let by_hubs = grid.has_relays() && recipients.len() == usize::from(grid.segments()) && !has_long_plan(job);
+        let orders = if by_hubs { job.orders_for_hubs(recipients) } else { job.orders_for(recipients) }?;
+        let record = self.record.clone();
+        let query = job.query;
+        Ok(orders.give(&self.dispatcher.network).inspect_ok(move |reports| {
+            reports.iter().for_each(|(site, report)| record.add_report(query, *site, report));
+        }))
+    }
+
+    /// Runs the coordinator's share of the plan, and delivers its rows.
+    async fn run_root(
+        &self,
+        job: Job,
+        need: MemoryNeed,
+        client_data: Option<ClientData>,
+        spool: &mut Spool,
+    ) -> Result<JobReport> {
+        let is_large = need.wanted > SMALL_HOLDING_BYTES;
+        let holds_others_up = || is_large || self.view.leader.has_queued_queries();
+        let (results, mut batches) = mpsc::channel(1);
+        let delivered = async {
+            match self.delivery {
+                Delivery::Stream(outlet) => deliver(batches, spool, Some(outlet), holds_others_up).await,
+                Delivery::Keep => deliver(batches, spool, None, holds_others_up).await,
+                Delivery::Discard => {
+                    while batches.recv().await.is_some() {}
+                    Ok(())
+                }
+            }
+        };
+        let query = job.query;
+        let executed = self.dispatcher.executor.run(job, Role::Coordinator { results, client_data });
+        let (report, ()) = tokio::try_join!(executed, delivered)?;
+        self.record.add_report(query, Site::Coordinator, &report);
+        Ok(report)
+    }
+
+    /// Waits for the root and, unless the rows are streamed, for every segment. Fails as soon as a site fails or is lost.
+    ///
+    /// Returns the reports that have arrived, and whether those are all.
+    async fn wait(
+        &self,
+        root: impl Future<Output = Result<JobReport>> + Unpin,
+        calls: &mut (impl Stream<Item = Result<Reports>> + Unpin),
+        participants: &Participants,
+    ) -> Result<(Reports, bool)> {
+        let mut root = root.fuse();
+        let mut lost = pin!(self.view.leader.any_route_lost(&participants.segments, &participants.routes).fuse());
+        let needs_all_reports = !matches!(self.delivery, Delivery::Stream(_));
+        let mut reports = Vec::new();
+        let mut is_root_done = false;
+        let mut have_all_reported = false;
+        while !is_root_done || needs_all_reports && !have_all_reported {
+            tokio::select! {
+                biased;
+                reply = calls.try_next(), if !have_all_reported => match reply? {
+                    Some(reply) => reports.extend(reply),
+                    None => have_all_reported = true,
+                },
+                report = &mut root => {
+                    reports.push((Site::Coordinator, report?));
+                    is_root_done = true;
+                }
+                // Even a segment that has reported may have rows still on their way. But a client that has seen some rows
+                // is better served by waiting for those than by an error.
+                segment = &mut lost => if !have_all_reported || !self.delivery.has_begun() {
+                    return Err(match segment {
+                        Some(segment) => SqlError::interrupted(format!("segment {segment} lost its primary")),
+                        None => SqlError::interrupted("another coordinator took over"),
+                    });
+                },
+            }
+        }
+        Ok((reports, have_all_reported))
+    }
+}
+
+impl Participants {
+    fn iter(&self) -> impl Iterator<Item = (SegmentId, &Route)> {
+        assert_eq!(self.segments.len(), self.routes.len());
+        self.segments.iter().copied().zip(&self.routes)
+    }
+}
+
+fn has_long_plan(job: &Job) -> bool {
+    job.plan_bytes > LONG_PLAN_BYTES
+}

@@ -1,0 +1,43 @@
+//! What the queries of one coordinator share.
+
+use std::sync::Arc;
+
+use executor::Executor;
+use interconnect::Network;
+use memory::Broker;
+use model::call::Address;
+use model::config::ClusterConfig;
+
+use crate::plan_queue::PlanQueue;
+use crate::registry::QueryRegistry;
+use crate::statistics::Statistics;
+
+/// The coordinator only merges, so it needs few workers.
+const MAX_WORKER_THREADS: usize = 4;
+
+pub struct Dispatcher {
+    /// Runs the coordinator's stage of each query.
+    pub executor: Arc<Executor>,
+    pub statistics: Statistics,
+    pub queries: QueryRegistry,
+    pub(crate) config: Arc<ClusterConfig>,
+    pub(crate) network: Arc<Network>,
+    /// Where segments send this coordinator their rows.
+    pub(crate) address: Address,
+    pub(crate) plan_queue: PlanQueue,
+}
+
+impl Dispatcher {
+    pub fn new(network: Arc<Network>, broker: Arc<Broker>, config: Arc<ClusterConfig>, address: Address) -> Dispatcher {
+        let threads = std::thread::available_parallelism().map_or(2, usize::from).min(MAX_WORKER_THREADS);
+        Dispatcher {
+            executor: Executor::new(threads, broker, network.clone()),
+            statistics: Statistics::new(network.clone()),
+            queries: QueryRegistry::default(),
+            config,
+            network,
+            address,
+            plan_queue: PlanQueue::new(),
+        }
+    }
+}

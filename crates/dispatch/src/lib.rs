@@ -1,0 +1,36 @@
+//! Runs a bound query on the cluster: plans it, waits for admission, sends it to the segments and delivers its rows.
+//!
+//! It knows nothing of sessions. A caller fills in a [`Dispatch`], and then streams it or runs it to its end.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | `query` | plans a query, and decides whether to run it again after a failure |
+//! | `attempt` | admits one plan, sends it to the sites and waits for them |
+//! | `rows` | carries the result to the client |
+//! | `stage` | keeps the sites, attempt, state and report of each stage |
+//! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
+//! | `statistics`, `copy_files`, `plan_queue` | fetch what the planner needs, and give it a thread |
+//! | `read_view` | says what one statement sees |
+//! | `dispatcher` | holds what the queries of one coordinator share |
+
+mod attempt;
+mod copy_files;
+mod dispatcher;
+mod plan_queue;
+mod query;
+mod read_view;
+mod registry;
+mod rows;
+mod stage;
+mod statistics;
+mod status;
+
+pub use attempt::Finished;
+pub use dispatcher::Dispatcher;
+pub use query::{Dispatch, fields};
+pub use read_view::{ReadView, Work};
+pub use registry::{DURATIONS, QueryRegistry, Total};
+pub use rows::{Delivery, Field, Fields, Rows, Spool};
+pub use stage::{Stage, StageId, StageReport, StageState, Stages};
+pub use statistics::Statistics;
+pub use status::{Counters, QueryOrigin, QueryRecord, QueryState, QueryStatus};

@@ -1,0 +1,68 @@
+//! What one statement sees, and how it says so to a segment.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use leader::{LeaderHandle, Route, Snapshot};
+use memory::Reservation;
+use model::catalog::{Catalog, CatalogChange};
+use model::{OwnWrites, Result, SegmentId, SegmentStamp, StatementNumber, StorageId, TxnId};
+use roaring::RoaringBitmap;
+
+/// A transaction's uncommitted work: what a COMMIT would apply now.
+#[derive(Clone, Default)]
+pub struct Work {
+    pub statements: BTreeMap<SegmentId, RoaringBitmap>,
+    pub changed_rows: BTreeMap<StorageId, u64>,
+    pub catalog: Vec<CatalogChange>,
+    /// Accounts for `catalog`, with one reservation for each statement that added to it.
+    pub memory: Vec<Arc<Reservation>>,
+}
+
+impl Work {
+    /// Roughly the memory that a clone takes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.catalog) + size_of_val(&*self.memory)
+    }
+}
+
+/// What one statement sees: a snapshot, with its transaction's earlier work laid over it.
+#[derive(Clone)]
+pub struct ReadView {
+    pub leader: LeaderHandle,
+    pub snapshot: Snapshot,
+    /// Whether the snapshot was taken for this statement.
+    pub is_fresh: bool,
+    pub catalog: Catalog,
+    pub work: Arc<Work>,
+    /// `None` until the transaction takes a lock or writes.
+    pub txn: Option<TxnId>,
+    /// Counts the statement numbers that the transaction has used.
+    pub statements: Arc<AtomicU32>,
+}
+
+impl ReadView {
+    /// Each attempt at a statement has its own number, so whatever a failed attempt wrote is never seen.
+    pub fn next_statement(&self) -> StatementNumber {
+        StatementNumber(self.statements.fetch_add(1, Relaxed) + 1)
+    }
+
+    /// Whether another transaction is waiting for a lock that this one holds.
+    pub(crate) fn blocks_others(&self) -> bool {
+        self.txn.is_some_and(|txn| self.leader.blocks_others(txn))
+    }
+
+    /// Where to send a statement that must not be lost to a planned switchover.
+    pub async fn route(&self, segment: SegmentId) -> Result<Route> {
+        match self.txn {
+            Some(txn) => self.leader.route_for(txn, segment).await,
+            None => self.leader.route(segment).await,
+        }
+    }
+
+    pub fn stamp(&self, segment: SegmentId, route: &Route, current: StatementNumber) -> SegmentStamp {
+        let earlier = self.work.statements.get(&segment).cloned().unwrap_or_default();
+        self.snapshot.stamp(segment, route, self.txn.map(|txn| OwnWrites { txn, current, earlier }))
+    }
+}

@@ -1,0 +1,264 @@
+//! How far one query has come.
+//!
+//! A [`QueryRecord`] is told of each step that dispatch takes, and of each site's report as that arrives. It knows
+//! nothing of a site that is still at work: `monitor` asks those when somebody looks, and adds their answers to a
+//! copy of the [`QueryStatus`].
+//!
+//! Invariant: each site is counted at most once in a status, and only for the current attempt.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use executor::{JobProgress, JobReport, LoadTally};
+use model::{QueryId, RoleId, Site, SqlError, SqlState};
+use parking_lot::Mutex;
+use plan::physical::Operator;
+use planner::{OutlineNode, Planned};
+use roaring::RoaringBitmap;
+
+use crate::stage::Stages;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum QueryState {
+    Planning,
+    Queued,
+    Running,
+    Finished,
+    /// It was stopped by its user or by a time-out, or its client went away.
+    Cancelled,
+    Failed,
+}
+
+impl QueryState {
+    pub const ENDINGS: [QueryState; 3] = [QueryState::Finished, QueryState::Cancelled, QueryState::Failed];
+
+    pub fn has_ended(self) -> bool {
+        QueryState::ENDINGS.contains(&self)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            QueryState::Planning => "planning",
+            QueryState::Queued => "queued",
+            QueryState::Running => "running",
+            QueryState::Finished => "finished",
+            QueryState::Cancelled => "cancelled",
+            QueryState::Failed => "failed",
+        }
+    }
+}
+
+/// Who sent a query, and its text as others may be shown it.
+#[derive(Clone)]
+pub struct QueryOrigin {
+    pub pid: i32,
+    pub role: RoleId,
+    pub user: String,
+    pub application_name: String,
+    pub text: Arc<str>,
+}
+
+/// A query's status, shared between the task that runs it and those that monitor it.
+pub struct QueryRecord(Mutex<QueryStatus>);
+
+/// The status of one query at one moment.
+#[derive(Clone)]
+pub struct QueryStatus {
+    /// Includes the number of the latest attempt.
+    pub id: QueryId,
+    pub origin: QueryOrigin,
+    pub arrived: SystemTime,
+    pub state: QueryState,
+    pub error: Option<SqlState>,
+    pub outline: Arc<[OutlineNode]>,
+    /// `None` until the query has been planned. They are shared until changed, so that a copy of a status is cheap.
+    pub stages: Option<Arc<Stages>>,
+    /// How many segments take part.
+    pub segments: usize,
+    /// The total size of a COPY's files.
+    pub file_bytes: u64,
+    pub counters: Counters,
+    /// When the query entered its current state. `elapsed` and `queued` count the time before that.
+    since: Instant,
+    elapsed: Duration,
+    queued: Duration,
+}
+
+/// What the sites have reported of one attempt as a whole, summed.
+#[derive(Clone, Default)]
+pub struct Counters {
+    /// The segments that have been counted.
+    pub segments: RoaringBitmap,
+    segments_progress: f64,
+    /// `None` until the coordinator has been counted.
+    coordinators_progress: Option<f64>,
+    /// The most that the query holds on any one site.
+    pub memory_bytes: u64,
+    pub spilled_bytes: u64,
+    pub load: LoadTally,
+}
+
+impl QueryStatus {
+    pub fn elapsed(&self) -> Duration {
+        self.elapsed + if self.state.has_ended() { Duration::ZERO } else { self.since.elapsed() }
+    }
+
+    pub fn queued(&self) -> Duration {
+        self.queued + if self.state == QueryState::Queued { self.since.elapsed() } else { Duration::ZERO }
+    }
+
+    /// An estimate, from 0 to 1. `None` if there is nothing to go by.
+    pub fn progress(&self) -> Option<f64> {
+        let running = match self.segments {
+            _ if self.file_bytes > 0 => self.counters.load.file_bytes as f64 / self.file_bytes as f64,
+            0 => self.counters.coordinators_progress.unwrap_or(0.0),
+            // A segment that is not counted may not have begun, or may have finished with its report still on the way.
+            _ => self.counters.segments_progress / self.counters.segments.len().max(1) as f64,
+        };
+        match self.state {
+            QueryState::Planning | QueryState::Queued => Some(0.0),
+            QueryState::Running => Some(running.min(0.99)),
+            QueryState::Finished => Some(1.0),
+            QueryState::Cancelled | QueryState::Failed => None,
+        }
+    }
+
+    /// Adds a site's progress, and says whether it did. It ignores a site that is already counted, and any other attempt.
+    pub fn add_progress(&mut self, site: Site, job: &JobProgress) -> bool {
+        let counters = &mut self.counters;
+        match site {
+            _ if job.query != self.id => return false,
+            Site::Segment(segment) if counters.segments.insert(segment.0.into()) => {
+                counters.segments_progress += job.done
+            }
+            Site::Coordinator if counters.coordinators_progress.is_none() => {
+                counters.coordinators_progress = Some(job.done)
+            }
+            _ => return false,
+        }
+        counters.memory_bytes = counters.memory_bytes.max(job.memory_bytes);
+        counters.spilled_bytes += job.spilled_bytes;
+        counters.load.file_bytes += job.load.file_bytes;
+        counters.load.rows += job.load.rows;
+        counters.load.rejected += job.load.rejected;
+        if !job.nodes.is_empty() {
+            self.change_stages(|stages| stages.add_metrics(site, &job.nodes));
+        }
+        true
+    }
+
+    fn change_stages(&mut self, change: impl FnOnce(&mut Stages)) {
+        if let Some(stages) = &mut self.stages {
+            change(Arc::make_mut(stages));
+        }
+    }
+
+    fn enter(&mut self, state: QueryState) {
+        assert!(!self.state.has_ended(), "a query that has ended cannot change its state");
+        self.elapsed = self.elapsed();
+        self.queued = self.queued();
+        self.state = state;
+        self.since = Instant::now();
+    }
+}
+
+impl QueryRecord {
+    pub fn new(id: QueryId, origin: QueryOrigin) -> Arc<QueryRecord> {
+        Arc::new(QueryRecord(Mutex::new(QueryStatus {
+            id,
+            origin,
+            arrived: SystemTime::now(),
+            state: QueryState::Planning,
+            error: None,
+            outline: Arc::default(),
+            stages: None,
+            segments: 0,
+            file_bytes: 0,
+            counters: Counters::default(),
+            since: Instant::now(),
+            elapsed: Duration::ZERO,
+            queued: Duration::ZERO,
+        })))
+    }
+
+    pub fn status(&self) -> QueryStatus {
+        self.0.lock().clone()
+    }
+
+    pub(crate) fn id(&self) -> QueryId {
+        self.0.lock().id
+    }
+
+    pub(crate) fn stages(&self) -> Arc<Stages> {
+        self.0.lock().stages.clone().expect("the query has been planned")
+    }
+
+    /// The query has been planned, and is about to wait for admission.
+    pub(crate) fn queue(&self, planned: &Planned, segments: usize) {
+        let outline = planner::outline(planned);
+        let stages = Stages::of(&planned.plan.root, planned.plan.grid, self.id().attempt);
+        let mut file_bytes = 0;
+        planned.plan.root.visit(&mut |node| {
+            if let Operator::SplitFiles { files, .. } | Operator::ReadParquet { files, .. } = &node.operator {
+                file_bytes += files.iter().map(|file| file.version.bytes).sum::<u64>();
+            }
+        });
+        let mut status = self.0.lock();
+        assert_eq!(status.state, QueryState::Planning);
+        status.outline = outline.into();
+        status.stages = Some(Arc::new(stages));
+        status.segments = segments;
+        status.file_bytes = file_bytes;
+        status.enter(QueryState::Queued);
+    }
+
+    /// The query has been admitted. Returns the id under which the sites are to run this attempt.
+    pub(crate) fn start(&self) -> QueryId {
+        let mut status = self.0.lock();
+        assert_eq!(status.state, QueryState::Queued);
+        status.change_stages(Stages::start_all);
+        status.enter(QueryState::Running);
+        status.id
+    }
+
+    /// The attempt has failed, and the query is to be planned and run again.
+    pub(crate) fn retry(&self, error: &SqlError) {
+        let mut status = self.0.lock();
+        let failed = status.id;
+        status.id.attempt += 1;
+        status.counters = Counters::default();
+        status.change_stages(Stages::restart_all);
+        status.enter(QueryState::Planning);
+        drop(status);
+        tracing::info!(query_id = failed.number(), attempt = failed.attempt + 1, %error, "running a statement again");
+    }
+
+    /// A site has finished its job in the attempt `query`. Its report may arrive after the query has ended.
+    pub(crate) fn add_report(&self, query: QueryId, site: Site, report: &JobReport) {
+        let nodes = report.metrics.clone();
+        let spilled_bytes = nodes.iter().map(|node| node.spilled_bytes).sum();
+        let progress = JobProgress { query, done: 1.0, memory_bytes: 0, spilled_bytes, load: report.load, nodes };
+        let mut status = self.0.lock();
+        if status.add_progress(site, &progress) {
+            status.change_stages(|stages| stages.finish_site(site));
+        }
+    }
+
+    /// Ends the query, and cuts its record down to a bounded size. A query without an outcome was cancelled.
+    pub(crate) fn end(&self, outcome: Option<Result<(), SqlState>>) -> QueryStatus {
+        let state = match outcome {
+            Some(Ok(())) => QueryState::Finished,
+            None | Some(Err(SqlState::QUERY_CANCELED)) => QueryState::Cancelled,
+            Some(Err(_)) => QueryState::Failed,
+        };
+        let mut status = self.0.lock();
+        status.error = outcome.and_then(Result::err);
+        status.enter(state);
+        let outline = status.outline.clone();
+        status.change_stages(|stages| {
+            stages.end_all(state == QueryState::Finished);
+            stages.truncate_to(&outline);
+        });
+        status.clone()
+    }
+}

@@ -1,0 +1,24 @@
+//! What the sessions, queries and processes of a cluster are doing now, and the means to stop a session.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | `sessions` | lists the open sessions, and limits their number |
+//! | `activity` | holds what one session says that it is doing |
+//! | `interrupt` | cancels, times out or terminates a session's statement |
+//! | `metrics` | asks the segments and coordinators about their memory, jobs and tables |
+//! | `status` | answers `ledgerline status` |
+//!
+//! Sessions write here and `dispatch` is read from here; neither is called back. The system views that show all this
+//! in SQL are in `session`, since they are bound and run as part of a statement.
+
+mod activity;
+mod interrupt;
+mod metrics;
+mod sessions;
+mod status;
+
+pub use activity::{Activity, CopyKind, CopyProgress, TransactionStatus, shown_text};
+pub use interrupt::{Guard, Handle};
+pub use metrics::{Monitor, Process, ProcessKind, TableSize};
+pub use sessions::SessionRegistry;
+pub use status::{GetLiveStatus, LiveStatus, serve_status};

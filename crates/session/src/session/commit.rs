@@ -1,0 +1,81 @@
+//! The ways in which a session's transaction ends: COMMIT, the end of a query string, ROLLBACK and an error.
+
+use model::catalog::CatalogChange;
+use model::{Result, SqlError, SqlState};
+use monitor::TransactionStatus as Status;
+
+use super::Session;
+use super::statements::Outcome;
+use crate::settings::Settings;
+use crate::system_views::pg_settings::Assignments;
+
+impl Session {
+    /// Ends a query string, or a run of protocol messages: commits its transaction unless BEGIN claimed it.
+    pub async fn sync(&mut self) -> Result<()> {
+        self.adopt_assignments().await?;
+        if self.transaction.as_ref().is_some_and(|transaction| !transaction.is_explicit) {
+            self.commit().await
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Rolls back after a failed statement, or marks the transaction block as failed if there is one.
+    pub fn fail(&mut self) {
+        self.assignments = Assignments::default();
+        match &mut self.transaction {
+            Some(transaction) if transaction.is_explicit => transaction.fail(),
+            _ => self.roll_back(),
+        }
+    }
+
+    /// The COMMIT statement.
+    pub(super) async fn commit_block(&mut self) -> Result<Outcome> {
+        match self.status() {
+            Status::Failed => {
+                self.roll_back();
+                return Ok(Outcome::Done("ROLLBACK".to_owned()));
+            }
+            Status::Idle => self.warn_no_transaction(),
+            Status::InTransaction => {}
+        }
+        self.commit().await.map(|()| Outcome::Done("COMMIT".to_owned()))
+    }
+
+    async fn commit(&mut self) -> Result<()> {
+        let Some(mut transaction) = self.transaction.take() else { return Ok(()) };
+        let is_temp_schema = |change: &CatalogChange| matches!(change, CatalogChange::CreateSchema { name, .. } if *name == self.temp_schema);
+        if transaction.work.catalog.iter().any(is_temp_schema) {
+            self.temp_tables_since = Some(transaction.leader.term());
+        }
+        let settings_before = transaction.settings_before.take();
+        let outcome = transaction.commit(&self.warehouse.dispatcher.statistics).await;
+        self.end_transaction(outcome.is_ok(), settings_before);
+        outcome
+    }
+
+    pub fn roll_back(&mut self) {
+        if let Some(transaction) = self.transaction.take() {
+            self.end_transaction(false, transaction.settings_before);
+        }
+    }
+
+    fn end_transaction(&mut self, committed: bool, settings_before: Option<Settings>) {
+        assert!(self.transaction.is_none(), "the transaction is still open");
+        if let Some(settings) = settings_before.filter(|_| !committed) {
+            self.settings = settings;
+        }
+        self.settings.end_transaction();
+        // A statement that was abandoned may still be running.
+        self.assignments = Assignments::default();
+        self.handle.set_writing(false);
+        self.handle.activity().transaction_start = None;
+        let this = self.transactions_ended;
+        self.cursors.retain(|_, cursor| cursor.held_since.is_some_and(|since| committed || since < this));
+        self.transactions_ended += 1;
+    }
+
+    pub(super) fn warn_no_transaction(&mut self) {
+        self.notices.push(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
+    }
+}

@@ -1,0 +1,277 @@
+//! The path from a query string to a statement that is bound, locked and has its snapshot.
+
+use std::sync::Arc;
+
+use dispatch::{Fields, ReadView, Rows};
+use memory::Reservation;
+use model::catalog::changed_meanwhile;
+use model::{Batch, LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
+use sql::{Bound, Parameters, Parsed, Statement};
+use system::{Asker, Registry, Snapshot};
+
+use super::environment::Environment;
+use super::statements::{Outcome, verb_name};
+use super::{ENTRY_BYTES, Prepared, Session};
+use crate::copy_in::CopySource;
+use crate::parsing::Script;
+use crate::system_views::pg_settings::{self, Assignment, StatementSettings};
+use crate::system_views::{LISTING, Live, MODULES, Watcher};
+use crate::transaction::Transaction;
+
+/// So much of a result is formatted for the client at a time.
+const FETCH_BYTES: usize = 64 << 10;
+
+impl Session {
+    pub async fn parse(&mut self, sql: &str) -> Result<Script> {
+        self.arm();
+        let text = monitor::shown_text(sql);
+        self.handle.activity().begin_statement(text);
+        let script = self.warehouse.parse_queue.parse(sql, &self.memory, self.guard()).await?;
+        self.script_memory = Arc::downgrade(&script.memory);
+        Ok(script)
+    }
+
+    /// The protocol's Parse. The unnamed statement is replaced without complaint.
+    pub async fn prepare(&mut self, name: &str, sql: &str, types: &[Type]) -> Result<()> {
+        self.prepared.remove("");
+        self.adopt_assignments().await?;
+        let mut script = self.parse(sql).await?;
+        if script.statements.len() > 1 {
+            return Err(SqlError::new(
+                SqlState::SYNTAX_ERROR,
+                "cannot insert multiple commands into a prepared statement",
+            ));
+        }
+        self.arm();
+        self.guard().run(self.prepare_parsed(name, script.statements.pop(), types)).await
+    }
+
+    pub(super) async fn prepare_parsed(&mut self, name: &str, statement: Option<Parsed>, types: &[Type]) -> Result<()> {
+        if self.prepared.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
+        }
+        let (parameter_types, fields) = match statement.as_ref().map(|parsed| (parsed, parsed.as_session_statement())) {
+            None => (types.to_vec(), None),
+            Some((_, Some(statement))) => (types.to_vec(), self.fields_of(&statement)),
+            Some((parsed, None)) => {
+                self.begin_statement(None).await?;
+                let view = self.view_for(parsed).await?;
+                let (bound, _memory) = self.bind(parsed, &view, Parameters::Types(types))?;
+                (bound.parameter_types, self.fields_of(&bound.statement))
+            }
+        };
+        let names = fields.iter().flatten().map(|field| field.name.len() + size_of_val(field));
+        let text = self.handle.activity().text.clone();
+        let description = self
+            .memory
+            .require(ENTRY_BYTES + name.len() + text.len() + size_of_val(&*parameter_types) + names.sum::<usize>())?;
+        let _memory = (self.script_memory.upgrade(), description);
+        self.prepared.insert(name.to_owned(), Arc::new(Prepared { statement, parameter_types, fields, text, _memory }));
+        Ok(())
+    }
+
+    /// Runs a statement, in a transaction of its own if none is open; [`Session::sync`] then commits that.
+    /// After an error from this or any other method, the caller calls [`Session::fail`].
+    pub async fn execute(
+        &mut self,
+        parsed: &Parsed,
+        parameters: &[(Value, Type)],
+        client: &mut impl CopySource,
+    ) -> Result<Outcome> {
+        self.adopt_assignments().await?;
+        self.arm();
+        self.handle.activity().copy = None;
+        let outcome = match parsed.as_session_statement() {
+            Some(Statement::Commit) => self.commit_block().await,
+            // A cancel that came late for the last statement must not leave the client in its transaction.
+            Some(Statement::Rollback) => self.execute_unguarded(parsed, parameters, client).await,
+            _ => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
+        };
+        self.bound_memory = None;
+        outcome
+    }
+
+    async fn execute_unguarded(
+        &mut self,
+        parsed: &Parsed,
+        parameters: &[(Value, Type)],
+        client: &mut impl CopySource,
+    ) -> Result<Outcome> {
+        let (mut statement, mut view) = self.resolve(parsed, parameters).await?;
+        if let Statement::Execute { name, arguments } = statement {
+            let prepared = self.prepared(&name)?;
+            let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
+            let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
+            (statement, view) = self.resolve(parsed, &arguments).await?;
+            let shape =
+                |fields: &Fields| fields.iter().map(|field| (field.name.clone(), field.ty.oid())).collect::<Vec<_>>();
+            if prepared.fields.as_ref().map(shape) != self.fields_of(&statement).as_ref().map(shape) {
+                return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"));
+            }
+        }
+        match view {
+            Some(view) => self.run_on_tables(statement, view, client).await,
+            None => self.run_on_session(statement).await,
+        }
+    }
+
+    /// The next rows of a result: at least one and at most `limit`, or `None` at its end.
+    pub async fn fetch(&self, rows: &mut Rows, limit: usize) -> Result<Option<Batch>> {
+        self.guard().run(rows.next_slice(limit, FETCH_BYTES)).await
+    }
+
+    /// Binds a statement and takes its locks. The snapshot that it runs on is taken once it holds them, so an
+    /// UPDATE that had to wait sees the work of the one that it waited for.
+    async fn resolve(
+        &mut self,
+        parsed: &Parsed,
+        parameters: &[(Value, Type)],
+    ) -> Result<(Statement, Option<ReadView>)> {
+        let session_statement = parsed.as_session_statement();
+        self.begin_statement(session_statement.as_ref()).await?;
+        if let Some(statement) = session_statement {
+            return Ok((statement, None));
+        }
+        let mut view = self.view_for(parsed).await?;
+        loop {
+            let (mut bound, memory) = self.bind(parsed, &view, Parameters::Values(parameters))?;
+            pg_settings::order_reads(&mut bound.statement)?;
+            if self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty() {
+                self.handle.activity().waits_for_lock = true;
+                self.lock(&bound.locks, &view).await?;
+                self.handle.activity().waits_for_lock = false;
+                let bound_in = std::mem::replace(&mut view, self.view_for(parsed).await?).catalog;
+                if bound_in != view.catalog {
+                    continue;
+                }
+            }
+            self.notices.extend(bound.notices);
+            self.bound_memory = Some(Arc::new(memory));
+            self.open_transaction().dropped_at_commit.extend(bound.dropped_at_commit);
+            return Ok((bound.statement, Some(view)));
+        }
+    }
+
+    async fn begin_statement(&mut self, statement: Option<&Statement>) -> Result<()> {
+        self.context = self.next_context();
+        if self.transaction.is_none() {
+            let leader = self.warehouse.leader().await?;
+            self.transaction = Some(Transaction::begin(leader, &self.settings, self.context.transaction_start));
+            self.handle.activity().transaction_start = Some(self.context.transaction_start);
+        }
+        if self.open_transaction().has_failed
+            && !matches!(statement, Some(Statement::Rollback | Statement::RollbackTo(_)))
+        {
+            let message = "current transaction is aborted, commands ignored until end of transaction block";
+            return Err(SqlError::new(SqlState::IN_FAILED_SQL_TRANSACTION, message));
+        }
+        Ok(())
+    }
+
+    async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
+        let view = self.open_transaction().view_for(statement).await?;
+        // A new leader drops the temporary tables of earlier terms. Were the session to go on, their names might find permanent tables.
+        let has_outlived_term = self.temp_tables_since.is_some_and(|term| term != view.leader.term());
+        if has_outlived_term && !view.catalog.has_schema(&self.temp_schema) {
+            let message = "terminating connection because its temporary tables were lost in a failover";
+            return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again."));
+        }
+        Ok(view)
+    }
+
+    fn bind(&self, parsed: &Parsed, view: &ReadView, parameters: Parameters) -> Result<(Bound, Reservation)> {
+        let transaction = self.transaction.as_ref().expect("a statement has begun");
+        self.memory.reservation().weigh(|| {
+            sql::bind(
+                parsed,
+                &Environment { session: self, transaction, view, context: self.context_at(view) },
+                parameters,
+            )
+        })
+    }
+
+    /// Whether the statement writes, having checked that it may.
+    fn check_writable(&mut self, statement: &Statement, view: &ReadView) -> Result<bool> {
+        let is_own = |table: ObjectId| view.catalog.get(table).is_some_and(|it| it.name().schema == self.temp_schema);
+        let verb = match statement {
+            // A read-only transaction may change the rows of its session's temporary tables.
+            Statement::Write(write) if write.changes.is_empty() && is_own(write.table.id) => return Ok(true),
+            Statement::Write(write) => verb_name(&write.verb),
+            Statement::Define { tag, .. } => tag,
+            Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
+            _ => return Ok(false),
+        };
+        if self.open_transaction().read_only {
+            let message = format!("cannot execute {verb} in a read-only transaction");
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        Ok(true)
+    }
+
+    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], view: &ReadView) -> Result<()> {
+        let patience = self.settings.timeout("lock_timeout").unwrap_or(std::time::Duration::MAX);
+        self.handle.set_writing(true);
+        let transaction = &*self.open_transaction();
+        let writer = transaction.writer();
+        writer.wait_out_drain().await;
+        for &(object, mode) in locks {
+            let timed_out = |_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
+            tokio::time::timeout(patience, writer.lock(object, mode)).await.map_err(timed_out)??;
+        }
+        // An old snapshot may show a definition that is gone, and rows written to it would break the new one's rules.
+        if transaction.has_fixed_snapshot() {
+            let then = view.snapshot.catalog();
+            let now = transaction.leader.snapshot().await?;
+            if locks.iter().any(|&(object, _)| then.get(object) != now.catalog().get(object)) {
+                return Err(changed_meanwhile());
+            }
+        }
+        Ok(())
+    }
+
+    fn coerce_arguments(
+        &self,
+        name: &str,
+        types: &[Type],
+        arguments: Vec<(Value, Type)>,
+    ) -> Result<Vec<(Value, Type)>> {
+        if types.len() != arguments.len() {
+            let message = format!("wrong number of parameters for prepared statement \"{name}\"");
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+        }
+        let coerce = |((value, from), &to)| {
+            let coerced = expr::coerce(expr::Expr::Literal(value, from), to, expr::Coercion::Assignment)?;
+            Ok((expr::evaluate_constant(&coerced, &self.context)?, coerced.ty()))
+        };
+        arguments.into_iter().zip(types).map(coerce).collect()
+    }
+
+    /// The context of a statement that runs on this view.
+    pub(super) fn context_at(&self, view: &ReadView) -> expr::Context {
+        let role = self.current_role();
+        let asker = Asker {
+            role,
+            database: self.database.clone(),
+            search_path: self.settings.search_path(&view.catalog.roles().name_of(role)),
+            temp_schema: self.temp_schema.clone(),
+            time_zone: self.settings.text("timezone").to_owned(),
+            segments: view.leader.segments(),
+        };
+        let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
+        let watcher = Watcher::new(self.warehouse.monitor.clone(), view.clone(), role, self.handle().pid);
+        let settings =
+            StatementSettings::new(self.settings.clone(), self.assignments.clone(), |name| self.show(name).ok());
+        let live = Live { settings, watcher };
+        expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
+    }
+
+    /// Carries out what `set_config` has asked for, in the open transaction.
+    pub(super) async fn adopt_assignments(&mut self) -> Result<()> {
+        let assignments = std::mem::take(&mut *self.assignments.lock());
+        for Assignment { name, value, is_local } in assignments {
+            self.set(&name, value.as_deref(), is_local).await?;
+        }
+        Ok(())
+    }
+}
