@@ -10,7 +10,8 @@ A list of faults is optional. Each is a line of JSON, with Unix times by the rec
 
 `until` is when it was undone. `spares_readers` says that it is a single failure and not on the leader's host, so that no
 reader may see an error, except those connected to a coordinator in `drops`. `limit` is the longest that reads or writes
-may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. With
+may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. If such a fault
+began as a single failure, `single_until` is when that ended, and the 60 seconds apply until then. With
 `"refuses": {"segment": 3, "from": 2.0, "to": 8.0}`, both copies of that segment were down for that time. Only a
 fault with `"fills_a_disk": true` explains a 53100.
 """
@@ -266,6 +267,9 @@ def check_outages(record, faults, verdict):
         limit = fault.get("limit", PROMISED_RECOVERY)
         since, limit = (fault["until"], PROMISED_RECOVERY) if limit is None else (fault["at"], limit)
         longest = [max([0, *(min(to, next_at) - max(last, since) for last, to in each)]) for each in gaps]
+        if "single_until" in fault:
+            first = [max([0, *(min(to, fault["single_until"]) - max(last, fault["at"]) for last, to in each)]) for each in gaps]
+            longest = list(map(max, longest, first))
         verdict.outages.append((fault, *longest))
         if max(longest) > limit:
             verdict.breach("service resumes in time", fault, f"it stopped for {max(longest):.1f} s, against {limit}")
