@@ -18,7 +18,7 @@ context with `pg_settings`, so moving them would have taken the settings along.
 
 **A handle, not a trait.** `LeaderHandle` is a struct whose methods are all that a session may ask of the leader. A trait with one
 implementation would have put boxed futures or a type parameter on every statement's path, and would have had to guess the shape of
-the remote protocol. It has 21 methods, which is more than I expected: eight are about membership.
+the remote protocol. It is not as small as one would like: it has 22 methods, eight of them about membership.
 
 **One report for each stage.** EXPLAIN ANALYZE and the live views used to sum the sites' metrics separately. Now both read the
 stage's report. While a query runs, its stages cover every node, since EXPLAIN needs them all. When it ends they are cut down to the

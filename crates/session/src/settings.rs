@@ -183,7 +183,10 @@ impl Settings {
     pub(crate) fn set_identity(&mut self, identity: Identity, local: bool) {
         match local {
             true => self.local_identity = Some(identity),
-            false => (self.identity, self.local_identity) = (identity, None),
+            false => {
+                self.identity = identity;
+                self.local_identity = None;
+            }
         }
     }
 

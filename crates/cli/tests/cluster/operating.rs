@@ -98,6 +98,38 @@ async fn queries_are_seen_to_queue_run_and_spill_and_are_logged_under_one_id() {
 }
 
 #[tokio::test]
+async fn a_querys_stages_are_shown_to_its_owner_as_they_run_and_end() {
+    let (cluster, admin) = books(3).await;
+    let stages = |text: &str| {
+        format!(
+            "SELECT DISTINCT s.attempt, s.state, s.sites, s.sites_finished FROM gp_stat_query_stages s
+             JOIN gp_stat_queries q USING (query_id) WHERE q.query = '{text}' AND s.stage > 0"
+        )
+    };
+    let explained = "EXPLAIN ANALYZE SELECT s, count(*) FROM t GROUP BY s";
+    admin.run(explained).await;
+    await_value(&admin, &stages(explained), "1|finished|3|3").await;
+
+    let anns = Analyst::start(&cluster, "ann", ENDLESS).await;
+    await_value(&admin, &stages(ENDLESS), "1|running|3|0").await;
+    let bob = log_in(&cluster, "bob").await;
+    assert_eq!(bob.value("SELECT count(*) FROM gp_stat_query_stages WHERE stage > 0").await, "0");
+    admin.run(&format!("SELECT pg_cancel_backend({})", anns.pid)).await;
+    await_value(&admin, &stages(ENDLESS), "1|aborted|3|0").await;
+}
+
+#[tokio::test]
+async fn explain_analyze_covers_a_plan_that_is_too_large_to_be_remembered_whole() {
+    let (_cluster, admin) = books(3).await;
+    let branches: Vec<_> = (1..=300).map(|n| format!("SELECT n FROM t WHERE n > {}", 29_000 + n)).collect();
+    let plan = admin.try_rows(&format!("EXPLAIN ANALYZE {}", branches.join(" UNION ALL "))).await.unwrap();
+    assert!(plan.iter().filter(|line| line.contains("actual rows=")).count() > 300, "{plan:#?}");
+    let remembered = "SELECT count(*) FROM gp_stat_query_nodes JOIN gp_stat_queries USING (query_id)
+        WHERE query LIKE 'EXPLAIN ANALYZE%'";
+    assert_eq!(admin.value(remembered).await, "256");
+}
+
+#[tokio::test]
 async fn progress_rises_as_a_scan_goes_on() {
     let (cluster, admin) = books(3).await;
     admin

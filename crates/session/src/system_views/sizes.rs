@@ -69,7 +69,8 @@ impl Watcher {
     }
 
     async fn tables(&self) -> Result<Vec<(&Table, TableSize)>> {
-        let (sizes, catalog) = (self.sizes().await?, &self.view.catalog);
+        let sizes = self.sizes().await?;
+        let catalog = &self.view.catalog;
         let reads_all_stats = catalog.roles().has_privileges_of(self.role, RoleId::READ_ALL_STATS);
         let may_see =
             |table: &&Table| reads_all_stats || catalog.privileges(self.role, table.id).contains(Privileges::SELECT);
