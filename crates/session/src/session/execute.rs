@@ -262,7 +262,7 @@ impl Session {
         let watcher = Watcher::new(self.warehouse.monitor.clone(), view.clone(), role, self.handle().pid);
         let settings =
             StatementSettings::new(self.settings.clone(), self.assignments.clone(), |name| self.show(name).ok());
-        let live = Live { settings, watcher };
+        let live = Live { settings, watcher, database: self.database.clone() };
         expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
     }
 

@@ -33,6 +33,7 @@ use self::sizes::SIZES;
 pub(crate) struct Live {
     pub settings: StatementSettings,
     pub watcher: Watcher,
+    pub database: String,
 }
 
 pub(crate) const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES];
