@@ -4,13 +4,14 @@ use arrow::array::ArrayRef;
 use model::Type::{Float4, Float8, Int2, Int4, Int8};
 use model::{Layout, Result, Type, Value};
 
-use super::{Overload, function, ok};
+use super::call::{Call, Row};
+use super::{Meaning, Overload, function, ok};
 use crate::Expr;
-use crate::cell::{Cell, out_of_range};
-use crate::eval::Datum;
-use crate::eval::call::{Call, Row};
-use crate::eval::vector::{map, values, zip};
+use crate::errors::out_of_range;
 use crate::numeric::division_by_zero;
+use crate::vector::Datum;
+use crate::vector::cell::Cell;
+use crate::vector::loops::{map, values, zip};
 
 /// Each operator, for each of the integer types.
 macro_rules! with_integer_operators {
@@ -19,8 +20,8 @@ macro_rules! with_integer_operators {
             function("+", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_add(r.int(1)))).kernel(add),
             function("-", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_sub(r.int(1)))).kernel(subtract),
             function("*", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_mul(r.int(1)))).kernel(multiply),
-            function("/", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_div(divisor(r)?))).kernel(divide).infallible_if(has_positive_divisor),
-            function("% mod", &[$ty, $ty], $ty, |r| ok(r.int(0).wrapping_rem(divisor(r)?))).kernel(remainder).infallible_if(has_positive_divisor),
+            function("/", &[$ty, $ty], $ty, |r| checked(r.int(0).checked_div(divisor(r)?))).kernel(divide).infallible_if(has_positive_divisor).means(Meaning::IntegerQuotient),
+            function("% mod", &[$ty, $ty], $ty, |r| ok(r.int(0).wrapping_rem(divisor(r)?))).kernel(remainder).infallible_if(has_positive_divisor).means(Meaning::Remainder),
             function("+", &[$ty], $ty, |r| ok(r.int(0))).infallible(),
             function("-", &[$ty], $ty, |r| checked(r.int(0).checked_neg())).kernel(|_, args| signed(args, false)),
             function("@ abs", &[$ty], $ty, |r| checked(r.int(0).checked_abs())).kernel(|_, args| signed(args, true)),
