@@ -29,17 +29,19 @@ const THE_STATEMENT: StatementNumber = StatementNumber(0);
 impl Leader {
     /// Merges this table's small and mostly deleted files now, rather than when the background job gets to it.
     pub async fn compact(self: &Arc<Self>, table: &Table) -> Result<()> {
-        let mut segments: BTreeSet<_> = (0..self.segments()).map(SegmentId).collect();
-        for _ in 0..MOST_ROUNDS {
-            if !segments.is_empty() {
-                segments = self.compact_once(table.id, &segments, true).await?;
+        for storage in table.storages() {
+            let mut segments = segments_of(table);
+            for _ in 0..MOST_ROUNDS {
+                if !segments.is_empty() {
+                    segments = self.compact_once(table.id, storage, &segments, true).await?;
+                }
             }
         }
         Ok(())
     }
 
     pub(crate) async fn compact_untidy_tables(self: &Arc<Self>) {
-        let mut running = HashMap::<StorageId, AbortOnDropHandle<()>>::new();
+        let mut running = HashMap::<ObjectId, AbortOnDropHandle<()>>::new();
         let mut last_started = StorageId::default();
         loop {
             tokio::time::sleep(INTERVAL).await;
@@ -48,12 +50,12 @@ impl Leader {
             let mut earlier = self.heartbeats.untidy(&applied.state);
             // Round robin, so that a few busy tables cannot keep the rest waiting.
             for (storage, segments) in earlier.split_off(&last_started.next()).into_iter().chain(earlier) {
-                let Some(table) = applied.state.catalog().tables().find(|table| table.storage == storage) else {
+                let Some(table) = applied.state.catalog().tables().find(|table| has_storage(table, storage)) else {
                     continue;
                 };
-                if running.len() < TABLES_AT_ONCE && !running.contains_key(&storage) {
-                    let task = tokio::spawn(self.clone().compact_in_background(table.clone(), segments));
-                    running.insert(storage, AbortOnDropHandle::new(task));
+                if running.len() < TABLES_AT_ONCE && !running.contains_key(&table.id) {
+                    let task = tokio::spawn(self.clone().compact_in_background(table.clone(), storage, segments));
+                    running.insert(table.id, AbortOnDropHandle::new(task));
                     last_started = storage;
                 }
             }
@@ -63,31 +65,46 @@ impl Leader {
     /// Segments do not know the catalog, so they cannot tell that their files hold a column that has been dropped.
     pub(crate) async fn reclaim_dropped_columns(self: &Arc<Self>) {
         let dropped = |table: &Table| usize::from(table.next_column.0) - 1 - table.columns.len();
-        let (everywhere, mut reclaimed) = ((0..self.segments()).map(SegmentId).collect(), HashMap::new());
+        let mut reclaimed = HashMap::new();
         loop {
             tokio::time::sleep(INTERVAL).await;
             let catalog = self.applied().state.catalog().clone();
             reclaimed.retain(|table, _| catalog.get(*table).is_some());
             for table in catalog.tables().filter(|table| dropped(table) > 0) {
-                if reclaimed.get(&table.id) != Some(&dropped(table))
-                    && self.compact_once(table.id, &everywhere, false).await.is_ok_and(|rewrote| rewrote.is_empty())
-                {
+                if reclaimed.get(&table.id) != Some(&dropped(table)) && self.compact_each_partition(table).await {
                     reclaimed.insert(table.id, dropped(table));
                 }
             }
         }
     }
 
-    async fn compact_in_background(self: Arc<Self>, table: Arc<Table>, segments: BTreeSet<SegmentId>) {
-        if let Err(error) = self.compact_once(table.id, &segments, false).await {
+    /// Returns whether none had anything left to rewrite.
+    async fn compact_each_partition(self: &Arc<Self>, table: &Table) -> bool {
+        let segments = segments_of(table);
+        let mut is_done = true;
+        for storage in table.storages() {
+            let rewritten = self.compact_once(table.id, storage, &segments, false).await;
+            is_done &= rewritten.is_ok_and(|rewritten| rewritten.is_empty());
+        }
+        is_done
+    }
+
+    async fn compact_in_background(
+        self: Arc<Self>,
+        table: Arc<Table>,
+        storage: StorageId,
+        segments: BTreeSet<SegmentId>,
+    ) {
+        if let Err(error) = self.compact_once(table.id, storage, &segments, false).await {
             tracing::info!("gave up a compaction of {}: {error}", table.name.name);
         }
     }
 
-    /// Returns the segments that rewrote something.
+    /// Compacts one partition, and returns the segments that rewrote something.
     async fn compact_once(
         self: &Arc<Self>,
         table: ObjectId,
+        storage: StorageId,
         segments: &BTreeSet<SegmentId>,
         thorough: bool,
     ) -> Result<BTreeSet<SegmentId>> {
@@ -95,11 +112,13 @@ impl Leader {
         transaction.wait_out_drain().await;
         self.while_in_office(self.compactions.acquire(transaction.id(), table, LockMode::Exclusive)).await?;
         let snapshot = self.snapshot().await?;
-        let Some(table) = snapshot.catalog().get(table).and_then(|relation| relation.as_table()) else {
+        let table = snapshot.catalog().get(table).and_then(|relation| relation.as_table());
+        let Some(table) = table.filter(|table| has_storage(table, storage)) else {
             return Ok(BTreeSet::new());
         };
-        let rewrites =
-            segments.iter().map(|segment| self.rewrite(*segment, table, &snapshot, transaction.id(), thorough));
+        let rewrites = segments
+            .iter()
+            .map(|segment| self.rewrite(*segment, table, storage, &snapshot, transaction.id(), thorough));
         let rewritten: BTreeSet<_> = try_join_all(rewrites).await?.into_iter().flatten().collect();
         if rewritten.is_empty() {
             return Ok(rewritten);
@@ -108,7 +127,7 @@ impl Leader {
         let locked = tokio::time::timeout(patience, transaction.lock(table.id, LockMode::Modify)).await;
         locked.map_err(|_| SqlError::interrupted("the table is being updated"))??;
         let writes = rewritten.iter().map(|segment| (*segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
-        transaction.commit(Changes { writes, storages: vec![table.storage], catalog: Vec::new() }).await?;
+        transaction.commit(Changes { writes, storages: vec![storage], catalog: Vec::new() }).await?;
         Ok(rewritten)
     }
 
@@ -117,16 +136,26 @@ impl Leader {
         &self,
         segment: SegmentId,
         table: &Arc<Table>,
+        storage: StorageId,
         snapshot: &Snapshot,
         txn: TxnId,
         thorough: bool,
     ) -> Result<Option<SegmentId>> {
         let route = self.route_for(txn, segment).await?;
         let own = OwnWrites { txn, current: THE_STATEMENT, earlier: RoaringBitmap::new() };
-        let call = Compact { table: table.clone(), stamp: snapshot.stamp(segment, &route, Some(own)), thorough };
+        let call =
+            Compact { table: table.clone(), storage, stamp: snapshot.stamp(segment, &route, Some(own)), thorough };
         tokio::select! {
             wrote = self.log.peers.network.call(&route.address, &call) => Ok(wrote?.then_some(segment)),
             () = self.route_lost(segment, &route) => Err(SqlError::interrupted(format!("segment {segment} lost its primary"))),
         }
     }
+}
+
+fn segments_of(table: &Table) -> BTreeSet<SegmentId> {
+    (0..table.segments).map(SegmentId).collect()
+}
+
+fn has_storage(table: &Table, storage: StorageId) -> bool {
+    table.storages().any(|own| own == storage)
 }

@@ -53,10 +53,7 @@ pub fn serve(peers: &Arc<Peers>) {
         let peers = shared.clone();
         async move {
             let config = &peers.config;
-            let exists = |place: &Place| {
-                usize::from(place.host.0) < config.hosts.len() && place.slot.0 < config.slots_per_host()
-            };
-            if !directives.iter().all(|(place, _)| exists(place)) {
+            if !directives.iter().all(|(place, _)| config.has_slot(place.host, place.slot)) {
                 return Err(SqlError::corrupted("a directive is addressed to a place that the cluster does not have"));
             }
             let mut calls = Vec::new();
@@ -117,7 +114,7 @@ impl Leader {
         let peers = &self.log.peers;
         loop {
             sleep(LOOK_EVERY).await;
-            if self.heartbeats.limps(peers.config.coordinator_host(peers.me))
+            if self.heartbeats.limps(self.layout().coordinator_host(peers.me))
                 && handovers.penalty.lock().is_over(handovers.started.elapsed())
                 && let Some(successor) = self.fit_standby().await
             {
@@ -132,7 +129,7 @@ impl Leader {
     async fn fit_standby(&self) -> Option<CoordinatorId> {
         let peers = &self.log.peers;
         for standby in peers.others() {
-            if !self.heartbeats.limps(peers.config.coordinator_host(standby))
+            if !self.heartbeats.limps(self.layout().coordinator_host(standby))
                 && let Some(outage) = self.outage_under(standby).await
                 && outage.unreadable <= self.outage().unreadable
             {

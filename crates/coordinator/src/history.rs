@@ -9,9 +9,8 @@ use std::fmt;
 use std::time::SystemTime;
 
 use imbl::Vector;
-use model::config::ClusterConfig;
 use model::{CommitNumber, CoordinatorId, HostId, SegmentId, Term};
-use protocol::{Member, Membership};
+use protocol::{Layout, Member, Membership};
 use serde::{Deserialize, Serialize};
 
 /// Losing a host of four segments, and having it back, takes about fifty.
@@ -64,9 +63,9 @@ impl fmt::Display for Fate {
 }
 
 impl Change {
-    pub fn host(self, config: &ClusterConfig) -> HostId {
+    pub fn host(self, layout: &Layout) -> HostId {
         match self {
-            Change::Elected(coordinator) => config.coordinator_host(coordinator),
+            Change::Elected(coordinator) => layout.coordinator_host(coordinator),
             Change::Copy { host, .. } => host,
         }
     }
@@ -75,8 +74,8 @@ impl Change {
         if let Change::Copy { fate, .. } = self { fate.to_string() } else { "elected".to_owned() }
     }
 
-    pub fn describe(self, config: &ClusterConfig) -> String {
-        let (host, kind) = (&config.host(self.host(config)).name, self.kind());
+    pub fn describe(self, layout: &Layout) -> String {
+        let (host, kind) = (&layout.host(self.host(layout)).name, self.kind());
         match self {
             Change::Elected(coordinator) => format!("coordinator {coordinator} on {host}: {kind}"),
             Change::Copy { segment, .. } => format!("segment {segment} on {host}: {kind}"),

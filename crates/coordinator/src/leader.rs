@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use model::catalog::Numbering;
 use model::{CoordinatorId, Epoch, Site, SqlError, SqlState, Term, TxnId};
-use protocol::{Command, CopyAhead};
+use protocol::{Command, CopyAhead, Layout, LayoutChange};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -63,7 +63,12 @@ impl Leader {
     ) {
         let nonce = rand::random_range(0..1 << TxnId::NONCE_BITS);
         // This entry also puts the election in the history.
-        let begun = log.propose(term, vec![Command::BeginTerm { term, nonce }]).await;
+        let mut commands = vec![Command::BeginTerm { term, nonce }];
+        // Every earlier entry has been applied, so no other founding can come between.
+        if !log.applied.borrow().state.layout().is_founded() {
+            commands.insert(0, Command::ChangeLayout(LayoutChange::Found(log.peers.config.as_ref().into())));
+        }
+        let begun = log.propose(term, commands).await;
         if !begun.is_some_and(|outcomes| outcomes.iter().all(Result::is_ok)) {
             return;
         }
@@ -107,8 +112,13 @@ impl Leader {
         self.deposed.cancelled().await;
     }
 
+    pub fn layout(&self) -> Arc<Layout> {
+        self.log.applied.borrow().state.layout().clone()
+    }
+
+    /// It never falls, so it is at least that of any table in a snapshot that was taken earlier.
     pub fn segments(&self) -> u16 {
-        self.log.peers.config.segments()
+        self.log.applied.borrow().state.layout().segment_count()
     }
 
     /// A number that the cluster has never used and never will again.
@@ -159,7 +169,7 @@ impl Leader {
         let unknown = self.heartbeats.copy_ahead();
         self.confirm().await?;
         Ok(unknown.map(|CopyAhead { segment, host, watermark }| {
-            let host = &self.log.peers.config.host(host).name;
+            let host = self.layout().host(host).name.clone();
             let problem = format!(
                 "the coordinators' log has lost commits: segment {segment} on {host} is ahead of it, at commit {} and transaction {}",
                 watermark.applied, watermark.txn

@@ -84,8 +84,8 @@ impl Leader {
         Ok(())
     }
 
-    pub(crate) fn address_of(&self, place: Place) -> Address {
-        self.log.peers.config.slot_address(place.host, place.slot)
+    pub fn address_of(&self, place: Place) -> Address {
+        self.layout().address_of(place, &self.log.peers.config)
     }
 
     /// `None` while a failover may be under way.

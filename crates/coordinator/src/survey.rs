@@ -170,11 +170,14 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     network.handle(move |CheckWatermark { shape, segment, host, watermark }| {
         let coordinator = asked.clone();
         async move {
-            let config = coordinator.config();
-            if shape != config.shape() || segment.0 >= config.segments() || usize::from(host.0) >= config.hosts.len() {
-                return Err(SqlError::corrupted("a watermark is of a copy that the cluster cannot have"));
+            let impossible = || SqlError::corrupted("a watermark is of a copy that the cluster cannot have");
+            if shape != coordinator.config().shape() {
+                return Err(impossible());
             }
             let leader = coordinator.leader_here().await;
+            if segment.0 >= leader.segments() || !leader.layout().has_host(host) {
+                return Err(impossible());
+            }
             leader.heartbeats.check_watermark(&leader.applied().state, segment, host, watermark);
             Ok(leader.confirm_and_check_log().await?.is_none())
         }

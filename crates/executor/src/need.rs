@@ -108,10 +108,12 @@ impl Sizer {
                 let legs = if self.grid.is_relayed(motion.senders, gang) { 2 } else { 1 };
                 (own, below) = (at_most(legs * 2 * self.motion_bytes), motion.senders);
             }
-            Operator::Insert { values, .. } => {
+            Operator::Insert { table, values, .. } => {
+                let open_files = table.partitioning.partitions.len().min(crate::write::MOST_OPEN_FILES);
                 let rows = self.bytes(&node.inputs[0], gang, 0);
                 own = MemoryNeed::exactly(
-                    rows.min(for_columns(values.len(), WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES)).max(OPERATOR_BYTES),
+                    rows.min(open_files * for_columns(values.len(), WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES))
+                        .max(OPERATOR_BYTES),
                 );
             }
             Operator::ReadParquet { copy, .. } => {

@@ -149,10 +149,10 @@ impl Run {
                 })
             }
             Operator::Delete { table, row_id } => {
-                write::delete(node, self.write_target(table.storage)?, *row_id, &setup, input(0)?)
+                write::delete(node, self.write_target()?, table, *row_id, &setup, input(0)?)
             }
             Operator::Insert { table, values, checks } => {
-                write::insert(node, self.write_target(table.storage)?, values, checks, &setup, input(0)?)
+                write::insert(node, self.write_target()?, table, values, checks, &setup, input(0)?)
             }
         }
     }
@@ -162,13 +162,9 @@ impl Run {
         self.prepared.lock().remove(&node.id).ok_or_else(missing)
     }
 
-    pub fn write_target(&self, storage: model::StorageId) -> Result<write::Target> {
-        Ok(write::Target {
-            tables: self.segment()?.1,
-            storage,
-            file_rows: self.tuning.file_rows,
-            wrote: self.wrote.clone(),
-        })
+    pub fn write_target(&self) -> Result<write::Target> {
+        let (segment, tables) = self.segment()?;
+        Ok(write::Target { tables, segment, file_rows: self.tuning.file_rows, wrote: self.wrote.clone() })
     }
 
     pub fn scan(&self, node: &Node, plan: &Scan) -> Result<Arc<columnar::Scan>> {
@@ -178,7 +174,7 @@ impl Run {
             plan.runtime_filters.iter().filter_map(|(id, key)| Some((key.clone(), ready.get(id)?.filter()))).collect()
         };
         columnar::Scan::new(ScanRequest {
-            files: tables.files(plan.table.storage)?,
+            files: tables.files_of_all(&plan.table.partitioning.storages().collect::<Vec<_>>())?,
             plan,
             output: &node.column_ids(),
             segment,

@@ -34,7 +34,7 @@ impl Rejects {
         let Some(policy) = &copy.rejects else { return Ok(None) };
         let open = |log: &RejectLog| {
             let columns = log.columns.iter().zip(RejectLog::COLUMNS).map(|(number, (_, ty))| (*number, ty)).collect();
-            run.write_target(log.storage).map(|target| Appender::new(target, columns, &run.meter(node).memory))
+            run.write_target().map(|target| Appender::new(target, log.storage, columns, &run.meter(node).memory))
         };
         Ok(Some(Self {
             limit: policy.limit,

@@ -9,12 +9,24 @@ use roaring::RoaringBitmap;
 
 /// One segment's tables, as one statement sees them. Its methods may use the disk but never the network.
 pub trait Tables: Send + Sync {
-    /// The same list each time, oldest first, without this statement's own writes. A row id is a position in this
-    /// list in its high 32 bits, and a row of that file in its low 32.
+    /// The same list each time, oldest first, without this statement's own writes.
     fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>>;
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>>;
     /// Deletes rows, by their file's position in [`Tables::files`].
     fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()>;
+
+    /// The files of a table's partitions, one partition after another. A row id is a position in this list in its high
+    /// 32 bits, and a row of that file in its low 32.
+    fn files_of_all(&self, storages: &[StorageId]) -> Result<Arc<[VisibleFile]>> {
+        if let [only] = storages {
+            return self.files(*only);
+        }
+        let mut files = Vec::new();
+        for storage in storages {
+            files.extend_from_slice(&self.files(*storage)?);
+        }
+        Ok(files.into())
+    }
 }
 
 /// A file that is dropped unfinished is removed.

@@ -1,24 +1,25 @@
 //! `Insert` and `Delete`, on the segment that holds the rows.
 //!
-//! A site's workers share one open file, and one set of deleted rows. So a small write makes one file, a load holds
+//! A site's workers share one open file for each partition, and one set of deleted rows. So a small write makes one file, a load holds
 //! one row group, and rows are stored in about the order in which they came, which is what lets scans skip them.
 //!
 //! Invariant: the last worker's stream does not end until the change has been handed to [`Tables`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use arrow::array::AsArray;
+use arrow::array::{AsArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Int64Type;
 use columnar::FileWriter;
 use expr::{Column, Evaluator};
 use futures::TryStreamExt;
 use memory::{Account, Reservation};
-use model::{Batch, ColumnNumber, Result, SqlError, StorageId, Type};
+use model::catalog::PartitionIndex;
+use model::{Batch, ColumnNumber, Result, SegmentId, SqlError, SqlState, StorageId, Type};
 use plan::logical::Check;
-use plan::physical::Node;
+use plan::physical::{Node, TableRef};
 use roaring::RoaringBitmap;
 
 use crate::operator::Setup;
@@ -26,9 +27,13 @@ use crate::rowwise::{keep, position, positions};
 use crate::stream::{self, Rows};
 use crate::{NewFile, Tables};
 
+/// How many partitions an insert writes to at once. Each open file holds a row group in memory.
+pub const MOST_OPEN_FILES: usize = 4;
+
+#[derive(Clone)]
 pub struct Target {
     pub tables: Arc<dyn Tables>,
-    pub storage: StorageId,
+    pub segment: SegmentId,
     pub file_rows: u32,
     pub wrote: Arc<AtomicBool>,
 }
@@ -65,6 +70,7 @@ fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<
 pub fn insert(
     node: &Node,
     target: Target,
+    table: &TableRef,
     values: &[(ColumnNumber, Column)],
     checks: &[Check],
     setup: &Setup,
@@ -77,7 +83,7 @@ pub fn insert(
     let insertion = Insertion {
         checks: checks.iter().map(compile).collect::<Result<_>>()?,
         values: values.iter().map(|(_, column)| position(column.id, &available)).collect::<Result<_>>()?,
-        appender: Appender::new(target, columns, &setup.memory),
+        writer: TableWriter::new(target, table, columns, &setup.memory)?,
     };
     run_change(node, insertion, input)
 }
@@ -85,7 +91,7 @@ pub fn insert(
 struct Insertion {
     checks: Vec<(Evaluator, SqlError)>,
     values: Vec<usize>,
-    appender: Appender,
+    writer: TableWriter,
 }
 
 impl Change for Insertion {
@@ -95,32 +101,108 @@ impl Change for Insertion {
                 return Err(error.clone());
             }
         }
-        self.appender.write(&batch.project(&self.values)).map(|()| batch)
+        self.writer.write(&batch.project(&self.values)).map(|()| batch)
     }
 
     fn finish(&mut self) -> Result<()> {
-        self.appender.finish()
+        self.writer.finish()
     }
 }
 
-/// Adds rows to a table, in as many files as they fill.
+/// Adds each row to its partition.
+struct TableWriter {
+    target: Target,
+    table: TableRef,
+    index: PartitionIndex,
+    /// The positions of the partition key among `columns`.
+    key: Vec<usize>,
+    columns: Vec<(ColumnNumber, Type)>,
+    memory: Account,
+    /// With the one that was written last at the back.
+    open: VecDeque<Appender>,
+}
+
+impl TableWriter {
+    fn new(target: Target, table: &TableRef, columns: Vec<(ColumnNumber, Type)>, memory: &Account) -> Result<Self> {
+        let position = |key: &ColumnNumber| columns.iter().position(|(number, _)| number == key);
+        let key = table.partitioning.key.iter().map(position).collect::<Option<_>>();
+        Ok(Self {
+            target,
+            table: table.clone(),
+            index: PartitionIndex::new(&table.partitioning)?,
+            key: key.ok_or_else(|| SqlError::internal("a partition key is not among the columns"))?,
+            columns,
+            memory: memory.clone(),
+            open: VecDeque::new(),
+        })
+    }
+
+    fn write(&mut self, batch: &Batch) -> Result<()> {
+        if self.target.segment.0 >= self.table.segments {
+            // A broadcast also reaches the segments that keep no copy. Any other row would be lost here.
+            if self.table.is_replicated || batch.rows() == 0 {
+                return Ok(());
+            }
+            return Err(SqlError::internal("a row was sent to a segment that its table does not lie on"));
+        }
+        if let Some(storage) = self.table.partitioning.only_storage() {
+            return self.appender(storage)?.write(batch);
+        }
+        let keys = batch.project(&self.key).flatten()?;
+        let mut rows_by_partition = BTreeMap::<usize, Vec<u32>>::new();
+        for row in 0..keys.rows() {
+            let partition = self.index.find(&keys.row(row)).ok_or_else(|| self.no_partition())?;
+            rows_by_partition.entry(partition).or_default().push(row as u32);
+        }
+        for (partition, rows) in rows_by_partition {
+            let storage = self.table.partitioning.partitions[partition].storage;
+            self.appender(storage)?.write(&batch.take(&UInt32Array::from(rows))?)?;
+        }
+        Ok(())
+    }
+
+    /// If too many files are open, it finishes the one that has waited longest for a row.
+    fn appender(&mut self, storage: StorageId) -> Result<&mut Appender> {
+        let position = self.open.iter().position(|appender| appender.storage == storage);
+        let appender = position
+            .and_then(|position| self.open.remove(position))
+            .unwrap_or_else(|| Appender::new(self.target.clone(), storage, self.columns.clone(), &self.memory));
+        if self.open.len() == MOST_OPEN_FILES {
+            self.open.pop_front().map_or(Ok(()), |mut oldest| oldest.finish())?;
+        }
+        self.open.push_back(appender);
+        Ok(self.open.back_mut().expect("one was just added"))
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        self.open.iter_mut().try_for_each(Appender::finish)
+    }
+
+    fn no_partition(&self) -> SqlError {
+        let message = format!("no partition of relation \"{}\" found for row", self.table.name);
+        SqlError::new(SqlState::CHECK_VIOLATION, message)
+    }
+}
+
+/// Adds rows to one storage, in as many files as they fill.
 pub struct Appender {
     target: Target,
+    storage: StorageId,
     columns: Vec<(ColumnNumber, Type)>,
     memory: Account,
     file: Option<FileWriter<Box<dyn NewFile>>>,
 }
 
 impl Appender {
-    pub fn new(target: Target, columns: Vec<(ColumnNumber, Type)>, memory: &Account) -> Self {
-        Self { target, columns, memory: memory.clone(), file: None }
+    pub fn new(target: Target, storage: StorageId, columns: Vec<(ColumnNumber, Type)>, memory: &Account) -> Self {
+        Self { target, storage, columns, memory: memory.clone(), file: None }
     }
 
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
             None => {
-                let new = self.target.tables.create_file(self.target.storage)?;
+                let new = self.target.tables.create_file(self.storage)?;
                 self.file.insert(FileWriter::new(new, &self.columns, &self.memory)?.full_at(self.target.file_rows))
             }
         };
@@ -136,16 +218,26 @@ impl Appender {
     }
 }
 
-pub fn delete(node: &Node, target: Target, row_id: Column, setup: &Setup, input: Vec<Rows>) -> Result<Vec<Rows>> {
+pub fn delete(
+    node: &Node,
+    target: Target,
+    table: &TableRef,
+    row_id: Column,
+    setup: &Setup,
+    input: Vec<Rows>,
+) -> Result<Vec<Rows>> {
     let row_id = position(row_id.id, &node.inputs[0].column_ids())?;
-    let deletion = Deletion { target, row_id, deleted: BTreeMap::new(), held: setup.memory.reservation() };
+    let storages = table.partitioning.storages().collect();
+    let deletion = Deletion { target, storages, row_id, deleted: BTreeMap::new(), held: setup.memory.reservation() };
     run_change(node, deletion, input)
 }
 
 /// Holds at most two bytes for each deleted row, and at most one bit for each row of the table.
 struct Deletion {
     target: Target,
+    storages: Vec<StorageId>,
     row_id: usize,
+    /// By the position of their file in [`Tables::files_of_all`].
     deleted: BTreeMap<u32, RoaringBitmap>,
     held: Reservation,
 }
@@ -165,6 +257,21 @@ impl Change for Deletion {
             return Ok(());
         }
         self.target.wrote.store(true, Relaxed);
-        self.target.tables.delete(self.target.storage, std::mem::take(&mut self.deleted))
+        let tables = &self.target.tables;
+        let mut deleted = std::mem::take(&mut self.deleted);
+        if let [only] = self.storages[..] {
+            return tables.delete(only, deleted);
+        }
+        let mut first_file = 0;
+        for &storage in &self.storages {
+            let end = first_file + tables.files(storage)?.len() as u32;
+            let later = deleted.split_off(&end);
+            let here = std::mem::replace(&mut deleted, later);
+            if !here.is_empty() {
+                tables.delete(storage, here.into_iter().map(|(file, rows)| (file - first_file, rows)).collect())?;
+            }
+            first_file = end;
+        }
+        if deleted.is_empty() { Ok(()) } else { Err(SqlError::internal("a row id names a file of no partition")) }
     }
 }

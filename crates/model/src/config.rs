@@ -22,7 +22,11 @@
 //! | 8        | the host process                                                       |
 //! | 9 and up | one [`Slot`] for each segment copy that the host may be given          |
 //!
-//! Invariant: every address is a function of this file alone, so no process has to discover another.
+//! The file says how to found the cluster and how to find it. Once it is founded, its hosts, the homes of its segments
+//! and the hosts of its coordinators are state in the coordinators' log.
+//!
+//! Invariant: the address of every host that it names is a function of this file alone, so no process has to discover
+//! another.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -92,8 +96,9 @@ pub struct HostConfig {
     pub load_folder: Option<PathBuf>,
 }
 
-/// A digest of the settings that decide where data lies. Addresses, ports and memory may differ between machines and
-/// between starts, but this may not.
+/// A digest of the settings that give processes their identities, which they need before they can read the log: a host
+/// or a coordinator is its position in the file, and `segments_per_host` gives its slots. Addresses, ports and memory
+/// may differ between machines and between starts, but this may not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape(u64);
 
@@ -287,6 +292,10 @@ impl ClusterConfig {
         FIRST_SLOT_OFFSET + self.slots_per_host()
     }
 
+    pub fn has_slot(&self, host: HostId, slot: Slot) -> bool {
+        usize::from(host.0) < self.hosts.len() && slot.0 < self.slots_per_host()
+    }
+
     /// Where the segment copy in this slot listens.
     pub fn slot_address(&self, host: HostId, slot: Slot) -> Address {
         assert!(slot.0 < self.slots_per_host(), "host {host} has no slot {slot}");
@@ -366,9 +375,23 @@ impl ClusterConfig {
 
     fn address(&self, host: HostId, offset: u16) -> Address {
         let HostConfig { address, port, .. } = self.host(host);
-        let is_ipv6 = address.contains(':');
-        if is_ipv6 { format!("[{address}]:{}", port + offset) } else { format!("{address}:{}", port + offset) }
+        with_port(address, port + offset)
     }
+}
+
+/// Where the segment copy in a slot listens, on a host whose first port is `port`.
+pub fn slot_address(address: &str, port: u16, slot: Slot) -> Address {
+    with_port(address, port + FIRST_SLOT_OFFSET + slot.0)
+}
+
+/// Whether a host with so many slots has room for its ports, if they begin at `port`.
+pub fn has_ports_for(port: u16, slots: u16) -> bool {
+    u32::from(port) + u32::from(FIRST_SLOT_OFFSET) + u32::from(slots) <= 1 << u16::BITS
+}
+
+fn with_port(address: &str, port: u16) -> Address {
+    let is_ipv6 = address.contains(':');
+    if is_ipv6 { format!("[{address}]:{port}") } else { format!("{address}:{port}") }
 }
 
 fn default_segment_memory() -> ByteSize {

@@ -70,7 +70,7 @@ id! {
     RoleId(u32)
 }
 id! {
-    /// A table's rows. TRUNCATE gives the table new storage, so older snapshots keep reading the old one.
+    /// A partition's rows. TRUNCATE gives the partition new storage, so older snapshots keep reading the old one.
     StorageId(u64)
 }
 id! {

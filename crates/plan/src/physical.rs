@@ -6,6 +6,7 @@
 
 use expr::system::Allowed;
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
+use model::catalog::Partitioning;
 use model::{ColumnNumber, MotionId, SegmentId, Site, StorageId};
 use serde::{Deserialize, Serialize};
 
@@ -136,7 +137,22 @@ pub enum Operator {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TableRef {
     pub name: String,
-    pub storage: StorageId,
+    pub partitioning: Partitioning,
+    /// It lies on the first so many segments. The others have none of its rows, and take none.
+    pub segments: u16,
+    pub is_replicated: bool,
+}
+
+impl TableRef {
+    /// An ordinary table on every segment.
+    pub fn ordinary(name: &str, storage: StorageId) -> Self {
+        Self {
+            name: name.to_owned(),
+            partitioning: Partitioning::single(storage),
+            segments: u16::MAX,
+            is_replicated: false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -272,6 +288,12 @@ pub enum Routing {
     Deal,
     /// To the segment that this `Int4` column names.
     Explicit(Column),
+    /// To the first `segments` alone, for a table that lies on only those: by the hash of the keys, or evenly if there
+    /// are none. The other segments receive no rows.
+    Narrow {
+        keys: Vec<Expr>,
+        segments: u16,
+    },
 }
 
 /// What a redistribution for a join does with keys too common to give to one segment. Keys are known here by their

@@ -160,6 +160,13 @@ impl Writer<'_> {
                 };
                 vec![("Hash Key", self.list(keys)), ("Hot Keys", hot)]
             }
+            Routing::Narrow { keys, segments } => {
+                let key = match keys.is_empty() {
+                    true => "none, dealt evenly".to_owned(),
+                    false => keys.iter().map(|key| self.sql(key)).join(", "),
+                };
+                vec![("Hash Key", key), ("Segments", format!("the first {segments}"))]
+            }
             Routing::Deal => vec![("Hash Key", "none, dealt evenly".to_owned())],
             Routing::Broadcast | Routing::Explicit(_) => Vec::new(),
         }
@@ -251,7 +258,7 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
             let name = match motion.routing {
                 Routing::Gather { .. } => "Gather",
                 Routing::Broadcast => "Broadcast",
-                Routing::Redistribute { .. } | Routing::Deal => "Redistribute",
+                Routing::Redistribute { .. } | Routing::Deal | Routing::Narrow { .. } => "Redistribute",
                 Routing::Explicit(_) => "Explicit Redistribute",
             };
             let [senders, receivers] = [motion.senders, gang].map(|gang| grid.size(gang));

@@ -33,9 +33,10 @@ mod validate;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use model::catalog::{Distribution, Table};
 use model::statistics::TableStatistics;
-use model::{Result, RuleSet, Rules, SegmentId, StorageId};
-use plan::logical::Query;
+use model::{ObjectId, Result, RuleSet, Rules, SegmentId};
+use plan::logical::{Logical, Query};
 use plan::physical::Plan;
 use plan::{Columns, Grid};
 
@@ -43,12 +44,14 @@ pub use decorrelate::may_fail_needlessly;
 pub use explain::explain;
 pub use outline::{OutlineNode, outline};
 
+#[derive(Clone, Copy)]
 pub struct Environment<'a> {
     pub segments: u16,
     /// A segment that is up. Work that any one segment could do, such as reading a replicated table, goes there.
+    /// It should be among the first [`segments_with_every_copy`], or the planner takes another, which may be down.
     pub any_segment: SegmentId,
     /// A table that is missing here is taken to be small.
-    pub statistics: &'a HashMap<StorageId, Arc<TableStatistics>>,
+    pub statistics: &'a HashMap<ObjectId, Arc<TableStatistics>>,
     pub context: &'a expr::Context,
     pub options: Options,
 }
@@ -56,6 +59,11 @@ pub struct Environment<'a> {
 impl Environment<'_> {
     fn rules(&self) -> &Rules {
         &self.context.rules
+    }
+
+    /// The number of segments that a table lies on, if it is *narrow*: if the cluster has more.
+    fn narrow_segments(&self, table: &Table) -> Option<u16> {
+        Some(table.segments).filter(|segments| *segments < self.segments)
     }
 
     fn grid(&self) -> Grid {
@@ -84,7 +92,22 @@ pub struct Planned {
     pub fired: RuleSet,
 }
 
+/// How many of the cluster's first segments have a copy of each replicated table that a plan reads.
+pub fn segments_with_every_copy(plan: &Logical, cluster_segments: u16) -> u16 {
+    let mut segments = cluster_segments;
+    plan.visit(&mut |node| {
+        if let Logical::Scan(scan) = node
+            && scan.table.distribution == Distribution::Replicated
+        {
+            segments = segments.min(scan.table.segments);
+        }
+    });
+    segments
+}
+
 pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
+    let any_segment = environment.any_segment.0 % segments_with_every_copy(&query.root, environment.segments);
+    let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
     let Query { root, outputs, mut columns } = query;
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);

@@ -52,7 +52,8 @@ impl Terms {
 pub enum Sites {
     /// Made of constants, so that any site can compute all the rows.
     Anywhere,
-    /// Every segment has all the rows, and the same ones.
+    /// Every segment has all the rows, and the same ones. The one exception is the rows to delete from a narrow
+    /// replicated table, which are right only on the segments that have it; see `place::write`.
     Replicated,
     Coordinator,
     One(SegmentId),
@@ -99,11 +100,13 @@ pub struct Locus {
     pub sites: Sites,
     /// If there are any, each row is on the segment that they hash to. Rows that are spread without keys are *strewn*.
     keys: ArrayVec<[Equals; MAX_KEYS]>,
+    /// If the keys hash over fewer segments than the cluster has, how many. A redistribution does not meet such rows.
+    narrow_segments: Option<u16>,
 }
 
 impl From<Sites> for Locus {
     fn from(sites: Sites) -> Self {
-        Self { sites, keys: ArrayVec::new() }
+        Self { sites, keys: ArrayVec::new(), narrow_segments: None }
     }
 }
 
@@ -112,7 +115,17 @@ impl Locus {
         if terms.len() > MAX_KEYS {
             return sites.into();
         }
-        Self { sites, keys: terms.map(|term| Equals::from_iter([term])).collect() }
+        Self { sites, keys: terms.map(|term| Equals::from_iter([term])).collect(), narrow_segments: None }
+    }
+
+    /// The same keys, hashed over so many segments, or with `None` over all.
+    #[must_use]
+    pub fn over(self, narrow_segments: Option<u16>) -> Self {
+        Self { narrow_segments: narrow_segments.filter(|_| !self.keys.is_empty()), ..self }
+    }
+
+    pub fn narrow_segments(&self) -> Option<u16> {
+        self.narrow_segments
     }
 
     pub fn is_strewn(&self) -> bool {
@@ -172,7 +185,7 @@ impl Locus {
     /// What is true of these rows and those together.
     #[must_use]
     pub fn shared_with(&self, other: &Locus) -> Self {
-        if self.keys.len() != other.keys.len() {
+        if self.keys.len() != other.keys.len() || self.narrow_segments != other.narrow_segments {
             return self.sites.into();
         }
         let both =
@@ -182,6 +195,6 @@ impl Locus {
 
     fn with_keys(&self, keys: impl Iterator<Item = Equals>) -> Self {
         let keys: ArrayVec<[Equals; MAX_KEYS]> = keys.collect();
-        if keys.iter().any(|equals| equals.is_empty()) { self.sites.into() } else { Self { sites: self.sites, keys } }
+        if keys.iter().any(|equals| equals.is_empty()) { self.sites.into() } else { Self { keys, ..*self } }
     }
 }

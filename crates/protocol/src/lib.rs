@@ -14,24 +14,26 @@
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod layout;
 mod lineage;
 mod membership;
 mod messages;
 mod outage;
 mod outcomes;
-mod placement;
+mod probes;
 mod replica;
 mod state;
 mod watch;
 mod write_gate;
 
+pub use layout::{Host, Layout};
 pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place};
 pub use messages::{Compact, Declined, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
 pub use outage::Outage;
 pub use outcomes::TxnStatus;
-pub use placement::Layout;
+pub use probes::{ProbePlan, ProbeTarget};
 pub use replica::{Ledger, Preparation, Readiness, Replica};
-pub use state::{ClusterState, Command, CommitRecord, Rejection};
+pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
 pub use watch::{HEARTBEAT, PROBE_SILENCE, Penalty, Watch};
 pub use write_gate::WriteGate;

@@ -9,7 +9,7 @@ use model::{CommitNumber, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Ter
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Membership, TermRecord, Watermark};
+use crate::{Incarnation, Membership, ProbePlan, TermRecord, Watermark};
 
 /// The heartbeat: everything that the log says about one segment.
 ///
@@ -31,6 +31,8 @@ pub struct Directive {
     pub horizon: CommitNumber,
     /// Sent only to a copy that may still hold a dropped table.
     pub live_storages: Option<LiveStorages>,
+    /// Sent only to a copy whose last report was of another layout.
+    pub probes: Option<ProbePlan>,
 }
 
 impl Directive {
@@ -99,9 +101,11 @@ pub struct Report {
     pub slowest_flush: Option<Duration>,
     /// How long commits have been waiting for a mirror that makes no progress.
     pub mirror_stall: Duration,
+    /// That of the [`ProbePlan`] that it follows, or 0 if it has none yet.
+    pub layout_version: u64,
     /// The hosts that it probes, and that have not answered for [`PROBE_SILENCE`](crate::PROBE_SILENCE).
     pub unreachable: Vec<HostId>,
-    /// How well it can send to those of them that are its host's [neighbours](crate::Layout::are_neighbours).
+    /// How well it can send to those of them that are its host's [neighbours](crate::ProbeTarget::parcel_interval).
     pub links: Vec<(HostId, Pace)>,
     /// Whether its host is sending and receiving more than a slow network could.
     pub is_network_busy: bool,
@@ -151,6 +155,8 @@ impl Call for Prepare {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Compact {
     pub table: Arc<Table>,
+    /// That of the partition to compact. Rows never move between partitions.
+    pub storage: StorageId,
     pub stamp: SegmentStamp,
     /// Whether to take whatever can be improved, as VACUUM does, rather than only what repays the work.
     pub thorough: bool,

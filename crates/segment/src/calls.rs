@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 /// The statistics of one segment's slice of a table, merged with those of as many of the `onward` ones as answer soon.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Describe {
-    pub storage: StorageId,
+    /// Those of all its partitions.
+    pub storages: Vec<StorageId>,
     pub stamp: SegmentStamp,
     pub onward: Vec<(Address, SegmentStamp)>,
 }
@@ -57,7 +58,7 @@ impl Call for ListFiles {
     const LANE: Lane = Lane::Queries;
 }
 
-/// The sizes of one segment's slices of these tables, in the same order.
+/// The sizes of one segment's slices of these partitions, in the same order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Measure {
     pub storages: Vec<StorageId>,
@@ -71,6 +72,18 @@ pub struct SliceSize {
     pub deleted_rows: u64,
     pub bytes: u64,
     pub files: u64,
+}
+
+impl SliceSize {
+    #[must_use]
+    pub fn plus(self, other: SliceSize) -> SliceSize {
+        SliceSize {
+            rows: self.rows + other.rows,
+            deleted_rows: self.deleted_rows + other.deleted_rows,
+            bytes: self.bytes + other.bytes,
+            files: self.files + other.files,
+        }
+    }
 }
 
 impl Call for Measure {

@@ -21,18 +21,18 @@ use crate::statements::SegmentTables;
 static TURN: Semaphore = Semaphore::const_new(1);
 
 pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) -> Result<bool> {
-    let Compact { table, stamp, thorough } = call;
+    let Compact { table, storage, stamp, thorough } = call;
     let turn = TURN.acquire().await;
     let tables = SegmentTables::at(&server, stamp).await?;
     let numbers: Vec<_> = table.columns.iter().map(|column| column.number).collect();
-    let Some(files) = tables.statement.begin_compaction(table.storage, &numbers, thorough)? else { return Ok(false) };
+    let Some(files) = tables.statement.begin_compaction(storage, &numbers, thorough)? else { return Ok(false) };
     let cancelled = CancellationToken::new();
     let _cancel_if_dropped = cancelled.clone().drop_guard();
     blocking(move || {
         let (_turn, memory) = (turn, broker.account(0, false));
         let columns: Vec<_> = table.columns.iter().map(|column| (column.number, column.ty)).collect();
         let rows = columnar::live_rows(files, &table.columns, &memory)?;
-        write_anew(rows, &tables, table.storage, &columns, &memory, &cancelled)?;
+        write_anew(rows, &tables, storage, &columns, &memory, &cancelled)?;
         tables.statement.finish()
     })
     .await

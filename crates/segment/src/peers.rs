@@ -108,6 +108,9 @@ impl Peers {
     }
 
     pub async fn call<C: Call>(&self, place: Place, call: &C) -> Result<C::Reply, CallError> {
+        if !self.config.has_slot(place.host, place.slot) {
+            return Err(CallError::Lost(format!("this host's configuration file has no address for {place:?}")));
+        }
         self.network.call(&self.config.slot_address(place.host, place.slot), call).await
     }
 

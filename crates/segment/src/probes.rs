@@ -1,7 +1,7 @@
 //! Checks that this host can reach the others, and how fast.
 //!
 //! The leader's heartbeats show only who can reach the leader. Each pair of hosts is therefore tried by one pair of
-//! copies ([`protocol::Layout::probed_by`]), and each copy reports the hosts that have stopped answering it.
+//! copies, which the leader names in a [`ProbePlan`], and each copy reports the hosts that have stopped answering it.
 //!
 //! A probe is so small that it gets through a link that is of no use for rows. So neighbours also send each other a
 //! [`Parcel`] now and then, on another connection.
@@ -9,8 +9,8 @@
 //! Invariant: a link is called slow only when probes keep overtaking its parcels. A process that is paused or starved
 //! holds up both alike.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,17 +18,14 @@ use futures::future::join_all;
 use model::HostId;
 use model::call::{Call, Lane};
 use parking_lot::Mutex;
-use protocol::{HEARTBEAT, Layout, PROBE_SILENCE, Pace, Place};
+use protocol::{HEARTBEAT, PROBE_SILENCE, Pace, ProbePlan, ProbeTarget};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::peers::Peers;
 
 const PARCEL_BYTES: usize = 256 << 10;
-const PARCEL_EVERY: Duration = Duration::from_secs(2);
-/// Larger clusters send them less often, by up to the second factor, so that they stay cheap when idle.
-const HOSTS_AT_FULL_RATE: u16 = 8;
-const MOST_PARCEL_SLOWDOWN: u16 = 5;
 /// Above 14 Mbit/s.
 const QUICK_PARCEL: Duration = Duration::from_millis(150);
 /// Below 3 Mbit/s.
@@ -54,12 +51,17 @@ impl Call for Parcel {
 }
 
 /// The places that this copy probes.
-pub struct Probes(BTreeMap<Place, Probed>);
+#[derive(Default)]
+pub struct Probes(watch::Sender<Links>);
+
+#[derive(Clone, Default)]
+struct Links {
+    layout_version: u64,
+    probed: Vec<Arc<Probed>>,
+}
 
 struct Probed {
-    interval: Duration,
-    is_neighbour: bool,
-    parcel_interval: Duration,
+    target: ProbeTarget,
     answered: Mutex<Instant>,
     parcels: Mutex<Parcels>,
 }
@@ -85,42 +87,58 @@ impl Parcels {
 }
 
 impl Probes {
-    pub fn of(here: Place, layout: Layout) -> Probes {
-        let slowdown = layout.hosts.div_ceil(HOSTS_AT_FULL_RATE).min(MOST_PARCEL_SLOWDOWN);
-        let probed = |place: Place| Probed {
-            parcel_interval: PARCEL_EVERY * slowdown.into(),
-            interval: layout.probe_interval(here.host, place.host),
-            is_neighbour: layout.are_neighbours(here.host, place.host),
-            answered: Instant::now().into(),
-            parcels: Mutex::default(),
-        };
-        Probes(layout.probed_by(here).map(|place| (place, probed(place))).collect())
+    /// What is known of a link is kept if the new plan has it too.
+    pub fn follow(&self, plan: &ProbePlan) {
+        self.0.send_if_modified(|links| {
+            if links.layout_version == plan.layout_version {
+                return false;
+            }
+            let probed = |&target: &ProbeTarget| match links.probed.iter().find(|known| known.target == target) {
+                Some(known) => known.clone(),
+                None => Arc::new(Probed { target, answered: Instant::now().into(), parcels: Mutex::default() }),
+            };
+            *links = Links { layout_version: plan.layout_version, probed: plan.targets.iter().map(probed).collect() };
+            true
+        });
+    }
+
+    pub fn layout_version(&self) -> u64 {
+        self.0.borrow().layout_version
     }
 
     pub fn unreachable(&self) -> Vec<HostId> {
-        let is_silent =
-            |probed: &Probed| probed.answered.lock().elapsed() + HEARTBEAT > probed.interval + PROBE_SILENCE;
-        self.0.iter().filter(|(_, probed)| is_silent(probed)).map(|(place, _)| place.host).collect()
+        let is_silent = |probed: &&Arc<Probed>| {
+            probed.answered.lock().elapsed() + HEARTBEAT > probed.target.interval.saturating_add(PROBE_SILENCE)
+        };
+        self.0.borrow().probed.iter().filter(is_silent).map(|probed| probed.target.place.host).collect()
     }
 
     pub fn paces(&self) -> Vec<(HostId, Pace)> {
-        self.0.iter().filter_map(|(place, probed)| Some((place.host, probed.parcels.lock().pace()?))).collect()
+        let pace = |probed: &Arc<Probed>| Some((probed.target.place.host, probed.parcels.lock().pace()?));
+        self.0.borrow().probed.iter().filter_map(pace).collect()
     }
 
     /// Neither call needs a time limit: a connection ends by itself when nothing gets through.
     pub async fn run(&self, peers: &Peers) -> Infallible {
-        let probes = self.0.iter().map(|(place, probed)| probed.keep_probing(peers, *place));
-        let neighbours = self.0.iter().filter(|(_, probed)| probed.is_neighbour);
-        let parcels = neighbours.map(|(place, probed)| probed.keep_sending_parcels(peers, *place));
-        tokio::join!(join_all(probes.collect::<Vec<_>>()), join_all(parcels.collect::<Vec<_>>()));
-        std::future::pending().await
+        let mut plans = self.0.subscribe();
+        loop {
+            let links = plans.borrow_and_update().clone();
+            let probes: Vec<_> = links.probed.iter().map(|probed| probed.keep_probing(peers)).collect();
+            let parcels: Vec<_> = links.probed.iter().map(|probed| probed.keep_sending_parcels(peers)).collect();
+            let work = async { tokio::join!(join_all(probes), join_all(parcels), std::future::pending::<()>()) };
+            tokio::select! {
+                _ = work => {}
+                _ = plans.changed() => {}
+            }
+        }
     }
 }
 
 impl Probed {
-    async fn keep_probing(&self, peers: &Peers, place: Place) {
+    async fn keep_probing(&self, peers: &Peers) {
+        let ProbeTarget { place, interval, .. } = self.target;
         // So that they do not all fall due together.
-        sleep((self.interval - HEARTBEAT).mul_f64(rand::random())).await;
+        sleep(interval.saturating_sub(HEARTBEAT).mul_f64(rand::random())).await;
         loop {
             let has_answered = peers.call(place, &Probe).await.is_ok();
             if has_answered {
@@ -128,12 +146,13 @@ impl Probed {
                 self.parcels.lock().overtakes.iter_mut().for_each(|overtakes| *overtakes += 1);
             }
             // Hosts that are too busy to answer must not be dialled all the more for it.
-            sleep(if has_answered { self.interval } else { HEARTBEAT.max(self.interval / 2) }).await;
+            sleep(if has_answered { interval } else { HEARTBEAT.max(interval / 2) }).await;
         }
     }
 
-    async fn keep_sending_parcels(&self, peers: &Peers, place: Place) {
-        sleep(self.parcel_interval.mul_f64(rand::random())).await;
+    async fn keep_sending_parcels(&self, peers: &Peers) {
+        let ProbeTarget { place, parcel_interval: Some(interval), .. } = self.target else { return };
+        sleep(interval.mul_f64(rand::random())).await;
         loop {
             self.parcels.lock().overtakes.get_or_insert(0);
             let sent = Instant::now();
@@ -144,7 +163,7 @@ impl Probed {
                 parcels.overtakes.is_some_and(|overtakes| overtakes < OVERTAKES_THAT_ARE_SLOW)
             };
             if !is_in_doubt {
-                sleep(self.parcel_interval).await;
+                sleep(interval).await;
             }
         }
     }

@@ -10,7 +10,7 @@ use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{ByteSize, Result, SegmentId, SqlError, StorageId};
 use parking_lot::Mutex;
-use protocol::{Declined, Directive, Incarnation, Layout, Member, Place, Readiness, Replica, Report};
+use protocol::{Declined, Directive, Incarnation, Member, Place, Readiness, Replica, Report};
 use storage::{Identity, Recovered, Store};
 use tokio::sync::watch;
 
@@ -53,8 +53,7 @@ impl Server {
         let peers = Arc::new(Peers::new(config.clone(), segment, network.clone(), replica.subscribe()));
         let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
         let fetcher = Fetcher::new(store.clone(), peers.clone());
-        let probes = Probes::of(place, Layout::from(&**config));
-        let (traffic, stalls, sample_is_sound, untidy) = Default::default();
+        let (probes, traffic, stalls, sample_is_sound, untidy) = Default::default();
         let load_folder =
             copy::LoadFolder { host: place.host, path: config.load_folder_of(place.host).map(Into::into) };
         Ok(Arc::new(Server {
@@ -95,6 +94,9 @@ impl Server {
         if let Err(declined) = followed {
             return Ok(Err(declined));
         }
+        if let Some(plan) = &directive.probes {
+            self.probes.follow(plan);
+        }
         // Held so that no manifest is adopted between reading how far it goes and what it lacks.
         let replica = self.replica.borrow();
         if replica.is_ahead_of_its_leader() {
@@ -117,6 +119,7 @@ impl Server {
             slow_streak: disk.slow_streak(),
             slowest_flush,
             mirror_stall: self.stalls.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
+            layout_version: self.probes.layout_version(),
             unreachable: self.probes.unreachable(),
             links: self.probes.paces(),
             is_network_busy: self.traffic.is_heavy(),

@@ -56,14 +56,15 @@ async fn run_share(
 }
 
 pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Description> {
-    let Describe { storage, stamp, onward } = call;
+    let Describe { storages, stamp, onward } = call;
+    let storages = &storages;
     let own = async {
-        let files = SegmentTables::at(&server, stamp).await?.files(storage)?;
+        let files = SegmentTables::at(&server, stamp).await?.files_of_all(storages)?;
         blocking(move || Sketch::of_files(&files)).await
     };
     let network = server.peers.network();
     let ask = |(address, stamp): (Address, _)| async move {
-        network.call(&address, &Describe { storage, stamp, onward: Vec::new() }).await.ok()
+        network.call(&address, &Describe { storages: storages.clone(), stamp, onward: Vec::new() }).await.ok()
     };
     let others = futures::stream::iter(onward).map(ask).buffer_unordered(SKETCHES_AT_ONCE);
     let (own, mut all) = tokio::join!(own, Description::of_all(others, ONWARD_PATIENCE));

@@ -170,14 +170,14 @@ impl Dispatch {
         self.prepare_system_functions().await?;
         let mut tables = HashMap::new();
         scanned_tables(&self.query.root, &mut tables);
-        let describe =
-            async |table: &Table| Some((table.storage, self.warehouse.statistics.of(table, &self.view).await?));
+        let describe = async |table: &Table| Some((table.id, self.warehouse.statistics.of(table, &self.view).await?));
         let described: Vec<_> = tables.into_values().map(describe).collect();
         let statistics = futures::future::join_all(described).await.into_iter().flatten().collect();
 
         let (leader, segments) = (&self.view.leader, self.view.leader.segments());
-        let first = rand::random_range(0..segments);
-        let any_segment = (first..segments).chain(0..first).map(SegmentId).find(|&segment| leader.is_up(segment));
+        let candidates = planner::segments_with_every_copy(&self.query.root, segments);
+        let first = rand::random_range(0..candidates);
+        let any_segment = (first..candidates).chain(0..first).map(SegmentId).find(|&segment| leader.is_up(segment));
         let environment = planner::Environment {
             segments,
             any_segment: any_segment.unwrap_or(SegmentId(first)),
@@ -330,9 +330,9 @@ impl Dispatch {
     }
 }
 
-fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::StorageId, &'a Table>) {
+fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::ObjectId, &'a Table>) {
     if let Logical::Scan(scan) = plan {
-        tables.insert(scan.table.storage, &scan.table);
+        tables.insert(scan.table.id, &scan.table);
     }
     plan.inputs().into_iter().for_each(|input| scanned_tables(input, tables));
 }

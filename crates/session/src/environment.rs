@@ -49,6 +49,14 @@ impl sql::Environment for Environment<'_> {
         self.transaction.leader.fresh_id()
     }
 
+    fn segments(&self) -> u16 {
+        self.transaction.leader.segments()
+    }
+
+    fn new_table_segments(&self) -> u16 {
+        self.session.settings.table_segments().unwrap_or(u16::MAX).min(self.segments())
+    }
+
     fn numbering(&self) -> &Numbering {
         &self.transaction.leader.numbering
     }

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use model::call::{Address, Call};
-use model::{ByteSize, CoordinatorId, HostId, Result, SegmentId, Site, SqlError, StorageId};
+use model::{ByteSize, CoordinatorId, HostId, ObjectId, Result, SegmentId, Site, SqlError, StorageId};
 use segment::{Measure, SliceSize, TakeVitals, Vitals};
 use serde::{Deserialize, Serialize};
 
@@ -57,10 +57,7 @@ pub(crate) struct TableSize {
 
 impl TableSize {
     fn add(&mut self, segment: SegmentId, slice: SliceSize) {
-        self.total.rows += slice.rows;
-        self.total.deleted_rows += slice.deleted_rows;
-        self.total.bytes += slice.bytes;
-        self.total.files += slice.files;
+        self.total = self.total.plus(slice);
         self.fewest_rows = Some(self.fewest_rows.map_or(slice.rows, |fewest| fewest.min(slice.rows)));
         self.most_rows = self.most_rows.max(Some((slice.rows, segment)));
     }
@@ -77,14 +74,14 @@ impl Warehouse {
         let coordinators = config.coordinator_ids().map(|id| async move {
             Process {
                 post: Post::Coordinator { id, leads: id == self.coordinator().id() },
-                host: config.coordinator_host(id),
+                host: leader.layout().coordinator_host(id),
                 address: config.sql_address(id),
                 memory_cap: config.coordinator_memory,
                 vitals: self.ask(&config.motion_address(id), &TakeVitals).await,
             }
         });
         let copies = leader.roster().copies.into_iter().map(|copy| async move {
-            let (host, address) = (copy.place.host, config.slot_address(copy.place.host, copy.place.slot));
+            let (host, address) = (copy.place.host, leader.address_of(copy.place));
             let vitals = if copy.is_up { self.ask(&address, &TakeVitals).await } else { None };
             Process { post: Post::Copy(copy), host, address, memory_cap: config.segment_memory, vitals }
         });
@@ -109,8 +106,7 @@ impl Warehouse {
             if running.values().any(|course| course.segments > 0) { leader.roster().copies } else { Vec::new() };
         let mut answers = FuturesUnordered::new();
         for copy in copies.iter().filter(|copy| copy.is_primary && copy.is_up) {
-            let (site, address) =
-                (Site::Segment(copy.segment), self.config.slot_address(copy.place.host, copy.place.slot));
+            let (site, address) = (Site::Segment(copy.segment), leader.address_of(copy.place));
             answers.push(async move { (site, self.ask(&address, &question).await.unwrap_or_default()) });
         }
         let mut count = |site, jobs: Vec<JobProgress>| {
@@ -123,16 +119,20 @@ impl Warehouse {
         courses
     }
 
-    /// The sizes of these tables, as the view sees them.
-    pub(crate) async fn measure(&self, view: &View, storages: Vec<StorageId>) -> Result<HashMap<StorageId, TableSize>> {
+    /// The sizes of all tables, as the view sees them.
+    pub(crate) async fn measure(&self, view: &View) -> Result<HashMap<ObjectId, TableSize>> {
+        let storages: Vec<_> = view.catalog.tables().flat_map(|table| table.storages()).collect();
         let slices = (0..view.leader.segments()).map(|segment| self.measure_on(SegmentId(segment), view, &storages));
         let mut slices = futures::stream::iter(slices.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_MEASUREMENTS);
         let mut sizes = HashMap::<_, TableSize>::new();
         while let Some((segment, slices)) = slices.try_next().await? {
-            storages
-                .iter()
-                .zip(slices)
-                .for_each(|(storage, slice)| sizes.entry(*storage).or_default().add(segment, slice));
+            let mut slices = slices.into_iter();
+            for table in view.catalog.tables() {
+                let slice = slices.by_ref().take(table.storages().len()).fold(SliceSize::default(), SliceSize::plus);
+                if segment.0 < table.segments {
+                    sizes.entry(table.id).or_default().add(segment, slice);
+                }
+            }
         }
         Ok(sizes)
     }

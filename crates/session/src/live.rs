@@ -29,7 +29,6 @@ impl Session {
             database: self.database.clone(),
             search_path: self.settings.search_path(&view.catalog.roles().name_of(role)),
             temp_schema: self.temp_schema.clone(),
-            segments: view.leader.segments(),
         };
         let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
         let watcher = Watcher::new(self.warehouse.clone(), view.clone(), role, self.handle().pid);

@@ -116,6 +116,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
     setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
+    setting("ledgerline.table_segments", "0", Kind::Integer(0, u16::MAX as i64)),
 ];
 
 /// Turning one of these settings off is short for adding its rules to `ledgerline.disabled_rules`.
@@ -276,6 +277,11 @@ impl Settings {
         let listed: RuleSet = self.text("ledgerline.disabled_rules").parse().expect("it was checked when set");
         let turned_off = RULE_SHORTHANDS.iter().filter(|(name, _)| !self.is_on(name));
         listed.union(turned_off.flat_map(|(_, rules)| rules.iter().copied()).collect())
+    }
+
+    /// The most segments that a new table may lie on, as if the cluster had grown since it was made.
+    pub(crate) fn table_segments(&self) -> Option<u16> {
+        self.text("ledgerline.table_segments").parse().ok().filter(|segments| *segments > 0)
     }
 
     pub(crate) fn planner_options(&self) -> planner::Options {

@@ -119,7 +119,7 @@ impl Session {
             }
             Statement::Analyze(tables) => {
                 for table in tables {
-                    self.warehouse.statistics.forget(table.storage);
+                    self.warehouse.statistics.forget(&table);
                     self.warehouse.statistics.of(&table, &view).await;
                 }
                 done("ANALYZE")
@@ -176,7 +176,7 @@ impl Session {
         {
             self.settle_rejects(policy, &finished, &segments, count)?;
         }
-        self.open_transaction().record_write(finished.statement, &segments, table.storage, count);
+        self.open_transaction().record_write(finished.statement, &segments, table.storages().collect(), count);
         Ok((outcome, finished))
     }
 
@@ -195,7 +195,7 @@ impl Session {
             let message = format!("found {rejected} data formatting errors, rejected related input data");
             self.notices.push(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
             if let Some(log) = &policy.log {
-                self.open_transaction().record_write(load.statement, writers, log.storage, rejected);
+                self.open_transaction().record_write(load.statement, writers, vec![log.storage], rejected);
             }
         }
         Ok(())

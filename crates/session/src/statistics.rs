@@ -23,9 +23,12 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Bounds the sketches in the coordinator's memory at once.
 const CONCURRENT_CALLS: usize = 32;
 
+/// Those of all a table's partitions. They name its rows: after a TRUNCATE, or with other partitions, it has others.
+pub(crate) type Storages = Vec<StorageId>;
+
 pub(crate) struct Statistics {
     network: Arc<Network>,
-    tables: Mutex<HashMap<StorageId, Arc<Entry>>>,
+    tables: Mutex<HashMap<Storages, Arc<Entry>>>,
 }
 
 #[derive(Default)]
@@ -45,26 +48,28 @@ impl Statistics {
         Self { network, tables: Mutex::default() }
     }
 
-    fn entry(&self, storage: StorageId) -> Arc<Entry> {
-        self.tables.lock().entry(storage).or_default().clone()
+    fn entry(&self, storages: Storages) -> Arc<Entry> {
+        self.tables.lock().entry(storages).or_default().clone()
     }
 
-    pub(crate) fn note_commit(&self, storage: StorageId, changed_rows: u64) {
-        self.entry(storage).changed.fetch_add(changed_rows, Relaxed);
+    pub(crate) fn note_commit(&self, storages: Storages, changed_rows: u64) {
+        self.entry(storages).changed.fetch_add(changed_rows, Relaxed);
     }
 
-    pub(crate) fn forget(&self, storage: StorageId) {
-        self.tables.lock().remove(&storage);
+    pub(crate) fn forget(&self, table: &Table) {
+        self.tables.lock().remove(&Storages::from_iter(table.storages()));
     }
 
     pub(crate) fn forget_all_but(&self, catalog: &Catalog) {
-        let live: std::collections::HashSet<_> = catalog.tables().map(|table| table.storage).collect();
-        self.tables.lock().retain(|storage, _| live.contains(storage));
+        let live: std::collections::HashSet<_> =
+            catalog.tables().map(|table| Storages::from_iter(table.storages())).collect();
+        self.tables.lock().retain(|storages, _| live.contains(storages));
     }
 
     pub(crate) async fn of(&self, table: &Table, view: &View) -> Option<Arc<TableStatistics>> {
-        let entry = self.entry(table.storage);
-        let own_rows = view.work.changed_rows.get(&table.storage).copied().unwrap_or(0);
+        let storages: Storages = table.storages().collect();
+        let own_rows = view.work.changed_rows.get(&storages).copied().unwrap_or(0);
+        let entry = self.entry(storages);
         let mut known = entry.known.lock().await;
         let changed = entry.changed.load(Relaxed);
         if known.as_ref().is_some_and(|known| !is_stale(known, changed + own_rows)) {
@@ -80,8 +85,8 @@ impl Statistics {
     }
 
     async fn gather(&self, table: &Table, view: &View) -> Option<Arc<TableStatistics>> {
-        let slices = if table.distribution == Distribution::Replicated { 1 } else { view.leader.segments() };
-        let up = (0..view.leader.segments()).map(SegmentId).filter(|&segment| view.leader.is_up(segment));
+        let slices = if table.distribution == Distribution::Replicated { 1 } else { table.segments };
+        let up = (0..table.segments).map(SegmentId).filter(|&segment| view.leader.is_up(segment));
         let segments: Vec<_> = up.take(slices.into()).collect();
         // One segment speaks for each row of the grid, so that the merging is shared out.
         let width = Grid::new(view.leader.segments(), None, SegmentId(0)).width();
@@ -104,7 +109,7 @@ impl Statistics {
         let stamp = |segment, route| view.stamp(segment, route, view.next_statement());
         let ((first, route), others) = routes.split_first()?;
         let onward = others.iter().map(|(segment, route)| (route.address.clone(), stamp(*segment, route))).collect();
-        let describe = Describe { storage: table.storage, stamp: stamp(*first, route), onward };
+        let describe = Describe { storages: table.storages().collect(), stamp: stamp(*first, route), onward };
         tokio::select! {
             description = self.network.call(&route.address, &describe) => description.ok(),
             () = view.leader.route_lost(*first, route) => None,

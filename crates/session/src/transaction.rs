@@ -10,21 +10,20 @@ use std::sync::{Arc, OnceLock};
 use coordinator::{Changes, HeldLocks, Leader, Route, Snapshot};
 use memory::Reservation;
 use model::catalog::{Catalog, CatalogChange};
-use model::{
-    ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError, SqlState, StatementNumber, StorageId, TxnId,
-};
+use model::{ObjectId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError, SqlState, StatementNumber, TxnId};
 use roaring::RoaringBitmap;
 use sql::{Isolation, Parsed, TransactionMode};
 
 use crate::Warehouse;
 use crate::settings::Settings;
+use crate::statistics::Storages;
 use crate::temporary::drop_with_dependents;
 
 /// What would be committed now.
 #[derive(Clone, Default)]
 pub(crate) struct Work {
     pub statements: BTreeMap<SegmentId, RoaringBitmap>,
-    pub changed_rows: BTreeMap<StorageId, u64>,
+    pub changed_rows: BTreeMap<Storages, u64>,
     pub catalog: Vec<CatalogChange>,
     /// For `catalog`: what binding took, for each statement that added to it.
     memory: Vec<Arc<Reservation>>,
@@ -176,13 +175,13 @@ impl Transaction {
         &mut self,
         statement: StatementNumber,
         segments: &[SegmentId],
-        storage: StorageId,
+        storages: Storages,
         rows: u64,
     ) {
         if !segments.is_empty() {
             let work = Arc::make_mut(&mut self.work);
             segments.iter().for_each(|&segment| _ = work.statements.entry(segment).or_default().insert(statement.0));
-            *work.changed_rows.entry(storage).or_default() += rows;
+            *work.changed_rows.entry(storages).or_default() += rows;
         }
     }
 
@@ -228,9 +227,9 @@ impl Transaction {
         let Work { statements, changed_rows, catalog, memory: _memory } = Arc::unwrap_or_clone(self.work);
         let changes_catalog = !catalog.is_empty();
         writer
-            .commit(Changes { writes: statements, storages: changed_rows.keys().copied().collect(), catalog })
+            .commit(Changes { writes: statements, storages: changed_rows.keys().flatten().copied().collect(), catalog })
             .await?;
-        changed_rows.into_iter().for_each(|(storage, rows)| warehouse.statistics.note_commit(storage, rows));
+        changed_rows.into_iter().for_each(|(storages, rows)| warehouse.statistics.note_commit(storages, rows));
         if changes_catalog && let Ok(snapshot) = self.leader.snapshot().await {
             warehouse.statistics.forget_all_but(snapshot.catalog());
         }

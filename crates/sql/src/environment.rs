@@ -19,6 +19,10 @@ pub trait Environment {
     fn temp_schema(&self) -> String;
     /// A number that the cluster has never used, for a `StorageId`.
     fn fresh_id(&self) -> u64;
+    /// How many segments the cluster has.
+    fn segments(&self) -> u16;
+    /// How many of them a new table lies on.
+    fn new_table_segments(&self) -> u16;
     fn numbering(&self) -> &Numbering;
     /// Random bytes, to hash a password with.
     fn fresh_salt(&self) -> Salt;

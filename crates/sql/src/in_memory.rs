@@ -13,6 +13,8 @@ use crate::{Bound, Environment, Parameters, Statement, bind, parse};
 pub struct InMemory {
     pub catalog: Catalog,
     pub context: expr::Context,
+    /// How many segments new tables lie on. By default it is all, however many the planner is told there are.
+    pub new_table_segments: Option<u16>,
     ids_used: Cell<u64>,
     numbering: Numbering,
 }
@@ -77,6 +79,14 @@ impl Environment for InMemory {
 
     fn fresh_id(&self) -> u64 {
         self.ids_used.replace(self.ids_used.get() + 1)
+    }
+
+    fn segments(&self) -> u16 {
+        u16::MAX
+    }
+
+    fn new_table_segments(&self) -> u16 {
+        self.new_table_segments.unwrap_or(self.segments())
     }
 
     fn numbering(&self) -> &Numbering {

@@ -16,8 +16,6 @@ pub struct Asker {
     /// With `$user` resolved. The schemas need not exist.
     pub search_path: Vec<String>,
     pub temp_schema: String,
-    /// How many its cluster has.
-    pub segments: u16,
 }
 
 /// The catalog as one statement sees it.

@@ -29,7 +29,8 @@ pub(super) fn describe(config: &ClusterConfig, status: &Status, glance: Option<&
     }
     if let Some(Glance { sessions, running, queued, events, .. }) = glance {
         let when = |at| jiff::Timestamp::try_from(at).unwrap_or_default().strftime("%F %T UTC");
-        let events = events.iter().map(|event| format!("{}  {}", when(event.at), event.change.describe(config)));
+        let layout = config.into();
+        let events = events.iter().map(|event| format!("{}  {}", when(event.at), event.change.describe(&layout)));
         paragraphs.push(list("The latest changes of role:", events));
         paragraphs.push(format!("Sessions: {sessions}. Queries: {running} running, {queued} queued."));
     }

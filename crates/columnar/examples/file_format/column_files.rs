@@ -110,7 +110,7 @@ fn plan(query: &Query) -> plan::physical::Scan {
     let between =
         |&(position, low, high)| [compare(position, CompareOp::GtEq, low), compare(position, CompareOp::LtEq, high)];
     plan::physical::Scan {
-        table: TableRef { name: "events".into(), storage: StorageId(0) },
+        table: TableRef::ordinary("events", StorageId(0)),
         alias: "events".into(),
         columns: (0..TYPES.len()).filter(is_read).map(stored).collect(),
         filters: query.ranges.iter().flat_map(between).collect(),

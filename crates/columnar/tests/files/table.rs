@@ -127,7 +127,7 @@ impl Query {
         let column =
             |((ty, source), id): (&(Type, ScanColumn), u32)| (Column { id: ColumnId(id), ty: *ty }, source.clone());
         let plan = plan::physical::Scan {
-            table: TableRef { name: "t".into(), storage: StorageId(1) },
+            table: TableRef::ordinary("t", StorageId(1)),
             alias: "t".into(),
             columns: self.columns.iter().zip(0..).map(column).collect(),
             filters: self.filters.clone(),

@@ -14,7 +14,7 @@ use model::Term;
 use openraft::alias::SnapshotOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, StoredMembership, alias};
-use protocol::{ClusterState, Command, Layout};
+use protocol::{ClusterState, Command, LayoutChange};
 use tokio::sync::watch;
 
 use super::bounds::encoded_size;
@@ -38,17 +38,18 @@ impl Applied {
     fn apply(&mut self, Proposal { commands, by, at }: &Proposal) -> Vec<Outcome> {
         self.history.note_leader(*at, self.term, *by);
         let apply = |command: &Command| match *command {
-            Command::Commit(_) | Command::Tidy { .. } | Command::BeginTerm { .. } => {
-                self.state.apply(self.term, command)
-            }
-            Command::Reconfigure { segment, .. }
+            Command::ChangeLayout(LayoutChange::MoveHome { segment, .. })
+            | Command::Reconfigure { segment, .. }
             | Command::AddCopy { segment, .. }
-            | Command::DropCopy { segment, .. } => {
+            | Command::DropCopy { segment, .. }
+                if segment.0 < self.state.layout().segment_count() =>
+            {
                 let before = self.state.membership(segment).clone();
                 let outcome = self.state.apply(self.term, command);
                 self.history.note_membership(*at, segment, &before, self.state.membership(segment));
                 outcome
             }
+            _ => self.state.apply(self.term, command),
         };
         commands.iter().map(apply).collect()
     }
@@ -61,8 +62,8 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(layout: Layout, store: Store) -> io::Result<(Machine, watch::Receiver<Arc<Applied>>)> {
-        let (state, history) = (ClusterState::new(layout), History::default());
+    pub fn new(store: Store) -> io::Result<(Machine, watch::Receiver<Arc<Applied>>)> {
+        let (state, history) = (ClusterState::default(), History::default());
         let (applied, subscription) = watch::channel(Arc::new(Applied { term: Term(0), state, history, log_bytes: 0 }));
         let snapshot = store.image().snapshot.clone();
         let mut machine = Machine { store, meta: SnapshotMeta::default(), applied };

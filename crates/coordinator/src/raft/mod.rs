@@ -121,7 +121,7 @@ impl Joining {
         rejoin::recover_memory(&peers, &store, had_a_log).await?;
         Disk::remove_old_damaged_files(&dir)?;
         let is_new_cluster = store.image().last_log_id().is_none();
-        let (machine, applied) = Machine::new(peers.config.as_ref().into(), store.clone())?;
+        let (machine, applied) = Machine::new(store.clone())?;
         let connector = transport::Connector(peers.clone());
         let raft = Raft::new(peers.me, Arc::new(settings()), connector, store.clone(), machine).await;
         let raft = raft.map_err(io::Error::other)?;

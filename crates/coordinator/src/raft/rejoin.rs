@@ -100,7 +100,7 @@ pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool) {
         let store = inspected.clone();
         async move {
             if shape != my_shape {
-                // The same log would take the two to different states.
+                // The two would disagree on who each host and coordinator is.
                 return Err(SqlError::new(SqlState::CONFIG_FILE_ERROR, "the configuration files differ"));
             }
             store.save_if(|image| image.lost == Some(from), Change::Lost(None)).await?;

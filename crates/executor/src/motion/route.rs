@@ -3,6 +3,7 @@
 //! A stop is a position among the sites that the leg goes to. The position one past the last means all of them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{AsArray, Int16Array};
 use arrow::datatypes::{Int16Type, Int32Type};
@@ -31,8 +32,18 @@ pub struct Destination {
 }
 
 enum Rule {
-    Hash { keys: Vec<(Evaluator, Type)>, hot_hashes: Vec<u64>, hot_target: u16 },
-    Explicit { column: usize },
+    Hash {
+        keys: Vec<(Evaluator, Type)>,
+        hot_hashes: Vec<u64>,
+        hot_target: u16,
+    },
+    Explicit {
+        column: usize,
+    },
+    /// Whole batches, to each segment in turn.
+    RoundRobin {
+        batches: AtomicUsize,
+    },
 }
 
 /// In place of a row of the grid: every one.
@@ -70,7 +81,7 @@ impl Router {
 
 /// Whether rows of one batch may go different ways.
 pub fn is_by_row(routing: &Routing) -> bool {
-    matches!(routing, Routing::Redistribute { .. } | Routing::Explicit(_))
+    matches!(routing, Routing::Redistribute { .. } | Routing::Explicit(_) | Routing::Narrow { .. })
 }
 
 impl Destination {
@@ -82,9 +93,9 @@ impl Destination {
         home: u16,
         segments: u16,
     ) -> Result<Option<Self>> {
+        let compile = |key: &expr::Expr| Ok((Evaluator::new(key, input, context)?, key.ty()));
         let rule = match routing {
             Routing::Redistribute { keys, hot } => {
-                let compile = |key: &expr::Expr| Ok((Evaluator::new(key, input, context)?, key.ty()));
                 let (hot_hashes, hot_target) = match hot {
                     HotKeys::None => (Vec::new(), home),
                     HotKeys::Stay(hashes) => (hashes.clone(), home),
@@ -93,7 +104,17 @@ impl Destination {
                 Rule::Hash { keys: keys.iter().map(compile).collect::<Result<_>>()?, hot_hashes, hot_target }
             }
             Routing::Explicit(column) => Rule::Explicit { column: position(column.id, input)? },
+            Routing::Narrow { keys, .. } if keys.is_empty() => Rule::RoundRobin { batches: usize::from(home).into() },
+            Routing::Narrow { keys, .. } => {
+                let keys = keys.iter().map(compile).collect::<Result<_>>()?;
+                Rule::Hash { keys, hot_hashes: Vec::new(), hot_target: home }
+            }
             Routing::Gather { .. } | Routing::Broadcast | Routing::Deal => return Ok(None),
+        };
+        let segments = match *routing {
+            Routing::Narrow { segments: narrow, .. } if (1..=segments).contains(&narrow) => narrow,
+            Routing::Narrow { .. } => return Err(SqlError::internal("a motion is to segments that do not exist")),
+            _ => segments,
         };
         Ok(Some(Destination { rule, segments }))
     }
@@ -119,6 +140,10 @@ impl Destination {
                     }
                 }
                 Ok(targets)
+            }
+            Rule::RoundRobin { batches } => {
+                let segment = batches.fetch_add(1, Relaxed) % usize::from(self.segments);
+                Ok(vec![segment as u16; batch.rows()])
             }
             Rule::Explicit { column } => {
                 let target = |segment: Option<i32>| {

@@ -10,7 +10,7 @@ use crate::build::*;
 use crate::cluster::{CRAMPED, Cluster, ROOMY};
 
 fn table() -> TableRef {
-    TableRef { name: "numbers".to_owned(), storage: StorageId(1) }
+    TableRef::ordinary("numbers", StorageId(1))
 }
 
 fn insert(input: Node, checks: Vec<Check>) -> Node {

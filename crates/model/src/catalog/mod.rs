@@ -9,6 +9,7 @@
 mod access;
 mod comments;
 mod numbering;
+mod partitions;
 mod roles;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use numbering::Numbering;
+pub use partitions::{Bounds, Partition, PartitionIndex, Partitioning, RangeBound};
 pub use roles::{BOOTSTRAP_ROLE, Membership, Role, Roles, no_such_role};
 
 use imbl::OrdMap;
@@ -36,12 +38,28 @@ const DEFAULT_SCHEMA_ID: ObjectId = ObjectId(2200);
 pub struct Table {
     pub id: ObjectId,
     pub name: QualifiedName,
-    pub storage: StorageId,
+    pub partitioning: Partitioning,
     pub columns: Vec<TableColumn>,
     /// The number that the next added column gets.
     pub next_column: ColumnNumber,
     pub distribution: Distribution,
+    /// Its rows lie on the cluster's first so many segments. That is all of them, unless the cluster has grown since.
+    pub segments: u16,
     pub checks: Vec<CheckConstraint>,
+}
+
+impl Table {
+    /// One for each partition.
+    pub fn storages(&self) -> impl ExactSizeIterator<Item = StorageId> + Clone {
+        self.partitioning.storages()
+    }
+
+    fn validate(&self) -> Result<()> {
+        let exists = |number: &ColumnNumber| self.columns.iter().any(|column| column.number == *number);
+        partitions::require(self.partitioning.key.iter().all(exists), "the partition key needs a column that is gone")?;
+        partitions::require(self.segments > 0, "a table must lie on at least one segment")?;
+        PartitionIndex::new(&self.partitioning).map(drop)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -410,6 +428,7 @@ impl Catalog {
         if relation.references().any(|id| self.get(id).is_none()) {
             return Err(changed_meanwhile());
         }
+        relation.as_table().map_or(Ok(()), |table| table.validate())?;
         self.relations.insert(relation.id(), relation.clone());
         Ok(())
     }

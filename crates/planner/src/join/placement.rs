@@ -194,7 +194,9 @@ impl Placer {
             }
         };
         for side in [LEFT, RIGHT].into_iter().filter(|side| inputs[*side].sites == Sites::Spread && !is_forced) {
-            if let Some(keys) = inputs[side].keys_among(split.keys().iter().map(|key| key.operands[side].term)) {
+            if let Some(keys) = inputs[side].keys_among(split.keys().iter().map(|key| key.operands[side].term))
+                && inputs[side].narrow_segments().is_none()
+            {
                 let mut placement = Placement { keys, ..both };
                 placement.moves[side] = Move::Stay;
                 offer(placement);
@@ -381,6 +383,9 @@ fn in_place(split: &Split, inputs: [&Locus; 2]) -> Option<Sites> {
         })
     };
     let are_spread = inputs.iter().all(|input| input.sites == Sites::Spread);
-    let colocated = || (are_spread && (is_hashed_like(LEFT) || is_hashed_like(RIGHT))).then_some(Sites::Spread);
+    let are_on_same_segments = inputs[LEFT].narrow_segments() == inputs[RIGHT].narrow_segments();
+    let colocated = || {
+        (are_spread && are_on_same_segments && (is_hashed_like(LEFT) || is_hashed_like(RIGHT))).then_some(Sites::Spread)
+    };
     serves(RIGHT).or_else(|| serves(LEFT)).or_else(colocated)
 }

@@ -99,7 +99,11 @@ impl Planner<'_> {
         }
         let locus = spool.locus.renamed(columns.iter().map(|(own, shared)| (own.id, *shared)));
         let resident = columns.iter().filter(|(_, shared)| spool.resident_row_ids.contains(shared));
-        let resident_row_ids = resident.map(|(own, _)| own.id).collect();
+        let resident_row_ids: Vec<_> = resident.map(|(own, _)| own.id).collect();
+        // Rows that are not on their way to the delete could be joined on any segment, so they need a sound copy.
+        let needs_sound_copy =
+            self.has_partial_copies && locus.sites == Sites::Replicated && resident_row_ids.is_empty();
+        let locus = if needs_sound_copy { self.cluster.worker.into() } else { locus };
         let cost = cost::copy(Flow { rows: profile.rows * self.cluster.share(locus.sites), width: profile.width() });
         let path = Path::new(Operator::CteScan { cte, columns }, Vec::new(), locus, profile.rows, cost);
         Choices::only(profile, Path { resident_row_ids, ..path })

@@ -30,7 +30,12 @@ const FILE_VALUE_BYTES: f64 = 4.0;
 const SPLIT_SERIES_ROWS: f64 = 10_000.0;
 
 pub fn table_ref(table: &Table) -> TableRef {
-    TableRef { name: table.name.name.clone(), storage: table.storage }
+    TableRef {
+        name: table.name.name.clone(),
+        partitioning: table.partitioning.clone(),
+        segments: table.segments,
+        is_replicated: table.distribution == Distribution::Replicated,
+    }
 }
 
 /// Decoding a row by itself costs about as much as decoding this many that lie together.
@@ -72,7 +77,7 @@ impl Planner<'_> {
     }
 
     fn stored_profile(&self, scan: &Scan) -> Profile {
-        let statistics = self.environment.statistics.get(&scan.table.storage);
+        let statistics = self.environment.statistics.get(&scan.table.id);
         let rows = statistics.map_or(UNKNOWN_TABLE_ROWS, |statistics| statistics.rows).max(1.0);
         let rows = rows * self.exaggeration_of(&scan.table.name.name);
         let mut columns = BTreeMap::new();
@@ -114,10 +119,15 @@ impl Planner<'_> {
             Some(segment) if segment < self.environment.segments => Sites::One(SegmentId(segment)),
             _ => Sites::Spread,
         };
+        let narrow_segments = self.environment.narrow_segments(&scan.table);
         Ok(match &scan.table.distribution {
             // The copies differ in `gp_segment_id`. A delete, which also reads row ids, wants them all.
             Distribution::Replicated if has(ScanColumn::SegmentId) && !has(ScanColumn::RowId) => {
                 if holders == Sites::Spread { self.cluster.worker } else { holders }.into()
+            }
+            // Only some segments have a copy, and the worker is one of them.
+            Distribution::Replicated if narrow_segments.is_some() && !has(ScanColumn::RowId) => {
+                self.cluster.worker.into()
             }
             Distribution::Replicated => Sites::Replicated.into(),
             Distribution::Random => holders.into(),
@@ -127,17 +137,17 @@ impl Planner<'_> {
                 };
                 let sites = match keys.iter().map(|key| fixed_value(*key, filters)).collect::<Option<Vec<_>>>() {
                     Some(values) if self.rules().try_fire(Rule::DirectDispatch) => {
-                        Sites::One(self.segment_of(&values)?)
+                        Sites::One(self.segment_of(&scan.table, &values)?)
                     }
                     _ => holders,
                 };
-                Locus::hashed(sites, keys.iter().map(|key| key.id.into()))
+                Locus::hashed(sites, keys.iter().map(|key| key.id.into())).over(narrow_segments)
             }
         })
     }
 
-    pub(super) fn segment_of(&self, key: &[(Value, Type)]) -> Result<SegmentId> {
-        Ok(segment_of(hash_values(key)?, self.environment.segments))
+    pub(super) fn segment_of(&self, table: &Table, key: &[(Value, Type)]) -> Result<SegmentId> {
+        Ok(segment_of(hash_values(key)?, table.segments.min(self.environment.segments)))
     }
 
     /// The predicate is only a hint, and is still to be applied.

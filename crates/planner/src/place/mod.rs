@@ -21,6 +21,7 @@ mod write;
 use std::collections::HashMap;
 
 use expr::{Column, Expr};
+use model::catalog::Distribution;
 use model::{Result, Rules};
 use plan::Columns;
 use plan::logical::{CteId, Logical};
@@ -48,12 +49,18 @@ pub struct Planner<'a> {
     changing: Vec<CteId>,
     /// Whether the windows that are being planned came of dividing one: see [`running`].
     is_in_pieces: bool,
+    /// Whether rows are deleted from a narrow replicated table, so that some copies of a replicated result are wrong.
+    has_partial_copies: bool,
 }
 
 /// The cheapest path that brings the outputs to the coordinator.
 pub fn place(root: Logical, outputs: &[Column], columns: &mut Columns, environment: &Environment) -> Result<Path> {
     let touches_tables = rewrite::contains(&root, &|node| {
         matches!(node, Logical::Scan(_) | Logical::Insert { .. } | Logical::Delete { .. })
+    });
+    let has_partial_copies = rewrite::contains(&root, &|node| {
+        matches!(node, Logical::Delete { table, .. }
+            if table.distribution == Distribution::Replicated && environment.narrow_segments(table).is_some())
     });
     let worker = if touches_tables { Sites::One(environment.any_segment) } else { Sites::Coordinator };
     let mut planner = Planner {
@@ -65,6 +72,7 @@ pub fn place(root: Logical, outputs: &[Column], columns: &mut Columns, environme
         definitions: Vec::new(),
         changing: Vec::new(),
         is_in_pieces: false,
+        has_partial_copies,
     };
     let Choices { profile, paths } = planner.plan_towards(root, Sites::Coordinator)?;
     let width = profile.width_of(ids(outputs));

@@ -107,6 +107,13 @@ impl Planner<'_> {
         self.motion(path, Routing::Redistribute { keys, hot }, Move::Redistribute, locus, width)
     }
 
+    /// Sends rows to the segments of a narrow table: by its keys, or evenly if it has none.
+    pub fn send_to_first(&self, path: Path, keys: &[Column], segments: u16, width: f64) -> Path {
+        let locus = Locus::hashed(Sites::Spread, keys.iter().map(|key| key.id.into())).over(Some(segments));
+        let keys = keys.iter().map(|key| Expr::from(*key)).collect();
+        self.motion(path, Routing::Narrow { keys, segments }, Move::Redistribute, locus, width)
+    }
+
     pub fn deal(&self, path: Path, width: f64) -> Path {
         self.motion(path, Routing::Deal, Move::Deal, Sites::Spread.into(), width)
     }

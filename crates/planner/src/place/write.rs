@@ -3,6 +3,10 @@
 //! Invariant: every copy of a replicated table gets the same change. New rows are computed once and broadcast.
 //! Row ids mean nothing on another segment, so each segment finds the rows to delete in its own copy, and
 //! everything that decides which they are must be the same on all.
+//!
+//! A narrow replicated table is changed by the same plans. The segments that have no copy find no rows to delete and
+//! keep none that are inserted, and nothing that they compute from the table leaves them, because
+//! [`Environment::any_segment`](crate::Environment::any_segment) has a copy.
 
 use expr::{Column, Expr};
 use itertools::Itertools;
@@ -36,10 +40,13 @@ impl Planner<'_> {
                     let value = |key| values.iter().find(|(number, _)| number == key).map(|(_, value)| *value);
                     let keys = numbers.iter().map(value).collect::<Option<Vec<_>>>();
                     let keys = keys.ok_or_else(|| SqlError::internal("a distribution key is not among the columns"))?;
-                    self.hash_for_insert(path, &keys, width)?
+                    self.hash_for_insert(path, table, &keys, width)?
                 }
-                Distribution::Random if path.locus.sites == Sites::Spread && !is_lumpy(&path) => path,
-                Distribution::Random => self.deal(path, width),
+                Distribution::Random => match self.environment.narrow_segments(table) {
+                    Some(segments) => self.send_to_first(path, &[], segments, width),
+                    None if path.locus.sites == Sites::Spread && !is_lumpy(&path) => path,
+                    None => self.deal(path, width),
+                },
                 Distribution::Replicated => self.broadcast(path, width),
             };
             let (rows, cost) = (path.rows, cost::write(self.flow(&path, width)));
@@ -50,18 +57,22 @@ impl Planner<'_> {
         Ok(Choices::new(profile, candidates))
     }
 
-    fn hash_for_insert(&mut self, path: Path, keys: &[Column], width: f64) -> Result<Path> {
+    fn hash_for_insert(&mut self, path: Path, table: &Table, keys: &[Column], width: f64) -> Result<Path> {
+        let narrow_segments = self.environment.narrow_segments(table);
         let terms = keys.iter().map(|key| key.id.into());
         if !self.environment.options.force_motions {
-            if path.locus.is_hashed_on(terms.clone()) {
+            if path.locus.is_hashed_on(terms.clone()) && path.locus.narrow_segments() == narrow_segments {
                 return Ok(path);
             }
             if let Some(key) = constant_key(&path.operator, keys)
                 && self.rules().try_fire(Rule::DirectDispatch)
             {
-                let segment = self.segment_of(&key)?;
-                return Ok(path.at(Locus::hashed(Sites::One(segment), terms)));
+                let segment = self.segment_of(table, &key)?;
+                return Ok(path.at(Locus::hashed(Sites::One(segment), terms).over(narrow_segments)));
             }
+        }
+        if let Some(segments) = narrow_segments {
+            return Ok(self.send_to_first(path, keys, segments, width));
         }
         Ok(self.redistribute(path, keys.iter().map(|key| Expr::from(*key)).collect(), HotKeys::None, width))
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_planner::{Environment, Options, Planned, explain, plan};
 use model::statistics::{ColumnStatistics, TableStatistics};
-use model::{Result, Rule, Rules, SegmentId, StorageId, Type, Value};
+use model::{ObjectId, Result, Rule, Rules, SegmentId, Type, Value};
 use sql::InMemory;
 
 /// 2025-01-01, in days.
@@ -13,7 +13,7 @@ const FIRST_DAY: i128 = 20_089;
 
 pub struct Freight {
     catalog: InMemory,
-    statistics: HashMap<StorageId, Arc<TableStatistics>>,
+    statistics: HashMap<ObjectId, Arc<TableStatistics>>,
     pub segments: u16,
     pub options: Options,
 }
@@ -25,7 +25,7 @@ pub fn freight() -> Freight {
     let statistics = catalog.catalog.tables().map(|table| {
         let (name, rows) = (table.name.name.as_str(), rows(&table.name.name));
         let columns = table.columns.iter().map(|it| (it.number, column(name, rows, &it.name, it.ty)));
-        (table.storage, Arc::new(TableStatistics { rows, columns: columns.collect() }))
+        (table.id, Arc::new(TableStatistics { rows, columns: columns.collect() }))
     });
     Freight { statistics: statistics.collect(), catalog, segments: 8, options: Options::default() }
 }

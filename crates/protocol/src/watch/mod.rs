@@ -27,8 +27,8 @@ use self::roles::{PRIMARY_SILENCE, Roles, Trouble};
 use self::sightings::Sightings;
 use self::spares::Spares;
 use crate::{
-    ClusterState, Command, CopyAhead, Declined, Directive, Member, OpenTransactions, Outage, Place, Report, Watermark,
-    WriteGate,
+    ClusterState, Command, CopyAhead, Declined, Directive, Member, OpenTransactions, Outage, Place, ProbePlan, Report,
+    Watermark, WriteGate,
 };
 
 pub const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -86,7 +86,11 @@ impl Watch {
         open: OpenTransactions,
     ) -> Directive {
         let declined = self.declined.get(&(segment, place)).copied();
-        state.directive(segment, open, self.last_report(segment, place), declined)
+        let last = self.last_report(segment, place);
+        let layout_version = state.layout_version();
+        let needs_plan = last.is_some_and(|report| report.layout_version != layout_version);
+        let probes = needs_plan.then(|| ProbePlan { layout_version, targets: state.layout().probed_by(place) });
+        Directive { probes, ..state.directive(segment, open, last, declined) }
     }
 
     pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {

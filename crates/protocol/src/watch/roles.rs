@@ -140,7 +140,7 @@ impl<'a> Roles<'a> {
         let trusted = self.mirror_candidate(primary, |other| self.is_trusted(other));
         // Where no other copy has turned up, a slow mirror is better than none.
         let is_hopeless = old.is_none() && self.sightings.steady_for(self.now, self.segment, primary.place) > PROBATION;
-        let has_no_room = self.answers().count() >= MOST_ANSWERING_COPIES.min(self.state.layout().hosts.into());
+        let has_no_room = self.answers().count() >= MOST_ANSWERING_COPIES.min(self.state.layout().host_count().into());
         let is_bearable = |other| self.is_unpunished(other) || (is_hopeless && has_no_room);
         let mirror = trusted.or_else(|| self.mirror_candidate(primary, is_bearable));
         (mirror != old).then(|| self.reconfigure(Some(primary), mirror))

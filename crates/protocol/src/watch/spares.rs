@@ -26,7 +26,7 @@ pub(super) struct Spares {
 
 impl Spares {
     pub fn survey(now: Duration, state: &ClusterState, sightings: &Sightings, limps: &Limps) -> Spares {
-        let hosts = usize::from(state.layout().hosts);
+        let hosts = usize::from(state.layout().host_count());
         let lost: Vec<_> = sightings.silence_by_host(now).into_values().filter(|silence| *silence >= FRESH).collect();
         let lost_lately = lost.iter().filter(|silence| **silence < PATIENCE).count();
         if lost_lately > (hosts / 8).max(1) || lost.len() > (hosts / 3).max(2) {
@@ -46,7 +46,7 @@ impl Spares {
         let Membership { primary, copies, .. } = state.membership(segment);
         let primary = primary.as_ref()?.place.host;
         let has_room = |host: HostId, load: u16| {
-            load < state.layout().slots_per_host
+            state.layout().active_host(host).is_some_and(|host| load < host.slots)
                 && copies.iter().all(|place| place.host != host)
                 && !cuts.separate(primary, host)
         };

@@ -93,10 +93,11 @@ pub struct Process {
     slow_since: Option<Duration>,
     /// When each of the hosts that it probes was last within reach.
     probed: BTreeMap<HostId, Duration>,
+    layout_version: u64,
 }
 
 impl Process {
-    pub fn start(segment: SegmentId, me: Member, disk: &Disk, probed: BTreeMap<HostId, Duration>) -> Process {
+    pub fn start(segment: SegmentId, me: Member, disk: &Disk) -> Process {
         let store = Store { image: disk.log.clone(), ..Store::default() };
         let (waiting, preparing, urgent) = Default::default();
         Process {
@@ -109,7 +110,8 @@ impl Process {
             has_gaps: true,
             stuck_since: None,
             slow_since: None,
-            probed,
+            probed: BTreeMap::new(),
+            layout_version: 0,
         }
     }
 
@@ -198,6 +200,10 @@ impl Process {
             self.preparing.iter().filter(|preparing| preparing.call.epoch == epoch && self.stuck_since.is_none());
         let missing_files = self.missing(disk).count() as u64;
         self.has_gaps = missing_files > 0;
+        if let Some(plan) = directive.probes.as_ref().filter(|plan| plan.layout_version != self.layout_version) {
+            self.layout_version = plan.layout_version;
+            self.probed = plan.targets.iter().map(|target| (target.place.host, context.now)).collect();
+        }
         let out_of_reach = self.probed.iter().filter(|(_, at)| context.now > **at + PROBE_SILENCE);
         let here = self.replica.me().place.host;
         let within_reach = self.probed.keys().filter(|host| context.links(here, **host));
@@ -209,6 +215,7 @@ impl Process {
             missing_files,
             is_suspect: false,
             sweep: 0,
+            layout_version: self.layout_version,
             disk_stall: self.stuck_since.map_or(Duration::ZERO, |since| context.now - since),
             slow_streak: self.slow_since.map_or(Duration::ZERO, |since| context.now - since),
             slowest_flush: Some(Duration::from_millis(if self.slow_since.is_some() { 1000 } else { 50 })),

@@ -43,7 +43,7 @@ impl Chaos {
 
     fn strike(&mut self, world: &mut World, copy: (SegmentId, Place)) -> Option<Undo> {
         let host = copy.1.host;
-        let other = HostId(world.random.random_range(0..world.state.layout().hosts));
+        let other = HostId(world.random.random_range(0..world.state.layout().host_count()));
         let folder = world.folders.get_mut(&copy)?;
         match world.random.random_range(0..15) {
             0 => folder.process = None,
@@ -77,7 +77,7 @@ impl Chaos {
             }
             9 => return Some(cut(world, vec![(host, other)])),
             10 => {
-                let others = (0..world.state.layout().hosts).map(HostId);
+                let others = (0..world.state.layout().host_count()).map(HostId);
                 let links = others.flat_map(|other| [(host, other), (other, host)]).collect();
                 return Some(cut(world, links));
             }

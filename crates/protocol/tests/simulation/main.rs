@@ -28,7 +28,7 @@ use crate::world::{Bug, World};
 /// A minute of faults, and then calm until the cluster has put itself right.
 fn simulate(seed: u64, bug: Option<Bug>) -> Result<World, Violation> {
     let (hosts, segments_per_host) = [(4, 1), (3, 1), (4, 2), (5, 1), (2, 1)][seed as usize % 5];
-    let mut world = World::new(seed, Layout { hosts, segments_per_host, slots_per_host: 4 * segments_per_host }, bug);
+    let mut world = World::new(seed, Layout::regular(hosts, segments_per_host, 4 * segments_per_host), bug);
     // A reckless run may destroy a segment's last copy. The cluster must then refuse, but never be wrong.
     let mut chaos = Chaos::new(seed % 4 == 3);
     while world.now < Duration::from_secs(60) {

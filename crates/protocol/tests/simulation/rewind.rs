@@ -17,7 +17,7 @@ fn run(world: &mut World, seconds: u64) {
 
 /// A cluster that has committed in the term of a backup, and in the one that a restored log will use again.
 fn cluster_with_backup(seed: u64) -> (World, Backup) {
-    let mut world = World::new(seed, Layout { hosts: 4, segments_per_host: 1, slots_per_host: 4 }, None);
+    let mut world = World::new(seed, Layout::regular(4, 1, 4), None);
     run(&mut world, 10);
     let backup = world.back_up();
     run(&mut world, 10 * (seed % 2));

@@ -18,8 +18,8 @@ fn seconds(seconds: u64) -> Duration {
 
 /// A cluster that has been committing for a while, and the homes of [`SEGMENT`].
 fn busy_cluster(seed: u64, hosts: u16, segments_per_host: u16) -> (World, [Place; 2]) {
-    let layout = Layout { hosts, segments_per_host, slots_per_host: 4 * segments_per_host };
-    let mut world = World::new(seed, layout, None);
+    let layout = Layout::regular(hosts, segments_per_host, 4 * segments_per_host);
+    let mut world = World::new(seed, layout.clone(), None);
     wait(&mut world, 20);
     assert!(world.is_balanced());
     (world, layout.homes(SEGMENT))
@@ -66,7 +66,7 @@ fn any_one_host_is_replaced_within_ten_seconds_and_takes_its_roles_back() {
 
 /// The transactions that are lost between a dead host's return and the cluster's being balanced again.
 fn writes_lost_as_roles_go_home(seed: u64, bug: Option<Bug>) -> u64 {
-    let mut world = World::new(seed, Layout { hosts: 4, segments_per_host: 2, slots_per_host: 8 }, bug);
+    let mut world = World::new(seed, Layout::regular(4, 2, 8), bug);
     wait(&mut world, 20);
     world.cut_power(HostId(1 + seed as u16 % 3));
     wait(&mut world, 20);
@@ -204,7 +204,7 @@ fn nobody_limps_when_all_are_slow_or_a_link_is_merely_full() {
 
 #[test]
 fn a_mirror_that_limps_is_kept_while_there_is_no_room_for_another() {
-    let mut world = World::new(0, Layout { hosts: 4, segments_per_host: 1, slots_per_host: 2 }, None);
+    let mut world = World::new(0, Layout::regular(4, 1, 2), None);
     wait(&mut world, 20);
     world.network.slow_hosts.insert(HostId(3));
     wait(&mut world, 30);

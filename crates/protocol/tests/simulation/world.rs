@@ -216,7 +216,7 @@ impl World {
 
     /// The old leaders are not told.
     pub fn elect(&mut self) {
-        self.elect_among((0..self.state.layout().hosts).map(HostId).collect());
+        self.elect_among((0..self.state.layout().host_count()).map(HostId).collect());
     }
 
     fn elect_among(&mut self, candidates: Vec<HostId>) {
@@ -232,7 +232,7 @@ impl World {
         if self.has_majority(self.leader().host) {
             self.leader_heard_at = self.now;
             if self.leader().finds_limping(self.leader().host) {
-                let hosts = (0..self.state.layout().hosts).map(HostId);
+                let hosts = (0..self.state.layout().host_count()).map(HostId);
                 self.elect_among(hosts.filter(|host| !self.leader().finds_limping(*host)).collect());
             }
         } else if self.now > self.leader_heard_at + ELECTION_TIMEOUT {
@@ -245,7 +245,7 @@ impl World {
 
     fn has_majority(&self, host: HostId) -> bool {
         let cuts = self.network.cuts.iter().filter(|(from, _)| *from == host).count();
-        let is_cut_off = cuts + 1 == usize::from(self.state.layout().hosts);
+        let is_cut_off = cuts + 1 == usize::from(self.state.layout().host_count());
         !self.dead_hosts.contains(&host) && !self.paused_hosts.contains(&host) && !is_cut_off
     }
 
@@ -258,8 +258,7 @@ impl World {
             let folder = self.folders.entry((segment, place)).or_default();
             if folder.process.is_none() && self.random.random_bool(0.2) {
                 let me = Member { place, incarnation: Incarnation(self.random.random()) };
-                let probed = self.state.layout().probed_by(place).map(|other| (other.host, self.now)).collect();
-                folder.process = Some(Process::start(segment, me, &folder.disk, probed));
+                folder.process = Some(Process::start(segment, me, &folder.disk));
             }
         }
     }

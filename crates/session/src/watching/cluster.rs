@@ -1,7 +1,11 @@
 //! The cluster's processes and its failovers, under Greenplum's names and with its columns first.
 
+use std::sync::Arc;
+
 use coordinator::{Change, Event};
-use model::config::ClusterConfig;
+use model::HostId;
+use model::config::COORDINATORS;
+use protocol::Layout;
 use system::{Module, NULL, relation};
 
 use super::{Watcher, timestamp, two_places};
@@ -15,7 +19,7 @@ pub(crate) const CLUSTER: Module<Live> = Module {
     relations: &[
         relation!(pg_catalog.gp_segment_configuration(12220), |live|
             for process in live.watcher.warehouse.processes(&live.watcher.view.leader).await => {
-                dbid: Int4 = dbid(process, live.watcher.config()),
+                dbid: Int4 = dbid(process, &live.watcher.layout()),
                 content: Int4 = match &process.post {
                     Post::Coordinator { .. } => NO_SEGMENT,
                     Post::Copy(copy) => copy.segment.0.into(),
@@ -34,8 +38,8 @@ pub(crate) const CLUSTER: Module<Live> = Module {
                 },
                 status: InternalChar = if is_up(process) { 'u' } else { 'd' },
                 port: Int4 = process.address.rsplit(':').next().and_then(|port| port.parse::<u16>().ok()),
-                hostname: Text = &live.watcher.config().host(process.host).name,
-                address: Text = &live.watcher.config().host(process.host).address,
+                hostname: Text = live.watcher.layout().host(process.host).name.clone(),
+                address: Text = process.address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']'])),
                 datadir: Text = NULL,
                 memory_bytes: Int8 = process.vitals.map(|vitals| vitals.resident_bytes),
                 peak_memory_bytes: Int8 = process.vitals.map(|vitals| vitals.peak_resident_bytes),
@@ -49,14 +53,14 @@ pub(crate) const CLUSTER: Module<Live> = Module {
         ),
         relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event) in live.watcher.events() => {
             time: TimestampTz = timestamp(event.at),
-            desc: Text = event.change.describe(live.watcher.config()),
+            desc: Text = event.change.describe(&live.watcher.layout()),
             number: Int8 = *number,
             term: Int8 = event.term.0,
             content: Int4 = match event.change {
                 Change::Elected(_) => NO_SEGMENT,
                 Change::Copy { segment, .. } => segment.0.into(),
             },
-            hostname: Text = &live.watcher.config().host(event.change.host(live.watcher.config())).name,
+            hostname: Text = live.watcher.layout().host(event.change.host(&live.watcher.layout())).name.clone(),
             event: Text = event.change.kind(),
         }),
     ],
@@ -64,8 +68,8 @@ pub(crate) const CLUSTER: Module<Live> = Module {
 };
 
 impl Watcher {
-    fn config(&self) -> &ClusterConfig {
-        &self.warehouse.config
+    fn layout(&self) -> Arc<Layout> {
+        self.view.leader.layout()
     }
 
     fn events(&self) -> Vec<(u64, Event)> {
@@ -74,12 +78,13 @@ impl Watcher {
 }
 
 /// From 1: the coordinators, and then every host's slots.
-fn dbid(process: &Process, config: &ClusterConfig) -> u32 {
+fn dbid(process: &Process, layout: &Layout) -> u32 {
     1 + match &process.post {
         Post::Coordinator { id, .. } => id.0.into(),
         Post::Copy(copy) => {
-            let slot = u32::from(copy.place.host.0) * u32::from(config.slots_per_host()) + u32::from(copy.place.slot.0);
-            config.coordinators.len() as u32 + slot
+            let earlier_slots: u32 =
+                (0..copy.place.host.0).map(|host| u32::from(layout.host(HostId(host)).slots)).sum();
+            COORDINATORS as u32 + earlier_slots + u32::from(copy.place.slot.0)
         }
     }
 }

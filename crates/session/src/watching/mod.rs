@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 
-use model::{RoleId, StorageId};
+use model::{ObjectId, RoleId};
 use tokio::sync::OnceCell;
 
 pub(crate) use self::cluster::CLUSTER;
@@ -36,7 +36,7 @@ pub(crate) struct Watcher {
     /// A statement that is cancelled finishes its batch, by when its session may have begun the next.
     has_cancelled_itself: AtomicBool,
     /// Measured once, however many rows ask.
-    sizes: OnceCell<HashMap<StorageId, TableSize>>,
+    sizes: OnceCell<HashMap<ObjectId, TableSize>>,
 }
 
 impl Watcher {

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use expr::system::Pending;
 use model::catalog::{Distribution, Privileges, Table};
-use model::{Registry, Result, RoleId, StorageId, Type, Value};
+use model::{ObjectId, Registry, Result, RoleId, Type, Value};
 use system::{Args, Function, IntoValue, Module, function, relation};
 
 use super::{Watcher, skew};
@@ -22,14 +22,14 @@ pub(crate) const SIZES: Module<Live> = Module {
             relid: Oid = table.id,
             schemaname: Name = &table.name.schema,
             relname: Name = &table.name.name,
-            rows: Int8 = size.total.rows / live.watcher.copies_of(table),
-            deleted_rows: Int8 = size.total.deleted_rows / live.watcher.copies_of(table),
+            rows: Int8 = size.total.rows / copies_of(table),
+            deleted_rows: Int8 = size.total.deleted_rows / copies_of(table),
             bytes: Int8 = size.total.bytes,
             files: Int8 = size.total.files,
             min_rows: Int8 = size.fewest_rows,
             max_rows: Int8 = size.most_rows.map(|(rows, _)| rows),
             max_segment: Int4 = size.most_rows.map(|(_, segment)| segment.0),
-            skew: Float8 = size.most_rows.and_then(|(most, _)| skew(most, size.total.rows, live.watcher.view.leader.segments())),
+            skew: Float8 = size.most_rows.and_then(|(most, _)| skew(most, size.total.rows, table.segments)),
         }),
     ],
     // There are no indexes and no TOAST, so these are all one.
@@ -54,7 +54,7 @@ fn measure(live: &Live) -> Pending<'_, ()> {
 /// NULL if there is no such relation of a user's.
 fn relation_size(live: &Live, args: Args) -> Result<Value> {
     let relation = live.watcher.view.catalog.get(args.object(0));
-    let size = |table: &Table| Some(live.watcher.sizes.get()?.get(&table.storage)?.total.bytes);
+    let size = |table: &Table| Some(live.watcher.sizes.get()?.get(&table.id)?.total.bytes);
     Ok(relation.and_then(|relation| relation.as_table().map_or(Some(0), |table| size(table))).into_value())
 }
 
@@ -64,9 +64,8 @@ fn database_size(live: &Live, _: Args) -> Result<Value> {
 }
 
 impl Watcher {
-    async fn sizes(&self) -> Result<&HashMap<StorageId, TableSize>> {
-        let storages = || self.view.catalog.tables().map(|table| table.storage).collect();
-        self.sizes.get_or_try_init(|| self.warehouse.measure(&self.view, storages())).await
+    async fn sizes(&self) -> Result<&HashMap<ObjectId, TableSize>> {
+        self.sizes.get_or_try_init(|| self.warehouse.measure(&self.view)).await
     }
 
     async fn tables(&self) -> Result<Vec<(&Table, TableSize)>> {
@@ -75,11 +74,11 @@ impl Watcher {
         let may_see =
             |table: &&Table| reads_all_stats || catalog.privileges(self.role, table.id).contains(Privileges::SELECT);
         let tables = catalog.tables().map(|table| &**table).filter(may_see);
-        Ok(tables.filter_map(|table| Some((table, *sizes.get(&table.storage)?))).collect())
+        Ok(tables.filter_map(|table| Some((table, *sizes.get(&table.id)?))).collect())
     }
+}
 
-    /// How many segments hold each row.
-    fn copies_of(&self, table: &Table) -> u64 {
-        if table.distribution == Distribution::Replicated { self.view.leader.segments().into() } else { 1 }
-    }
+/// How many segments hold each row.
+fn copies_of(table: &Table) -> u64 {
+    if table.distribution == Distribution::Replicated { table.segments.into() } else { 1 }
 }

@@ -28,17 +28,19 @@ impl Binder<'_> {
             let columns =
                 RejectLog::COLUMNS.map(|(name, ty)| TableElement::Column(plain_column(name.to_owned(), ty, None)));
             let name = self.place(name, false)?;
-            let log = self.table_from_elements(name, &columns)?;
+            let log = Table { segments: self.environment.segments(), ..self.table_from_elements(name, &columns)? };
             self.create(log, None, Distribution::Random)?
         };
         let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
         let is_constrained = !log.checks.is_empty() || log.columns.iter().any(|column| column.not_null);
-        if !has_the_columns || is_constrained || log.distribution != Distribution::Random {
+        let is_everywhere = log.distribution == Distribution::Random && log.segments == self.environment.segments();
+        let storage = log.partitioning.only_storage();
+        let Some(storage) = storage.filter(|_| has_the_columns && !is_constrained && is_everywhere) else {
             let message = format!("table \"{}\" is not a log of rejected rows", log.name.name);
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
                 .hint("Name a table that does not exist yet with LOG ERRORS INTO, and COPY will create it."));
-        }
-        Ok(RejectLog { storage: log.storage, columns: log.columns.iter().map(|column| column.number).collect() })
+        };
+        Ok(RejectLog { storage, columns: log.columns.iter().map(|column| column.number).collect() })
     }
 
     /// Whoever can create in the schema could make a table of the usual name first, and be sent the rows of a load.

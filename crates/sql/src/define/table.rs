@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use model::catalog::{CheckConstraint, Distribution, Privileges, QualifiedName, Relation, Table, TableColumn};
+use model::catalog::{
+    CheckConstraint, Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn,
+};
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use crate::binder::Binder;
@@ -115,10 +117,11 @@ impl Binder<'_> {
         let mut table = Table {
             id: self.fresh_object(),
             name,
-            storage: StorageId(self.environment.fresh_id()),
+            partitioning: Partitioning::single(StorageId(self.environment.fresh_id())),
             columns: Vec::new(),
             next_column: ColumnNumber(1),
             distribution: Distribution::Random,
+            segments: self.environment.new_table_segments(),
             checks: Vec::new(),
         };
         let mut checks = Vec::new();
@@ -259,7 +262,10 @@ impl Binder<'_> {
         for name in names {
             let old = self.table(name)?;
             self.require_on_rows(old.id, Privileges::TRUNCATE);
-            let new = Table { storage: StorageId(self.environment.fresh_id()), ..Table::clone(&old) };
+            let mut new = Table::clone(&old);
+            for partition in &mut new.partitioning.partitions {
+                partition.storage = StorageId(self.environment.fresh_id());
+            }
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }
         Ok(self.defined("TRUNCATE TABLE"))

@@ -256,7 +256,7 @@ const GP_DISTRIBUTION_POLICY: System = relation!(pg_catalog.gp_distribution_poli
     for table in snapshot.catalog.tables() => {
         localoid: Oid = table.id,
         policytype: InternalChar = if table.distribution == Distribution::Replicated { 'r' } else { 'p' },
-        numsegments: Int4 = snapshot.asker.segments,
+        numsegments: Int4 = table.segments,
         distkey: Int2Vector = array(Type::Int2Vector, table.distribution.keys().iter().copied()),
         distclass: OidVector = array(Type::OidVector, table.distribution.keys().iter().map(|_| NO_OID)),
     }

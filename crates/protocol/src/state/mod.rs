@@ -6,7 +6,10 @@
 //! Invariant: a segment's primary holds every commit of the segment's chain, and each commit was flushed by the two
 //! processes that were the segment's members when it was applied.
 
+mod layout_changes;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use imbl::Vector;
 use model::catalog::{Catalog, CatalogChange, changed_meanwhile};
@@ -14,6 +17,7 @@ use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slo
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+pub use self::layout_changes::LayoutChange;
 use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
 use crate::{
@@ -55,6 +59,7 @@ pub enum Command {
         term: Term,
         nonce: u32,
     },
+    ChangeLayout(LayoutChange),
 }
 
 /// A few dozen bytes besides any DDL, whether it touches one segment or all of them.
@@ -74,7 +79,7 @@ pub struct CommitRecord {
 pub enum Rejection {
     /// The membership that it assumed is gone. A transaction may prepare again.
     Superseded,
-    /// The transaction can never commit.
+    /// The transaction can never commit, or the layout cannot be changed in that way.
     Failed(SqlError),
 }
 
@@ -86,10 +91,11 @@ struct Segment {
     chain: Vector<(CommitNumber, TxnId)>,
 }
 
-/// Cloning is cheap, so a snapshot is simply a clone.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Cloning is cheap, so a snapshot is simply a clone. The default is the state of an empty log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterState {
-    layout: Layout,
+    layout: Arc<Layout>,
+    layout_version: u64,
     commit: CommitNumber,
     epoch: Epoch,
     horizon: CommitNumber,
@@ -103,36 +109,27 @@ pub struct ClusterState {
 }
 
 impl ClusterState {
-    /// A new cluster: no tables, and no members until the copies at home answer.
+    /// A cluster that has just been founded: no tables, and no members until the copies at home answer.
     pub fn new(layout: Layout) -> ClusterState {
-        let segment = |id| Segment {
-            membership: Membership { copies: layout.homes(id).to_vec(), ..Membership::default() },
-            settled: CommitNumber(0),
-            chain: Vector::new(),
-        };
-        ClusterState {
-            layout,
-            commit: CommitNumber(0),
-            epoch: Epoch(0),
-            horizon: CommitNumber(0),
-            catalog: Catalog::default(),
-            segments: layout.segment_ids().map(segment).collect(),
-            outcomes: Outcomes::default(),
-            lineage: Lineage::default(),
-            dropped: Vector::new(),
-            sweep: 0,
-        }
+        let mut state = ClusterState::default();
+        state.change_layout(&LayoutChange::Found(layout)).expect("a cluster is founded on a valid layout");
+        state
     }
 
-    pub fn layout(&self) -> Layout {
-        self.layout
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+
+    /// Counts the changes of layout. Founding is the first.
+    pub fn layout_version(&self) -> u64 {
+        self.layout_version
     }
 
     pub fn commit(&self) -> CommitNumber {
         self.commit
     }
 
-    /// Rises with every change to any segment's members or copies.
+    /// Rises with every change to any segment's members or copies, and to the layout once it is founded.
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }
@@ -224,6 +221,7 @@ impl ClusterState {
             open,
             horizon: self.horizon,
             live_storages,
+            probes: None,
         }
     }
 
@@ -254,6 +252,7 @@ impl ClusterState {
             Command::AddCopy { segment, host } => self.add_copy(segment, host)?,
             Command::DropCopy { segment, epoch, place } => self.drop_copy(segment, epoch, place)?,
             Command::Tidy { horizon, settled, ref except } => self.tidy(horizon, settled, except),
+            Command::ChangeLayout(ref change) => self.change_layout(change).map_err(Rejection::Failed)?,
             Command::BeginTerm { term: begun, nonce } => {
                 require(begun == term)?;
                 self.lineage.insert(term, TermRecord { term, nonce, last_commit: self.commit });
@@ -290,10 +289,16 @@ impl ClusterState {
     /// The catalog after a commit, and the storages that it leaves without a table.
     fn catalog_after(&self, record: &CommitRecord) -> model::Result<(Catalog, Vec<StorageId>)> {
         let mut known = storages_of(&self.catalog);
-        known.extend(record.catalog.iter().filter_map(|change| match change {
-            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => Some(new.as_table()?.storage),
+        let new_tables = record.catalog.iter().filter_map(|change| match change {
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => new.as_table(),
             _ => None,
-        }));
+        });
+        for table in new_tables {
+            if table.segments > self.layout.segment_count() {
+                return Err(SqlError::internal("a table cannot lie on more segments than the cluster has"));
+            }
+            known.extend(table.storages());
+        }
         if !record.storages.iter().all(|storage| known.contains(storage)) {
             return Err(changed_meanwhile());
         }
@@ -336,11 +341,9 @@ impl ClusterState {
     }
 
     fn add_copy(&mut self, segment: SegmentId, host: HostId) -> Result<(), Rejection> {
-        let present = self.copies_on(host);
-        require(present.iter().all(|(other, _)| *other != segment))?;
-        let free = (0..self.layout.slots_per_host).map(Slot).find(|slot| present.iter().all(|(_, used)| used != slot));
-        let slot = free.ok_or(Rejection::Superseded)?;
-        self.segment_mut(segment).membership.copies.push(Place { host, slot });
+        require(self.membership(segment).copies.iter().all(|copy| copy.host != host))?;
+        let place = self.free_places(host).next().ok_or(Rejection::Superseded)?;
+        self.segment_mut(segment).membership.copies.push(place);
         self.epoch = self.epoch.next();
         Ok(())
     }
@@ -390,7 +393,7 @@ fn as_runs<S: serde::Serializer>(segments: &RoaringBitmap, serializer: S) -> Res
 }
 
 fn storages_of(catalog: &Catalog) -> BTreeSet<StorageId> {
-    catalog.tables().map(|table| table.storage).collect()
+    catalog.tables().flat_map(|table| table.storages()).collect()
 }
 
 #[cfg(test)]
@@ -399,7 +402,7 @@ mod tests {
 
     #[test]
     fn a_record_that_is_repeated_in_a_later_term_is_still_a_commit() {
-        let mut state = ClusterState::new(Layout { hosts: 3, segments_per_host: 1, slots_per_host: 3 });
+        let mut state = ClusterState::new(Layout::regular(3, 1, 3));
         let record = |sequence| {
             let (segments, storages, catalog) = Default::default();
             let txn = TxnId { term: Term(1), sequence };

@@ -1,0 +1,194 @@
+//! The cluster's hosts, where each segment's copies live when every host is up, and where the coordinators run.
+//!
+//! The first leader puts a layout in the log, worked out from the configuration file. After that only commands change
+//! it. Hosts and segments are named by their positions, so neither is ever removed from the list.
+//!
+//! Invariant: every layout in the log passes [`Layout::validate`].
+
+use std::collections::BTreeSet;
+
+use model::call::Address;
+use model::config::{COORDINATORS, ClusterConfig};
+use model::{CoordinatorId, HostId, Result, SegmentId, Slot, SqlError, SqlState};
+use serde::{Deserialize, Serialize};
+
+use crate::Place;
+
+/// It is empty until the cluster is founded.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub(crate) hosts: Vec<Host>,
+    /// For each segment, the primary's home and then the mirror's.
+    pub(crate) homes: Vec<[Place; 2]>,
+    /// The host of each coordinator.
+    pub(crate) coordinators: Vec<HostId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    pub name: String,
+    /// The name or IP address with which it joined. A configuration file that names the host overrides it and `port`.
+    pub address: String,
+    pub port: u16,
+    /// How many copies it can run. Those beyond its homes are room for tail mirrors.
+    pub slots: u16,
+    /// A retired host runs nothing, and is given nothing.
+    pub is_retired: bool,
+}
+
+impl From<&ClusterConfig> for Layout {
+    fn from(config: &ClusterConfig) -> Layout {
+        let mut layout = Layout::regular(config.hosts.len() as u16, config.segments_per_host, config.slots_per_host());
+        for (host, configured) in layout.hosts.iter_mut().zip(&config.hosts) {
+            host.name.clone_from(&configured.name);
+            host.address.clone_from(&configured.address);
+            host.port = configured.port;
+        }
+        layout.coordinators = config.coordinator_ids().map(|id| config.coordinator_host(id)).collect();
+        layout
+    }
+}
+
+impl Layout {
+    /// Two or more like hosts, named `h0` and so on, without addresses. A host's mirrors are spread over as many other
+    /// hosts as there are, so that its death adds a little work to several instead of doubling one.
+    pub fn regular(hosts: u16, segments_per_host: u16, slots: u16) -> Layout {
+        let homes = |segment: u16| {
+            let host = segment / segments_per_host;
+            let index = segment % segments_per_host;
+            // For each index this is a rotation of the hosts, so no two mirrors ask for one slot.
+            let distance = 1 + u32::from(index % (hosts - 1));
+            let mirror_host = ((u32::from(host) + distance) % u32::from(hosts)) as u16;
+            [
+                Place { host: HostId(host), slot: Slot(index) },
+                Place { host: HostId(mirror_host), slot: Slot(segments_per_host + index) },
+            ]
+        };
+        let host = |id| Host { name: format!("h{id}"), address: String::new(), port: 0, slots, is_retired: false };
+        Layout {
+            hosts: (0..hosts).map(host).collect(),
+            homes: (0..hosts * segments_per_host).map(homes).collect(),
+            coordinators: (0..COORDINATORS as u16).map(|id| HostId(id % hosts)).collect(),
+        }
+    }
+
+    pub fn is_founded(&self) -> bool {
+        !self.hosts.is_empty()
+    }
+
+    pub fn segment_count(&self) -> u16 {
+        self.homes.len() as u16
+    }
+
+    pub fn segment_ids(&self) -> impl Iterator<Item = SegmentId> + use<> {
+        (0..self.segment_count()).map(SegmentId)
+    }
+
+    /// The primary's home, then the mirror's.
+    pub fn homes(&self, segment: SegmentId) -> [Place; 2] {
+        self.homes[usize::from(segment.0)]
+    }
+
+    /// How many hosts are not retired.
+    pub fn host_count(&self) -> u16 {
+        self.hosts.iter().filter(|host| !host.is_retired).count() as u16
+    }
+
+    pub fn host(&self, host: HostId) -> &Host {
+        &self.hosts[usize::from(host.0)]
+    }
+
+    /// `None` if there is no such host, or it is retired.
+    pub fn active_host(&self, host: HostId) -> Option<&Host> {
+        self.hosts.get(usize::from(host.0)).filter(|host| !host.is_retired)
+    }
+
+    /// Whether there is or ever was such a host.
+    pub fn has_host(&self, host: HostId) -> bool {
+        usize::from(host.0) < self.hosts.len()
+    }
+
+    pub fn coordinator_host(&self, coordinator: CoordinatorId) -> HostId {
+        self.coordinators[usize::from(coordinator.0)]
+    }
+
+    /// Where the copy at a place listens. This machine's file comes first, since a host may have another address as
+    /// seen from here, or since the last start.
+    pub fn address_of(&self, place: Place, config: &ClusterConfig) -> Address {
+        let host = self.host(place.host);
+        match config.hosts.get(usize::from(place.host.0)).filter(|configured| configured.name == host.name) {
+            Some(configured) => model::config::slot_address(&configured.address, configured.port, place.slot),
+            None => model::config::slot_address(&host.address, host.port, place.slot),
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        let most = usize::from(u16::MAX);
+        require(self.hosts.len() <= most, "a cluster can have at most 65535 hosts")?;
+        require((1..=most).contains(&self.homes.len()), "a cluster must have between 1 and 65535 segments")?;
+        let mut names = BTreeSet::new();
+        for host in self.hosts.iter().filter(|host| !host.is_retired) {
+            require(names.insert(&host.name), "two hosts would have the same name")?;
+            require(model::config::has_ports_for(host.port, host.slots), "a host would need ports beyond 65535")?;
+        }
+
+        let mut taken = BTreeSet::new();
+        for [primary, mirror] in &self.homes {
+            require(primary.host != mirror.host, "both homes of a segment would be on one host")?;
+            for home in [primary, mirror] {
+                let exists = self.active_host(home.host).is_some_and(|host| home.slot.0 < host.slots);
+                require(exists, "a segment's home would be in no slot of an active host")?;
+                require(taken.insert(home), "two homes would share a slot")?;
+            }
+        }
+
+        require(self.coordinators.len() == COORDINATORS, "a cluster has three coordinators")?;
+        let hosts: BTreeSet<_> = self.coordinators.iter().collect();
+        require(
+            hosts.iter().all(|host| self.active_host(**host).is_some()),
+            "a coordinator would have no active host",
+        )?;
+        require(hosts.len() >= 2, "all the coordinators would be on one host")
+    }
+}
+
+/// Refuses a change of layout.
+pub(crate) fn require(holds: bool, problem: &str) -> Result<()> {
+    if holds { Ok(()) } else { Err(refusal(problem)) }
+}
+
+pub(crate) fn refusal(problem: &str) -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn homes_never_collide_and_a_hosts_mirrors_are_spread() {
+        for (hosts, segments_per_host) in [(2, 3), (3, 1), (4, 2), (48, 4)] {
+            let layout = Layout::regular(hosts, segments_per_host, 4 * segments_per_host);
+            layout.validate().unwrap();
+            let homes: Vec<_> = layout.segment_ids().map(|segment| layout.homes(segment)).collect();
+            assert_eq!(homes.iter().flatten().collect::<BTreeSet<_>>().len(), 2 * homes.len());
+            for of_one_host in homes.chunks(usize::from(segments_per_host)) {
+                let mirrors: BTreeSet<_> = of_one_host.iter().map(|[_, mirror]| mirror.host).collect();
+                assert!(!mirrors.contains(&of_one_host[0][0].host));
+                assert_eq!(mirrors.len(), usize::from(segments_per_host.min(hosts - 1)));
+            }
+        }
+    }
+
+    #[test]
+    fn the_file_overrides_the_address_of_a_host_that_it_names() {
+        let mut config = ClusterConfig::loopback(model::ClusterId(1), 3, 1, 5000).unwrap();
+        let layout = Layout::from(&config);
+        let place = Place { host: HostId(2), slot: Slot(1) };
+        let founded_at = config.slot_address(place.host, place.slot);
+        config.hosts[2].address = "10.0.0.9".to_owned();
+        assert_eq!(layout.address_of(place, &config), config.slot_address(place.host, place.slot));
+        config.hosts.pop();
+        assert_eq!(layout.address_of(place, &config), founded_at);
+    }
+}
