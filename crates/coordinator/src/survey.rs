@@ -14,7 +14,7 @@ use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::{ClusterConfig, Shape};
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError};
-use protocol::{ClusterState, Member, Place, Watermark};
+use protocol::{ClusterState, Layout, Member, Place, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::raft::ReplicatedLog;
@@ -75,6 +75,7 @@ pub struct Survey {
     pub term: model::Term,
     /// The others that are taking part in Raft.
     pub standbys: Vec<CoordinatorId>,
+    pub layout: Arc<Layout>,
     pub roster: Roster,
     /// Why the leader refuses every statement, if it does.
     pub error: Option<SqlError>,
@@ -214,7 +215,7 @@ impl Leader {
             copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
         }
         let standbys = standbys.into_iter().flatten().collect();
-        Ok(Survey { leader: peers.me, term: self.term(), standbys, roster, error })
+        Ok(Survey { leader: peers.me, term: self.term(), standbys, layout: self.layout(), roster, error })
     }
 }
 

@@ -384,6 +384,10 @@ pub fn slot_address(address: &str, port: u16, slot: Slot) -> Address {
     with_port(address, port + FIRST_SLOT_OFFSET + slot.0)
 }
 
+pub fn host_process_address(address: &str, port: u16) -> Address {
+    with_port(address, port + HOST_PROCESS_OFFSET)
+}
+
 /// Whether a host with so many slots has room for its ports, if they begin at `port`.
 pub fn has_ports_for(port: u16, slots: u16) -> bool {
     u32::from(port) + u32::from(FIRST_SLOT_OFFSET) + u32::from(slots) <= 1 << u16::BITS

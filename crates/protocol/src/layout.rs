@@ -89,9 +89,13 @@ impl Layout {
         self.homes[usize::from(segment.0)]
     }
 
-    /// How many hosts are not retired.
+    /// The hosts that are not retired.
+    pub fn host_ids(&self) -> impl Iterator<Item = HostId> {
+        (0..self.hosts.len() as u16).map(HostId).filter(|id| !self.host(*id).is_retired)
+    }
+
     pub fn host_count(&self) -> u16 {
-        self.hosts.iter().filter(|host| !host.is_retired).count() as u16
+        self.host_ids().count() as u16
     }
 
     pub fn host(&self, host: HostId) -> &Host {
@@ -112,13 +116,23 @@ impl Layout {
         self.coordinators[usize::from(coordinator.0)]
     }
 
-    /// Where the copy at a place listens. This machine's file comes first, since a host may have another address as
-    /// seen from here, or since the last start.
+    /// Where the copy at a place listens.
     pub fn address_of(&self, place: Place, config: &ClusterConfig) -> Address {
-        let host = self.host(place.host);
-        match config.hosts.get(usize::from(place.host.0)).filter(|configured| configured.name == host.name) {
-            Some(configured) => model::config::slot_address(&configured.address, configured.port, place.slot),
-            None => model::config::slot_address(&host.address, host.port, place.slot),
+        let (address, port) = self.first_port(place.host, config);
+        model::config::slot_address(address, port, place.slot)
+    }
+
+    pub fn host_process_address(&self, host: HostId, config: &ClusterConfig) -> Address {
+        let (address, port) = self.first_port(host, config);
+        model::config::host_process_address(address, port)
+    }
+
+    /// This machine's file comes first, since a host may have another address as seen from here, or since it joined.
+    fn first_port<'a>(&'a self, id: HostId, config: &'a ClusterConfig) -> (&'a str, u16) {
+        let host = self.host(id);
+        match config.hosts.get(usize::from(id.0)).filter(|configured| configured.name == host.name) {
+            Some(configured) => (&configured.address, configured.port),
+            None => (&host.address, host.port),
         }
     }
 

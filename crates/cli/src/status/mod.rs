@@ -15,6 +15,7 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{CoordinatorId, HostId, SegmentId};
+use protocol::Layout;
 use segment::{Backfill, Vitals};
 use serde::{Serialize, Serializer};
 use session::{Glance, Post, TakeGlance};
@@ -45,6 +46,9 @@ pub struct Status {
     pub processes: Vec<ProcessStatus>,
     #[serde(skip)]
     leader: Option<CoordinatorId>,
+    /// The leader's, or without one what the file would found.
+    #[serde(skip)]
+    layout: Arc<Layout>,
 }
 
 #[derive(Serialize)]
@@ -98,11 +102,11 @@ struct Census {
 }
 
 impl Census {
-    async fn take(cluster: &ClusterFolder, network: &Arc<Network>, host: HostId) -> Census {
+    async fn take(cluster: &ClusterFolder, network: &Arc<Network>, layout: &Layout, host: HostId) -> Census {
         if let Some(folder) = cluster.host(host) {
             return Census { folder: Some(folder.clone()), running: folder.running(), notes: folder.notes() };
         }
-        let address = cluster.config.host_process_address(host);
+        let address = layout.host_process_address(host, &cluster.config);
         match tokio::time::timeout(HOST_PATIENCE, network.call(&address, &ListProcesses)).await {
             Ok(Ok((folder, running, notes))) => Census { folder: Some(folder), running, notes },
             _ => Census { folder: None, running: Vec::new(), notes: Vec::new() },
@@ -121,8 +125,10 @@ impl Status {
         let survey =
             if could_have_leader { leader::ask(network, config, &TakeSurvey, LEADER_PATIENCE).await } else { None };
         let roster = survey.as_ref().map_or_else(|| last_known_roster(cluster), |survey| survey.roster.clone());
-        let hosts = config.host_ids().map(async |host| {
-            processes_of(config, host, &Census::take(cluster, network, host).await, survey.as_ref(), &roster)
+        let layout = survey.as_ref().map_or_else(|| Arc::new(config.into()), |survey| survey.layout.clone());
+        let hosts = layout.host_ids().map(async |host| {
+            let census = Census::take(cluster, network, &layout, host).await;
+            processes_of(config, &layout, host, &census, survey.as_ref(), &roster)
         });
         let processes: Vec<_> = join_all(hosts).await.into_iter().flatten().collect();
         let is_running =
@@ -141,6 +147,7 @@ impl Status {
             epoch: roster.epoch.0,
             processes,
             leader,
+            layout,
         }
     }
 
@@ -156,14 +163,15 @@ impl Status {
         self.processes.iter().filter(|process| process.error.is_some()).find(has_no_substitute)?.error.as_deref()
     }
 
-    fn add_vitals(&mut self, config: &ClusterConfig, glance: &Glance) {
+    fn add_vitals(&mut self, glance: &Glance) {
         for seen in &glance.processes {
             let process = match &seen.post {
                 Post::Coordinator { id, .. } => Process::Coordinator(*id),
                 Post::Copy(copy) => Process::Segment(copy.segment),
             };
-            let is_it =
-                |status: &&mut ProcessStatus| status.process == process && status.host == config.host(seen.host).name;
+            let is_it = |status: &&mut ProcessStatus| {
+                status.process == process && status.host == self.layout.host(seen.host).name
+            };
             if let Some(status) = self.processes.iter_mut().find(is_it) {
                 (status.vitals, status.backfill) = (seen.vitals, seen.vitals.and_then(|vitals| vitals.backfill));
                 let damaged_files = seen.vitals.and_then(|vitals| Some(vitals.integrity?.damaged_files));
@@ -181,6 +189,7 @@ fn last_known_roster(cluster: &ClusterFolder) -> Roster {
 
 fn processes_of(
     config: &ClusterConfig,
+    layout: &Layout,
     host: HostId,
     census: &Census,
     survey: Option<&Survey>,
@@ -194,7 +203,7 @@ fn processes_of(
         let Notes { error, last_scrub } = notes.unwrap_or_default();
         ProcessStatus {
             role,
-            host: config.host(host).name.clone(),
+            host: layout.host(host).name.clone(),
             segment: if let Process::Segment(segment) = process { Some(segment) } else { None },
             pid,
             dir: census.folder.as_ref().map(|folder| folder.dir_of(process)),
@@ -208,11 +217,12 @@ fn processes_of(
             process,
         }
     };
-    let coordinators = config.coordinators_on(host).map(|id| match survey {
-        Some(survey) if survey.leader == id => describe(Process::Coordinator(id), "coordinator", State::Up),
-        Some(survey) if survey.standbys.contains(&id) => describe(Process::Coordinator(id), "standby", State::Up),
-        _ => describe(Process::Coordinator(id), "standby", State::Silent),
-    });
+    let coordinators =
+        config.coordinator_ids().filter(|id| layout.coordinator_host(*id) == host).map(|id| match survey {
+            Some(survey) if survey.leader == id => describe(Process::Coordinator(id), "coordinator", State::Up),
+            Some(survey) if survey.standbys.contains(&id) => describe(Process::Coordinator(id), "standby", State::Up),
+            _ => describe(Process::Coordinator(id), "standby", State::Silent),
+        });
     let copies = roster.copies.iter().filter(|copy| copy.place.host == host).map(|copy| {
         describe(Process::Segment(copy.segment), if copy.is_primary { "primary" } else { "mirror" }, state_of(copy))
     });
@@ -240,10 +250,10 @@ pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
         }
         None => None,
     };
-    glance.iter().for_each(|glance| status.add_vitals(config, glance));
+    glance.iter().for_each(|glance| status.add_vitals(glance));
     let text = match as_json {
         true => serde_json::to_string_pretty(&status)? + "\n",
-        false => table::describe(config, &status, glance.as_ref()),
+        false => table::describe(&status, glance.as_ref()),
     };
     Ok(std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes())?)
 }

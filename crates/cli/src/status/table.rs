@@ -2,7 +2,6 @@
 
 use indicatif::{HumanBytes, HumanDuration};
 use itertools::Itertools;
-use model::config::ClusterConfig;
 use session::Glance;
 
 use super::{ProcessStatus, State, Status};
@@ -11,7 +10,7 @@ const HEADINGS: [&str; 7] = ["HOST", "STATE", "COORDINATOR", "PRIMARIES", "MIRRO
 /// The table marks every one of them.
 const MOST_TROUBLES: usize = 12;
 
-pub(super) fn describe(config: &ClusterConfig, status: &Status, glance: Option<&Glance>) -> String {
+pub(super) fn describe(status: &Status, glance: Option<&Glance>) -> String {
     let hosts: Vec<_> = status.processes.chunk_by(|a, b| a.host == b.host).collect();
     let mut rows = vec![HEADINGS.map(str::to_owned)];
     rows.extend(hosts.iter().map(|processes| host_row(processes)));
@@ -29,8 +28,8 @@ pub(super) fn describe(config: &ClusterConfig, status: &Status, glance: Option<&
     }
     if let Some(Glance { sessions, running, queued, events, .. }) = glance {
         let when = |at| jiff::Timestamp::try_from(at).unwrap_or_default().strftime("%F %T UTC");
-        let layout = config.into();
-        let events = events.iter().map(|event| format!("{}  {}", when(event.at), event.change.describe(&layout)));
+        let events =
+            events.iter().map(|event| format!("{}  {}", when(event.at), event.change.describe(&status.layout)));
         paragraphs.push(list("The latest changes of role:", events));
         paragraphs.push(format!("Sessions: {sessions}. Queries: {running} running, {queued} queued."));
     }

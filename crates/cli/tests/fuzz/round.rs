@@ -112,7 +112,12 @@ impl Round {
         let schema = format!("CREATE SCHEMA round_{}", self.seed);
         let mut reference = vec!["SET LOCAL statement_timeout = 0".to_owned(), schema.clone()];
         must(&mut self.ours, &schema).await;
+        // In a third of the rounds, tables lie on different numbers of segments, as in a cluster that has grown.
+        let widths = Dice::new(!self.seed, &[]);
         for Table { relation, definition, distribution, filling, .. } in &self.tables {
+            if self.seed % 3 == 2 {
+                self.history.push(format!("SET ledgerline.table_segments = {}", widths.pick(&[0, 1, 2, 2, 3])));
+            }
             self.history.push(format!("{definition} DISTRIBUTED {distribution}"));
             self.history.extend_from_slice(filling);
             reference.extend([definition.clone(), filling.join(";"), format!("ANALYZE {}", relation.sql)]);

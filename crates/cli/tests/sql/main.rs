@@ -6,6 +6,7 @@ mod close;
 mod console;
 mod drivers;
 mod memory;
+mod narrow;
 mod outside;
 mod protocol;
 mod reclamation;

@@ -25,7 +25,7 @@ pub struct Cluster {
     /// The coordinator is last.
     processes: Vec<(Arc<Executor>, Arc<Broker>)>,
     routes: Vec<(Site, String)>,
-    pub tables: Vec<Arc<OneTable>>,
+    pub tables: Vec<Arc<MemoryTables>>,
     _spill_dir: tempfile::TempDir,
 }
 
@@ -106,31 +106,37 @@ impl Cluster {
     }
 }
 
-/// Every storage id names the same table, and every change is visible at once.
+type Files = Arc<Mutex<Vec<VisibleFile>>>;
+
+/// Every change is visible at once.
 #[derive(Default)]
-pub struct OneTable {
-    pub files: Arc<Mutex<Vec<VisibleFile>>>,
+pub struct MemoryTables(Mutex<BTreeMap<StorageId, Files>>);
+
+impl MemoryTables {
+    pub fn storage(&self, storage: StorageId) -> Files {
+        self.0.lock().entry(storage).or_default().clone()
+    }
 }
 
 struct File {
     key: u64,
     bytes: Vec<u8>,
-    table: Arc<Mutex<Vec<VisibleFile>>>,
+    table: Files,
 }
 
-impl Tables for OneTable {
-    fn files(&self, _: StorageId) -> Result<Arc<[VisibleFile]>> {
-        Ok(self.files.lock().as_slice().into())
+impl Tables for MemoryTables {
+    fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
+        Ok(self.storage(storage).lock().as_slice().into())
     }
 
-    fn create_file(&self, _: StorageId) -> Result<Box<dyn NewFile>> {
+    fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-        Ok(Box::new(File { key: NEXT_KEY.fetch_add(1, Relaxed), bytes: Vec::new(), table: self.files.clone() }))
+        Ok(Box::new(File { key: NEXT_KEY.fetch_add(1, Relaxed), bytes: Vec::new(), table: self.storage(storage) }))
     }
 
-    fn delete(&self, _: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
+    fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
         for (file, rows) in rows {
-            self.files.lock()[file as usize].deleted.add(rows);
+            self.storage(storage).lock()[file as usize].deleted.add(rows);
         }
         Ok(())
     }

@@ -4,5 +4,6 @@ mod build;
 mod cluster;
 mod joins;
 mod motions;
+mod partitions;
 mod sources;
 mod writes;

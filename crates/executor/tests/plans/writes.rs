@@ -14,12 +14,20 @@ fn table() -> TableRef {
 }
 
 fn insert(input: Node, checks: Vec<Check>) -> Node {
+    insert_into(table(), input, checks)
+}
+
+pub fn insert_into(table: TableRef, input: Node, checks: Vec<Check>) -> Node {
     let values = vec![(ColumnNumber(0), input.columns[0])];
-    over(input, Operator::Insert { table: table(), values, checks })
+    over(input, Operator::Insert { table, values, checks })
+}
+
+fn scan(filter: Option<RuntimeFilterId>) -> Node {
+    scan_of(table(), filter)
 }
 
 /// The number, its segment and its row id.
-fn scan(filter: Option<RuntimeFilterId>) -> Node {
+pub fn scan_of(table: TableRef, filter: Option<RuntimeFilterId>) -> Node {
     let (name, missing) = ("number".to_owned(), Value::Null);
     let stored = TableColumn {
         number: ColumnNumber(0),
@@ -32,7 +40,7 @@ fn scan(filter: Option<RuntimeFilterId>) -> Node {
     };
     let columns = [Type::Int8, Type::Int4, Type::Int8].map(column);
     let scan = Scan {
-        table: table(),
+        table,
         alias: String::new(),
         columns: columns
             .into_iter()
@@ -53,7 +61,7 @@ async fn an_insert_makes_one_file_and_finishes_even_if_its_rows_are_not_wanted()
     let cluster = Cluster::start().await;
     let outcome = cluster.run(limit(gather(insert(shuffle(numbers(100_000)), Vec::new())), 0, 1), ROOMY).await.unwrap();
     assert!(outcome.reports.iter().all(|report| report.wrote));
-    assert!(cluster.tables.iter().all(|table| table.files.lock().len() == 1));
+    assert!(cluster.tables.iter().all(|table| table.storage(StorageId(1)).lock().len() == 1));
     assert_eq!(stored(&cluster).await, (1..=100_000).collect::<Vec<_>>());
 }
 

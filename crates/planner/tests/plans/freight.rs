@@ -12,7 +12,7 @@ use sql::InMemory;
 const FIRST_DAY: i128 = 20_089;
 
 pub struct Freight {
-    catalog: InMemory,
+    pub catalog: InMemory,
     statistics: HashMap<ObjectId, Arc<TableStatistics>>,
     pub segments: u16,
     pub options: Options,

@@ -5,6 +5,7 @@ mod close;
 mod freight;
 mod joins;
 mod motions;
+mod narrow;
 mod others_mistakes;
 mod rewrites;
 mod writes;

@@ -10,6 +10,7 @@
 mod checker;
 mod copy;
 mod faults;
+mod layout;
 mod leader;
 mod network;
 mod rewind;
