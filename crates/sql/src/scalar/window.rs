@@ -72,7 +72,7 @@ impl Binder<'_> {
             Ok(ast::Window {
                 base: None,
                 partition_by: base.partition_by,
-                order_by: [window.order_by.clone(), base.order_by].concat(),
+                order_by: if window.order_by.is_empty() { base.order_by } else { window.order_by.clone() },
                 frame: window.frame.clone(),
             })
         }
@@ -106,7 +106,8 @@ impl Binder<'_> {
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => {
                 let offset = rest.first().map_or_else(|| expr::number_literal("1"), integer)?;
                 let default = rest.get(1).cloned().unwrap_or_else(|| Expr::null(value.ty()));
-                let both = unify(name, vec![value.clone(), default])?;
+                let mut both = unify(name, vec![value.clone(), default])?;
+                both.iter_mut().try_for_each(|operand| self.record_operand(operand))?;
                 let [value, default] = <[Expr; 2]>::try_from(both).map_err(|_| missing.clone())?;
                 match name {
                     "lag" => (value.ty(), WindowFunction::Lag { value, offset, default }),
@@ -159,8 +160,9 @@ impl Binder<'_> {
             }
             _ => self.inherit(over)?,
         };
+        self.record_window(over, &window);
         self.in_clause(Clause::WindowDefinition, |binder| {
-            let partition_by = binder.scalars(&window.partition_by)?.into_iter().map(resolve_unknown);
+            let partition_by = binder.scalars(window.partition_by.iter())?.into_iter().map(resolve_unknown);
             let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;
             let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::by_key).collect();
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
