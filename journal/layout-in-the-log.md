@@ -39,7 +39,10 @@ not lie on scan nothing. Only three things know the difference:
   lie on it fails the statement.
 - A narrow replicated table is read on one segment that has it, and moved from there. A DELETE runs on every segment, and
   finds nothing where there is no copy. That is sound only while no such empty result is used elsewhere, which a
-  decorrelated subquery would do through its CTE, so those scans are pinned to a segment with a copy.
+  decorrelated subquery would do through its CTE, so those scans are pinned to a segment with a copy. That was the only
+  such path that reading found. The first run of `narrow_tables.sql` found another: a segment without a copy built an
+  empty run-time filter and dropped the rows that it should have broadcast, so too few rows were deleted. Filters no
+  longer cross motions in such a statement. Stages of their own width would remove this class of mistake.
 
 Costs still assume that rows are spread over every segment. A log of rejected rows must lie on all of them.
 

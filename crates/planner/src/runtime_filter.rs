@@ -17,13 +17,23 @@ use plan::physical::{FilterBasis, Gang, JoinKind, Node, Operator, RuntimeFilterI
 use crate::finish::MotionIds;
 use crate::scalar::{filtered_column, widened_column};
 
-pub fn connect(root: &mut Node, motions: &mut MotionIds, rules: &Rules) -> Result<()> {
-    Connector { motions, rules, filters: 0, from_whole_builds: HashSet::new() }.connect(root, Gang::Coordinator)
+pub fn connect(root: &mut Node, motions: &mut MotionIds, rules: &Rules, segments: u16) -> Result<()> {
+    let mut has_partial_copies = false;
+    root.visit(&mut |node| {
+        if let Operator::Delete { table, .. } = &node.operator {
+            has_partial_copies |= table.is_replicated && table.segments < segments;
+        }
+    });
+    Connector { motions, rules, has_partial_copies, filters: 0, from_whole_builds: HashSet::new() }
+        .connect(root, Gang::Coordinator)
 }
 
 struct Connector<'a> {
     motions: &'a mut MotionIds,
     rules: &'a Rules,
+    /// Whether rows are deleted from a narrow replicated table. A segment without a copy takes an empty build side for
+    /// the whole, so its filters must not thin the rows that it sends to others.
+    has_partial_copies: bool,
     filters: u16,
     /// The filters that are not exchanged, though they must be the same on every site.
     from_whole_builds: HashSet<RuntimeFilterId>,
@@ -45,7 +55,7 @@ impl Connector<'_> {
             let mut descent = Descent {
                 id: filter.id,
                 from_whole_builds: &self.from_whole_builds,
-                may_cross: gang == Gang::All,
+                may_cross: gang == Gang::All && !self.has_partial_copies,
                 has_landed: false,
                 has_crossed: false,
             };

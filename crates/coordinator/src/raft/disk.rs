@@ -24,7 +24,7 @@ const FILE: &str = "raft.redb";
 const DAMAGED_FILE: &str = "raft.redb.damaged-";
 /// So many are kept for diagnosis once the coordinator has a log again.
 const DAMAGED_FILES_KEPT: usize = 3;
-const FORMAT_VERSION: u32 = 6;
+const FORMAT_VERSION: u32 = 7;
 /// Reads are served from the [`Image`], so the cache has only to hold the pages being written.
 const CACHE_BYTES: usize = 4 << 20;
 

@@ -6,7 +6,7 @@
 //!
 //! A narrow replicated table is changed by the same plans. The segments that have no copy find no rows to delete and
 //! keep none that are inserted, and nothing that they compute from the table leaves them, because
-//! [`Environment::any_segment`](crate::Environment::any_segment) has a copy.
+//! [`Environment::any_segment`](crate::Environment::any_segment) has a copy, and no run-time filter crosses a motion.
 
 use expr::{Column, Expr};
 use itertools::Itertools;

@@ -38,10 +38,11 @@ fn tables_are_colocated_only_on_the_same_number_of_segments() {
 #[test]
 fn a_narrow_table_keeps_its_groups_together_but_not_with_those_of_another_width() {
     let grouped = |other: &str| {
-        redistributions(&format!("SELECT id, sum(x) FROM (TABLE a3 UNION ALL TABLE {other}) both_ GROUP BY id"))
+        let sql = format!("SELECT id, sum(x) FROM (TABLE a3 UNION ALL TABLE {other}) both_ GROUP BY id");
+        tables().explain(&sql)
     };
-    assert_eq!(grouped("b3"), 0);
-    assert_eq!(grouped("c5"), 1);
+    assert!(!grouped("b3").contains("Partial Aggregate") && grouped("b3").starts_with("Gather Motion"));
+    assert!(grouped("c5").starts_with("Aggregate"), "{}", grouped("c5"));
 }
 
 #[test]

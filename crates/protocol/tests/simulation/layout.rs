@@ -38,6 +38,7 @@ fn add_host(mirrors: Vec<HostId>) -> LayoutChange {
 
 #[test]
 fn data_follows_a_moved_home_and_no_write_is_lost() {
+    let mut moves_that_met_a_commit = 0;
     for seed in SEEDS {
         let mut world = busy_cluster(seed);
         let segment = SegmentId(0);
@@ -47,9 +48,15 @@ fn data_follows_a_moved_home_and_no_write_is_lost() {
         assert!(!world.is_balanced());
         settle(&mut world, 60);
         assert!(world.state.copies().all(|(other, place)| other != segment || place.host != from));
-        assert!(world.state.last_commit(segment) > commit);
         assert_eq!(world.leader().writes_lost, 0);
+
+        // A move takes a few seconds, in which the random clients do not always write to this segment.
+        let moved_at = world.state.last_commit(segment);
+        moves_that_met_a_commit += u64::from(moved_at > commit);
+        let commits_again = |world: &World| world.state.last_commit(segment) > moved_at;
+        assert!(world.run_until(Duration::from_secs(10), commits_again).unwrap().is_some());
     }
+    assert!(moves_that_met_a_commit > SEEDS.end / 2);
 }
 
 #[test]
