@@ -53,6 +53,11 @@ enum Queries {
     AlsoAsViews,
 }
 
+#[tokio::test]
+async fn so_it_does_with_every_table_on_only_some_of_the_segments() {
+    run_scripts(5, 1, "-c ledgerline.table_segments=3").await;
+}
+
 async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) {
     run_scripts_with(hosts, segments_per_host, options, Queries::AsWritten).await;
 }
