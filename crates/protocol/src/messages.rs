@@ -99,7 +99,9 @@ pub struct Report {
     pub slow_streak: Duration,
     /// `None` if it has not flushed lately.
     pub slowest_flush: Option<Duration>,
-    /// How long commits have been waiting for a mirror that makes no progress.
+    /// How long commits have been waiting for a mirror that fetches more slowly than a sound network allows.
+    pub mirror_lag: Duration,
+    /// How long they have been waiting for one that receives nothing at all.
     pub mirror_stall: Duration,
     /// That of the [`ProbePlan`] that it follows, or 0 if it has none yet.
     pub layout_version: u64,

@@ -29,6 +29,9 @@ pub struct Server {
     pub fetcher: Arc<Fetcher>,
     pub probes: Probes,
     pub traffic: Traffic,
+    /// The prepares whose mirror is fetching too slowly, or not at all.
+    pub lags: Stalls,
+    /// The prepares whose mirror is receiving nothing.
     pub stalls: Stalls,
     pub load_folder: copy::LoadFolder,
     /// Bytes a second.
@@ -53,7 +56,7 @@ impl Server {
         let peers = Arc::new(Peers::new(config.clone(), segment, network.clone(), replica.subscribe()));
         let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
         let fetcher = Fetcher::new(store.clone(), peers.clone());
-        let (probes, traffic, stalls, sample_is_sound, untidy) = Default::default();
+        let (probes, traffic, lags, stalls, sample_is_sound, untidy) = Default::default();
         let load_folder =
             copy::LoadFolder { host: place.host, path: config.load_folder_of(place.host).map(Into::into) };
         Ok(Arc::new(Server {
@@ -64,6 +67,7 @@ impl Server {
             fetcher,
             probes,
             traffic,
+            lags,
             stalls,
             load_folder,
             backfill_rate: config.backfill_rate,
@@ -118,6 +122,7 @@ impl Server {
             disk_stall: self.store.disk_stall(),
             slow_streak: disk.slow_streak(),
             slowest_flush,
+            mirror_lag: self.lags.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             mirror_stall: self.stalls.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             layout_version: self.probes.layout_version(),
             unreachable: self.probes.unreachable(),

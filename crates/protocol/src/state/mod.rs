@@ -398,7 +398,64 @@ fn storages_of(catalog: &Catalog) -> BTreeSet<StorageId> {
 
 #[cfg(test)]
 mod tests {
+    use model::catalog::{Access, Bounds, Distribution, ObjectClass, Partition, Partitioning};
+    use model::catalog::{DEFAULT_SCHEMA, QualifiedName, Relation, Table, TableColumn};
+    use model::{ColumnNumber, ObjectId, RoleId, Type, Value};
+
     use super::*;
+
+    /// It has a partition for each of these values, whose storage has the same number.
+    fn table(segments: u16, values: &[u64]) -> Relation {
+        let key = TableColumn {
+            number: ColumnNumber(1),
+            name: "key".to_owned(),
+            ty: Type::Int8,
+            second_digits: None,
+            not_null: false,
+            default: None,
+            missing: Value::Null,
+        };
+        let partition = |&value: &u64| Partition {
+            bounds: Bounds::List(vec![Value::Int(value.into())]),
+            storage: StorageId(value),
+        };
+        Relation::Table(Arc::new(Table {
+            id: ObjectId(20_000),
+            name: QualifiedName { schema: DEFAULT_SCHEMA.to_owned(), name: "t".to_owned() },
+            partitioning: Partitioning { key: vec![key.number], partitions: values.iter().map(partition).collect() },
+            columns: vec![key],
+            next_column: ColumnNumber(2),
+            distribution: Distribution::Random,
+            segments,
+            checks: Vec::new(),
+        }))
+    }
+
+    /// Returns whether it committed.
+    fn commit(state: &mut ClusterState, storages: &[u64], catalog: Vec<CatalogChange>) -> bool {
+        let txn = TxnId { term: Term(1), sequence: state.commit().0 };
+        let storages = storages.iter().copied().map(StorageId).collect();
+        let record = CommitRecord { txn, prepared_in: Epoch(0), segments: RoaringBitmap::new(), storages, catalog };
+        state.apply(Term(1), &Command::Commit(record)).is_ok()
+    }
+
+    #[test]
+    fn a_storage_lasts_as_long_as_its_partition() {
+        let mut state = ClusterState::new(Layout::regular(3, 1, 3));
+        let create = |table| vec![CatalogChange::Create(table, Access::new(ObjectClass::Relation, RoleId::BOOTSTRAP))];
+        let dropped = |state: &ClusterState| state.dropped.iter().map(|(_, storage)| storage.0).collect::<Vec<_>>();
+        assert!(!commit(&mut state, &[], create(table(4, &[1]))), "the cluster has only three segments");
+        assert!(!commit(&mut state, &[], create(table(3, &[1, 1]))), "the partitions are the same");
+        assert!(commit(&mut state, &[1, 3], create(table(3, &[1, 2, 3]))));
+
+        let drop_partition = CatalogChange::Replace { old: table(3, &[1, 2, 3]), new: table(3, &[1, 3]) };
+        assert!(commit(&mut state, &[], vec![drop_partition]));
+        assert_eq!(dropped(&state), [2]);
+        assert!(commit(&mut state, &[3], Vec::new()) && !commit(&mut state, &[2], Vec::new()));
+
+        assert!(commit(&mut state, &[], vec![CatalogChange::Drop(ObjectId(20_000))]));
+        assert_eq!(dropped(&state), [2, 1, 3]);
+    }
 
     #[test]
     fn a_record_that_is_repeated_in_a_later_term_is_still_a_commit() {
