@@ -18,7 +18,7 @@ use std::sync::Arc;
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
-pub use numbering::Numbering;
+pub use numbering::{LAST_ID, Numbering};
 pub use partitions::{Bounds, Partition, PartitionIndex, Partitioning, RangeBound};
 pub use roles::{BOOTSTRAP_ROLE, Membership, Role, Roles, no_such_role};
 
@@ -48,6 +48,8 @@ pub struct Table {
     /// Its rows lie on the cluster's first so many segments. That is all of them, unless the cluster has grown since.
     pub segments: u16,
     pub checks: Vec<CheckConstraint>,
+    /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
+    pub is_unlogged: bool,
 }
 
 impl Table {

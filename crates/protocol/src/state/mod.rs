@@ -428,6 +428,7 @@ mod tests {
             distribution: Distribution::Random,
             segments,
             checks: Vec::new(),
+            is_unlogged: false,
         }))
     }
 
