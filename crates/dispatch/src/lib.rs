@@ -32,5 +32,5 @@ pub use read_view::{ReadView, Work};
 pub use registry::{DURATIONS, QueryRegistry, Total};
 pub use rows::{Delivery, Field, Fields, Rows, Spool};
 pub use stage::{Stage, StageId, StageReport, StageState, Stages};
-pub use statistics::Statistics;
+pub use statistics::{Statistics, Storages};
 pub use status::{Counters, QueryOrigin, QueryRecord, QueryState, QueryStatus};

@@ -7,14 +7,16 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use leader::{LeaderHandle, Route, Snapshot};
 use memory::Reservation;
 use model::catalog::{Catalog, CatalogChange};
-use model::{OwnWrites, Result, SegmentId, SegmentStamp, StatementNumber, StorageId, TxnId};
+use model::{OwnWrites, Result, SegmentId, SegmentStamp, StatementNumber, TxnId};
 use roaring::RoaringBitmap;
+
+use crate::statistics::Storages;
 
 /// A transaction's uncommitted work: what a COMMIT would apply now.
 #[derive(Clone, Default)]
 pub struct Work {
     pub statements: BTreeMap<SegmentId, RoaringBitmap>,
-    pub changed_rows: BTreeMap<StorageId, u64>,
+    pub changed_rows: BTreeMap<Storages, u64>,
     pub catalog: Vec<CatalogChange>,
     /// Accounts for `catalog`, with one reservation for each statement that added to it.
     pub memory: Vec<Arc<Reservation>>,

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use admission::{Admission, Demand, MemoryRetryPermit, Ticket};
 use coordinator::{History, Leader, Roster, Route, Snapshot, Transaction};
+use model::call::Address;
 use model::catalog::{Numbering, Table};
 use model::{QueryId, Result, SegmentId, Term, TxnId};
-use protocol::TxnStatus;
+use protocol::{Layout, Place, TxnStatus};
 
 /// The leader of one term. The methods that only pass a call on are documented at [`Leader`] and [`Admission`].
 #[derive(Clone)]
@@ -91,6 +92,14 @@ impl LeaderHandle {
 
     pub fn segments(&self) -> u16 {
         self.leader.segments()
+    }
+
+    pub fn layout(&self) -> Arc<Layout> {
+        self.leader.layout()
+    }
+
+    pub fn address_of(&self, place: Place) -> Address {
+        self.leader.address_of(place)
     }
 
     pub fn is_up(&self, segment: SegmentId) -> bool {

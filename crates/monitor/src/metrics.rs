@@ -18,7 +18,7 @@ use interconnect::Network;
 use leader::{CopyStatus, LeaderHandle};
 use model::call::{Address, Call};
 use model::config::ClusterConfig;
-use model::{ByteSize, CoordinatorId, HostId, Result, SegmentId, Site, SqlError, StorageId};
+use model::{ByteSize, CoordinatorId, HostId, ObjectId, Result, SegmentId, Site, SqlError, StorageId};
 use segment_api::{Measure, SliceSize, TakeVitals, Vitals};
 use serde::{Deserialize, Serialize};
 
@@ -59,10 +59,7 @@ pub struct TableSize {
 
 impl TableSize {
     fn add(&mut self, segment: SegmentId, slice: SliceSize) {
-        self.total.rows += slice.rows;
-        self.total.deleted_rows += slice.deleted_rows;
-        self.total.bytes += slice.bytes;
-        self.total.files += slice.files;
+        self.total = self.total.plus(slice);
         self.fewest_rows = Some(self.fewest_rows.map_or(slice.rows, |fewest| fewest.min(slice.rows)));
         self.most_rows = self.most_rows.max(Some((slice.rows, segment)));
     }
@@ -101,14 +98,14 @@ impl Monitor {
         let coordinators = config.coordinator_ids().map(|id| async move {
             Process {
                 kind: ProcessKind::Coordinator { id, leads: id == self.coordinator },
-                host: config.coordinator_host(id),
+                host: leader.layout().coordinator_host(id),
                 address: config.sql_address(id),
                 memory_cap: config.coordinator_memory,
                 vitals: self.ask(&config.motion_address(id), &TakeVitals).await,
             }
         });
         let copies = leader.roster().copies.into_iter().map(|copy| async move {
-            let (host, address) = (copy.place.host, config.slot_address(copy.place.host, copy.place.slot));
+            let (host, address) = (copy.place.host, leader.address_of(copy.place));
             let vitals = if copy.is_up { self.ask(&address, &TakeVitals).await } else { None };
             Process { kind: ProcessKind::Copy(copy), host, address, memory_cap: config.segment_memory, vitals }
         });
@@ -134,8 +131,7 @@ impl Monitor {
             if running.values().any(|status| status.segments > 0) { leader.roster().copies } else { Vec::new() };
         let mut answers = FuturesUnordered::new();
         for copy in copies.iter().filter(|copy| copy.is_primary && copy.is_up) {
-            let (site, address) =
-                (Site::Segment(copy.segment), self.config.slot_address(copy.place.host, copy.place.slot));
+            let (site, address) = (Site::Segment(copy.segment), leader.address_of(copy.place));
             answers.push(async move { (site, self.ask(&address, &question).await.unwrap_or_default()) });
         }
         let mut count = |site, jobs: Vec<JobProgress>| {
@@ -149,16 +145,20 @@ impl Monitor {
         statuses
     }
 
-    /// The sizes of these tables, as the view sees them.
-    pub async fn measure(&self, view: &ReadView, storages: Vec<StorageId>) -> Result<HashMap<StorageId, TableSize>> {
+    /// The sizes of all tables, as the view sees them.
+    pub async fn measure(&self, view: &ReadView) -> Result<HashMap<ObjectId, TableSize>> {
+        let storages: Vec<_> = view.catalog.tables().flat_map(|table| table.storages()).collect();
         let slices = (0..view.leader.segments()).map(|segment| self.measure_on(SegmentId(segment), view, &storages));
         let mut slices = futures::stream::iter(slices.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_MEASUREMENTS);
         let mut sizes = HashMap::<_, TableSize>::new();
         while let Some((segment, slices)) = slices.try_next().await? {
-            storages
-                .iter()
-                .zip(slices)
-                .for_each(|(storage, slice)| sizes.entry(*storage).or_default().add(segment, slice));
+            let mut slices = slices.into_iter();
+            for table in view.catalog.tables() {
+                let slice = slices.by_ref().take(table.storages().len()).fold(SliceSize::default(), SliceSize::plus);
+                if segment.0 < table.segments {
+                    sizes.entry(table.id).or_default().add(segment, slice);
+                }
+            }
         }
         Ok(sizes)
     }

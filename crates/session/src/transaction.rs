@@ -6,11 +6,11 @@
 use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, OnceLock};
 
-use dispatch::{ReadView, Statistics, Work};
+use dispatch::{ReadView, Statistics, Storages, Work};
 use leader::{Changes, HeldLocks, LeaderHandle, Snapshot};
 use memory::Reservation;
 use model::catalog::CatalogChange;
-use model::{ObjectId, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId};
+use model::{ObjectId, Result, SegmentId, SqlError, SqlState, StatementNumber};
 use sql::{Isolation, Parsed, TransactionMode};
 
 use crate::settings::Settings;
@@ -163,14 +163,14 @@ impl Transaction {
         &mut self,
         statement: StatementNumber,
         segments: &[SegmentId],
-        storage: StorageId,
+        storages: Storages,
         rows: u64,
     ) {
         if !segments.is_empty() {
             assert!(self.has_locked_or_written(), "rows were written by a transaction that the leader does not know");
             let work = Arc::make_mut(&mut self.work);
             segments.iter().for_each(|&segment| _ = work.statements.entry(segment).or_default().insert(statement.0));
-            *work.changed_rows.entry(storage).or_default() += rows;
+            *work.changed_rows.entry(storages).or_default() += rows;
         }
     }
 
@@ -219,9 +219,9 @@ impl Transaction {
         let Work { statements, changed_rows, catalog, memory: _memory } = Arc::unwrap_or_clone(self.work);
         let changes_catalog = !catalog.is_empty();
         writer
-            .commit(Changes { writes: statements, storages: changed_rows.keys().copied().collect(), catalog })
+            .commit(Changes { writes: statements, storages: changed_rows.keys().flatten().copied().collect(), catalog })
             .await?;
-        changed_rows.into_iter().for_each(|(storage, rows)| statistics.note_commit(storage, rows));
+        changed_rows.into_iter().for_each(|(storages, rows)| statistics.note_commit(storages, rows));
         if changes_catalog && let Ok(snapshot) = self.leader.snapshot().await {
             statistics.forget_all_but(snapshot.catalog());
         }

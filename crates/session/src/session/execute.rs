@@ -256,7 +256,6 @@ impl Session {
             search_path: self.settings.search_path(&view.catalog.roles().name_of(role), &self.temp_schema),
             temp_schema: self.temp_schema.clone(),
             time_zone: self.settings.text("timezone").to_owned(),
-            segments: view.leader.segments(),
         };
         let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
         let watcher = Watcher::new(self.warehouse.monitor.clone(), view.clone(), role, self.handle().pid);

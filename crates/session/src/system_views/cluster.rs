@@ -1,8 +1,12 @@
 //! The cluster's processes and its failovers, under Greenplum's names and with its columns first.
 
+use std::sync::Arc;
+
 use leader::{Change, Event};
-use model::config::ClusterConfig;
+use model::HostId;
+use model::config::COORDINATORS;
 use monitor::{Process, ProcessKind};
+use protocol::Layout;
 use system::{Module, NULL, relation};
 
 use super::{Live, Watcher, timestamp, two_places};
@@ -14,7 +18,7 @@ pub(crate) const CLUSTER: Module<Live> = Module {
     relations: &[
         relation!(pg_catalog.gp_segment_configuration(12220), |live|
             for process in live.watcher.monitor.processes(&live.watcher.view.leader).await => {
-                dbid: Int4 = dbid(process, live.watcher.config()),
+                dbid: Int4 = dbid(process, &live.watcher.layout()),
                 content: Int4 = match &process.kind {
                     ProcessKind::Coordinator { .. } => NO_SEGMENT,
                     ProcessKind::Copy(copy) => copy.segment.0.into(),
@@ -33,8 +37,8 @@ pub(crate) const CLUSTER: Module<Live> = Module {
                 },
                 status: InternalChar = if is_up(process) { 'u' } else { 'd' },
                 port: Int4 = process.address.rsplit(':').next().and_then(|port| port.parse::<u16>().ok()),
-                hostname: Text = &live.watcher.config().host(process.host).name,
-                address: Text = &live.watcher.config().host(process.host).address,
+                hostname: Text = live.watcher.layout().host(process.host).name.clone(),
+                address: Text = process.address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']'])),
                 datadir: Text = NULL,
                 memory_bytes: Int8 = process.vitals.map(|vitals| vitals.resident_bytes),
                 peak_memory_bytes: Int8 = process.vitals.map(|vitals| vitals.peak_resident_bytes),
@@ -48,14 +52,14 @@ pub(crate) const CLUSTER: Module<Live> = Module {
         ),
         relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event) in live.watcher.events() => {
             time: TimestampTz = timestamp(event.at),
-            desc: Text = event.change.describe(live.watcher.config()),
+            desc: Text = event.change.describe(&live.watcher.layout()),
             number: Int8 = *number,
             term: Int8 = event.term.0,
             content: Int4 = match event.change {
                 Change::Elected(_) => NO_SEGMENT,
                 Change::Copy { segment, .. } => segment.0.into(),
             },
-            hostname: Text = &live.watcher.config().host(event.change.host(live.watcher.config())).name,
+            hostname: Text = live.watcher.layout().host(event.change.host(&live.watcher.layout())).name.clone(),
             event: Text = event.change.kind(),
         }),
     ],
@@ -63,8 +67,8 @@ pub(crate) const CLUSTER: Module<Live> = Module {
 };
 
 impl Watcher {
-    fn config(&self) -> &ClusterConfig {
-        &self.monitor.config
+    fn layout(&self) -> Arc<Layout> {
+        self.view.leader.layout()
     }
 
     fn events(&self) -> Vec<(u64, Event)> {
@@ -73,12 +77,13 @@ impl Watcher {
 }
 
 /// From 1: the coordinators, and then every host's slots.
-fn dbid(process: &Process, config: &ClusterConfig) -> u32 {
+fn dbid(process: &Process, layout: &Layout) -> u32 {
     1 + match &process.kind {
         ProcessKind::Coordinator { id, .. } => id.0.into(),
         ProcessKind::Copy(copy) => {
-            let slot = u32::from(copy.place.host.0) * u32::from(config.slots_per_host()) + u32::from(copy.place.slot.0);
-            config.coordinators.len() as u32 + slot
+            let earlier_slots: u32 =
+                (0..copy.place.host.0).map(|host| u32::from(layout.host(HostId(host)).slots)).sum();
+            COORDINATORS as u32 + earlier_slots + u32::from(copy.place.slot.0)
         }
     }
 }

@@ -18,7 +18,7 @@ use std::time::{Duration, SystemTime};
 
 use dispatch::ReadView;
 use memory::Global;
-use model::{RoleId, StorageId};
+use model::{ObjectId, RoleId};
 use monitor::{Monitor, TableSize};
 use system::{Listing, Module};
 use tokio::sync::OnceCell;
@@ -50,7 +50,7 @@ pub(crate) struct Watcher {
     /// A statement that is cancelled finishes its batch, by when its session may have begun the next.
     has_cancelled_itself: AtomicBool,
     /// The tables' sizes are measured once, however many rows ask for them.
-    sizes: OnceCell<HashMap<StorageId, TableSize>>,
+    sizes: OnceCell<HashMap<ObjectId, TableSize>>,
 }
 
 impl Watcher {

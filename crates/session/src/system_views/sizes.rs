@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use expr::system::Pending;
 use model::catalog::{DATABASE, Distribution, Privileges, Table};
-use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
+use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::TableSize;
 use system::{Args, Function, IntoValue, Module, function, relation};
 
@@ -21,14 +21,14 @@ pub(crate) const SIZES: Module<Live> = Module {
             relid: Oid = table.id,
             schemaname: Name = &table.name.schema,
             relname: Name = &table.name.name,
-            rows: Int8 = size.total.rows / live.watcher.copies_of(table),
-            deleted_rows: Int8 = size.total.deleted_rows / live.watcher.copies_of(table),
+            rows: Int8 = size.total.rows / copies_of(table),
+            deleted_rows: Int8 = size.total.deleted_rows / copies_of(table),
             bytes: Int8 = size.total.bytes,
             files: Int8 = size.total.files,
             min_rows: Int8 = size.fewest_rows,
             max_rows: Int8 = size.most_rows.map(|(rows, _)| rows),
             max_segment: Int4 = size.most_rows.map(|(_, segment)| segment.0),
-            skew: Float8 = size.most_rows.and_then(|(most, _)| skew(most, size.total.rows, live.watcher.view.leader.segments())),
+            skew: Float8 = size.most_rows.and_then(|(most, _)| skew(most, size.total.rows, table.segments)),
         }),
     ],
     // There are no indexes and no TOAST, so these are all one.
@@ -54,7 +54,7 @@ fn measure(live: &Live) -> Pending<'_, ()> {
 
 /// NULL if there is no such relation. Views and the system's relations store nothing.
 fn relation_size(live: &Live, args: Args) -> Result<Value> {
-    let size = |table: &Table| Some(live.watcher.sizes.get()?.get(&table.storage)?.total.bytes);
+    let size = |table: &Table| Some(live.watcher.sizes.get()?.get(&table.id)?.total.bytes);
     match live.watcher.view.catalog.get(args.object(0)).and_then(|relation| relation.as_table()) {
         Some(table) => Ok(size(table).into_value()),
         None => Ok(zero_if_exists(live, args.object(0))),
@@ -95,9 +95,8 @@ fn database_size(live: &Live, args: Args) -> Result<Value> {
 }
 
 impl Watcher {
-    async fn sizes(&self) -> Result<&HashMap<StorageId, TableSize>> {
-        let storages = || self.view.catalog.tables().map(|table| table.storage).collect();
-        self.sizes.get_or_try_init(|| self.monitor.measure(&self.view, storages())).await
+    async fn sizes(&self) -> Result<&HashMap<ObjectId, TableSize>> {
+        self.sizes.get_or_try_init(|| self.monitor.measure(&self.view)).await
     }
 
     async fn tables(&self) -> Result<Vec<(&Table, TableSize)>> {
@@ -107,11 +106,11 @@ impl Watcher {
         let may_see =
             |table: &&Table| reads_all_stats || catalog.privileges(self.role, table.id).contains(Privileges::SELECT);
         let tables = catalog.tables().map(|table| &**table).filter(may_see);
-        Ok(tables.filter_map(|table| Some((table, *sizes.get(&table.storage)?))).collect())
+        Ok(tables.filter_map(|table| Some((table, *sizes.get(&table.id)?))).collect())
     }
+}
 
-    /// How many segments hold each row.
-    fn copies_of(&self, table: &Table) -> u64 {
-        if table.distribution == Distribution::Replicated { self.view.leader.segments().into() } else { 1 }
-    }
+/// How many segments hold each row.
+fn copies_of(table: &Table) -> u64 {
+    if table.distribution == Distribution::Replicated { table.segments.into() } else { 1 }
 }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::catalog::{
-    CheckConstraint, Definition, Distribution, Privileges, QualifiedName, Relation, Table, TableColumn,
+    CheckConstraint, Definition, Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn,
 };
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 
@@ -123,10 +123,11 @@ impl Binder<'_> {
         let mut table = Table {
             id: self.fresh_object(),
             name,
-            storage: StorageId(self.environment.fresh_id()),
+            partitioning: Partitioning::single(StorageId(self.environment.fresh_id())),
             columns: Vec::new(),
             next_column: ColumnNumber(1),
             distribution: Distribution::Random,
+            segments: self.environment.new_table_segments(),
             checks: Vec::new(),
             is_unlogged: false,
         };
@@ -258,7 +259,10 @@ impl Binder<'_> {
         for name in names {
             let old = self.table(name)?;
             self.require_on_rows(old.id, Privileges::TRUNCATE);
-            let new = Table { storage: StorageId(self.environment.fresh_id()), ..Table::clone(&old) };
+            let mut new = Table::clone(&old);
+            for partition in &mut new.partitioning.partitions {
+                partition.storage = StorageId(self.environment.fresh_id());
+            }
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }
         Ok(self.defined("TRUNCATE TABLE"))
