@@ -31,6 +31,8 @@ pub(crate) struct Source {
     pub hidden: Vec<Field>,
     /// Set under a join with USING, which offers the columns itself.
     pub needs_qualifier: bool,
+    /// Set while the FROM items that may not refer to it are bound: it is being changed, or is left of a RIGHT or FULL JOIN.
+    pub is_off_limits: bool,
 }
 
 /// The part of a statement that an expression is in, which decides what it may contain.
@@ -87,6 +89,8 @@ impl Clause {
 pub(crate) struct Level {
     pub sources: Vec<Source>,
     pub clause: Clause,
+    /// The clause that holds the aggregate whose arguments are being bound.
+    pub around_aggregate: Option<Clause>,
     /// Equal subqueries are bound to different columns, so an output that has one is recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
     pub written_keys: Vec<WrittenKey>,
@@ -97,6 +101,8 @@ pub(crate) struct Level {
     pub groupings: Vec<(Column, Vec<Expr>)>,
     pub named_windows: Vec<(String, ast::Window)>,
     pub windows: Vec<Window>,
+    /// The first mistake in a window's definition, which PostgreSQL reports only if the other clauses have none.
+    pub window_error: Option<SqlError>,
     /// The functions in the select list that return sets.
     pub sets: Vec<Set>,
 }
@@ -138,6 +144,17 @@ impl Level {
 impl Source {
     pub fn anonymous(fields: Vec<Field>) -> Self {
         Self { fields, ..Self::default() }
+    }
+
+    fn check_allowed(&self) -> Result<()> {
+        if !self.is_off_limits {
+            return Ok(());
+        }
+        let table = self.name.last().map_or("unnamed_join", String::as_str);
+        let message = format!("invalid reference to FROM-clause entry for table \"{table}\"");
+        Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message).detail(
+            "A LATERAL item may not refer to the table that is being changed, nor across a RIGHT or FULL JOIN.",
+        ))
     }
 
     /// Applies `AS name (columns)`.
@@ -185,8 +202,8 @@ impl Binder<'_> {
     pub fn in_level<T>(&mut self, level: Level, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.levels.push(level);
         let bound = bind(self);
-        self.levels.pop();
-        bound
+        let window_error = self.levels.pop().and_then(|level| level.window_error);
+        bound.and_then(|bound| window_error.map_or(Ok(bound), Err))
     }
 
     pub fn in_clause<T>(&mut self, clause: Clause, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
@@ -251,7 +268,7 @@ impl Binder<'_> {
             let mut matches = level.sources.iter().filter(|source| source.name.ends_with(name));
             match (matches.next(), matches.next()) {
                 (None, _) => {}
-                (Some(source), None) => return Ok((depth, source)),
+                (Some(source), None) => return source.check_allowed().map(|()| (depth, source)),
                 _ => {
                     return Err(SqlError::new(
                         SqlState::AMBIGUOUS_ALIAS,
@@ -265,12 +282,12 @@ impl Binder<'_> {
 }
 
 fn find_field<'a>(sources: impl Iterator<Item = &'a Source>, name: &str) -> Result<Option<Column>> {
-    let mut matches =
-        sources.flat_map(|source| source.fields.iter().chain(&source.hidden)).filter(|field| field.name == name);
+    let fields = |source: &'a Source| source.fields.iter().chain(&source.hidden).map(move |field| (source, field));
+    let mut matches = sources.flat_map(fields).filter(|(_, field)| field.name == name);
     match (matches.next(), matches.next()) {
         (_, Some(_)) => {
             Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous")))
         }
-        (found, None) => Ok(found.map(|field| field.column)),
+        (found, None) => found.map(|(source, field)| source.check_allowed().map(|()| field.column)).transpose(),
     }
 }

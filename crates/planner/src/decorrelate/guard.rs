@@ -26,6 +26,9 @@ struct Readers {
     exprs: Vec<Expr>,
     /// Expressions that are evaluated only for the rows that a filter, join or limit passes on.
     later_exprs: Vec<Rc<Expr>>,
+    /// Expressions of later subqueries and LATERAL items, each with its guard. That guard reads nothing that the
+    /// expression it came from does not, so it is kept apart: as a reader itself it would double each guard's size.
+    guarded_exprs: Vec<(Rc<Expr>, Rc<Expr>)>,
     /// The columns that are read in any other way, which is taken to be for every row.
     always: ColumnSet,
     /// The columns in those expressions that are computed above the node, so that a guard beneath it cannot use them.
@@ -60,12 +63,12 @@ fn guard(node: &mut Logical, mut readers: Readers) {
             readers.unavailable.extend(ids(&results));
             *condition = readers.guard_of(&results);
             if let JoinKind::Mark { test, .. } = kind {
+                readers.guarded_exprs.push((Rc::new(condition.clone()), Rc::new(test.clone())));
                 guard_sought_values(test, condition, &inner);
-                readers.exprs.push(only_if(condition, test.clone()));
                 readers.unavailable.extend(ids(&inner));
             }
-            readers.always.extend(ids(&right.free_columns()));
             let of_subquery = readers.of_all(&inner);
+            readers.add_correlated(right, condition);
             guard(left, readers);
             guard(right, of_subquery);
         }
@@ -77,8 +80,10 @@ fn guard(node: &mut Logical, mut readers: Readers) {
             readers.exprs.push(condition.clone());
             let mut readers = readers.beneath_filter(Vec::new());
             let lateral = ids(&right.free_columns());
-            readers.always.extend(&lateral);
-            guard(left, Readers { unavailable: &readers.unavailable | &ids(&right.outputs()), ..readers.clone() });
+            let mut of_left = readers.clone();
+            of_left.unavailable.extend(ids(&right.outputs()));
+            of_left.add_correlated(right, &Expr::TRUE);
+            guard(left, of_left);
             readers.unavailable.extend(ids(&left.outputs()).difference(&lateral));
             guard(right, readers);
         }
@@ -136,6 +141,20 @@ impl Readers {
         self
     }
 
+    /// Adds the expressions by which a subquery or LATERAL item reads the rows that pass its guard.
+    fn add_correlated(&mut self, plan: &Logical, guard: &Expr) {
+        let free = plan.free_columns();
+        if free.is_empty() {
+            return;
+        }
+        let guard = Rc::new(guard.clone());
+        plan.visit(&mut |node| {
+            self.unavailable.extend(ids(&node.new_columns()));
+            let correlated = node.exprs().into_iter().filter(|expr| uses_any(expr, &free));
+            self.guarded_exprs.extend(correlated.map(|expr| (guard.clone(), Rc::new(expr.clone()))));
+        });
+    }
+
     fn of_grouping(&self, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> Readers {
         let mut readers = self.of_all(keys);
         for (_, aggregate) in aggregates {
@@ -153,7 +172,12 @@ impl Readers {
         }
         let reaches = self.exprs.iter().filter_map(|expr| self.reach(expr, columns, true));
         let later_reaches = self.later_exprs.iter().filter_map(|expr| self.reach(expr, columns, false));
-        either(reaches.chain(later_reaches)).filter(|guard| size(guard) <= MAX_GUARD_NODES).unwrap_or(Expr::TRUE)
+        let guarded = self.guarded_exprs.iter().filter(|(_, expr)| uses_any(expr, columns));
+        let guarded_reaches =
+            guarded.filter_map(|(guard, expr)| self.reach(&only_if(guard, Expr::clone(expr)), columns, false));
+        either(reaches.chain(later_reaches).chain(guarded_reaches))
+            .filter(|guard| size(guard) <= MAX_GUARD_NODES)
+            .unwrap_or(Expr::TRUE)
     }
 
     /// The condition under which evaluating an expression reads any of the columns, or `None` if it never does.

@@ -7,8 +7,7 @@
 //!
 //! Invariant: a plan with its pending columns attached has the rows of the original, and at least its columns.
 
-use expr::{Column, Expr, SortKey};
-use model::{Rule, Rules};
+use expr::{Column, CompareOp, Expr, SortKey};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
@@ -18,8 +17,8 @@ use crate::scalar::{ColumnSet, columns_of, ids, rename};
 use crate::subquery_joins::is_subquery;
 
 /// A join may also multiply rows, so subqueries pass joins only in an exact plan, which must not fail needlessly.
-pub(super) fn postpone_subqueries(root: Logical, columns: &mut Columns, rules: &Rules, is_exact: bool) -> Logical {
-    Postponer { columns, rules, is_exact }.settled(root)
+pub(super) fn postpone_subqueries(root: Logical, columns: &mut Columns, is_exact: bool) -> Logical {
+    Postponer { columns, is_exact }.settled(root)
 }
 
 #[derive(Clone)]
@@ -64,6 +63,23 @@ impl Partial {
         Partial { plan, pending: Vec::new(), ctes: Vec::new() }
     }
 
+    /// Those of the plan, and those that are pending.
+    fn columns(&self) -> ColumnSet {
+        let mut columns = ids(&self.plan.outputs());
+        columns.extend(self.pending.iter().flat_map(|pending| &pending.makes));
+        columns
+    }
+
+    /// The pending columns whose subqueries have all been attached already.
+    fn ready_columns(&self) -> ColumnSet {
+        let (mut ready, mut waiting) = (ColumnSet::new(), ColumnSet::new());
+        for Pending { computation, reads, makes } in &self.pending {
+            let is_ready = matches!(computation, Computation::Column(..)) && reads.is_disjoint(&waiting);
+            if is_ready { ready.extend(makes) } else { waiting.extend(makes) }
+        }
+        ready
+    }
+
     fn is_waited_for_by(&self, expr: &Expr) -> bool {
         let read = expr.columns();
         self.pending.iter().any(|pending| !pending.makes.is_disjoint(&read))
@@ -77,7 +93,13 @@ impl Partial {
     fn filter(self, predicate: Expr) -> Partial {
         let (late, early): (Vec<_>, Vec<_>) =
             predicate.into_conjuncts().into_iter().partition(|conjunct| self.is_waited_for_by(conjunct));
-        let filtered = self.map(|plan| plan.filter(Expr::all(early))).attach(columns_of(&late));
+        let mut filtered = self.map(|plan| plan.filter(Expr::all(early)));
+        // A guard is written before what it guards, so in this order it has the columns that it tests.
+        let mut read = Vec::new();
+        late.iter().for_each(|conjunct| conjunct.visit(&mut |part| read.extend(part.as_column())));
+        for column in read {
+            filtered = filtered.attach(ids(&[column]));
+        }
         filtered.map(|plan| plan.filter(Expr::all(late)))
     }
 
@@ -103,7 +125,9 @@ impl Partial {
         // Columns that do not read each other share a projection.
         let mut computed: Vec<(Column, Expr)> = Vec::new();
         for Pending { computation, reads, .. } in self.pending {
-            if computed.iter().any(|(column, _)| reads.contains(&column.id)) {
+            // A subquery's guard may need any column that was computed before it.
+            let is_subquery = matches!(computation, Computation::Subquery(..));
+            if computed.iter().any(|(column, _)| is_subquery || reads.contains(&column.id)) {
                 plan = plan.extend(std::mem::take(&mut computed));
             }
             match computation {
@@ -125,7 +149,6 @@ enum Goal {
 
 struct Postponer<'a> {
     columns: &'a mut Columns,
-    rules: &'a Rules,
     is_exact: bool,
 }
 
@@ -158,13 +181,8 @@ impl Postponer<'_> {
                 let input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
                 input.map(|input| Logical::Sort { input: Box::new(input), keys })
             }
-            Logical::Limit { input, offset, limit: limit @ Some(_) }
-                if self.is_exact || self.rules.is_enabled(Rule::SubqueryAfterLimit) =>
-            {
+            Logical::Limit { input, offset, limit: limit @ Some(_) } => {
                 let mut input = self.postpone(*input, Goal::Limit);
-                if !self.is_exact && !input.pending.is_empty() {
-                    self.rules.record(Rule::SubqueryAfterLimit);
-                }
                 let keys = if input.pending.is_empty() { Vec::new() } else { expose_order(&mut input.plan) };
                 let limited = input.map(|input| Logical::Limit { input: Box::new(input), offset, limit }).attach_all();
                 // A join does not keep the order of its rows.
@@ -199,7 +217,16 @@ impl Postponer<'_> {
 
     /// A subquery in an outer join's condition is asked about pairs of rows, and those exist only inside the join.
     /// So the condition becomes a filter of the right side, which is then LATERAL, with a copy of each such subquery.
-    fn left_join(&mut self, left: Partial, mut right: Partial, mut condition: Expr) -> Partial {
+    fn left_join(&mut self, mut left: Partial, mut right: Partial, mut condition: Expr) -> Partial {
+        // If every equality waited, all pairs would be formed. PostgreSQL too computes a hash key for all rows of its side.
+        let keys = equalities_between(&condition, &left.columns(), &right.columns());
+        if keys.iter().all(|key| left.is_waited_for_by(key) || right.is_waited_for_by(key)) {
+            left = left.attach(columns_of(&keys));
+            right = right.attach(columns_of(&keys));
+        }
+        // Only what waits for a subquery stays pending when it is copied.
+        let ready = &left.ready_columns() & &left.with_sources(condition.columns());
+        left = left.attach(ready);
         let needed = left.with_sources(condition.columns());
         let pending = left.pending.iter().filter(|pending| !pending.makes.is_disjoint(&needed)).cloned().collect();
         let originals = Partial { pending, ..Partial::complete(Logical::unit()) };
@@ -211,6 +238,17 @@ impl Postponer<'_> {
         }
         left.map(|left| left.join(JoinKind::Left, right.attach_all(), condition))
     }
+}
+
+/// The conjuncts that equate something of one side of a join with something of the other.
+fn equalities_between(condition: &Expr, left: &ColumnSet, right: &ColumnSet) -> Vec<Expr> {
+    let is_of = |expr: &Expr, side: &ColumnSet| !expr.columns().is_empty() && expr.columns().is_subset(side);
+    let mut conjuncts = condition.clone().into_conjuncts();
+    conjuncts.retain(|conjunct| match conjunct {
+        Expr::Compare(CompareOp::Eq, a, b) => is_of(a, left) && is_of(b, right) || is_of(a, right) && is_of(b, left),
+        _ => false,
+    });
+    conjuncts
 }
 
 /// How often a volatile subquery is evaluated shows in the answer, so it stays where it was written.
