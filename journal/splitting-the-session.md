@@ -18,11 +18,12 @@ context with `pg_settings`, so moving them would have taken the settings along.
 
 **A handle, not a trait.** `LeaderHandle` is a struct whose methods are all that a session may ask of the leader. A trait with one
 implementation would have put boxed futures or a type parameter on every statement's path, and would have had to guess the shape of
-the remote protocol. It is not as small as one would like: it has 22 methods, eight of them about membership.
+the remote protocol. It is not as small as one would like: it has 24 methods, ten of them about membership.
 
-**One report for each stage.** EXPLAIN ANALYZE and the live views used to sum the sites' metrics separately. Now both read the
-stage's report. While a query runs, its stages cover every node, since EXPLAIN needs them all. When it ends they are cut down to the
-first 256 nodes, because the record outlives the query. When several segments tie for the most rows, EXPLAIN ANALYZE now names the
+**One report for each stage.** The live views read it. At first it covered every node while the query ran, so that EXPLAIN ANALYZE
+could read it too (d39385c). An independent review objected that no memory account paid for it, nor for the copy that each viewer
+makes. Now the stages cover only the first 256 nodes, as the record always did, and EXPLAIN ANALYZE sums the sites' reports with the same
+code. When several segments tie for the most rows, EXPLAIN ANALYZE now names the
 highest, as the views do; it used to name whichever reported last. `gp_stat_query_stages` is new.
 
 ## What is not done

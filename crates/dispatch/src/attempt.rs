@@ -3,6 +3,7 @@
 //! Invariant: an attempt succeeds only if the root of its plan ran to its end, which takes the counted end of every
 //! stream beneath it. Whatever else happens is an error, so a result is never short.
 
+use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,15 +15,14 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::Route;
 use memory::{Account, Reservation};
 use model::{Batch, QueryId, Result, SegmentId, Site, SqlError, StatementNumber};
-use plan::physical::Plan;
-use planner::Planned;
+use plan::physical::{NodeId, Plan};
+use planner::{NodeActuals, Planned};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
 use crate::read_view::ReadView;
 use crate::rows::{Delivery, Spool, deliver};
-use crate::stage::Stages;
 use crate::status::QueryRecord;
 
 /// A query that wants more memory than this on a segment does not keep it for the sake of a slow client.
@@ -50,15 +50,25 @@ pub(crate) struct Attempt<'a> {
     pub is_memory_retry: bool,
 }
 
-/// An attempt that succeeded. Its reports and stages are complete unless its rows were streamed.
+/// An attempt that succeeded. Its reports are complete unless its rows were streamed.
 pub struct Finished {
     pub planned: Planned,
     /// The number under which the segments hold what it wrote.
     pub statement: StatementNumber,
-    pub stages: Arc<Stages>,
     pub reports: Reports,
     /// The rows that have not been sent to the client.
     pub spool: Spool,
+}
+
+impl Finished {
+    /// The metrics of every node that a site has reported, however large the plan.
+    pub fn actuals(&self) -> HashMap<NodeId, NodeActuals> {
+        let mut actuals = HashMap::<_, NodeActuals>::new();
+        for (site, report) in &self.reports {
+            report.metrics.iter().for_each(|metrics| actuals.entry(metrics.node).or_default().add(*site, metrics));
+        }
+        actuals
+    }
 }
 
 /// The segments that take part, and the route to each one's primary, in the same order.
@@ -98,7 +108,7 @@ impl Attempt<'_> {
             let grace = LONGEST_GRACE.min(began.elapsed() / GRACE_DIVISOR);
             tokio::spawn(tokio::time::timeout(grace, calls.count()));
         }
-        Ok(Finished { planned, statement, stages: self.record.stages(), reports, spool })
+        Ok(Finished { planned, statement, reports, spool })
     }
 
     fn copy_plan(&self, planned: &Planned, copy: fn(&Plan) -> Plan) -> Result<(Arc<Plan>, Reservation)> {

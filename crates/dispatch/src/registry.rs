@@ -1,6 +1,6 @@
 //! The queries that are open, the last few that ended, and totals of all that ended.
 //!
-//! Invariant: only a bounded number of records outlive their queries, and each of those has a bounded size.
+//! Invariant: a record's size is bounded, and only a bounded number of records outlive their queries.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -7,7 +7,8 @@
 //! stage is known to be finished only when each of its sites has finished everything. And motions keep no rows, so no
 //! stage can run again alone: a retry restarts all stages, and they all have the same attempt number.
 //!
-//! Invariant: a report holds metrics of the stage's current attempt only.
+//! Invariants: a report holds metrics of the stage's current attempt only. And since no memory account pays for the
+//! stages, they cover only the plan's outline, whose size is bounded.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -97,22 +98,26 @@ impl Stage {
     }
 }
 
-/// All the stages of a plan.
+/// The stages that a plan's outline reaches, which are all of them unless the plan is very large.
 #[derive(Clone, Debug)]
 pub struct Stages {
     grid: Grid,
     stages: BTreeMap<StageId, Stage>,
-    stage_of: HashMap<NodeId, StageId>,
+    /// Holds the nodes of the outline only.
+    stage_of: BTreeMap<NodeId, StageId>,
 }
 
 impl Stages {
     /// Cuts a plan at its motions.
-    pub(crate) fn of(root: &Node, grid: Grid, attempt: u32) -> Stages {
+    pub(crate) fn of(root: &Node, outline: &[OutlineNode], grid: Grid, attempt: u32) -> Stages {
+        let stage_of: BTreeMap<_, _> = outline.iter().map(|node| (node.id, StageId(node.stage))).collect();
+        assert_eq!(stage_of.len(), outline.len(), "two nodes of a plan have the same id");
         let mut stages = BTreeMap::new();
-        let mut stage_of = HashMap::new();
-        let mut root_stage = Stage::new(StageId::ROOT, attempt);
-        root_stage.add_gang(Gang::Coordinator, grid);
-        stages.insert(StageId::ROOT, root_stage);
+        for &id in stage_of.values().chain([&StageId::ROOT]) {
+            stages.entry(id).or_insert_with(|| Stage::new(id, attempt));
+        }
+        let mut add_gang = |id, gang| stages.get_mut(&id).into_iter().for_each(|stage| stage.add_gang(gang, grid));
+        add_gang(StageId::ROOT, Gang::Coordinator);
 
         let mut pending = vec![(root, StageId::ROOT, Gang::Coordinator)];
         while let Some((node, mut id, mut gang)) = pending.pop() {
@@ -120,9 +125,7 @@ impl Stages {
                 id = StageId(motion.id.0);
                 gang = motion.senders;
             }
-            stages.entry(id).or_insert_with(|| Stage::new(id, attempt)).add_gang(gang, grid);
-            let earlier = stage_of.insert(node.id, id);
-            assert!(earlier.is_none(), "two nodes of a plan have the same id");
+            add_gang(id, gang);
             for (position, input) in node.inputs.iter().enumerate() {
                 pending.push((input, id, node.operator.input_gang(position, gang)));
             }
@@ -180,17 +183,6 @@ impl Stages {
             }
         }
     }
-
-    /// Forgets the nodes and stages that are not in the outline, whose size is bounded.
-    pub(crate) fn truncate_to(&mut self, outline: &[OutlineNode]) {
-        if self.stage_of.len() > outline.len() {
-            self.stage_of = outline.iter().map(|node| (node.id, StageId(node.stage))).collect();
-            self.stages.retain(|id, _| *id == StageId::ROOT || outline.iter().any(|node| node.stage == id.0));
-            for stage in self.stages.values_mut() {
-                stage.report.nodes.retain(|node, _| self.stage_of.contains_key(node));
-            }
-        }
-    }
 }
 
 #[cfg(test)]
@@ -204,8 +196,12 @@ mod tests {
     const FIRST: Site = Site::Segment(SegmentId(0));
     const SECOND: Site = Site::Segment(SegmentId(1));
 
-    /// Stage 2 runs on the second of two segments, and sends to stage 1 on both, which sends to the coordinator.
     fn running_stages() -> Stages {
+        running_stages_with_outline(2)
+    }
+
+    /// Stage 2 runs on the second of two segments, and sends to stage 1 on both, which sends to the coordinator.
+    fn running_stages_with_outline(outlined_nodes: u16) -> Stages {
         let motion = |id: u16, senders, inputs| Node {
             id: NodeId(id.into()),
             operator: Operator::Motion(Motion { id: MotionId(id), senders, routing: Routing::Broadcast }),
@@ -214,7 +210,16 @@ mod tests {
             estimated_rows: 0.0,
         };
         let root = motion(1, Gang::All, vec![motion(2, Gang::One(SegmentId(1)), Vec::new())]);
-        let mut stages = Stages::of(&root, Grid::new(2, None, SegmentId(0)), 0);
+        let outlined = |stage: u16| OutlineNode {
+            id: NodeId(stage.into()),
+            parent: None,
+            stage,
+            sites: 1,
+            heading: String::new(),
+            estimated_rows: 0.0,
+        };
+        let outline: Vec<_> = (1..=outlined_nodes).map(outlined).collect();
+        let mut stages = Stages::of(&root, &outline, Grid::new(2, None, SegmentId(0)), 0);
         stages.start_all();
         stages
     }
@@ -254,19 +259,9 @@ mod tests {
     }
 
     #[test]
-    fn what_is_not_in_the_outline_is_forgotten_and_stays_so() {
-        let mut stages = running_stages();
+    fn a_running_query_keeps_nothing_that_is_not_in_its_outline() {
+        let mut stages = running_stages_with_outline(1);
         stages.add_metrics(FIRST, &[rows(1, 1), rows(2, 1)]);
-        let kept = OutlineNode {
-            id: NodeId(1),
-            parent: None,
-            stage: 1,
-            sites: 1,
-            heading: String::new(),
-            estimated_rows: 0.0,
-        };
-        stages.truncate_to(&[kept]);
-        stages.add_metrics(SECOND, &[rows(2, 1)]);
         assert_eq!(stages.iter().map(|stage| stage.id.0).collect::<Vec<_>>(), [0, 1]);
         assert_eq!(stages.actuals().into_keys().collect::<Vec<_>>(), [NodeId(1)]);
     }

@@ -189,14 +189,10 @@ impl QueryRecord {
         self.0.lock().id
     }
 
-    pub(crate) fn stages(&self) -> Arc<Stages> {
-        self.0.lock().stages.clone().expect("the query has been planned")
-    }
-
     /// The query has been planned, and is about to wait for admission.
     pub(crate) fn queue(&self, planned: &Planned, segments: usize) {
         let outline = planner::outline(planned);
-        let stages = Stages::of(&planned.plan.root, planned.plan.grid, self.id().attempt);
+        let stages = Stages::of(&planned.plan.root, &outline, planned.plan.grid, self.id().attempt);
         let mut file_bytes = 0;
         planned.plan.root.visit(&mut |node| {
             if let Operator::SplitFiles { files, .. } | Operator::ReadParquet { files, .. } = &node.operator {
@@ -244,7 +240,7 @@ impl QueryRecord {
         }
     }
 
-    /// Ends the query, and cuts its record down to a bounded size. A query without an outcome was cancelled.
+    /// Ends the query. A query without an outcome was cancelled.
     pub(crate) fn end(&self, outcome: Option<Result<(), SqlState>>) -> QueryStatus {
         let state = match outcome {
             Some(Ok(())) => QueryState::Finished,
@@ -254,11 +250,7 @@ impl QueryRecord {
         let mut status = self.0.lock();
         status.error = outcome.and_then(Result::err);
         status.enter(state);
-        let outline = status.outline.clone();
-        status.change_stages(|stages| {
-            stages.end_all(state == QueryState::Finished);
-            stages.truncate_to(&outline);
-        });
+        status.change_stages(|stages| stages.end_all(state == QueryState::Finished));
         status.clone()
     }
 }

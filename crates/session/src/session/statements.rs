@@ -237,7 +237,7 @@ impl Session {
         };
         let elapsed = format!("Execution Time: {:.3} ms", started.elapsed().as_secs_f64() * 1e3);
         let fired = finished.reports.iter().fold(finished.planned.fired, |all, (_, report)| all.union(report.fired));
-        let actuals = finished.stages.actuals();
+        let actuals = finished.actuals();
         Ok(explanation(
             [planner::explain(&finished.planned, costs, Some(&actuals)), list(fired), vec![elapsed]].concat(),
         ))
