@@ -152,6 +152,8 @@ impl Probed {
 
     async fn keep_sending_parcels(&self, peers: &Peers) {
         let ProbeTarget { place, parcel_interval: Some(interval), .. } = self.target else { return };
+        // A new plan abandons any parcel on its way, and probes must not be counted as overtaking that one.
+        self.parcels.lock().overtakes = None;
         sleep(interval.mul_f64(rand::random())).await;
         loop {
             self.parcels.lock().overtakes.get_or_insert(0);
