@@ -59,6 +59,30 @@ fn data_follows_a_moved_home_and_no_write_is_lost() {
     assert!(moves_that_met_a_commit > SEEDS.end / 2);
 }
 
+/// With a client that always has something to write, a move without a commit can only be the cluster's fault.
+#[test]
+fn a_segment_goes_on_committing_throughout_every_move() {
+    for seed in SEEDS {
+        let mut world = busy_cluster(seed);
+        let segment = SegmentId(0);
+        let from = world.state.layout().homes(segment)[seed as usize % 2].host;
+        world.leader_mut().steady_writer = Some(segment);
+        change(&mut world, LayoutChange::MoveHome { segment, from, to: HostId(3) });
+        let deadline = world.now + Duration::from_secs(60);
+        let mut commits = 0;
+        while !world.is_balanced() {
+            assert!(world.now < deadline, "seed {seed}: the data did not follow");
+            let last = world.state.last_commit(segment);
+            let commits_or_settles = |world: &World| world.state.last_commit(segment) > last || world.is_balanced();
+            let waited = world.run_until(Duration::from_secs(1), commits_or_settles).unwrap();
+            assert!(waited.is_some(), "seed {seed}: the move held up commits for a second");
+            commits += u32::from(world.state.last_commit(segment) > last);
+        }
+        assert!(commits > 0, "seed {seed}: nothing committed during the move");
+        assert_eq!(world.leader().writes_lost, 0);
+    }
+}
+
 #[test]
 fn a_new_host_takes_commits_and_an_old_one_is_emptied_and_retired() {
     for seed in SEEDS {

@@ -56,6 +56,8 @@ pub struct Leader {
     reopen_gate_at: Duration,
     /// The transactions that it gave up because a primary had lost their work.
     pub writes_lost: u64,
+    /// Besides the random clients, one that writes to this segment again as soon as nobody else is.
+    pub steady_writer: Option<SegmentId>,
     heartbeats: BTreeMap<(SegmentId, Place), Heartbeat>,
     transactions: BTreeMap<u64, Transaction>,
     next_sequence: u64,
@@ -80,6 +82,7 @@ impl Leader {
             gate: WriteGate::default(),
             reopen_gate_at: now,
             writes_lost: 0,
+            steady_writer: None,
             heartbeats,
             transactions,
             next_sequence: TxnId::new(term, nonce, 0).sequence,
@@ -127,6 +130,9 @@ impl Leader {
         }
         if !self.is_deposed && self.copy_ahead().is_none() && context.random.random_bool(0.1) {
             self.begin_statement(context);
+        }
+        if let Some(segment) = self.steady_writer {
+            self.keep_writing(context, segment);
         }
         for (sequence, mut transaction) in std::mem::take(&mut self.transactions) {
             let txn = TxnId { term: self.term, sequence };
@@ -252,6 +258,23 @@ impl Leader {
             self.transactions.insert(txn.sequence, transaction);
             self.next_sequence += 1;
         }
+    }
+
+    fn keep_writing(&mut self, context: &mut Context, segment: SegmentId) {
+        let txn = TxnId { term: self.term, sequence: self.next_sequence };
+        let now = context.now - self.elected_at;
+        let membership = self.state.membership(segment);
+        let Some(primary) = membership.primary else { return };
+        let is_busy = self.transactions.values().any(|open| open.segments.contains(&segment));
+        if is_busy || self.gate.holds_back(now, txn) || !self.gate.try_enter(now, txn, segment) {
+            return;
+        }
+        let own = OwnWrites { txn, current: StatementNumber(0), earlier: RoaringBitmap::new() };
+        let stamp = self.state.stamp(segment, self.term, membership.tenure, Some(own));
+        context.send(self.node(), Node::Copy(segment, primary.place), Message::Run(stamp));
+        let phase = Phase::Writing([(segment, membership.tenure)].into());
+        self.transactions.insert(txn.sequence, Transaction { segments: [segment].into(), began: context.now, phase });
+        self.next_sequence += 1;
     }
 
     /// Returns whether the transaction is still open.

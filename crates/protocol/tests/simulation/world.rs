@@ -193,6 +193,10 @@ impl World {
         self.leaders.last().unwrap()
     }
 
+    pub fn leader_mut(&mut self) -> &mut Leader {
+        self.leaders.last_mut().unwrap()
+    }
+
     pub fn cut_power(&mut self, host: HostId) {
         self.dead_hosts.insert(host);
         self.folders
