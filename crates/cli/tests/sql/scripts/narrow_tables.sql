@@ -56,6 +56,13 @@ DELETE FROM copied WHERE (SELECT count(*) FROM wide w WHERE w.id < copied.id AND
 UPDATE copied SET x = (SELECT max(w.id) FROM wide w WHERE w.id < copied.id AND w.x > copied.x) WHERE id > 50;
 DELETE FROM wide_copy USING lone_copy l WHERE l.id = wide_copy.id * 2;
 DELETE FROM lone_copy WHERE id IN (SELECT x FROM hashed);
+DELETE FROM copied a WHERE a.id % 7 = 0 AND EXISTS (SELECT 1 FROM copied b WHERE b.id > a.id AND b.x = a.x) RETURNING id;
+DELETE FROM copied USING (SELECT id, count(*) AS n FROM wide GROUP BY id) g WHERE g.id = copied.id AND g.n > 1 AND copied.x % 2 = 0 RETURNING copied.id;
+DELETE FROM copied USING wide w WHERE w.id = 11 AND w.x = copied.x RETURNING copied.id;
+DELETE FROM copied WHERE id NOT IN (SELECT w.id FROM wide w WHERE w.x <> copied.x + 3 AND w.id <> 19) RETURNING id;
+UPDATE copied SET x = coalesce((SELECT w.id FROM wide w WHERE w.id > copied.id ORDER BY w.id LIMIT 1), 0) WHERE id < 30 RETURNING id, x, (SELECT count(*) FROM wide w WHERE w.x < copied.x);
+WITH c AS MATERIALIZED (SELECT * FROM wide_copy) DELETE FROM copied WHERE id IN (SELECT a.id + b.x FROM c a JOIN c b USING (id) WHERE a.x > 14) RETURNING id;
+UPDATE wide_copy SET x = (SELECT count(*) FROM lone_copy l WHERE l.id < wide_copy.id) RETURNING id, x;
 VACUUM hashed, copied;
 SELECT * FROM hashed ORDER BY id, x;
 SELECT * FROM strewn ORDER BY id, x;
