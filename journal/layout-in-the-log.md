@@ -55,6 +55,11 @@ checked when it is applied.
 Moving a home needed no new protocol. It only reorders a segment's copies, so the new home looks like a host that has come
 back empty, and the watch backfills it, hands the role over and drops the old copy.
 
+The first simulation of a move demanded a commit on the segment during each, and failed. The test was wrong: a move takes
+under three seconds, and in 4 of 20 seeds the random clients began no write to that segment until it was all but over. The
+demand now stands for every seed with a client that always writes, and no pause between commits may reach a second. The
+longest was 620 ms.
+
 Probes were arithmetic on the file in each segment process. Sending each process the whole layout would cost the square of
 the cluster's size, so the leader works out each copy's targets and sends them when its report shows another version. A
 process therefore begins to probe one heartbeat later than it did.
@@ -71,11 +76,13 @@ would have one host run, or delete, another's copies.
 ### What is not done
 
 **Nothing outside tests sends any change but `Found`.** The others have run only in unit tests and the simulation, and no SQL
-makes a partitioned table. Growth still needs:
+makes a partitioned table. Insert, scan and delete over several partitions are tested on tables in memory; compaction,
+statistics, sizes and TRUNCATE over several have never run. Growth still needs:
 
 - a seal that accepts a file with more hosts, and a way for a new host to learn its id. Segment processes, relayed
   directives and COPY's load folders still find hosts only in the file;
 - for a coordinator to really move: `MoveCoordinator` changes the record, but hosts start coordinators, and Raft finds its
   members, by the file. Raft's own membership change and new certificates are needed too, and the history should note
   the host of each election, which it now looks up;
+- a `layout_version` that a rewound log cannot use twice, or a copy that outlives the rewind would keep its old probes;
 - choosing new homes, throttling the moves, and moving rows so that a narrow table widens.
