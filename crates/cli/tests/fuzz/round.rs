@@ -157,7 +157,7 @@ impl Round {
                 tally.count(&format!("depends on the order of evaluation: {who} failed"));
             }
             Outcome::RanAFailingLookup => {
-                tally.count("depends on the order of evaluation: only Ledgerline ran a lookup")
+                tally.count("tolerated: only Ledgerline ran a lookup that fails on both")
             }
             Outcome::ReportedAnotherMistake => tally.count("depends on the order of analysis: both failed"),
             Outcome::NeedsRules => {
