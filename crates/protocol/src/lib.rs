@@ -12,6 +12,8 @@
 //! | [`Outage`] | the leader | whether a standby could serve more segments |
 //! | [`Replica`] | every copy of a segment | what to apply, refuse and acknowledge |
 //!
+//! `watch` is the top layer: it reads the state and the messages, and no other module imports it.
+//!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
 mod layout;
@@ -23,6 +25,7 @@ mod outcomes;
 mod probes;
 mod replica;
 mod state;
+mod timing;
 mod watch;
 mod write_gate;
 
@@ -35,5 +38,6 @@ pub use outcomes::TxnStatus;
 pub use probes::{ProbePlan, ProbeTarget};
 pub use replica::{Ledger, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
-pub use watch::{HEARTBEAT, PROBE_SILENCE, Penalty, Watch};
+pub use timing::HEARTBEAT;
+pub use watch::{PROBE_SILENCE, Penalty, Watch};
 pub use write_gate::WriteGate;
