@@ -1,18 +1,19 @@
 //! The formats of the history in a snapshot, the roster's file, and the calls that a coordinator answers.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use imbl::Vector;
 use model::config::Shape;
 use model::{CoordinatorId, Epoch, HostId, SegmentId, Slot, SqlError, Term};
-use protocol::{Directive, Place, Watermark};
+use protocol::{Directive, Layout, Place, Watermark};
 
 use crate::handover::RelayDirectives;
 use crate::history::{Change, Event, Fate, History};
 use crate::survey::{AwaitAssignment, CheckWatermark, CopyStatus, Roster, Survey, TakeSurvey};
 
 model::formats! {
-    call RelayDirectives(0 => directives: Vec<(Place, Directive)>)
+    call RelayDirectives(0 => places: Vec<(Place, Directive)>)
     struct History { 0 => events: Vector<Event>, 1 => forgotten: u64, 2 => term: Term }
     struct Event { 0 => at: SystemTime, 1 => term: Term, 2 => change: Change }
 
@@ -49,8 +50,9 @@ model::formats! {
         0 => leader: CoordinatorId,
         1 => term: model::Term,
         2 => standbys: Vec<CoordinatorId>,
-        3 => roster: Roster,
-        4 => error: Option<SqlError>,
+        3 => layout: Arc<Layout>,
+        4 => roster: Roster,
+        5 => error: Option<SqlError>,
     }
 
     struct Roster { 0 => epoch: Epoch, 1 => copies: Vec<CopyStatus> }

@@ -14,7 +14,7 @@ use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::{ClusterConfig, Shape};
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
-use protocol::{ClusterState, Member, Place, Watermark};
+use protocol::{ClusterState, Layout, Member, Place, Watermark};
 
 use crate::raft::ReplicatedLog;
 use crate::roster_file::ROSTER_FILE;
@@ -71,6 +71,7 @@ pub struct Survey {
     pub term: model::Term,
     /// The others that are taking part in Raft.
     pub standbys: Vec<CoordinatorId>,
+    pub layout: Arc<Layout>,
     pub roster: Roster,
     /// Why the leader refuses every statement, if it does.
     pub error: Option<SqlError>,
@@ -166,11 +167,14 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     network.handle(move |CheckWatermark { shape, segment, host, watermark }| {
         let coordinator = asked.clone();
         async move {
-            let config = coordinator.config();
-            if shape != config.shape() || segment.0 >= config.segments() || usize::from(host.0) >= config.hosts.len() {
-                return Err(SqlError::corrupted("a watermark is of a copy that the cluster cannot have"));
+            let impossible = || SqlError::corrupted("a watermark is of a copy that the cluster cannot have");
+            if shape != coordinator.config().shape() {
+                return Err(impossible());
             }
             let leader = coordinator.leader_here().await;
+            if segment.0 >= leader.segments() || !leader.layout().has_host(host) {
+                return Err(impossible());
+            }
             leader.heartbeats.check_watermark(&leader.applied().state, segment, host, watermark);
             Ok(leader.confirm_and_check_log().await?.is_none())
         }
@@ -207,7 +211,7 @@ impl Leader {
             copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
         }
         let standbys = standbys.into_iter().flatten().collect();
-        Ok(Survey { leader: peers.me, term: self.term(), standbys, roster, error })
+        Ok(Survey { leader: peers.me, term: self.term(), standbys, layout: self.layout(), roster, error })
     }
 }
 

@@ -7,10 +7,10 @@ use model::call::Address;
 use model::{QueryId, RuleSet, SegmentStamp, Site};
 use plan::physical::{NodeMetrics, Plan};
 
+use crate::Job;
 use crate::job::{JobReport, LoadTally, Tuning};
 use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::progress::{JobProgress, ListJobs};
-use crate::{Job};
 
 model::formats! {
     struct Job {

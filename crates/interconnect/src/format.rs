@@ -7,8 +7,7 @@ use crate::inbox::{Answer, Notice};
 use crate::link::{Header, StreamId};
 use crate::mailbox::MailboxKey;
 use crate::streams::Leg;
-use crate::watchdog::AtWork;
-use crate::watchdog::Status;
+use crate::watchdog::{AtWork, Status};
 
 model::formats! {
     enum Notice {

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use expr::system::Allowed;
 use expr::{Aggregate, Column, ColumnId, Expr, SortKey};
-use model::catalog::TableColumn;
+use model::catalog::{Partitioning, TableColumn};
 use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, StorageId};
 
 use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
@@ -124,7 +124,13 @@ model::formats! {
         },
     }
 
-    struct TableRef { 0 => name: String, 1 => storage: StorageId }
+
+    struct TableRef {
+        0 => name: String,
+        1 => partitioning: Partitioning,
+        2 => segments: u16,
+        3 => is_replicated: bool,
+    }
 
     struct Scan {
         0 => table: TableRef,
@@ -186,6 +192,7 @@ model::formats! {
         2 => Redistribute { 0 => keys: Vec<Expr>, 1 => hot: HotKeys },
         3 => Deal,
         4 => Explicit(0 => column: Column),
+        5 => Narrow { 0 => keys: Vec<Expr>, 1 => segments: u16 },
     }
 
     enum HotKeys {

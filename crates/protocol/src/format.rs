@@ -6,16 +6,34 @@ use std::time::Duration;
 use imbl::{OrdSet, Vector};
 use model::catalog::{Catalog, CatalogChange, Table};
 use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
-use model::{CommitNumber, Epoch, HostId, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
+use model::{
+    CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId,
+};
 use roaring::RoaringBitmap;
 
 use crate::lineage::Lineage;
 use crate::messages::{Compact, Declined, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
 use crate::outcomes::Outcomes;
+use crate::probes::ProbeTarget;
+use crate::state::layout_changes::LayoutChange;
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
-use crate::{Incarnation, Layout, Member, Membership, Place, TermRecord, Watermark};
+use crate::{Host, Incarnation, Layout, Member, Membership, Place, ProbePlan, TermRecord, Watermark};
 
 model::formats! {
+    struct Layout {
+        0 => hosts: Vec<Host>,
+        1 => homes: Vec<[Place; 2]>,
+        2 => coordinators: Vec<HostId>,
+    }
+
+    struct Host {
+        0 => name: String,
+        1 => address: String,
+        2 => port: u16,
+        3 => slots: u16,
+        4 => is_retired: bool,
+    }
+
     struct Watermark { 0 => applied: CommitNumber, 1 => txn: TxnId }
     struct TermRecord { 0 => term: Term, 1 => nonce: u32, 2 => last_commit: CommitNumber }
     struct Place { 0 => host: HostId, 1 => slot: Slot }
@@ -41,6 +59,7 @@ model::formats! {
         5 => open: OpenTransactions,
         6 => horizon: CommitNumber,
         7 => live_storages: Option<LiveStorages>,
+        8 => probes: Option<ProbePlan>,
     }
 
     newtype Declined(Watermark)
@@ -58,12 +77,13 @@ model::formats! {
         7 => disk_stall: Duration,
         8 => slow_streak: Duration,
         9 => slowest_flush: Option<Duration>,
-        10 => mirror_stall: Duration,
-        11 => unreachable: Vec<HostId>,
-        12 => links: Vec<(HostId, Pace)>,
-        13 => is_network_busy: bool,
-        14 => untidy: Vec<StorageId>,
-        15 => mirror_lag: Duration,
+        10 => mirror_lag: Duration,
+        11 => mirror_stall: Duration,
+        12 => layout_version: u64,
+        13 => unreachable: Vec<HostId>,
+        14 => links: Vec<(HostId, Pace)>,
+        15 => is_network_busy: bool,
+        16 => untidy: Vec<StorageId>,
     }
 
     enum Pace { 0 => Quick, 1 => Middling, 2 => Slow }
@@ -77,9 +97,30 @@ model::formats! {
     }
 
     enum Vote { 0 => Prepared, 1 => Superseded }
-    call Compact { 0 => table: Arc<Table>, 1 => stamp: SegmentStamp, 2 => thorough: bool }
+
+    call Compact {
+        0 => table: Arc<Table>,
+        1 => storage: StorageId,
+        2 => stamp: SegmentStamp,
+        3 => thorough: bool,
+    }
+
     struct Outcomes { 0 => committed: OrdSet<TxnId>, 1 => forgotten_through: Option<TxnId> }
-    struct Layout { 0 => hosts: u16, 1 => segments_per_host: u16, 2 => slots_per_host: u16 }
+    struct ProbePlan { 0 => layout_version: u64, 1 => targets: Vec<ProbeTarget> }
+
+    struct ProbeTarget {
+        0 => place: Place,
+        1 => interval: Duration,
+        2 => parcel_interval: Option<Duration>,
+    }
+
+    enum LayoutChange {
+        0 => Found(0 => layout: Layout),
+        1 => AddHost { 0 => host: Host, 1 => mirrors: Vec<HostId> },
+        2 => MoveHome { 0 => segment: SegmentId, 1 => from: HostId, 2 => to: HostId },
+        3 => RetireHost(0 => host_id: HostId),
+        4 => MoveCoordinator { 0 => coordinator: CoordinatorId, 1 => from: HostId, 2 => to: HostId },
+    }
 
     enum Command {
         0 => Commit(0 => commit_record: CommitRecord),
@@ -98,6 +139,7 @@ model::formats! {
             2 => except: RoaringBitmap,
         },
         5 => BeginTerm { 0 => term: Term, 1 => nonce: u32 },
+        6 => ChangeLayout(0 => layout_change: LayoutChange),
     }
 
     custom CommitRecord {}
@@ -119,16 +161,17 @@ model::formats! {
     }
 
     struct ClusterState {
-        0 => layout: Layout,
-        1 => commit: CommitNumber,
-        2 => epoch: Epoch,
-        3 => horizon: CommitNumber,
-        4 => catalog: Catalog,
-        5 => segments: Vector<Segment>,
-        6 => outcomes: Outcomes,
-        7 => lineage: Lineage,
-        8 => dropped: Vector<(CommitNumber, StorageId)>,
-        9 => sweep: u64,
+        0 => layout: Arc<Layout>,
+        1 => layout_version: u64,
+        2 => commit: CommitNumber,
+        3 => epoch: Epoch,
+        4 => horizon: CommitNumber,
+        5 => catalog: Catalog,
+        6 => segments: Vector<Segment>,
+        7 => outcomes: Outcomes,
+        8 => lineage: Lineage,
+        9 => dropped: Vector<(CommitNumber, StorageId)>,
+        10 => sweep: u64,
     }
 }
 

@@ -17,8 +17,6 @@ pub struct Asker {
     pub search_path: Vec<String>,
     pub temp_schema: String,
     pub time_zone: String,
-    /// How many its cluster has.
-    pub segments: u16,
 }
 
 /// The catalog as one statement sees it.

@@ -133,10 +133,10 @@ impl Run {
                 })
             }
             Operator::Delete { table, row_id } => {
-                write::delete(node, write::Target::new(&self.local, table.storage)?, *row_id, &setup, input(0)?)
+                write::delete(node, write::Target::new(&self.local)?, table, *row_id, &setup, input(0)?)
             }
             Operator::Insert { table, values, checks } => {
-                write::insert(node, write::Target::new(&self.local, table.storage)?, values, checks, &setup, input(0)?)
+                write::insert(node, write::Target::new(&self.local)?, table, values, checks, &setup, input(0)?)
             }
         }
     }
@@ -153,7 +153,7 @@ impl Run {
             plan.runtime_filters.iter().filter_map(|(id, key)| Some((key.clone(), ready.get(id)?.filter()))).collect()
         };
         columnar::Scan::new(ScanRequest {
-            files: tables.files(plan.table.storage)?,
+            files: tables.files_of_all(&plan.table.partitioning.storages().collect::<Vec<_>>())?,
             plan,
             output: &node.column_ids(),
             segment,

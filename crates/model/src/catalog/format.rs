@@ -8,6 +8,7 @@ use crate::catalog::access::{Access, DefaultScope, Grants, ObjectClass, Privileg
 use crate::catalog::comments::{Part, Subject};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
 use crate::catalog::numbering::Newest;
+use crate::catalog::partitions::{Bounds, Partition, Partitioning, RangeBound};
 use crate::catalog::roles::{Membership, Role, Roles};
 use crate::catalog::{
     Catalog, CatalogChange, CheckConstraint, Distribution, QualifiedName, Relation, Table, TableColumn, View,
@@ -63,12 +64,13 @@ crate::formats! {
     struct Table {
         0 => id: ObjectId,
         1 => name: QualifiedName,
-        2 => storage: StorageId,
+        2 => partitioning: Partitioning,
         3 => columns: Vec<TableColumn>,
         4 => next_column: ColumnNumber,
         5 => distribution: Distribution,
         6 => checks: Vec<CheckConstraint>,
         7 => is_unlogged: bool,
+        8 => segments: u16,
     }
 
     struct TableColumn {
@@ -143,6 +145,17 @@ crate::formats! {
 
     struct Membership { 0 => role: RoleId, 1 => grantor: RoleId, 2 => is_admin: bool }
     struct Roles { 0 => by_id: OrdMap<RoleId, Arc<Role>>, 1 => names: OrdMap<String, RoleId> }
+
+    struct Partitioning { 0 => key: Vec<ColumnNumber>, 1 => partitions: Vec<Partition> }
+    struct Partition { 0 => bounds: Bounds, 1 => storage: StorageId }
+
+    enum Bounds {
+        0 => Default,
+        1 => Range { 0 => from: Vec<RangeBound>, 1 => to: Vec<RangeBound> },
+        2 => List(0 => values: Vec<Value>),
+    }
+
+    enum RangeBound { 0 => MinValue, 1 => Value(0 => value: Value), 2 => MaxValue }
 }
 
 /// Privileges are bits. The sample has them all, so its bytes change when one is added.

@@ -168,17 +168,17 @@ impl<T: Format> Format for Arc<[T]> {
     }
 }
 
-impl<const N: usize> Format for [u8; N] {
+impl<T: Format, const N: usize> Format for [T; N] {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
-        encoder.bytes(self).map(drop)
+        T::encode_list(self, encoder)
     }
 
-    fn decode(decoder: &mut Decoder<'_>, _: &mut Budget) -> Result<Self, DecodeError> {
-        decoder.bytes()?.try_into().map_err(DecodeError::message)
+    fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
+        T::decode_list(decoder, budget)?.try_into().map_err(|_| DecodeError::message("an array has the wrong length"))
     }
 
     fn sample(sampler: &mut Sampler) -> Self {
-        [sampler.number(); N]
+        std::array::from_fn(|_| T::sample(sampler))
     }
 }
 

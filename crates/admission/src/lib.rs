@@ -1,0 +1,324 @@
+//! Decides when a query may start, so that the segments' memory is never promised twice.
+//!
+//! The leader sees every query, and nearly every query runs on every segment, so one queue here stands for
+//! all segments and nothing has to be reserved over the network.
+//!
+//! Invariant: the minimums of the running queries fit in a segment's pool. That alone lets each of them finish.
+//!
+//! The rest of the policy decides who waits for whom. There are three lanes:
+//!
+//! - **Short** queries have a quarter of the pool to themselves.
+//! - **Loads** run at the pace of their sources, so together they may hold only half of the remainder. A load may also
+//!   be five rows in a transaction that holds locks, so loads start before long queries, and room for another load of
+//!   the last one's size is kept free.
+//! - **Long** queries are sorted into classes by their estimated work, each class four times the last. A few of each
+//!   class run at once: enough to keep the processors busy, and few enough to spill little. So a query waits only for
+//!   others of its own size, in order of arrival.
+//!
+//! A query whose transaction holds a lock for which others are waiting goes first in its lane, since they would all
+//! wait with it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use executor::MemoryNeed;
+use model::{Result, SqlError, SqlState};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+/// A query is short if it costs each segment less than this, and wants little memory.
+const SHORT_WORK: Duration = Duration::from_millis(25);
+const CLASS_RATIO: u128 = 4;
+const RUNNING_IN_A_CLASS: usize = 4;
+/// A query that has run this many times longer than its work was misjudged, and moves up out of its class.
+const OVERSTAY: u32 = 16;
+/// A query that blocks others does not pass one that came this many arrivals before it, which could otherwise starve.
+const MOST_PASSED: u64 = 1000;
+const RECHECK: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    pub memory: MemoryNeed,
+    /// The processor time that it is expected to take on each segment.
+    pub work: Duration,
+    /// Whether it is a COPY FROM, which goes at the pace of its client or of the disks that hold its files.
+    pub is_load: bool,
+    /// Whether another transaction is waiting for a lock that this query's transaction holds.
+    pub blocks_others: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Lane {
+    Short,
+    Load,
+    Long,
+}
+
+/// The policy, without clocks or tasks. The running and the waiting queries are both keyed by order of arrival.
+struct Queue<T> {
+    pool: usize,
+    running: BTreeMap<u64, (Demand, Instant)>,
+    waiting: BTreeMap<u64, (Demand, T)>,
+    arrivals: u64,
+    /// What long queries leave free for the next load.
+    load_room: usize,
+}
+
+fn class(work: Duration) -> u32 {
+    (work.as_nanos() / SHORT_WORK.as_nanos()).max(1).ilog(CLASS_RATIO)
+}
+
+impl<T> Queue<T> {
+    fn new(pool: usize) -> Self {
+        Self { pool, running: BTreeMap::new(), waiting: BTreeMap::new(), arrivals: 0, load_room: 0 }
+    }
+
+    fn join(&mut self, demand: Demand, waiter: T) -> u64 {
+        if demand.is_load {
+            self.load_room = demand.memory.minimum.min(self.main_pool() / 4);
+        }
+        self.arrivals += 1;
+        self.waiting.insert(self.arrivals, (demand, waiter));
+        self.arrivals
+    }
+
+    fn leave(&mut self, place: u64) {
+        self.running.remove(&place);
+        self.waiting.remove(&place);
+    }
+
+    /// Starts the first query whose turn it is. If it lacks only memory, no other may pass it, or large queries would starve.
+    fn start_next(&mut self, now: Instant) -> Option<T> {
+        let first_in = |lane: Lane| {
+            let mut due =
+                self.waiting.iter().filter(|(_, (demand, _))| self.lane(demand) == lane && self.has_turn(demand, now));
+            let first = due.next()?;
+            let mut near = std::iter::once(first).chain(due).take_while(|(place, _)| *place - first.0 <= MOST_PASSED);
+            Some(near.find(|(_, (demand, _))| demand.blocks_others).unwrap_or(first))
+        };
+        let firsts = [first_in(Lane::Short), first_in(Lane::Load).or_else(|| first_in(Lane::Long))];
+        let (&place, _) = firsts.into_iter().flatten().find(|(_, (demand, _))| self.has_memory(demand))?;
+        let (demand, waiter) = self.waiting.remove(&place)?;
+        self.running.insert(place, (demand, now));
+        assert!(
+            self.running.values().map(|(demand, _)| demand.memory.minimum).sum::<usize>() <= self.pool,
+            "the running queries were promised more memory than a segment has"
+        );
+        Some(waiter)
+    }
+
+    fn lane(&self, demand: &Demand) -> Lane {
+        match demand {
+            Demand { is_load: true, .. } => Lane::Load,
+            Demand { memory, work, .. } if *work < SHORT_WORK && memory.wanted <= self.pool / 8 => Lane::Short,
+            _ => Lane::Long,
+        }
+    }
+
+    fn has_turn(&self, demand: &Demand, now: Instant) -> bool {
+        match self.lane(demand) {
+            Lane::Short => true,
+            Lane::Load => {
+                let held = self.held_by(Lane::Load);
+                held == 0 || held + demand.memory.minimum <= self.main_pool() / 2
+            }
+            Lane::Long => {
+                let class_now = |(other, since): &(Demand, Instant)| class(other.work.max((now - *since) / OVERSTAY));
+                let peers = self.running_in(Lane::Long).filter(|running| class_now(running) == class(demand.work));
+                // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
+                (demand.blocks_others || peers.count() < RUNNING_IN_A_CLASS)
+                    && self.held_by(Lane::Load) + demand.memory.minimum <= self.main_pool()
+            }
+        }
+    }
+
+    fn has_memory(&self, demand: &Demand) -> bool {
+        let minimum = demand.memory.minimum;
+        let loads = self.held_by(Lane::Load);
+        let long = self.held_by(Lane::Long);
+        match self.lane(demand) {
+            Lane::Short => self.held_by(Lane::Short) + minimum <= self.pool - self.main_pool(),
+            // Only a long query that runs alone may take the room kept for loads. Otherwise it might never run.
+            Lane::Long if long > 0 => loads.max(self.load_room) + long + minimum <= self.main_pool(),
+            _ => loads + long + minimum <= self.main_pool(),
+        }
+    }
+
+    fn running_in(&self, lane: Lane) -> impl Iterator<Item = &(Demand, Instant)> {
+        self.running.values().filter(move |(demand, _)| self.lane(demand) == lane)
+    }
+
+    fn held_by(&self, lane: Lane) -> usize {
+        self.running_in(lane).map(|(demand, _)| demand.memory.minimum).sum()
+    }
+
+    /// The part of the pool that loads and long queries share.
+    fn main_pool(&self) -> usize {
+        self.pool - self.pool / 4
+    }
+}
+
+pub struct Admission {
+    queue: Mutex<Queue<oneshot::Sender<()>>>,
+    /// Held by the one query that is running again after it was refused memory.
+    memory_retry: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// The right to run again after being refused memory. One query holds it at a time.
+pub struct MemoryRetryPermit {
+    _guard: tokio::sync::OwnedMutexGuard<()>,
+}
+
+/// A place in the queue, and then the right to run. Dropping it gives up either.
+pub struct Ticket {
+    admission: Arc<Admission>,
+    place: u64,
+}
+
+impl Admission {
+    /// `pool` is the memory that one segment can lend to queries, in bytes.
+    pub fn new(pool: usize) -> Arc<Self> {
+        Arc::new(Self { queue: Mutex::new(Queue::new(pool)), memory_retry: Arc::default() })
+    }
+
+    pub async fn admit(self: &Arc<Self>, demand: Demand) -> Result<Ticket> {
+        let (admit, mut admitted) = oneshot::channel();
+        let place = self.change(|queue| {
+            if demand.memory.minimum > queue.main_pool() {
+                let needs = demand.memory.minimum >> 20;
+                let has = queue.main_pool() >> 20;
+                return Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+                    .detail(format!(
+                        "Even if it spills, the query needs {needs} MiB on each segment, and may have {has}."
+                    ))
+                    .hint("Split it into steps, with temporary tables between them."));
+            }
+            Ok(queue.join(demand, admit))
+        })?;
+        let ticket = Ticket { admission: self.clone(), place };
+        // Time alone can bring a turn, when a running query overstays.
+        while tokio::time::timeout(RECHECK, &mut admitted).await.is_err() {
+            self.change(|_| ());
+        }
+        Ok(ticket)
+    }
+
+    /// Retries for memory ask for a large minimum, so they take turns outside the queue and cannot clog it.
+    pub async fn permit_memory_retry(&self) -> MemoryRetryPermit {
+        MemoryRetryPermit { _guard: self.memory_retry.clone().lock_owned().await }
+    }
+
+    /// The most that a query is promised beyond its estimate: enough for a few of the longest rows.
+    pub fn generous_minimum(&self) -> usize {
+        self.queue.lock().pool / 2
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.queue.lock().waiting.is_empty()
+    }
+
+    fn change<R>(&self, change: impl FnOnce(&mut Queue<oneshot::Sender<()>>) -> R) -> R {
+        let mut queue = self.queue.lock();
+        let outcome = change(&mut queue);
+        while let Some(admit) = queue.start_next(Instant::now()) {
+            let _ = admit.send(());
+        }
+        outcome
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.admission.change(|queue| queue.leave(self.place));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn demand(minimum: usize, work_ms: u64) -> Demand {
+        Demand {
+            memory: MemoryNeed { minimum, wanted: minimum },
+            work: Duration::from_millis(work_ms),
+            is_load: false,
+            blocks_others: false,
+        }
+    }
+
+    fn queue_of(demands: &[(Demand, &'static str)]) -> Queue<&'static str> {
+        let mut queue = Queue::new(100);
+        demands.iter().for_each(|&(demand, name)| _ = queue.join(demand, name));
+        queue
+    }
+
+    fn started(queue: &mut Queue<&'static str>, now: Instant) -> Vec<&'static str> {
+        std::iter::from_fn(|| queue.start_next(now)).collect()
+    }
+
+    #[test]
+    fn a_medium_query_does_not_pass_one_that_waits_for_memory() {
+        let large = demand(50, 1000);
+        let mut queue =
+            queue_of(&[(large, "first"), (large, "second"), (demand(1, 50), "medium"), (demand(1, 1), "short")]);
+        assert_eq!(started(&mut queue, Instant::now()), ["short", "first"]);
+        queue.leave(1);
+        assert_eq!(started(&mut queue, Instant::now()), ["second", "medium"]);
+    }
+
+    #[test]
+    fn a_medium_query_does_not_wait_for_heavy_ones() {
+        let mut queue = queue_of(&[(demand(1, 60_000), "heavy"); 10]);
+        queue.join(demand(1, 50), "medium");
+        assert_eq!(started(&mut queue, Instant::now()), [&["heavy"; RUNNING_IN_A_CLASS][..], &["medium"]].concat());
+    }
+
+    #[test]
+    fn nor_for_long_for_heavy_ones_that_were_taken_for_medium() {
+        let (mut queue, now) = (queue_of(&[(demand(1, 50), "endless"); RUNNING_IN_A_CLASS]), Instant::now());
+        queue.join(demand(1, 50), "medium");
+        assert!(!started(&mut queue, now).contains(&"medium"));
+        assert_eq!(started(&mut queue, now + Duration::from_secs(10)), ["medium"]);
+    }
+
+    #[test]
+    fn a_writers_next_load_does_not_wait_behind_long_queries() {
+        let load = Demand { is_load: true, ..demand(15, 1000) };
+        let mut queue = queue_of(&[(load, "load")]);
+        assert_eq!(started(&mut queue, Instant::now()), ["load"]);
+        queue.leave(1);
+        (0..4).for_each(|_| _ = queue.join(demand(25, 1000), "long"));
+        assert_eq!(started(&mut queue, Instant::now()), ["long", "long"]);
+        queue.join(load, "next load");
+        assert_eq!(started(&mut queue, Instant::now()), ["next load"]);
+    }
+
+    #[test]
+    fn a_query_that_blocks_others_goes_first_but_cannot_starve_a_large_one() {
+        let update = Demand { blocks_others: true, ..demand(30, 1000) };
+        let mut queue = queue_of(&[(demand(70, 1000), "large")]);
+        for _ in 0..MOST_PASSED {
+            let place = queue.join(update, "update");
+            assert_eq!(started(&mut queue, Instant::now()), ["update"]);
+            queue.leave(place);
+        }
+        queue.join(update, "update");
+        assert_eq!(started(&mut queue, Instant::now()), ["large"]);
+    }
+
+    #[test]
+    fn a_short_query_that_blocks_others_passes_the_short_ones_that_wait() {
+        let mut queue = queue_of(&[(demand(10, 1), "lookup"); 10]);
+        queue.join(Demand { blocks_others: true, ..demand(10, 1) }, "update");
+        assert_eq!(started(&mut queue, Instant::now()), ["update", "lookup"]);
+    }
+
+    #[test]
+    fn stalled_loads_leave_room_for_queries() {
+        let mut queue = queue_of(&[(Demand { is_load: true, ..demand(15, 1000) }, "load"); 10]);
+        queue.join(demand(60, 1000), "too large to fit beside them");
+        queue.join(demand(30, 1000), "query");
+        assert_eq!(started(&mut queue, Instant::now()), ["load", "load", "query"]);
+    }
+}

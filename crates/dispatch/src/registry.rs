@@ -1,0 +1,101 @@
+//! The queries that are open, the last few that ended, and totals of all that ended.
+//!
+//! Invariant: a record's size is bounded, and only a bounded number of records outlive their queries.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use executor::SLOW_QUERY;
+use model::SqlState;
+use parking_lot::Mutex;
+
+use crate::status::{QueryRecord, QueryState, QueryStatus};
+
+/// So many quick queries are remembered, and as many again that were slow or failed, which quick ones must not push out.
+const KEPT: usize = 32;
+/// The upper bounds, in seconds, by which ended queries are counted.
+pub const DURATIONS: [f64; 8] = [0.01, 0.1, 1.0, 10.0, 60.0, 600.0, 3600.0, f64::INFINITY];
+
+#[derive(Clone, Copy, Default)]
+pub struct Total {
+    pub queries: u64,
+    pub elapsed: Duration,
+    pub queued: Duration,
+}
+
+#[derive(Default)]
+pub struct QueryRegistry(Mutex<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    open: BTreeMap<u64, Arc<QueryRecord>>,
+    quick: VecDeque<Arc<QueryRecord>>,
+    notable: VecDeque<Arc<QueryRecord>>,
+    /// Keyed by the final state, and by position in [`DURATIONS`].
+    totals: BTreeMap<(QueryState, usize), Total>,
+}
+
+/// Keeps a query listed as open. If this is dropped without an outcome, the query was cancelled.
+pub(crate) struct OpenQuery<'a> {
+    queries: &'a QueryRegistry,
+    record: &'a Arc<QueryRecord>,
+    pub outcome: Option<Result<(), SqlState>>,
+}
+
+impl QueryRegistry {
+    pub(crate) fn open<'a>(&'a self, record: &'a Arc<QueryRecord>) -> OpenQuery<'a> {
+        let number = record.id().number();
+        let earlier = self.0.lock().open.insert(number, record.clone());
+        assert!(earlier.is_none(), "two open queries have the same id");
+        OpenQuery { queries: self, record, outcome: None }
+    }
+
+    pub fn records(&self) -> Vec<Arc<QueryRecord>> {
+        let entries = self.0.lock();
+        entries.open.values().chain(&entries.quick).chain(&entries.notable).cloned().collect()
+    }
+
+    pub fn total(&self, ending: QueryState, duration: usize) -> Total {
+        self.0.lock().totals.get(&(ending, duration)).copied().unwrap_or_default()
+    }
+}
+
+impl Drop for OpenQuery<'_> {
+    fn drop(&mut self) {
+        let status = self.record.end(self.outcome);
+        let elapsed = status.elapsed();
+        let is_notable = status.state != QueryState::Finished || elapsed >= SLOW_QUERY;
+        if is_notable {
+            log(&status);
+        }
+        let entries = &mut *self.queries.0.lock();
+        entries.open.remove(&status.id.number());
+        // Looking at the catalog, or at the monitoring views, is not worth remembering.
+        if is_notable || status.segments > 0 {
+            let kept = if is_notable { &mut entries.notable } else { &mut entries.quick };
+            kept.truncate(KEPT - 1);
+            kept.push_front(self.record.clone());
+            let duration = DURATIONS.partition_point(|bound| *bound < elapsed.as_secs_f64());
+            let total = entries.totals.entry((status.state, duration)).or_default();
+            total.queries += 1;
+            total.elapsed += elapsed;
+            total.queued += status.queued();
+        }
+    }
+}
+
+fn log(status: &QueryStatus) {
+    tracing::info!(
+        query_id = status.id.number(),
+        attempt = status.id.attempt + 1,
+        pid = status.origin.pid,
+        user = status.origin.user,
+        state = status.state.name(),
+        sqlstate = status.error.as_ref().map(SqlState::as_str),
+        ms = status.elapsed().as_millis() as u64,
+        queued_ms = status.queued().as_millis() as u64,
+        query = &*status.origin.text,
+        "a query ended"
+    );
+}

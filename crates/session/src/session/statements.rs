@@ -1,0 +1,467 @@
+//! What each kind of statement does, once it is bound.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use dispatch::{Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, Spool, fields};
+use model::catalog::CatalogChange;
+use model::{QueryId, Result, RuleSet, Rules, SegmentId, Site, SqlError, SqlState, Type};
+use monitor::{CopyKind, TransactionStatus as Status};
+use plan::logical::Query;
+use plan::{CopyOptions, CopyOrigin, RejectPolicy};
+use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
+
+use super::{Cursor, ENTRY_BYTES, Session};
+use crate::copy_in::CopySource;
+use crate::settings::{self, Settings};
+use crate::transaction::Savepoint;
+
+pub enum Outcome {
+    /// The statement returns no rows. This is its command tag.
+    Done(String),
+    Rows(Rows, Tag),
+    CopyOut(Rows, CopyOptions),
+}
+
+/// The command tag that follows a result's rows.
+#[derive(Clone, Copy)]
+pub enum Tag {
+    Plain(&'static str),
+    /// Followed by the number of rows.
+    Counted(&'static str),
+}
+
+impl Tag {
+    pub fn spell(self, rows: u64) -> String {
+        match self {
+            Tag::Plain(tag) => tag.to_owned(),
+            // The zero is where PostgreSQL once put an oid.
+            Tag::Counted("INSERT") => format!("INSERT 0 {rows}"),
+            Tag::Counted(tag) => format!("{tag} {rows}"),
+        }
+    }
+}
+
+pub(super) fn verb_name(verb: &WriteVerb) -> &'static str {
+    match verb {
+        WriteVerb::Insert => "INSERT",
+        WriteVerb::Update => "UPDATE",
+        WriteVerb::Delete => "DELETE",
+        WriteVerb::CreateTableAs => "SELECT",
+        WriteVerb::CopyIn(_) => "COPY",
+    }
+}
+
+fn done(tag: &str) -> Result<Outcome> {
+    Ok(Outcome::Done(tag.to_owned()))
+}
+
+fn text_fields(names: &[&str]) -> Fields {
+    names.iter().map(|&name| Field { name: name.to_owned(), ty: Type::Text, origin: None }).collect()
+}
+
+impl Session {
+    /// The columns that a statement returns, if it returns rows.
+    pub(super) fn fields_of(&self, statement: &Statement) -> Option<Fields> {
+        match statement {
+            Statement::Query(query) | Statement::Write(Write { query, returning: true, .. }) => Some(fields(query)),
+            Statement::Explain { .. } => Some(text_fields(&["QUERY PLAN"])),
+            Statement::Show(Some(name)) => Some(text_fields(&[Settings::proper_name(name)])),
+            Statement::Show(None) => Some(text_fields(&["name", "setting"])),
+            Statement::Fetch(Fetch { cursor, skip: false, .. }) => self.cursor_fields(cursor),
+            Statement::Execute { name, .. } => self.prepared.get(name)?.fields.clone(),
+            _ => None,
+        }
+    }
+
+    fn dispatch(&mut self, query: Query, view: ReadView) -> Dispatch {
+        let context = expr::Context { rules: Rules::without(self.settings.disabled_rules()), ..self.context_at(&view) };
+        let record = self.record_query(view.leader.next_query_id());
+        Dispatch {
+            dispatcher: self.warehouse.dispatcher.clone(),
+            view,
+            query,
+            context,
+            options: self.settings.planner_options(),
+            tuning: self.settings.tuning(),
+            memory: self.memory.clone(),
+            record,
+            _query_memory: self.bound_memory.take(),
+        }
+    }
+
+    /// Makes the record of a new query, and notes that it is this session's latest.
+    fn record_query(&self, id: QueryId) -> Arc<QueryRecord> {
+        let mut activity = self.handle.activity();
+        activity.query = Some(id);
+        let origin = QueryOrigin {
+            pid: self.handle.pid,
+            role: self.handle.role,
+            user: self.settings.login().user_name().to_owned(),
+            application_name: activity.application_name.clone(),
+            text: activity.text.clone(),
+        };
+        QueryRecord::new(id, origin)
+    }
+
+    pub(super) async fn run_on_tables(
+        &mut self,
+        statement: Statement,
+        view: ReadView,
+        client: &mut impl CopySource,
+    ) -> Result<Outcome> {
+        match statement {
+            Statement::Query(query) => Ok(Outcome::Rows(self.dispatch(query, view).stream()?, Tag::Counted("SELECT"))),
+            Statement::CopyOut { query, options } => {
+                self.handle().activity().begin_copy(CopyKind::ToClient, None);
+                Ok(Outcome::CopyOut(self.dispatch(query, view).stream()?, options))
+            }
+            Statement::Write(write) => Ok(self.write(write, view, client).await?.0),
+            Statement::Define { tag, changes } => {
+                self.change_catalog(&view, changes)?;
+                done(tag)
+            }
+            Statement::Explain { statement, analyze, costs, rules } => {
+                self.explain(*statement, analyze, costs, rules, view, client).await
+            }
+            Statement::Analyze(tables) => {
+                for table in tables {
+                    self.warehouse.dispatcher.statistics.forget(&table);
+                    self.warehouse.dispatcher.statistics.of(&table, &view).await;
+                }
+                done("ANALYZE")
+            }
+            Statement::Vacuum(tables) => {
+                self.refuse_in_block("VACUUM")?;
+                for table in tables {
+                    view.leader.compact(&table).await?;
+                }
+                done("VACUUM")
+            }
+            Statement::Lock => self.require_block("LOCK TABLE").and(done("LOCK TABLE")),
+            Statement::Declare { cursor, query, hold } => self.declare(cursor, query, hold, view).await,
+            other => self.run_on_session(other).await,
+        }
+    }
+
+    fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
+        let memory = self.bound_memory.clone();
+        self.open_transaction().change_catalog(view, changes, memory)
+    }
+
+    async fn write(
+        &mut self,
+        write: Write,
+        view: ReadView,
+        client: &mut impl CopySource,
+    ) -> Result<(Outcome, Finished)> {
+        let Write { verb, table, changes, query, returning } = write;
+        self.change_catalog(&view, changes)?;
+        let dispatch = self.dispatch(query, view);
+        let mut finished = match &verb {
+            WriteVerb::CopyIn(copy) if copy.origin == CopyOrigin::Client => {
+                self.handle().activity().begin_copy(CopyKind::FromClient, Some(table.id));
+                crate::copy_in::load(&dispatch, &copy.options, copy.columns.len(), client, self.handle()).await?
+            }
+            WriteVerb::CopyIn(_) => {
+                self.handle().activity().begin_copy(CopyKind::FromFiles, Some(table.id));
+                dispatch.run(&Delivery::Keep, None).await?
+            }
+            _ => dispatch.run(&Delivery::Keep, None).await?,
+        };
+        let spool = std::mem::replace(&mut finished.spool, Spool::new(self.memory.clone()));
+        let tag = Tag::Counted(verb_name(&verb));
+        let returned_rows = spool.rows_pushed();
+        let mut rows = Rows::finished(fields(&dispatch.query), spool);
+        let (outcome, count) = if returning {
+            (Outcome::Rows(rows, tag), returned_rows)
+        } else {
+            let count = rows.next(1).await?.and_then(|batch| batch.row(0)[0].as_int()).unwrap_or(0) as u64;
+            (Outcome::Done(tag.spell(count)), count)
+        };
+        let writers = finished.reports.iter().filter(|(_, report)| report.wrote);
+        let segments: Vec<_> =
+            writers.filter_map(|(site, _)| if let Site::Segment(id) = site { Some(*id) } else { None }).collect();
+        // The view shares the transaction's work, which would otherwise be copied in order to change it.
+        drop(dispatch);
+        if let WriteVerb::CopyIn(copy) = &verb
+            && let Some(policy) = &copy.rejects
+        {
+            self.settle_rejects(policy, &finished, &segments, count)?;
+        }
+        self.open_transaction().record_write(finished.statement, &segments, table.storages().collect(), count);
+        Ok((outcome, finished))
+    }
+
+    /// Only here is it known how many rows all the segments together left out of a load.
+    fn settle_rejects(
+        &mut self,
+        policy: &RejectPolicy,
+        load: &Finished,
+        writers: &[SegmentId],
+        loaded: u64,
+    ) -> Result<()> {
+        let rejected = load.reports.iter().map(|(_, report)| report.load.rejected).sum();
+        let summary = || format!("Rejected {rejected} of {} rows.", rejected + loaded);
+        policy.limit.check(rejected, Some(loaded)).map_err(|reached| reached.detail(summary()))?;
+        if rejected > 0 {
+            let message = format!("found {rejected} data formatting errors, rejected related input data");
+            self.notices.push(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
+            if let Some(log) = &policy.log {
+                self.open_transaction().record_write(load.statement, writers, vec![log.storage], rejected);
+            }
+        }
+        Ok(())
+    }
+
+    async fn explain(
+        &mut self,
+        statement: Statement,
+        analyze: bool,
+        costs: bool,
+        rules: bool,
+        view: ReadView,
+        client: &mut impl CopySource,
+    ) -> Result<Outcome> {
+        let started = Instant::now();
+        let list = |fired: RuleSet| Vec::from_iter(rules.then(|| format!("Rules: {fired}")));
+        let finished = match statement {
+            Statement::Query(query) | Statement::Write(Write { query, .. }) if !analyze => {
+                let dispatch = self.dispatch(query, view);
+                let (planned, _memory) = dispatch.plan(dispatch.options).await?;
+                return Ok(explanation([planner::explain(&planned, costs, None), list(planned.fired)].concat()));
+            }
+            Statement::Query(query) => self.dispatch(query, view).run(&Delivery::Discard, None).await?,
+            Statement::Write(write) => self.write(write, view, client).await?.1,
+            _ => return Err(SqlError::unsupported("EXPLAIN of this kind of statement")),
+        };
+        let elapsed = format!("Execution Time: {:.3} ms", started.elapsed().as_secs_f64() * 1e3);
+        let fired = finished.reports.iter().fold(finished.planned.fired, |all, (_, report)| all.union(report.fired));
+        let actuals = finished.actuals();
+        Ok(explanation(
+            [planner::explain(&finished.planned, costs, Some(&actuals)), list(fired), vec![elapsed]].concat(),
+        ))
+    }
+
+    async fn declare(&mut self, name: String, query: Query, hold: bool, view: ReadView) -> Result<Outcome> {
+        if self.cursors.contains_key(&name) {
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        }
+        let dispatch = self.dispatch(query, view);
+        let rows = if hold {
+            // It will outlive its transaction, and with it the segments' record of that transaction's own writes.
+            Rows::finished(fields(&dispatch.query), dispatch.run(&Delivery::Keep, None).await?.spool)
+        } else {
+            self.require_block("DECLARE CURSOR")?;
+            dispatch.stream()?
+        };
+        let _memory = self.memory.require(ENTRY_BYTES)?;
+        let held_since = hold.then_some(self.transactions_ended());
+        self.cursors.insert(name, Cursor { rows, _memory, held_since, savepoints_before: self.savepoints_made });
+        done("DECLARE CURSOR")
+    }
+
+    /// The statements that need no snapshot. COMMIT is not among them, because it may not be interrupted.
+    pub(super) async fn run_on_session(&mut self, statement: Statement) -> Result<Outcome> {
+        let fields = self.fields_of(&statement).unwrap_or_default();
+        match statement {
+            Statement::Begin { tag, mode } => {
+                if std::mem::replace(&mut self.open_transaction().is_explicit, true) {
+                    let message = "there is already a transaction in progress";
+                    self.notices.push(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
+                }
+                self.open_transaction().set_mode(mode).and(done(tag))
+            }
+            Statement::SetTransaction(mode) => self.open_transaction().set_mode(mode).and(done("SET")),
+            Statement::Rollback => {
+                if self.status() == Status::Idle {
+                    self.warn_no_transaction();
+                }
+                self.roll_back();
+                done("ROLLBACK")
+            }
+            Statement::Savepoint(name) => self.savepoint(name),
+            Statement::Release(name) => {
+                let position = self.find_savepoint("RELEASE SAVEPOINT", &name)?;
+                self.open_transaction().release(position);
+                done("RELEASE")
+            }
+            Statement::RollbackTo(name) => {
+                let position = self.find_savepoint("ROLLBACK TO SAVEPOINT", &name)?;
+                let savepoint = self.open_transaction().roll_back_to(position);
+                let number = savepoint.number;
+                self.settings = savepoint.settings.clone();
+                self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
+                done("ROLLBACK")
+            }
+            Statement::Set { name, value, local } => self.set(&name, value.as_deref(), local).await.and(done("SET")),
+            Statement::Reset(name) => self.set(&name, None, false).await.and(done("RESET")),
+            Statement::ResetAll => {
+                self.settings_to_change().reset_all();
+                done("RESET")
+            }
+            Statement::Show(name) => {
+                let rows = match name {
+                    Some(name) => vec![vec![self.show(&name)?]],
+                    None => self.settings.all().map(|(name, value)| vec![name.to_owned(), value.to_owned()]).collect(),
+                };
+                Ok(Outcome::Rows(Rows::of_text(fields, rows), Tag::Plain("SHOW")))
+            }
+            Statement::DiscardAll => {
+                self.refuse_in_block("DISCARD ALL")?;
+                self.settings.reset_all();
+                self.settings.set_identity(self.settings.login().clone(), false);
+                self.prepared.clear();
+                self.cursors.clear();
+                self.drop_temp_tables().await.and(done("DISCARD ALL"))
+            }
+            Statement::Fetch(fetch) => self.fetch_from_cursor(fetch).await,
+            Statement::Close(Some(name)) => {
+                self.cursors.remove(&name).ok_or_else(|| no_such_cursor(&name)).and(done("CLOSE CURSOR"))
+            }
+            Statement::Close(None) => {
+                self.cursors.clear();
+                done("CLOSE CURSOR ALL")
+            }
+            Statement::Prepare { name, statement, parameter_types } => {
+                self.prepare_parsed(&name, Some(statement), &parameter_types).await.and(done("PREPARE"))
+            }
+            Statement::Deallocate(Some(name)) => {
+                self.prepared(&name)?;
+                self.deallocate(&name);
+                done("DEALLOCATE")
+            }
+            Statement::Deallocate(None) => {
+                self.prepared.clear();
+                done("DEALLOCATE ALL")
+            }
+            _ => Err(SqlError::unsupported("this statement, in this place,")),
+        }
+    }
+
+    fn savepoint(&mut self, name: String) -> Result<Outcome> {
+        self.require_block("SAVEPOINT")?;
+        let locks = self.open_transaction().locks();
+        let work = self.open_transaction().work.clone();
+        let _memory = self.memory.require(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
+        self.savepoints_made += 1;
+        let number = self.savepoints_made;
+        let settings = self.settings.clone();
+        let transaction = self.open_transaction();
+        let read_only = transaction.read_only;
+        transaction.savepoints.push(Savepoint { name, number, work, locks, settings, read_only, _memory });
+        done("SAVEPOINT")
+    }
+
+    async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
+        let source = &mut self.cursors.get_mut(&cursor).ok_or_else(|| no_such_cursor(&cursor))?.rows;
+        let wanted = rows.unwrap_or(u64::MAX);
+        let mut count = 0;
+        let mut spool = Spool::new(self.memory.clone());
+        while count < wanted
+            && let Some(batch) = source.next((wanted - count) as usize).await?
+        {
+            count += batch.rows() as u64;
+            if !skip {
+                spool.push(batch)?;
+            }
+        }
+        Ok(match skip {
+            true => Outcome::Done(Tag::Counted("MOVE").spell(count)),
+            false => Outcome::Rows(Rows::finished(source.fields.clone(), spool), Tag::Counted("FETCH")),
+        })
+    }
+
+    pub(super) async fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        match name {
+            "transaction_isolation" | "transaction_read_only" => return self.set_transaction_mode(name, value),
+            "role" | "session_authorization" => return self.set_identity(name, value, local).await,
+            _ if settings::is_for_superusers(name) => {
+                let view = self.open_transaction().view().await?;
+                settings::check_allowed(name, view.catalog.roles().is_superuser(self.current_role()))?;
+            }
+            _ => {}
+        }
+        self.settings_to_change().set(name, value, local)
+    }
+
+    async fn set_identity(&mut self, setting: &str, name: Option<&str>, local: bool) -> Result<()> {
+        let view = self.open_transaction().view().await?;
+        let identity = match setting {
+            "role" => self.settings.identity().with_role(name, view.catalog.roles())?,
+            _ => self.settings.login().with_session_user(name, view.catalog.roles())?,
+        };
+        self.settings_to_change().set_identity(identity, local);
+        Ok(())
+    }
+
+    fn set_transaction_mode(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        // These take the same values as their defaults do.
+        let mut scratch = self.settings.clone();
+        let default_name = format!("default_{name}");
+        scratch.set(&default_name, value, false)?;
+        let mode = match scratch.text(&default_name) {
+            "repeatable read" => TransactionMode { isolation: Some(Isolation::RepeatableRead), read_only: None },
+            "read committed" => TransactionMode { isolation: Some(Isolation::ReadCommitted), read_only: None },
+            switch => TransactionMode { isolation: None, read_only: Some(switch == "on") },
+        };
+        self.open_transaction().set_mode(mode)
+    }
+
+    pub(super) fn show(&self, name: &str) -> Result<String> {
+        let value = match (name, &self.transaction) {
+            ("transaction_isolation", Some(transaction)) => match transaction.isolation {
+                Isolation::ReadCommitted => "read committed",
+                Isolation::RepeatableRead => "repeatable read",
+            },
+            ("transaction_read_only", Some(transaction)) if transaction.read_only => "on",
+            ("transaction_read_only", _) => "off",
+            _ => self.settings.get(name)?,
+        };
+        Ok(value.to_owned())
+    }
+
+    fn settings_to_change(&mut self) -> &mut Settings {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.settings_before.get_or_insert_with(|| self.settings.clone());
+        }
+        &mut self.settings
+    }
+
+    fn find_savepoint(&mut self, verb: &str, name: &str) -> Result<usize> {
+        self.require_block(verb)?;
+        let position = self.open_transaction().savepoints.iter().rposition(|savepoint| savepoint.name == name);
+        position.ok_or_else(|| {
+            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, format!("savepoint \"{name}\" does not exist"))
+        })
+    }
+
+    fn require_block(&self, verb: &str) -> Result<()> {
+        let message = format!("{verb} can only be used in transaction blocks");
+        if self.status() == Status::Idle {
+            Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// For a statement that runs transactions of its own. They would wait for ever for a lock that this one holds,
+    /// as it can without BEGIN if a write came earlier in the query string.
+    fn refuse_in_block(&mut self, verb: &str) -> Result<()> {
+        let message = format!("{verb} cannot run inside a transaction block");
+        if self.status() == Status::Idle && !self.open_transaction().has_locked_or_written() {
+            Ok(())
+        } else {
+            Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))
+        }
+    }
+}
+
+fn explanation(lines: Vec<String>) -> Outcome {
+    let rows = lines.into_iter().map(|line| vec![line]).collect();
+    Outcome::Rows(Rows::of_text(text_fields(&["QUERY PLAN"]), rows), Tag::Plain("EXPLAIN"))
+}
+
+fn no_such_cursor(name: &str) -> SqlError {
+    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("cursor \"{name}\" does not exist"))
+}
