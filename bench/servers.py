@@ -1,4 +1,4 @@
-"""Throwaway servers for the scripts in this folder: a Ledgerline cluster, and a PostgreSQL 15 to compare it with."""
+"""Throwaway servers for the scripts in these folders: a Ledgerline cluster, and a PostgreSQL 15 to compare it with."""
 
 import json
 import os
@@ -11,6 +11,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 RELEASE_BUILD = Path(__file__).resolve().parent.parent / "target/release/ledgerline"
+CLOSEBENCH = Path(__file__).resolve().parent / "workloads/closebench.py"
 NOBODY = 65534
 
 

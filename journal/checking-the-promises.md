@@ -63,13 +63,13 @@ a few readings between. The likely cause of the rise is the 16 MiB cache of foot
 - **Each writer starts at a different coordinator** (18a7ca5). Its assertions are the same, it still leaves one writer on the
   leader, and it adds forwarding. But it is weaker in two ways: progress by any writer counts, so the paused leader is woken after one
   failover and not after its clients' 20 s, and the stuck writer need not have recovered by then. The 22 s that prompted it were the
-  clients' own patience, and neither version held that time to a limit. `bench/faults` now does, with clients that reconnect.
+  clients' own patience, and neither version held that time to a limit. `bench/robustness/faults` now does, with clients that reconnect.
 - **`a_leader_that_slept_through_an_election…` reads a view** (eee7bbb). Stricter, since no segment can refuse in the coordinator's place.
   With the confirmation removed it failed 5 runs of 6, and without that bug 0 of 6. It is a race, so one pass proves little.
 
 ## A fault that the rig did not list
 
-`bench/faults` pauses each host to copy its disk, with the clients running, and
+`bench/robustness/faults` pauses each host to copy its disk, with the clients running, and
 did not say so. On an overloaded machine one run had 18 readers cut off at about that moment, with no fault to explain it. Its logs were not kept, but
 holding the leader's pause for 3.4 s gave the same report, with 18 and 20 readers: the standbys had rightly elected another.
 A pause of over a second is now listed and judged like any other. The usual one, of 0.1 to 0.6 s, still excuses nothing.
@@ -83,7 +83,7 @@ Someone other than the author of each change read it. The first four accepted so
 | The pause in which a host's disk is backed up | One of over 1 s is now listed as a fault, and judged as a paused host is. | A run failed with 18 readers cut off. Holding the leader's pause for 3.4 s gave the same report. The first run's logs were lost, so that cause is not proven. |
 | The check of where rows lie | It is judged as the write that it is, and no longer as a reader. | It got `40001` as a role went home. That race was real. |
 | The soak's rule for creep | A process's baseline starts again once, when it first leads. | The original rule flags two processes in the hour that was run, each for a single step. |
-| Floods sent as a member, in `bench/attack.py` | They are a third as frequent. | Strangers and clients now flood too. `cluster/members.rs` tests members' floods by itself. |
+| Floods sent as a member, in `bench/robustness/attack.py` | They are a third as frequent. | Strangers and clients now flood too. `cluster/members.rs` tests members' floods by itself. |
 | Journal entries | They are longer. | On 36 segments they missed some, which gave a false breach. The same seed was then run again. |
 | Endless recursion, among the hogs | It was replaced by a finite one, and then restored. | A review found that nothing tested it any more. |
 

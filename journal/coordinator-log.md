@@ -81,7 +81,7 @@ not yet taken its primaries back. On an idle cluster both were 4.2. None of that
 110 that were retried, and the writer's books, were checked and right; the rest were not checked. For the 75 s of the
 run that came after the last fault, the leader proposed no change.
 
-The longest that any client waited when the network was cut for 20 s, from a script since folded into `bench/faults` (one run; 3,782
+The longest that any client waited when the network was cut for 20 s, from a script since folded into `bench/robustness/faults` (one run; 3,782
 commits, none lost, torn or seen after being refused):
 
 | Cut | Reads | Writes | Healthy again after |

@@ -1,6 +1,6 @@
 # Deep segments: the files of 417 GB, years of commits, and a cold disk
 
-80 TB on 192 segments is 417 GB each, or 9,000 full files. We cannot store that, so `bench/depth.py` tests what it implies. All
+80 TB on 192 segments is 417 GB each, or 9,000 full files. We cannot store that, so `bench/benchmarks/depth.py` tests what it implies. All
 figures are from single runs on one 32-core machine that was heavily overloaded (load average 100 to 300), on 3 hosts x 1 segment with
 256 MiB each. Times show the sizes of effects and no more. Every answer was checked.
 
@@ -28,7 +28,7 @@ There were three ways to stop the manifest growing. Only the last was built.
 
 ## Many files
 
-`bench/depth.py files` gives one segment real files of 20 columns, with footers and sketches, but 8,192 rows each. So their footers are far shorter than those of full files.
+`bench/benchmarks/depth.py files` gives one segment real files of 20 columns, with footers and sketches, but 8,192 rows each. So their footers are far shorter than those of full files.
 
 | | 100 files | 9,000 files, 2,000 tables, 20 million deletes | 27,000 files | 190 files, 400 million deletes |
 | --- | --- | --- | --- | --- |
@@ -50,7 +50,7 @@ Copying these short files is bound by their flushes. Full ones are held to 100 M
 
 ## Years of commits
 
-`bench/depth.py commits` loads, swaps and expires a day's rows 365 times, and then makes 400,000 single-row commits from 32 clients. A year of one a second is 31 million,
+`bench/benchmarks/depth.py commits` loads, swaps and expires a day's rows 365 times, and then makes 400,000 single-row commits from 32 clients. A year of one a second is 31 million,
 which we did not run: the evidence is that everything levels off. Each figure is the largest among the processes, in MiB.
 
 | After | Data files | Segment's log | Coordinator's folder | Resident copy | Resident coordinator |
@@ -67,7 +67,7 @@ The text logs stayed under 0.1 MiB.
 
 ## A cold disk
 
-`bench/depth.py cold` drops 1.6 GB of files from the page cache before a scan. We expected too little read-ahead, and found too much: a column's pieces are about 100 KB,
+`bench/benchmarks/depth.py cold` drops 1.6 GB of files from the page cache before a scan. We expected too little read-ahead, and found too much: a column's pieces are about 100 KB,
 with the other columns in between, and this disk's kernel read-ahead is 8 MiB. Now that is off, and a reader whose read was slow asks for its own column's next blocks.
 We time the read rather than ask the kernel whether it would block, because not every file system can say.
 

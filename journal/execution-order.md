@@ -29,7 +29,7 @@ pair of sites to every motion.
 Tasks yield after 1 ms. A ready task is due at *now + min(4 x its query's processor time, 200 ms)*, and the earliest
 runs. With `HANDICAP_FACTOR` set to 0 that is plain round robin. Three alternating runs of
 
-    bench/closebench.py run --rows 30000000 --clients 40 --decks 4 --read-only
+    bench/workloads/closebench.py run --rows 30000000 --clients 40 --decks 4 --read-only
 
 | Seconds | round robin | with the handicap |
 | --- | --- | --- |

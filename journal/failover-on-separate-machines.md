@@ -15,7 +15,7 @@ failed.** The runs are in the order in which they were made, and each is compare
 | Run | Queries/hour | Of healthy | Short p95 | Slowest write |
 |---|---|---|---|---|
 | healthy | 51,705 | | 0.20 s | 1.0 s |
-| *From here the clients of `bench/promises` work too.* | | | | |
+| *From here the clients of `bench/robustness/promises` work too.* | | | | |
 | healthy | 44,119 | | 0.17 s | 1.1 s |
 | a machine loses power 19 s in | 34,312 | 82% | 0.23 s | 5.3 s |
 | **one dead** | 34,606 | **83%** (78% of the one before) | 0.28 s | 1.4 s |
@@ -47,7 +47,7 @@ checker's queries and our polling of `status`. The healthy runs themselves range
 
 The first is lowest because every query under way had just started over. Three times the data did not make failover slower.
 
-`bench/promises` recorded for 23 minutes, through two of the losses and both replacements by new VMs: 18,513 acknowledged writes, 27,756
+`bench/robustness/promises` recorded for 23 minutes, through two of the losses and both replacements by new VMs: 18,513 acknowledged writes, 27,756
 reads and **no broken promise**. Reads and writes stopped for 4.5 s when a plain machine was lost, and for 7.6 and 7.3 s when it was the
 leader's. A new machine had all of its roles back 4.5 s after it started with 1.4 GB to fetch, and 20 s with 4.9 GB. No copy passed
 206 MiB, no coordinator 68 MiB, and no process was restarted.
@@ -57,7 +57,7 @@ Each machine sent 46 MB/s, for which the tunnels and the kernel took 1.1 of its 
 ### Again, with TLS
 
 At e5a0e20, after [limping hosts](limping-hosts.md) and paged manifests, on 8 VMs of 8 cores. The close ran through the first three faults (3,000 answers, all right), and
-`bench/promises` through all four: 2,304 acknowledged writes and **no broken promise**. Throughput with one dead was not measured again.
+`bench/robustness/promises` through all four: 2,304 acknowledged writes and **no broken promise**. Throughput with one dead was not measured again.
 
 | Fault | Longest gap: reads | commits | The close's slowest batch |
 |---|---|---|---|
@@ -72,7 +72,7 @@ At e5a0e20, after [limping hosts](limping-hosts.md) and paged manifests, on 8 VM
 
 ### The promises under faults
 
-`python bench/promises record` ran throughout, and `check` was given the list of faults, with 10 s as the limit for a single one.
+`python bench/robustness/promises record` ran throughout, and `check` was given the list of faults, with 10 s as the limit for a single one.
 The build was the `dev` profile, with probes given 2.25 s (now 2 s). A power cut drops what was not flushed. Each single fault lasted 12 to 20 s.
 
 | Fault | Longest gap: reads | commits | Balanced again, after it ended |

@@ -66,7 +66,7 @@ its first run, which says little by itself. The planted bugs say more:
 | skip the epoch check | 32 |
 | take "no record yet" for an abort | 10 |
 
-A test that `bench/faults` has since replaced (f97cf52 removed it) killed, paused, emptied, rolled back and damaged
+A test that `bench/robustness/faults` has since replaced (f97cf52 removed it) killed, paused, emptied, rolled back and damaged
 real processes and folders under checking clients. Faults overlap, so the gaps below are not those of one failure.
 
 | Seed, of 200 faults | Result |

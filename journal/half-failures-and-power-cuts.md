@@ -3,11 +3,11 @@
 A killed process is the easy failure. These are the others: a link, a disk that limps, a disk that fills, and the loss of power.
 
 **Everything here was measured on one machine**, with 4 hosts x 2 segments in network namespaces, under the clients of
-`bench/promises`, at a load average of 150 to 240 on 32 cores. See also `failover-on-separate-machines.md`.
+`bench/robustness/promises`, at a load average of 150 to 240 on 32 cores. See also `failover-on-separate-machines.md`.
 
 ## Power cuts
 
-`sudo bench/power_cuts.py` gives each host ext4 on a loop device, and shuts that down with no flush of data or journal. A file that
+`sudo bench/robustness/power_cuts.py` gives each host ext4 on a loop device, and shuts that down with no flush of data or journal. A file that
 is written just before each cut must come back empty or not at all, which shows that the cut is real.
 
 | Cut (seed 1) | Times | Longest gap: reads | commits |
@@ -37,7 +37,7 @@ last was built:
 A cut is believed only if both ends report it while the leader hears them steadily. One host then loses its primaries but keeps
 its mirrors, so only the segments that had a copy at each end need copying.
 
-`bench/faults --only 'cut_link standby-plain'`, three cuts both ways and three one way, with probes given 2.25 s (now 2 s): reads
+`bench/robustness/faults --only 'cut_link standby-plain'`, three cuts both ways and three one way, with probes given 2.25 s (now 2 s): reads
 stopped for at most 2.3 s and commits for 2.8 s, and no reader saw an error. Health returned within 14.1 s of the link.
 
 ## A disk that is slow but never stuck

@@ -26,7 +26,7 @@ role until that is quick. A member does not do so while all is well, so an idle 
 
 ## Measured
 
-`python bench/faults --only 'slow_network|limping|every_disk'`. The longest time without a commit, in seconds:
+`python bench/robustness/faults --only 'slow_network|limping|every_disk'`. The longest time without a commit, in seconds:
 
 | The leader's host | Before (one run of 60 s each) | After (four runs; two for the disk) |
 |---|---|---|

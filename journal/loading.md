@@ -5,7 +5,7 @@
 The goal is 300 MB/s of CSV through one `COPY FROM STDIN`, mirrored and flushed.
 
     ledgerline up --dir /tmp/ll --port 6000 --detach
-    python bench/closebench.py load --dsn postgresql://ledgerline@127.0.0.1:6000/ledgerline --rows 10000000
+    python bench/workloads/closebench.py load --dsn postgresql://ledgerline@127.0.0.1:6000/ledgerline --rows 10000000
 
 The suspects were the segments' writing phases, which had been cut to one worker each to keep rows in order, and the
 lockstep between their senders. Both guesses were wrong. The machine was too busy for wall times to mean anything,

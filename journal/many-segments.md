@@ -2,7 +2,7 @@
 
 ## The problem
 
-With 48 hosts of 4 segments the close was right, and slow. `bench/wide.py costs` counts what each query sends (TCP segments
+With 48 hosts of 4 segments the close was right, and slow. `bench/benchmarks/wide.py costs` counts what each query sends (TCP segments
 that carry data, from `ss`) and the processor time of all processes, less that of idling. These are means of the deck
 at 10 million events, so that nearly all of it is overhead. The machine was busy with other work: trust the counts
 more than the times.
@@ -71,7 +71,7 @@ These three were found on separate machines, with 2 billion events.
 
 ## The checks
 
-`bench/wide.py` runs on any cluster, and on 39 segments in the test suite. On 48 x 4 with 100 million events, three times:
+`bench/benchmarks/wide.py` runs on any cluster, and on 39 segments in the test suite. On 48 x 4 with 100 million events, three times:
 
 | | |
 | --- | --- |

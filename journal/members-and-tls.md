@@ -47,7 +47,7 @@ On a standby's SQL port they first took it to 158 MiB, because each got two zero
 
 ## What TLS costs the close and COPY
 
-`bench/close.py --rows 100000000 --seed 1 --draw 7 --decks 30 --idle-sessions 260`, without and with `--secure` (passwords, and TLS for clients
+`bench/benchmarks/close.py --rows 100000000 --seed 1 --draw 7 --decks 30 --idle-sessions 260`, without and with `--secure` (passwords, and TLS for clients
 and members), in turn, at 09fa00f. One machine of 32 cores ran the clients too. Every answer was right. It is a virtual machine, and its host was
 busy during some runs, so each has the time for which its cores waited, over the whole run of about 340 s.
 

@@ -4,7 +4,7 @@ No process's peak resident size (VmHWM) may pass its cap, 256 MiB for a segment 
 help from cgroups. A query that cannot fit must fail alone. [Admission](../crates/session/src/admission.rs) is the first
 layer; this is about the other two, in `crates/memory`.
 
-The figures come from `bench/caps.py --hosts 2` (four segments, 2 million events), which resets every process's peak
+The figures come from `bench/robustness/caps.py --hosts 2` (four segments, 2 million events), which resets every process's peak
 before each trial and keeps a neighbour asking throughout. The machine was shared and overloaded, so no time here is a benchmark.
 
 ## The first design: reservations and a guard
@@ -83,7 +83,7 @@ at 205 MiB rather than 219, and a segment lends 149 MiB rather than 164. The fig
 
 ## Beside the close
 
-`bench/close.py --hostile --via sql --decks 6 --idle-sessions 260`, at 100 million events: 0 wrong, 0 failed, primaries at 211 MiB.
+`bench/benchmarks/close.py --hostile --via sql --decks 6 --idle-sessions 260`, at 100 million events: 0 wrong, 0 failed, primaries at 211 MiB.
 Admission gave the hostile clients only 13 turns in that time. In a profile of the close at 10 million events, the allocator's
 wrappers, the broker and the measuring of batches together take about 2% of the samples. We did not measure their share before.
 
@@ -94,7 +94,7 @@ runs, though shedding starts at 205. Two guesses failed. With 8 threads instead 
 instead of 149 gave 221 to 230 MiB, and broke two tests of long values.
 
 So we stopped guessing. A trial build sampled jemalloc's counters every millisecond, and recorded each of the guard's looks. These are
-three of its peaks, in MiB (`bench/close.py --rows 300000000 --hosts 3 --segments-per-host 1 --via sql --decks 2`):
+three of its peaks, in MiB (`bench/benchmarks/close.py --rows 300000000 --hosts 3 --segments-per-host 1 --via sql --decks 2`):
 
 | Resident | Lent by the broker | Pages in use | of which threads' caches | Freed pages | Mapped | Code | jemalloc's books |
 | --- | --- | --- | --- | --- | --- | --- | --- |

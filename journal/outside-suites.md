@@ -83,7 +83,7 @@ the value that lay beneath its NULL (a82c1d1). A sample of 100,000 queries had n
 
 ## PostgreSQL's and Cloudberry's regression SQL
 
-An independent review ran other projects' SQL and found wrong answers that five million of our own queries had missed. `bench/regress.py`
+An independent review ran other projects' SQL and found wrong answers that five million of our own queries had missed. `bench/compatibility/regress.py`
 makes that repeatable. None of that SQL is in this repository; the cases in our scripts are our own.
 
 The suites' expected files are of no use to us: they hold plans, messages and another DateStyle, and after the first refusal every later line differs.
@@ -120,7 +120,7 @@ Most of the fall in the fourth row is honesty and not function: JSON's operators
 
 Most of the wrong rows came from reading dates. Our readers had been written from PostgreSQL's manual, and collected a date's numbers in order to assign them last. PostgreSQL decides
 each token as it comes, so patching each case would have left the next suite's cases. The readers of timestamps, intervals and `to_timestamp` now go by the same order
-of decisions, and `bench/expressions.txt` puts their inputs together at random. With `--per-template 2000 --zone America/New_York`, of some 125,000 expressions 1,248 had
+of decisions, and `bench/compatibility/expressions.txt` puts their inputs together at random. With `--per-template 2000 --zone America/New_York`, of some 125,000 expressions 1,248 had
 another value and 858 were wrongly accepted before. Afterwards 19 were wrongly accepted, and 38 had another value, in two corners of `to_char` that were then mended too.
 A fresh seed then gave one other value, for a Julian day beside an ISO week, which is mended as well.
 

@@ -10,7 +10,7 @@ queries at once took ours to 2,224 MiB. Compiled patterns were reserved nowhere,
 2. A query could be cancelled only between batches, and all 300 patterns were compiled for the first batch.
 3. Whatever else nobody had thought of would do the same. `substring(s FROM '^a*(a*)$')` on 15 MB strings reached 296 MiB.
 
-All figures are from `bench/caps.py --hosts 3 --segments-per-host 1 --rows 200000`, on a machine of 32 cores that was heavily overloaded.
+All figures are from `bench/robustness/caps.py --hosts 3 --segments-per-host 1 --rows 200000`, on a machine of 32 cores that was heavily overloaded.
 
 ## Whose memory is it?
 

@@ -54,7 +54,7 @@ Each is in `crates/cli/tests/sql/scripts/found_by_fuzzing.sql`.
 
 None was a wrong row. Twice the rows differed and PostgreSQL 15 was wrong; [compatibility.md](../docs/compatibility.md) has both, and the
 generator avoids them. I expected dozens of wrong answers from the planner. The wrong answers that there were came from reading the code and from
-`bench/probe_expressions.py`: [rounded sums and products](numerics.md), lost padding, and a few casts, pictures and regular expressions.
+`bench/compatibility/probe_expressions.py`: [rounded sums and products](numerics.md), lost padding, and a few casts, pictures and regular expressions.
 
 ## Padding
 

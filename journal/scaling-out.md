@@ -8,7 +8,7 @@ We asked for 48, and could have 14. Two measurements were open to us: one host o
 customer's 48 hosts packed four to a machine. We chose the second, since what we feared grows with the number of segments and not of machines. It
 flatters the network by a twelfth, and cannot show a machine's own death at that size. The first runs were on 8 VMs of 4 cores, six hosts to each.
 
-Checking was the other problem: DuckDB takes about 6 core-hours for 300 queries over 2 billion events. `bench/answers.py` has several machines work the answers out once.
+Checking was the other problem: DuckDB takes about 6 core-hours for 300 queries over 2 billion events. `bench/benchmarks/answers.py` has several machines work the answers out once.
 
 ## Runs
 

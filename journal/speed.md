@@ -32,8 +32,8 @@ measured again, and all runs here are without TLS.
 ## The close
 
 ```sh
-bench/close.py --idle-sessions 260 --seed 154 --draw 754     # the draw is always the seed plus 600
-bench/closebench.py run check --dsn duckdb --duckdb-memory 64GiB --rows 100000000 --seed 154 --draw 754
+bench/benchmarks/close.py --idle-sessions 260 --seed 154 --draw 754     # the draw is always the seed plus 600
+bench/workloads/closebench.py run check --dsn duckdb --duckdb-memory 64GiB --rows 100000000 --seed 154 --draw 754
 ```
 
 To save time, the answers were checked against the rows that DuckDB returned in a timed run of the same queries, and not by
@@ -104,7 +104,7 @@ median waits was 25.7, 27.4 and 24.1 ms, and DuckDB's 65.6, 71.2 and 62.7. Every
 
 ## TPC-H and TPC-DS
 
-`bench/tpc.py tpch --scale 10` and `bench/tpc.py tpcds`, three times on data loaded once. In a run, a query's time is its best of three.
+`bench/benchmarks/tpc.py tpch --scale 10` and `bench/benchmarks/tpc.py tpcds`, three times on data loaded once. In a run, a query's time is its best of three.
 Every answer was right each time, by DuckDB for TPC-H and by PostgreSQL's cached answers for TPC-DS, and every cap held.
 The rounds lost 159 s (with the loading), 20 s and 14 s.
 
@@ -120,7 +120,7 @@ The rounds lost 159 s (with the loading), 20 s and 14 s.
 ## The second and third workloads
 
 The close's commands with `--via sql --decks 2` and no idle sessions. DuckDB kept its rows. All answers were right, every cap held,
-and no round lost as much as 3 s. First [text and sparse keys](text-keys.md), `--workload bench/bazaar --rows 50000000`:
+and no round lost as much as 3 s. First [text and sparse keys](text-keys.md), `--workload bench/workloads/bazaar --rows 50000000`:
 
 | Seed | System | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | All processes |
 | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -134,7 +134,7 @@ and no round lost as much as 3 s. First [text and sparse keys](text-keys.md), `-
 | median | **DuckDB** | **38,663** | 0.550 | 15.88 | | | 32,160 |
 
 That is 1.45 x, and short queries no longer wait longer than DuckDB's. DuckDB again had one slow run, which we did not investigate.
-Then [the bank](unseen-workloads.md), `--workload bench/thaler --rows 30000000`:
+Then [the bank](unseen-workloads.md), `--workload bench/workloads/thaler --rows 30000000`:
 
 | Seed | System | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | All processes |
 | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -148,15 +148,15 @@ Then [the bank](unseen-workloads.md), `--workload bench/thaler --rows 30000000`:
 | median | **DuckDB** | **55,784** | 2.765 | 8.32 | | | 10,646 |
 
 That is 3.1 x, but we have tuned for this workload too by now, and DuckDB spends about half of its time on two of the queries.
-`bench/speed.csv` has the runs behind the README's chart, which `bench/chart.py` draws. Its baseline is from the earlier runs.
+`bench/benchmarks/speed.csv` has the runs behind the README's chart, which `bench/benchmarks/chart.py` draws. Its baseline is from the earlier runs.
 
 ## Earlier runs
 
 ### The close: the baseline, `84e97bf` and DuckDB in turn
 
 ```sh
-bench/close.py --via sql --idle-sessions 260 --seed 131 --draw 731     # then 132 and 732, 133 and 733
-bench/closebench.py run check --dsn duckdb --duckdb-memory 64GiB --rows 100000000 --seed 131 --draw 731
+bench/benchmarks/close.py --via sql --idle-sessions 260 --seed 131 --draw 731     # then 132 and 732, 133 and 733
+bench/workloads/closebench.py run check --dsn duckdb --duckdb-memory 64GiB --rows 100000000 --seed 131 --draw 731
 ```
 
 The checks were put off until all the timing was done. Every run of the baseline and of Ledgerline had 0 wrong and 0
@@ -184,7 +184,7 @@ DuckDB has done 134,000 on such a machine on another day, and against that the l
 
 ### The second workload, in the same rounds
 
-The same commands with `--workload bench/bazaar --rows 50000000 --decks 2`, and no idle sessions. All were right and within
+The same commands with `--workload bench/workloads/bazaar --rows 50000000 --decks 2`, and no idle sessions. All were right and within
 their caps. [text-keys.md](text-keys.md) says why this one is harder.
 
 | Seed | System | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | All processes |
@@ -201,7 +201,7 @@ Neither the writer's one slow run nor DuckDB's was investigated.
 
 ### A query alone (`25cf89f`)
 
-`bench/closebench.py run check --rows 100000000 --clients 1 --each-once --decks 3`, with draws 11, 12 and 13 at seed 1, on
+`bench/workloads/closebench.py run check --rows 100000000 --clients 1 --each-once --decks 3`, with draws 11, 12 and 13 at seed 1, on
 each system in turn. The geometric mean of the 16 queries' median waits was 26.2, 26.4 and 26.3 ms, and DuckDB's 58.2,
 59.3 and 60.4. Ledgerline's answers were all right. Medians in milliseconds:
 
@@ -222,15 +222,15 @@ One run of each, in which a query's time is its best of three. Each lost under a
 
 | Command | Right | Total s | DuckDB | Ratios' geometric mean | Worst ratios | Worst primary |
 | --- | --- | ---: | ---: | ---: | --- | ---: |
-| `bench/tpc.py tpch --scale 10` | 22 of 22, by DuckDB | 1.3 | 2.1 | 0.59 | query 1: 1.9; 13 and 16: 1.1 | 141 |
-| `bench/tpc.py tpcds` | 99 of 99, by PostgreSQL's cached answers | 2.4 | 3.1 | 0.72 | query 95: 2.7; 90: 2.1; 67: 2.0 | 69 |
+| `bench/benchmarks/tpc.py tpch --scale 10` | 22 of 22, by DuckDB | 1.3 | 2.1 | 0.59 | query 1: 1.9; 13 and 16: 1.1 | 141 |
+| `bench/benchmarks/tpc.py tpcds` | 99 of 99, by PostgreSQL's cached answers | 2.4 | 3.1 | 0.72 | query 95: 2.7; 90: 2.1; 67: 2.0 | 69 |
 
 ### Other sizes, layouts and loads (`25cf89f`)
 
 One run each, at seed 1 and draw 1. These test answers and caps, not speed: the first lost 102 s to the host, and the
 rest ran beside one another. Every checked run had 0 wrong and 0 failed, and no run had a process over its cap or restarted.
 
-| `bench/close.py` with | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | Coordinator | All processes |
+| `bench/benchmarks/close.py` with | Queries/hour | Short p95 | All p99 | Writer p95 | Worst primary | Coordinator | All processes |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
 | `--idle-sessions 260` (10,098 MB by COPY in 22.7 s) | 168,372 | 0.056 | 7.24 | 0.432 | 229 | 63 | 2,013 |
 | `--only dozen_joins` | 73,474 | | 2.00 | 0.475 | 171 | 57 | 1,504 |
@@ -253,7 +253,7 @@ The margin under the cap was widened after `25cf89f`, so the harder runs were re
 to the host. No process went over its cap or restarted. Two of the runs reached a limit of 236 s while their answers were
 being checked, so they show the caps only.
 
-| `bench/close.py` with | Answers | Queries/hour | Writer p95 | Worst primary | Coordinator | All processes |
+| `bench/benchmarks/close.py` with | Answers | Queries/hour | Writer p95 | Worst primary | Coordinator | All processes |
 | --- | --- | ---: | ---: | ---: | ---: | ---: |
 | `--only dozen_joins` | 0 wrong, 0 failed | 55,773 | 0.579 | 181 | 55 | 1,614 |
 | `--only heavy` | 0 wrong, 0 failed | 15,152 | 0.849 | 189 | 44 | 1,748 |

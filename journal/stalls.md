@@ -2,7 +2,7 @@
 
 An independent review on separate machines lost no data, but found clients waiting for minutes. Our own fault tests had missed that for two
 reasons. A killed process closes its sockets, and a machine that loses power does not. And our clients gave up by themselves after 40 s, while an
-outage was counted only if *no* client was served. `python bench/faults --stalls .` now follows single clients that never give up. Its power cut
+outage was counted only if *no* client was served. `python bench/robustness/faults --stalls .` now follows single clients that never give up. Its power cut
 deletes the host's network namespace, so no reset is sent and the new kernel knows no old connection.
 
 All figures are from one busy 32-core machine with Linux 7.3 and a development build. None of this has been run on separate machines yet.
@@ -89,7 +89,7 @@ Small files that a commit waits for also moved to the log's connection, away fro
 | The soak: time without a commit, in its two faults | 64 and 65 s | 23 and 17 s, of which manifests took up to 14.5 s |
 | The soak: failed queries | 7 | none |
 
-The soak is `python bench/faults --soak 2 --only 'pause_process coordinator|second_failure_in_backfill source$'`. The checker now holds that fault to 60 s from its first failure, and rejects the old record.
+The soak is `python bench/robustness/faults --soak 2 --only 'pause_process coordinator|second_failure_in_backfill source$'`. The checker now holds that fault to 60 s from its first failure, and rejects the old record.
 How long commits stop in the scenario depends on whether the manifests get through before the rows fill the link. On 2ae11d2 they did, and it failed only because 7 statements were run again.
 
 Commits get a connection's fair share and no priority, and backfill does not yield beyond its rate. Marking packets would do nothing in a plain first-in, first-out queue such as this one, and backfill was about 4 flows in 20, so neither was built.

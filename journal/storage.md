@@ -16,7 +16,7 @@ start in seconds with 417 GB, and stay far under 256 MiB. It must also open sens
 | Each file knows the commits that added and removed it; each batch of deletes knows its commit | a filter for each listing | chosen |
 
 The latest listing is cached, since nearly every statement wants it. With 10,000 files of 20 columns
-(a test that `978d9ec` replaced with `bench/depth.py`; development build):
+(a test that `978d9ec` replaced with `bench/benchmarks/depth.py`; development build):
 
 | | |
 |---|---|

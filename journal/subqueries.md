@@ -18,7 +18,7 @@ The binder turns every subquery into a join whose right side may use the left si
    key on the way, and use the domain for what is left. This is what stayed.
 3. **Run the subquery for each row**, with a cache. Not built: it needs motions inside a loop.
 
-`bench/subqueries.sql` has 1,000,000 outer and 2,000,000 inner rows. Run it with `psql "$DSN" -f bench/subqueries.sql`.
+`bench/workloads/subqueries.sql` has 1,000,000 outer and 2,000,000 inner rows. Run it with `psql "$DSN" -f bench/workloads/subqueries.sql`.
 These are user CPU seconds summed over all processes of the default cluster, the median of three runs. It was a
 development build (`opt-level = 1`) on a busy machine.
 

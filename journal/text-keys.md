@@ -3,7 +3,7 @@
 ## The problem
 
 When the close first ran faster than DuckDB, it was fair to ask how much of that was Kestrel's shape. Its keys are dense
-integers, its facts lie in time order, and its largest join needs no motion. So `bench/bazaar` was written to be the
+integers, its facts lie in time order, and its largest join needs no motion. So `bench/workloads/bazaar` was written to be the
 opposite: text and sparse keys, tables stored on keys that they are not joined on, searches in long strings, a join on
 ranges alone.
 

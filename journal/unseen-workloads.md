@@ -4,10 +4,10 @@
 
 Ledgerline was tuned on two workloads of its own and on TPC. That says little about the next one, where a single query
 that is thirty times slower than it should be takes most of the machine. So a third was written before the planner was
-read: `bench/thaler`, a bank, with composite keys, tables that lie on no key and in no order, mostly NULL foreign keys, and
+read: `bench/workloads/thaler`, a bank, with composite keys, tables that lie on no key and in no order, mostly NULL foreign keys, and
 as-of and OR joins. About a hundred throwaway queries on the same tables tried further shapes. They are not in the repository.
 
-    bench/close.py --workload bench/thaler --rows 20000000 --decks 2 --via sql
+    bench/benchmarks/close.py --workload bench/workloads/thaler --rows 20000000 --decks 2 --via sql
 
 Unless it says otherwise, a figure is the processor time of one query alone, summed over all processes, at 20 million postings
 on 4 hosts x 2 segments. DuckDB had 8 threads. **Each is one run, on 32 cores with a load of 80 to 230 from other work.** One

@@ -13,7 +13,7 @@ failovers. Instead a view calls the segments, and waits a second at most. A quer
 
 | Measured | |
 | --- | --- |
-| Samples in the new bookkeeping and logging, during the close at 10 million rows (`perf record` around `bench/close.py`) | 33 of the program's 36,053, not counting what was inlined or their allocations |
+| Samples in the new bookkeeping and logging, during the close at 10 million rows (`perf record` around `bench/benchmarks/close.py`) | 33 of the program's 36,053, not counting what was inlined or their allocations |
 | One refresh of the console at 48 x 4, idle: login and four queries | 34 ms (median of 100), about 26 ms of the leader's processor, 136 kB |
 | The same while several queries kept all 192 segments busy | 0.5 to 0.8 s |
 | One scrape of `/metrics` at 48 x 4, idle | 26 to 48 ms, 227 kB |

@@ -12,7 +12,7 @@ see whether writing the expressions ourselves was worth it.
 
 ## Meaning
 
-`bench/probe_expressions.py` fills the templates in `bench/expressions.txt` with awkward values, and asks PostgreSQL 15 too.
+`bench/compatibility/probe_expressions.py` fills the templates in `bench/compatibility/expressions.txt` with awkward values, and asks PostgreSQL 15 too.
 DataFusion 56.1 ran as a release build with the PostgreSQL dialect and decimal literals on, behind a loop that reads a query a line.
 
 | Of 11,858 expressions | Ledgerline | DataFusion |
@@ -50,4 +50,4 @@ The difference, 40 to 50 MB, is a sixth or more of a segment's cap.
 About 9,000 lines for expressions and COPY that are ours to maintain, and no arrays, JSON or other types that DataFusion
 would have brought. `docs/compatibility.md` lists what still differs.
 
-To repeat: `bench/probe_expressions.py --reference "$POSTGRES_DSN" --dsn "$LEDGERLINE_DSN"`, or `--program` for another engine.
+To repeat: `bench/compatibility/probe_expressions.py --reference "$POSTGRES_DSN" --dsn "$LEDGERLINE_DSN"`, or `--program` for another engine.

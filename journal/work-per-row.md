@@ -12,7 +12,7 @@ and the changes were measured in batches and not one by one.
 
 ## The result
 
-Processor seconds for a deck, old and new in turn, each on freshly loaded data, with `bench/closebench.py run --read-only` at draws 751 to 753. The old build is
+Processor seconds for a deck, old and new in turn, each on freshly loaded data, with `bench/workloads/closebench.py run --read-only` at draws 751 to 753. The old build is
 `8d412da` with a few fixes of wrong answers. The new one is `54e776a`, which has other work in it too.
 
 | Workload | Old | New | Medians |

@@ -4,9 +4,9 @@
 `closebench.py check` asks DuckDB every query again, which at billions of rows takes far longer than the run did. The
 deck depends only on `--rows`, `--draw` and `--decks`, so several machines can share the work beforehand:
 
-    bench/answers.py expect --rows 2000000000 --seed 9 --draw 9 --decks 3 --unstored shipment_event --share 0/2 a.pickle
-    bench/answers.py expect --rows 2000000000 --seed 9 --draw 9 --decks 3 --unstored shipment_event --share 1/2 b.pickle
-    bench/answers.py check record.jsonl --expected a.pickle b.pickle --between 20 50
+    bench/benchmarks/answers.py expect --rows 2000000000 --seed 9 --draw 9 --decks 3 --unstored shipment_event --share 0/2 a.pickle
+    bench/benchmarks/answers.py expect --rows 2000000000 --seed 9 --draw 9 --decks 3 --unstored shipment_event --share 1/2 b.pickle
+    bench/benchmarks/answers.py check record.jsonl --expected a.pickle b.pickle --between 20 50
 
 A query whose answer was not worked out fails the check.
 """
@@ -20,7 +20,9 @@ import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
 
-import closebench
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
+from workloads import closebench
 
 
 def expect(args):
@@ -81,7 +83,7 @@ commands = parser.add_subparsers(required=True)
 expecting = commands.add_parser("expect", help="takes its options from closebench.py")
 for option, default in {"--rows": 1_000_000, "--seed": 1, "--draw": 1, "--decks": 10}.items():
     expecting.add_argument(option, type=int, default=default)
-expecting.add_argument("--workload", type=Path, default=Path(__file__).parent / "kestrel")
+expecting.add_argument("--workload", type=Path, default=Path(closebench.__file__).with_name("kestrel"))
 expecting.add_argument("--cache", type=Path, default=Path(tempfile.gettempdir()) / "closebench")
 expecting.add_argument("--unstored", metavar="TABLE")
 expecting.add_argument("--only", default="")

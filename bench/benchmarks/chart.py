@@ -6,7 +6,7 @@ from collections import defaultdict
 from pathlib import Path
 from statistics import median
 
-BENCH = Path(__file__).resolve().parent
+HERE = Path(__file__).resolve().parent
 COLOURS = {"Ledgerline": "#2f7fc1", "DuckDB": "#e3a72f", "baseline": "#b4bcc4"}
 PANELS = [
     ("The close: queries an hour (more is better)", "kestrel", "queries_per_hour"),
@@ -35,11 +35,11 @@ def draw(name, panels):
     svg = [f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="13">', f'<rect {size} fill="white"/>']
     for place, (title, bars) in enumerate(panels.items()):
         svg += [f'<g transform="translate({place % 2 * PANEL_WIDTH} {place // 2 * PANEL_HEIGHT})">', *panel(title, bars), "</g>"]
-    (BENCH.parent / "docs" / name).write_text("\n".join([*svg, "</svg>\n"]))
+    (HERE.parents[1] / "docs" / name).write_text("\n".join([*svg, "</svg>\n"]))
 
 
 def read(name):
-    return list(csv.DictReader((BENCH / name).read_text().splitlines()))
+    return list(csv.DictReader((HERE / name).read_text().splitlines()))
 
 
 def speed_bars(workload, figure):

@@ -12,8 +12,10 @@ import tempfile
 from contextlib import nullcontext
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
 import servers
-from attacks import hogs
+from robustness.attacks import hogs
 
 
 def main():
@@ -25,7 +27,7 @@ def main():
 
     is_loaded = args.dir and Path(args.dir).exists()
     with tempfile.TemporaryDirectory(prefix="ledgerline-close-") as scratch:
-        closebench = [sys.executable, Path(__file__).with_name("closebench.py"), "--rows", args.rows, "--record", f"{scratch}/record.jsonl", *rest]
+        closebench = [sys.executable, servers.CLOSEBENCH, "--rows", args.rows, "--record", f"{scratch}/record.jsonl", *rest]
         with servers.ledgerline(args) as cluster:
             if not is_loaded:
                 subprocess.run([*closebench, "--dsn", cluster.dsn, "load"], check=True)

@@ -23,6 +23,8 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psycopg
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
 import servers
 
 # Two blocks, which is the least that has a sketch.

@@ -24,6 +24,8 @@ from pathlib import Path
 import duckdb
 import psycopg
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
 import servers
 
 GENERATORS = ["duckdb==1.5.5", "duckdb-extension-tpch==1.5.5", "duckdb-extension-tpcds==1.5.5"]

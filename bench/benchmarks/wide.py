@@ -26,10 +26,12 @@ from pathlib import Path
 
 import psycopg
 
-import servers
-from closebench import Query
+sys.path.append(str(Path(__file__).resolve().parents[1]))
 
-QUERIES = Path(__file__).with_name("kestrel") / "queries"
+import servers
+from workloads.closebench import Query
+
+QUERIES = servers.CLOSEBENCH.with_name("kestrel") / "queries"
 REDISTRIBUTE = {"broadcast": "off", "early_aggregation": "off", "runtime_filters": "off"}
 # Each of two legs has 1 MiB at its receiving end and up to 4 at the other, besides the batches on their way in.
 MOST_MOTION_KB = 12 << 10

@@ -21,6 +21,8 @@ from contextlib import closing
 from functools import cache
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
 import servers
 from regression import portable, psql
 from regression.client import Client

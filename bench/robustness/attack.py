@@ -19,9 +19,12 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from random import Random
 
 import psycopg
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import servers
 from attacks import smith

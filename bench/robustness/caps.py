@@ -21,6 +21,8 @@ from pathlib import Path
 
 import psycopg
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
 import servers
 from attacks import gluttons, hogs
 
@@ -109,7 +111,7 @@ def main():
     is_loaded = args.dir and Path(args.dir).exists()
     with servers.ledgerline(args) as cluster:
         if not is_loaded:
-            closebench = Path(__file__).with_name("closebench.py")
+            closebench = servers.CLOSEBENCH
             subprocess.run([sys.executable, closebench, "load", "--dsn", cluster.dsn, "--rows", args.rows, "--via", "sql"], check=True)
         if not is_loaded and not args.generated:
             hogs.set_up(cluster.dsn)

@@ -16,6 +16,8 @@ import time
 from pathlib import Path
 from random import Random
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
 from faults.repertoire import WHOSE, Fault
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, Stuck, paused, sh, wait_for
 from faults.trial import conclude

@@ -13,7 +13,7 @@ import tomllib
 from contextlib import suppress
 from pathlib import Path
 
-SOURCE = "".join(file.read_text() for file in (Path(__file__).resolve().parents[2] / "crates").glob("*/src/**/*.rs"))
+SOURCE = "".join(file.read_text() for file in (Path(__file__).resolve().parents[3] / "crates").glob("*/src/**/*.rs"))
 WIRE_VERSION = int(re.search(r"WIRE_VERSION: u32 = (\d+)", SOURCE)[1])
 CHALLENGE_BYTES = 36
 LISTENING = "0A"

@@ -1,6 +1,6 @@
 """Makes up statements that want a great deal of memory: long expressions, wide rows and large plans.
 
-Each is a function of a seed. It may answer or fail cleanly; `bench/caps.py --generated` checks the rest.
+Each is a function of a seed. It may answer or fail cleanly; `bench/robustness/caps.py --generated` checks the rest.
 """
 
 import random

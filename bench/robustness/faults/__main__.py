@@ -1,11 +1,11 @@
 """Breaks real clusters at random while `promises` records their clients, and reports every broken promise.
 
-    python bench/faults --faults 200 --clusters 10 [--seed 1] [--only REGEX] [--keep FOLDER]
-    python bench/faults --grid-width 3 --paged           # motions go through relays, and manifests do not fit in memory
-    python bench/faults --segments-per-host 9            # 36 segments, which have relays without being asked
-    python bench/faults --stalls .                       # staged power cuts, partitions and clients that vanish
-    python bench/faults --soak 60
-    python bench/faults --close '--rows 100000000 --decks 10'
+    python bench/robustness/faults --faults 200 --clusters 10 [--seed 1] [--only REGEX] [--keep FOLDER]
+    python bench/robustness/faults --grid-width 3 --paged           # motions go through relays, and manifests do not fit in memory
+    python bench/robustness/faults --segments-per-host 9            # 36 segments, which have relays without being asked
+    python bench/robustness/faults --stalls .                       # staged power cuts, partitions and clients that vanish
+    python bench/robustness/faults --soak 60
+    python bench/robustness/faults --close '--rows 100000000 --decks 10'
 
 It needs Linux with user namespaces, `ip`, `tc` and `strace`. Each cluster takes about one core.
 """
@@ -23,6 +23,7 @@ from pathlib import Path
 from random import Random
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.append(str(Path(__file__).resolve().parents[2]))
 
 from faults import close, repertoire, soak, stalls, trial
 from faults.rig import HOSTS, PRIVATE_NAMESPACES

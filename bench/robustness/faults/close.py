@@ -36,7 +36,7 @@ def run(args, folder, seed, options):
     rig = Rig(args.ledgerline, folder, disks_in_memory=False, threads=max(2, os.cpu_count() // 8), patience=HEALTH_PATIENCE)
     faults, problems = [], []
     record, answers, random = rig.folder / "close.jsonl", {}, Random(seed)
-    closebench = [sys.executable, Path(__file__).parent.with_name("closebench.py"), "--dsn", rig.dsn, "--record", record, *options]
+    closebench = [sys.executable, Path(__file__).resolve().parents[2] / "workloads/closebench.py", "--dsn", rig.dsn, "--record", record, *options]
     subprocess.run([*closebench, "--via", "sql", "load"], check=True)
     with Recording(rig.dsn, rig.folder / "record.jsonl", seed) as recording:
         for card, limit in PLAN:

@@ -19,7 +19,7 @@ from pathlib import Path
 from random import Random
 from types import SimpleNamespace
 
-import closebench
+from workloads import closebench
 import psycopg
 from promises.check import judge
 from promises.clients import Recording

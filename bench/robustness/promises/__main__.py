@@ -1,7 +1,7 @@
 """Records what real clients send to a cluster and get back, and holds that record against the promises.
 
-    python bench/promises record --dsn "$DSN" --seconds 300 record.jsonl     # meanwhile, break things
-    python bench/promises check record.jsonl [--faults faults.jsonl]
+    python bench/robustness/promises record --dsn "$DSN" --seconds 300 record.jsonl     # meanwhile, break things
+    python bench/robustness/promises check record.jsonl [--faults faults.jsonl]
 
 It knows nothing of the cluster but its DSN, and causes no faults. `check.py` describes the list of faults, which adds
 the promises that depend on what was hit. SIGTERM ends a recording early, and properly.

@@ -4,7 +4,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, rng};
 
 macro_rules! kestrel {
-    ($($part:literal),+) => { include_str!(concat!("../../../../bench/kestrel/", $($part),+, ".sql")) };
+    ($($part:literal),+) => { include_str!(concat!("../../../../bench/workloads/kestrel/", $($part),+, ".sql")) };
 }
 
 macro_rules! queries {

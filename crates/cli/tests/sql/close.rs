@@ -10,7 +10,7 @@ async fn close(hosts: u16, segments_per_host: u16, options: &str) -> Cluster {
     let dsn = cluster.dsn();
     let arguments =
         format!("load run check --dsn {dsn} --cache {scratch} --record {scratch}.jsonl --decks 2 {options}");
-    let report = python("bench/closebench.py", &arguments.split(' ').collect::<Vec<_>>()).await;
+    let report = python("bench/workloads/closebench.py", &arguments.split(' ').collect::<Vec<_>>()).await;
     assert!(report.contains("\n0 wrong, 0 failed, 0 retries\n"), "{report}");
     before.assert_within_memory_caps();
     cluster.assert_nothing_panicked();
@@ -41,7 +41,7 @@ async fn the_close_is_right_on_twenty_four_segments() {
 async fn on_thirty_nine_segments_the_close_is_right_and_the_checks_of_a_wide_cluster_hold() {
     let cluster = close(13, 3, "--rows 2000000 --via sql --clients 8 --seed 5 --draw 5").await;
     let dir = cluster.dir().display().to_string();
-    python("bench/wide.py", &["--dir", &dir, "--ledgerline", LEDGERLINE]).await;
+    python("bench/benchmarks/wide.py", &["--dir", &dir, "--ledgerline", LEDGERLINE]).await;
 }
 
 #[tokio::test]

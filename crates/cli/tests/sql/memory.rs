@@ -1,6 +1,6 @@
 //! The third promise: no process passes its cap, and a query that cannot fit fails alone.
 //!
-//! The hogs are those of `bench/attacks/hogs.py`. The script that runs them reads every process's VmHWM, and keeps a
+//! The hogs are those of `bench/robustness/attacks/hogs.py`. The script that runs them reads every process's VmHWM, and keeps a
 //! neighbour asking throughout.
 
 use testbed::{Cluster, Reply, Session, Wire, eventually};
@@ -13,7 +13,7 @@ async fn set_hogs_on_a_cluster(options: &str) -> String {
     let (port, dir) = (reserved.port(), reserved.dir().display().to_string());
     let arguments =
         format!("--ledgerline {LEDGERLINE} --port {port} --dir {dir} --hosts 3 --segments-per-host 1 {options}");
-    let report = python("bench/caps.py", &arguments.split_whitespace().collect::<Vec<_>>()).await;
+    let report = python("bench/robustness/caps.py", &arguments.split_whitespace().collect::<Vec<_>>()).await;
     assert!(report.contains("\n0 of "), "{report}");
     report
 }
@@ -150,7 +150,8 @@ async fn worst_imbalance(session: &Session, sql: &str) -> f64 {
 async fn a_hot_key_gives_no_segment_of_thirty_two_twice_its_share() {
     let cluster = Cluster::start(LEDGERLINE, 8, 4).await;
     let (before, session) = (cluster.status().await, cluster.connect().await);
-    python("bench/closebench.py", &["load", "--dsn", &cluster.dsn(), "--rows", "3000000", "--via", "sql"]).await;
+    python("bench/workloads/closebench.py", &["load", "--dsn", &cluster.dsn(), "--rows", "3000000", "--via", "sql"])
+        .await;
     session.run("SET ledgerline.broadcast = off; SET ledgerline.early_aggregation = off").await;
     let on_a_table = "SELECT max(s.name), sum(e.weight_kg) FROM shipment_event e JOIN shipper s USING (shipper_id)";
     let on_a_join = "SELECT max(s.name), sum(j.weight_kg) FROM shipper s JOIN

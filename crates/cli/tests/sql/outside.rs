@@ -16,25 +16,25 @@ async fn bench(script: &str, options: &str) -> String {
 
 #[tokio::test]
 async fn tpch_at_scale_one_gives_postgresqls_answers() {
-    let report = bench("bench/tpc.py", "tpch --scale 1 --repeats 1").await;
+    let report = bench("bench/benchmarks/tpc.py", "tpch --scale 1 --repeats 1").await;
     assert!(report.contains("22 of 22 answers are PostgreSQL's"), "{report}");
 }
 
 #[tokio::test]
 async fn tpcds_at_scale_one_gives_postgresqls_answers() {
-    let report = bench("bench/tpc.py", "tpcds --scale 1 --repeats 1").await;
+    let report = bench("bench/benchmarks/tpc.py", "tpcds --scale 1 --repeats 1").await;
     assert!(report.contains("99 of 99 answers are PostgreSQL's"), "{report}");
 }
 
 #[tokio::test]
 async fn sqlsmith_and_garbage_on_every_port_harm_no_process() {
-    let report = bench("bench/attack.py", "--statements 3000").await;
+    let report = bench("bench/robustness/attack.py", "--statements 3000").await;
     assert!(report.contains("\n3000 statements and ") && report.ends_with("\n0 faults\n"), "{report}");
 }
 
 #[tokio::test]
 async fn sqlsmith_and_garbage_harm_no_process_behind_passwords_and_tls() {
-    let report = bench("bench/attack.py", "--statements 1000 --secure").await;
+    let report = bench("bench/robustness/attack.py", "--statements 1000 --secure").await;
     assert!(report.contains("\n1000 statements and ") && report.ends_with("\n0 faults\n"), "{report}");
 }
 
@@ -60,7 +60,7 @@ async fn a_leader_whose_network_or_disk_limps_gives_up_its_office_and_its_roles(
 #[tokio::test]
 async fn nothing_waits_for_a_peer_that_has_vanished_and_no_write_is_lost_as_roles_go_home() {
     if has_namespaces() {
-        let report = python("bench/faults", &["--ledgerline", LEDGERLINE, "--stalls", "."]).await;
+        let report = python("bench/robustness/faults", &["--ledgerline", LEDGERLINE, "--stalls", "."]).await;
         assert!(report.contains("\n7 scenarios\n") && report.ends_with(" 0 problems\n"), "{report}");
     }
 }
@@ -71,7 +71,7 @@ fn has_namespaces() -> bool {
     if !is_allowed {
         // The cluster tests' random faults need no namespaces, and still run.
         #[expect(clippy::explicit_write, reason = "the harness would swallow `eprintln!`")]
-        writeln!(stderr(), "SKIPPED bench/faults: this machine does not allow user namespaces").unwrap();
+        writeln!(stderr(), "SKIPPED bench/robustness/faults: this machine does not allow user namespaces").unwrap();
     }
     is_allowed
 }
@@ -82,6 +82,6 @@ async fn assert_promises_kept(faults: usize, choice: &[&str]) {
         return;
     }
     let options = ["--ledgerline", LEDGERLINE, "--faults", &faults.to_string(), "--clusters", "2"];
-    let report = python("bench/faults", &[&options, choice].concat()).await;
+    let report = python("bench/robustness/faults", &[&options, choice].concat()).await;
     assert!(report.ends_with(&format!("\n{} faults, 0 problems\n", faults + 2)), "{report}");
 }

@@ -71,5 +71,5 @@ async fn a_segment_whose_manifest_is_on_the_disk_is_changed_restarted_and_failed
     let (port, dir) = (reserved.port(), reserved.dir().display().to_string());
     let size = "--files 60 --columns 20 --tables 5 --holed-rows 24000000";
     let arguments = format!("files --ledgerline {LEDGERLINE} --port {port} --dir {dir} {size}");
-    python("bench/depth.py", &arguments.split_whitespace().collect::<Vec<_>>()).await;
+    python("bench/benchmarks/depth.py", &arguments.split_whitespace().collect::<Vec<_>>()).await;
 }

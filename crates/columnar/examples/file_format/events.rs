@@ -1,4 +1,4 @@
-//! Rows like those of `shipment_event` in `bench/kestrel`, as one of eight segments holds them at 100 million.
+//! Rows like those of `shipment_event` in `bench/workloads/kestrel`, as one of eight segments holds them at 100 million.
 
 use std::sync::Arc;
 

@@ -9,7 +9,7 @@ use model::Rule;
 use crate::freight::freight;
 
 fn kestrel() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/kestrel")
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/workloads/kestrel")
 }
 
 /// Gives each parameter the first value that the file's header allows, or the middle of its range.

@@ -20,7 +20,7 @@ pub struct Freight {
 
 pub fn freight() -> Freight {
     let mut catalog = InMemory::new();
-    catalog.define(include_str!("../../../../bench/kestrel/schema.sql")).unwrap();
+    catalog.define(include_str!("../../../../bench/workloads/kestrel/schema.sql")).unwrap();
     catalog.define("CREATE TABLE note (shipment_id bigint, body text) DISTRIBUTED RANDOMLY").unwrap();
     let statistics = catalog.catalog.tables().map(|table| {
         let (name, rows) = (table.name.name.as_str(), rows(&table.name.name));

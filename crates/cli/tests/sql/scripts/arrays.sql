@@ -1,4 +1,4 @@
--- Arrays in tables, in aggregates and as sets. bench/expressions.txt has their functions.
+-- Arrays in tables, in aggregates and as sets. bench/compatibility/expressions.txt has their functions.
 CREATE TABLE parcel (id int, tags text[], stops int[], kg numeric[], due timestamptz[], code char(3)[]) DISTRIBUTED BY (id);
 INSERT INTO parcel VALUES
   (1, '{red,"two words",NULL}', ARRAY[3, 1, 2], '{1.0,2.50}', '{"2025-01-01 12:00+02"}', '{a,abc}'),

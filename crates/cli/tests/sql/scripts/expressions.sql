@@ -1,4 +1,4 @@
--- A sample of bench/expressions.txt, to keep what agrees with PostgreSQL agreeing. Errors are statements of their own.
+-- A sample of bench/compatibility/expressions.txt, to keep what agrees with PostgreSQL agreeing. Errors are statements of their own.
 SET TimeZone = 'America/New_York';
 SELECT CAST(32767 AS smallint) - CAST(0 AS smallint),
        CAST(1 AS integer) / CAST(-7 AS smallint),
