@@ -23,7 +23,7 @@ that is larger than memory, under a median, a DISTINCT or a `string_agg`.
 
 ## Measurements
 
-    cargo run --release -p ledgerline-executor --example operators group
+    cargo bench --bench operators group    # then a plain timing loop, which printed the best of three in ns a row
 
 One thread, 4 million rows, a count and a sum; nanoseconds for each input row, the best of nine runs. The machine had 32
 cores and a load of about 95, and one binary's times varied by up to 80% between runs, so only large differences mean anything.

@@ -9,7 +9,7 @@ contract asks for PostgreSQL's text, and the benchmark asks for DuckDB's speed.
 
 ## Options
 
-Nanoseconds a row on batches of 4,096, best of 500, from `cargo run --release --example kernels`. `price` and `paid`
+Nanoseconds a row on batches of 4,096, best of 500, from the cases that `cargo bench --bench kernels` now runs. `price` and `paid`
 are `numeric(12,2)`, and 30% of `paid` is NULL.
 
 | Expression | Held as | ns a row |

@@ -19,7 +19,7 @@ implementations, one vectorised and one on disk, would have meant every function
 
 ## Measurements
 
-    cargo run --release -p ledgerline-executor --example operators
+    cargo bench --bench operators    # then a plain timing loop, which printed the best of three in ns a row
 
 One thread, 4 million rows; nanoseconds a row, the best of nine runs, on 32 cores with a load of about 95.
 

@@ -72,7 +72,7 @@ impl Footer {
         Ok(footer)
     }
 
-    fn read(file: &VisibleFile) -> Result<Footer> {
+    pub fn read(file: &VisibleFile) -> Result<Footer> {
         match file.summary.footer.read(&*file.bytes)?.split_first() {
             Some((&FORMAT_VERSION, body)) => postcard::from_bytes(body)
                 .map_err(|error| SqlError::corrupted(format!("invalid footer in a table's file: {error}"))),

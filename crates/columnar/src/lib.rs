@@ -20,6 +20,8 @@ mod deleted;
 mod encoding;
 mod file;
 mod footer;
+#[doc(hidden)]
+pub mod fuzzing;
 mod key_filter;
 mod mask;
 mod scan;

@@ -35,6 +35,8 @@ pub use leader::Leader;
 pub use locks::HeldLocks;
 pub use office::{Coordinator, Leadership};
 pub use raft::DeclareLost;
+#[doc(hidden)]
+pub use raft::fuzzing;
 pub use routes::Route;
 pub use snapshot::Snapshot;
 pub use survey::{AwaitAssignment, CheckWatermark, CopyStatus, Roster, Survey, TakeSurvey};

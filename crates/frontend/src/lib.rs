@@ -25,6 +25,8 @@ use tokio::net::{TcpListener, TcpStream};
 pub use crate::door::Door;
 use crate::forward::Passage;
 use crate::startup::Greeted;
+#[doc(hidden)]
+pub use crate::wire::is_client_message;
 
 /// Serves clients for ever: itself while this coordinator leads, and otherwise by passing them to the one that does.
 pub async fn serve(listener: TcpListener, door: Door, warehouse: Arc<Warehouse>) {

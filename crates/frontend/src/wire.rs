@@ -134,6 +134,14 @@ fn decode(mut frame: BytesMut) -> Result<Request> {
     Request::decode(&mut frame, &context).ok().flatten().ok_or_else(|| protocol_violation("invalid message format"))
 }
 
+/// Whether these are the type and the body of a message, for the target in `fuzz/`.
+pub fn is_client_message(kind: u8, body: &[u8]) -> bool {
+    let mut frame = BytesMut::from(&[kind][..]);
+    frame.put_u32(4 + body.len() as u32);
+    frame.put_slice(body);
+    decode(frame).is_ok()
+}
+
 pub struct Outgoing {
     socket: WriteHalf<Channel>,
     pub buffer: Vec<u8>,

@@ -112,6 +112,16 @@ fn decode<T: DeserializeOwned>(bytes: Bytes) -> Result<T> {
     }
 }
 
+/// Whether the payload is a call of this kind, or its reply. It is tried as both, for the target in `fuzz/`.
+pub fn is_call_or_reply<C: Call>(payload: &[u8]) -> bool {
+    let payload = Bytes::copy_from_slice(payload);
+    decode::<C>(payload.clone()).is_ok() | decode::<Result<C::Reply>>(payload).is_ok()
+}
+
+pub fn payload_of<C: Call>(call: &C) -> Result<Vec<u8>> {
+    encode(call)
+}
+
 /// The calls on one connection that await a reply.
 #[derive(Default)]
 pub(crate) struct Pending(Mutex<PendingState>);

@@ -6,6 +6,8 @@
 
 mod calls;
 mod cipher;
+#[doc(hidden)]
+pub mod fuzzing;
 mod inbox;
 mod link;
 mod mailbox;

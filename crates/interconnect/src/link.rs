@@ -35,7 +35,7 @@ const BULK_FRAME_BYTES: usize = 1 << 10;
 /// A peer that stops for this long in the middle of a long frame is hung up on, if others are waiting for its room.
 const STALL: Duration = Duration::from_secs(2);
 const ROOM_POLL: Duration = Duration::from_millis(10);
-const PREFIX_BYTES: usize = 8;
+pub const PREFIX_BYTES: usize = 8;
 /// The kernel gives up on a peer that has acknowledged nothing for this long.
 const SILENCE: Duration = Duration::from_secs(10);
 
@@ -105,7 +105,11 @@ impl FrameReader {
         if length > MAX_FRAME_BYTES {
             return Err(io::Error::other(format!("a frame of {length} bytes is too long")));
         }
-        let body = self.read_body(length).await?;
+        Self::decode(self.read_body(length).await?, checksum)
+    }
+
+    pub(crate) fn decode(body: Vec<u8>, checksum: u32) -> io::Result<(Header, Bytes)> {
+        let length = body.len();
         if crc32fast::hash(&body) != checksum {
             return Err(io::Error::other("a frame failed its checksum"));
         }

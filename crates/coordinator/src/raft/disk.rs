@@ -28,8 +28,8 @@ const FORMAT_VERSION: u32 = 6;
 /// Reads are served from the [`Image`], so the cache has only to hold the pages being written.
 const CACHE_BYTES: usize = 4 << 20;
 
-const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
-const FIELDS: TableDefinition<&str, &[u8]> = TableDefinition::new("fields");
+pub(super) const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+pub(super) const FIELDS: TableDefinition<&str, &[u8]> = TableDefinition::new("fields");
 
 pub type OnFlush = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -110,7 +110,7 @@ fn is_damage(error: &redb::Error) -> bool {
     }
 }
 
-fn load(path: &Path, cluster: ClusterId) -> Result<(Database, Image), redb::Error> {
+pub(super) fn load(path: &Path, cluster: ClusterId) -> Result<(Database, Image), redb::Error> {
     let mut database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
     database.check_integrity()?;
     claim(&database, cluster)?;
@@ -159,7 +159,7 @@ fn write_until_closed(database: &Database, queued: &mpsc::Receiver<(Change, OnFl
     }
 }
 
-fn flush(database: &Database, changes: &[Change]) -> Result<(), redb::Error> {
+pub(super) fn flush(database: &Database, changes: &[Change]) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     changes.iter().try_for_each(|change| write_change(&transaction, change))?;
     Ok(transaction.commit()?)

@@ -8,6 +8,7 @@
 mod bounds;
 mod confirm;
 mod disk;
+pub mod fuzzing;
 mod machine;
 mod rejoin;
 mod store;

@@ -1,18 +1,16 @@
-//! Prints the nanoseconds that common expressions take for each row: `cargo run --release --example kernels`.
-//!
-//! Each figure is the best of many batches, so a busy machine hardly disturbs it.
+//! Times common expressions on one batch: `cargo bench --bench kernels [part of a case's name]`.
 
-use std::hint::black_box;
-use std::time::Instant;
+use std::time::Duration;
 
 use arrow::array::{ArrayRef, StringArray, UInt32Array};
+use criterion::{Criterion, Throughput, criterion_group, criterion_main};
 use ledgerline_expr::*;
 use model::batch::{BATCH_ROWS, flatten};
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Type, Value};
 use rand::prelude::*;
 
-fn main() {
+fn kernels(criterion: &mut Criterion) {
     let random = &mut StdRng::seed_from_u64(0);
     let (mut arrays, mut ids) = (Vec::new(), Vec::new());
     let mut column = |ty: Type, array: ArrayRef| {
@@ -80,14 +78,15 @@ fn main() {
         ("substr(flat, 1, 2)", call("substr", vec![flat(), number("1"), number("2")]).unwrap()),
         ("'SC-' || int", f("||", text("SC-"), int())),
     ];
+    let mut group = criterion.benchmark_group("kernels");
+    group.throughput(Throughput::Elements(BATCH_ROWS as u64));
+    group.warm_up_time(Duration::from_millis(200)).measurement_time(Duration::from_secs(1));
     for (name, expr) in cases {
         let evaluator = Evaluator::new(&expr, &ids, &Context::default()).unwrap();
-        let time = |_| {
-            let start = Instant::now();
-            black_box(evaluator.evaluate(&batch).unwrap());
-            start.elapsed()
-        };
-        let best = (0..500).map(time).min().unwrap();
-        println!("{:7.2}  {name}", best.as_nanos() as f64 / BATCH_ROWS as f64);
+        group.bench_function(name, |bencher| bencher.iter(|| evaluator.evaluate(&batch).unwrap()));
     }
+    group.finish();
 }
+
+criterion_group!(benches, kernels);
+criterion_main!(benches);

@@ -1,25 +1,16 @@
-//! Prints how fast one core splits and parses CSV, at best of several runs: `cargo run --release --example throughput`.
+//! Times how fast one core splits and parses CSV: `cargo bench --bench csv`.
 
 use std::fmt::Write;
 use std::hint::black_box;
-use std::time::Instant;
 
+use criterion::{Criterion, Throughput, criterion_group, criterion_main};
 use expr::{Column, ColumnId, Context};
 use ledgerline_copy::{Parser, Piece, Splitter};
 use model::Type::*;
 use plan::logical::CopyIn;
 use plan::{CopyFormat, CopyOptions};
 
-fn report(what: &str, bytes: usize, mut run: impl FnMut()) {
-    let time = |_| {
-        let start = Instant::now();
-        run();
-        start.elapsed()
-    };
-    println!("{what}: {:.0} MB/s", bytes as f64 / 1e6 / (0..50).map(time).min().unwrap().as_secs_f64());
-}
-
-fn main() {
+fn csv(criterion: &mut Criterion) {
     let types = [Int8, Int8, Int4, Int2, Date, Timestamp, Decimal { precision: 9, scale: 2 }, Int4, Text, Text];
     let mut csv = String::new();
     for row in 0..20_000_u64 {
@@ -48,7 +39,9 @@ fn main() {
         pieces.extend(splitter.finish().unwrap());
         pieces
     };
-    report("split", csv.len(), || drop(black_box(split())));
+    let mut group = criterion.benchmark_group("csv");
+    group.throughput(Throughput::Bytes(csv.len() as u64));
+    group.bench_function("split", |bencher| bencher.iter(split));
 
     let columns = (0..).zip(types).map(|(id, ty)| (Column { id: ColumnId(id), ty }, format!("c{id}"))).collect();
     let copy = CopyIn {
@@ -61,9 +54,15 @@ fn main() {
         rejects: None,
     };
     let (mut parser, pieces) = (Parser::new(&copy, &Context::default()).unwrap(), split());
-    report("parse", csv.len(), || {
-        for piece in &pieces {
-            black_box(parser.parse(Piece::unpack(piece, 0)).unwrap());
-        }
+    group.bench_function("parse", |bencher| {
+        bencher.iter(|| {
+            for piece in &pieces {
+                black_box(parser.parse(Piece::unpack(piece, 0)).unwrap());
+            }
+        })
     });
+    group.finish();
 }
+
+criterion_group!(benches, csv);
+criterion_main!(benches);

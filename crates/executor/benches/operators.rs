@@ -1,11 +1,12 @@
-//! Times aggregation, sorting and windows on one thread, in nanoseconds for each input row.
+//! Times aggregation, sorting and windows on one thread, under several memory budgets.
 //!
-//! `cargo run --release -p ledgerline-executor --example operators [part of a case's name]`
+//! `cargo bench --bench operators [part of a case's name]`
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use arrow::array::*;
+use criterion::{BenchmarkId, Criterion, SamplingMode, Throughput, criterion_group, criterion_main};
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, SortKey};
 use ledgerline_executor::operator::Setup;
 use ledgerline_executor::{aggregate, sort, window};
@@ -19,7 +20,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const ROWS: u64 = 4 << 20;
 const BUDGETS_MIB: [usize; 3] = [128, 8, 2];
-const REPEATS: usize = 3;
 
 struct Input {
     columns: Vec<Column>,
@@ -148,30 +148,26 @@ fn run(node: &Node, rows: &Batch, setup: &Setup) -> Result<()> {
     Ok(())
 }
 
-fn main() -> Result<()> {
-    let wanted = std::env::args().nth(1).unwrap_or_default();
+fn operators(criterion: &mut Criterion) {
     let mut input = Input { columns: Vec::new(), arrays: Vec::new() };
     let cases = cases(&mut input);
     let rows = Batch::new(input.arrays, ROWS as usize);
-    println!("{:36}{}", "", BUDGETS_MIB.map(|budget| format!("{budget:>6} MiB")).concat());
-    for (name, (operator, columns)) in cases.into_iter().filter(|(name, _)| name.contains(&wanted)) {
+    let mut group = criterion.benchmark_group("operators");
+    group.throughput(Throughput::Elements(ROWS)).sampling_mode(SamplingMode::Flat).sample_size(10);
+    group.warm_up_time(Duration::from_millis(200)).measurement_time(Duration::from_secs(2));
+    for (name, (operator, columns)) in cases {
         let node = |operator, inputs, columns| Node { id: NodeId(0), operator, inputs, columns, estimated_rows: 1.0 };
         let node = node(operator, vec![node(Operator::ClientData, Vec::new(), input.columns.clone())], columns);
-        print!("{name:36}");
         for budget in BUDGETS_MIB {
-            let mut best = f64::MAX;
-            for _ in 0..REPEATS {
-                let start = Instant::now();
-                run(
-                    &node,
-                    &rows,
-                    &Setup { context: Arc::default(), memory: Account::standalone(budget << 20), workers: 1, sites: 1 },
-                )?;
-                best = best.min(start.elapsed().as_secs_f64());
-            }
-            print!("{:10.1}", best * 1e9 / ROWS as f64);
+            let setup =
+                || Setup { context: Arc::default(), memory: Account::standalone(budget << 20), workers: 1, sites: 1 };
+            group.bench_function(BenchmarkId::new(name, format!("{budget} MiB")), |bencher| {
+                bencher.iter(|| run(&node, &rows, &setup()).unwrap())
+            });
         }
-        println!();
     }
-    Ok(())
+    group.finish();
 }
+
+criterion_group!(benches, operators);
+criterion_main!(benches);

@@ -1,0 +1,81 @@
+//! Makes a file with valid checksums out of a fuzzer's bytes, for the target in `fuzz/`.
+//!
+//! An input is the file's number of rows and the offset of its footer, in two bytes each, and then the file.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use memory::Pageable;
+use model::{ColumnNumber, Result, SqlError, Type};
+
+use crate::file::{ColumnSummary, Extent};
+use crate::footer::Footer;
+use crate::zone::Zone;
+use crate::{Deleted, FileBytes, FileSummary, VisibleFile};
+
+pub fn input_from(file: &[u8], summary: &FileSummary) -> Vec<u8> {
+    let short = |number: u32| u16::try_from(number).expect("a seed is small").to_le_bytes();
+    [&short(summary.rows), &short(summary.footer.offset), file].concat()
+}
+
+/// The file has one column, of this type.
+pub fn file_from(input: &[u8], ty: Type) -> Result<VisibleFile> {
+    let (&[a, b, c, d], bytes) = input.split_first_chunk().ok_or_else(too_short)?;
+    let rows = u16::from_le_bytes([a, b]).into();
+    let (blocks, footer) = bytes.split_at_checked(u16::from_le_bytes([c, d]).into()).ok_or_else(too_short)?;
+    let file_with = |footer: &[u8]| {
+        static NEXT_KEY: AtomicU64 = AtomicU64::new(1 << 63);
+        let bytes = [blocks, footer].concat();
+        let summary = FileSummary {
+            rows,
+            bytes: bytes.len() as u64,
+            is_full: false,
+            footer: Extent::of(blocks.len(), footer)?,
+            columns: Pageable::new(vec![ColumnSummary { number: ColumnNumber(1), ty, zone: Zone::UNKNOWN }]),
+        };
+        let bytes = Arc::new(InMemory { key: NEXT_KEY.fetch_add(1, Relaxed), bytes });
+        Ok(VisibleFile { summary: Arc::new(summary), bytes, deleted: Deleted::default() })
+    };
+    let mut footer = Footer::read(&file_with(footer)?)?;
+    let entries = footer.columns.iter_mut().flat_map(|column| &mut column.blocks);
+    for extent in entries.map(|entry| &mut entry.extent).chain(&mut footer.sketch) {
+        let start = extent.offset as usize;
+        if let Some(bytes) = blocks.get(start..start + extent.length as usize) {
+            *extent = Extent::of(start, bytes)?;
+        }
+    }
+    file_with(&footer.encode()?)
+}
+
+/// With these deleted, a scan decodes blocks at a few positions instead of whole.
+pub fn most_rows_deleted(file: &VisibleFile) -> Deleted {
+    let mut deleted = Deleted::default();
+    deleted.add((0..file.summary.rows).filter(|row| row % 16 != 0).collect());
+    deleted
+}
+
+fn too_short() -> SqlError {
+    SqlError::corrupted("the file is too short")
+}
+
+struct InMemory {
+    key: u64,
+    bytes: Vec<u8>,
+}
+
+impl FileBytes for InMemory {
+    fn cache_key(&self) -> u64 {
+        self.key
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let start = offset as usize;
+        buffer.copy_from_slice(self.bytes.get(start..start + buffer.len()).ok_or_else(too_short)?);
+        Ok(())
+    }
+
+    fn read_other_copy(&self, _offset: u64, _length: usize) -> Result<Bytes> {
+        Err(SqlError::corrupted("there is no other copy"))
+    }
+}

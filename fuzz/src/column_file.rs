@@ -1,0 +1,41 @@
+//! A column file: its footer, its statistics and its blocks, read whole and at a few rows.
+//!
+//! The first byte chooses the type of its one column. [`columnar::fuzzing`] lays out the rest.
+
+use columnar::{FileWriter, Sketch, VisibleFile};
+use model::{ColumnNumber, Result, Type};
+
+use crate::rows::{self, SAMPLES};
+use crate::{select, with_selector};
+
+pub fn run(input: &[u8]) -> bool {
+    let ((ty, _), input) = select(SAMPLES, input);
+    let Ok(file) = columnar::fuzzing::file_from(input, *ty) else { return false };
+    let with_few_rows = VisibleFile { deleted: columnar::fuzzing::most_rows_deleted(&file), ..file.clone() };
+    let outcomes =
+        [scan(&file), scan(&with_few_rows), Sketch::of_files(&[file]).map(|sketch| drop(sketch.statistics()))];
+    outcomes.iter().all(Result::is_ok)
+}
+
+fn scan(file: &VisibleFile) -> Result<()> {
+    let mut cursor = columnar::live_rows_as_written([file.clone()].into(), &rows::account())?;
+    while let Some(batch) = cursor.next()? {
+        rows::validate(&batch);
+    }
+    Ok(())
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let mut seeds = Vec::new();
+    for (selector, sample) in SAMPLES.iter().enumerate() {
+        // Only a file of several blocks stores its statistics.
+        let sizes: &[usize] = if sample.0 == Type::Int8 { &[600, 4200] } else { &[20, 600] };
+        for &size in sizes {
+            let mut writer = FileWriter::new(Vec::new(), &[(ColumnNumber(1), sample.0)], &rows::account()).unwrap();
+            writer.write(&rows::batch(sample, size)).unwrap();
+            let (bytes, summary) = writer.finish().unwrap();
+            seeds.push(with_selector(selector, &columnar::fuzzing::input_from(&bytes, &summary)));
+        }
+    }
+    seeds
+}
