@@ -26,7 +26,11 @@ pub(super) fn plain_column(name: String, ty: Type, second_digits: Option<u8>) ->
 
 pub(super) fn check_column_name(name: &str) -> Result<()> {
     let message = || format!("column name \"{name}\" conflicts with a system column name");
-    if name == SEGMENT_ID { Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message())) } else { Ok(()) }
+    if [SEGMENT_ID, "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) {
+        Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message()))
+    } else {
+        Ok(())
+    }
 }
 
 impl Binder<'_> {
@@ -149,7 +153,7 @@ impl Binder<'_> {
 
     /// LIKE copies defaults and checks as they are stored, so they mean what they mean in the model.
     fn add_like(&mut self, table: &mut Table, model: &[String], defaults: bool, constraints: bool) -> Result<()> {
-        let model = self.table(model)?;
+        let model = self.table_for("LIKE", model)?;
         self.require_on_rows(model.id, Privileges::SELECT);
         let mut numbers = HashMap::new();
         for column in &model.columns {
