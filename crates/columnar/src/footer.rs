@@ -10,10 +10,10 @@ use model::{Result, SqlError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::VisibleFile;
 use crate::encoding::SymbolTable;
 use crate::file::Extent;
 use crate::zone::Zone;
+use crate::{FileSummary, VisibleFile};
 
 /// The footer's first byte. It covers the whole file.
 const FORMAT_VERSION: u8 = 1;
@@ -73,6 +73,30 @@ impl Footer {
     }
 
     pub fn read(file: &VisibleFile) -> Result<Footer> {
+        let footer = Footer::decode(file)?;
+        if !footer.fits(&file.summary, file.summary.columns.get()?.len()) {
+            return Err(SqlError::corrupted("the footer of a table's file does not fit the file"));
+        }
+        Ok(footer)
+    }
+
+    /// Whether it has an entry for each block of each column, and points only inside the file. Readers rely on that.
+    fn fits(&self, summary: &FileSummary, columns: usize) -> bool {
+        let is_inside = |extent: Extent| {
+            extent.offset.checked_add(extent.length).is_some_and(|end| u64::from(end) <= summary.bytes)
+        };
+        let is_whole = |column: &ColumnIndex| {
+            column.blocks.len() == self.blocks() && column.blocks.iter().all(|block| is_inside(block.extent))
+        };
+        self.block_starts.first() == Some(&0)
+            && self.block_starts.last() == Some(&summary.rows)
+            && self.block_starts.is_sorted_by(|start, end| start < end)
+            && self.columns.len() == columns
+            && self.columns.iter().all(is_whole)
+            && self.sketch.map_or(self.blocks() <= 1, is_inside)
+    }
+
+    fn decode(file: &VisibleFile) -> Result<Footer> {
         match file.summary.footer.read(&*file.bytes)?.split_first() {
             Some((&FORMAT_VERSION, body)) => postcard::from_bytes(body)
                 .map_err(|error| SqlError::corrupted(format!("invalid footer in a table's file: {error}"))),

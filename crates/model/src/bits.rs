@@ -117,23 +117,21 @@ pub fn put_varint(mut number: u64, out: &mut Vec<u8>) {
 }
 
 #[inline]
-pub fn take_varint(input: &mut &[u8]) -> u64 {
-    let (mut number, mut shift) = (0, 0);
-    loop {
-        let byte = take_bytes(input, 1)[0];
+pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = take_bytes(input, 1)?[0];
         number |= u64::from(byte & 0x7f) << shift;
         if byte < 0x80 {
-            return number;
+            return Some(number);
         }
-        shift += 7;
     }
+    None
 }
 
 #[inline]
-pub fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> &'a [u8] {
-    let (taken, rest) = input.split_at(length);
-    *input = rest;
-    taken
+pub fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Option<&'a [u8]> {
+    input.split_off(..length)
 }
 
 #[cfg(test)]

@@ -119,35 +119,43 @@ impl ExactDivisor {
 }
 
 /// Takes a sequence of `rows` values off the front of `input`. Returns them all, or those at ascending `positions`.
-pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: usize, positions: Option<&[u32]>) -> Vec<T> {
-    if take_bytes(input, 1)[0] == PACKED {
+/// `None` if the input is ill-formed.
+pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: usize, positions: Option<&[u32]>) -> Option<Vec<T>> {
+    if take_bytes(input, 1)?[0] == PACKED {
         return decode_packed(input, rows, positions);
     }
-    let starts = take_bytes(input, rows.div_ceil(64) * 8).as_chunks::<8>().0;
+    let starts = take_bytes(input, rows.div_ceil(64) * 8)?.as_chunks::<8>().0;
     let starts: Vec<u64> = starts.iter().map(|word| u64::from_le_bytes(*word)).collect();
+    let last_start_is_a_row = 64 * starts.len() - starts.last()?.leading_zeros() as usize <= rows;
+    if starts[0] & 1 == 0 || !last_start_is_a_row {
+        return None;
+    }
     let runs = starts.iter().map(|word| word.count_ones() as usize).sum();
     match positions {
         Some(positions) if positions.len() * 4 < rows => decode_packed(input, runs, Some(&runs_at(&starts, positions))),
         Some(positions) => {
-            let values = repeat_runs(&starts, &decode_packed::<T>(input, runs, None), rows);
-            look_up(&values, positions, |value| value)
+            let values = repeat_runs(&starts, &decode_packed::<T>(input, runs, None)?, rows);
+            Some(look_up(&values, positions, |value| value))
         }
-        None => repeat_runs(&starts, &decode_packed(input, runs, None), rows),
+        None => Some(repeat_runs(&starts, &decode_packed(input, runs, None)?, rows)),
     }
 }
 
-fn decode_packed<T: Integer>(input: &mut &[u8], rows: usize, mut positions: Option<&[u32]>) -> Vec<T> {
-    let zigzag = take_varint(input);
+fn decode_packed<T: Integer>(input: &mut &[u8], rows: usize, mut positions: Option<&[u32]>) -> Option<Vec<T>> {
+    let zigzag = take_varint(input)?;
     let min = (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
-    let step = take_varint(input) as i64;
+    let step = take_varint(input)? as i64;
     let mut out = Vec::with_capacity(positions.map_or(rows, <[u32]>::len));
     let mut scratch = [[0; 8]; FRAME_ROWS / 8];
     for start in (0..rows).step_by(FRAME_ROWS) {
         let length = FRAME_ROWS.min(rows - start);
-        let base = min.wrapping_add(step.wrapping_mul(take_varint(input) as i64));
-        let width = usize::from(take_bytes(input, 1)[0]);
+        let base = min.wrapping_add(step.wrapping_mul(take_varint(input)? as i64));
+        let width = usize::from(take_bytes(input, 1)?[0]);
         let packed = *input;
-        take_bytes(input, bits::packed_bytes(length, width));
+        take_bytes(input, bits::packed_bytes(length, width))?;
+        if !matches!(width, 0..=57 | 64) || input.len() < bits::SLACK {
+            return None;
+        }
         let value = |number: u64| T::truncate(base.wrapping_add(step.wrapping_mul(number as i64)));
         let wanted = positions.as_mut().map(|rest| take_below(rest, start + length));
         let in_frame = |row: &u32| *row as usize % FRAME_ROWS;
@@ -172,7 +180,7 @@ fn decode_packed<T: Integer>(input: &mut &[u8], rows: usize, mut positions: Opti
             }
         }
     }
-    out
+    Some(out)
 }
 
 /// Takes the positions below `end` off the front of an ascending list.

@@ -5,7 +5,7 @@
 //! *planes* of [`integers`]: a float's bits, the halves of a wide decimal, the fields of an interval.
 //!
 //! Decoding trusts its input, which has passed its checksum, to mean the right values. It does not trust it for memory
-//! safety: text is checked as it is decoded, and anything else that is ill-formed panics, which fails the query.
+//! safety: whatever is ill-formed is found as it is decoded, and fails the query as corrupt data.
 
 mod integers;
 mod text;
@@ -125,44 +125,49 @@ pub(crate) struct EncodedBlock<'a> {
 impl EncodedBlock<'_> {
     /// All the rows, or those at ascending `positions`.
     pub fn decode(&self, positions: Option<&[u32]>) -> Result<ArrayRef> {
+        self.decode_if_well_formed(positions)
+            .ok_or_else(|| SqlError::corrupted("an ill-formed block in a table's file"))
+    }
+
+    fn decode_if_well_formed(&self, positions: Option<&[u32]>) -> Option<ArrayRef> {
         if self.bytes.is_empty() {
-            return Ok(self.decode_zone(positions.map_or(self.rows, <[u32]>::len)));
+            let is_described = !self.zone.has_values() || keys_are_values(self.layout);
+            return is_described.then(|| self.decode_zone(positions.map_or(self.rows, <[u32]>::len)));
         }
         let (input, rows) = (&mut { self.bytes }, self.rows);
-        let nulls = (self.zone.nulls > 0).then(|| {
-            let valid = bits::take_bytes(input, rows.div_ceil(8));
+        let valid = if self.zone.nulls > 0 { Some(bits::take_bytes(input, rows.div_ceil(8))?) } else { None };
+        let nulls = valid.map(|valid| {
             NullBuffer::new(match positions {
                 Some(positions) => mask_of(positions, |row| valid[row as usize / 8] >> (row % 8) & 1 == 1),
                 None => BooleanBuffer::new(Buffer::from_slice_ref(valid), 0, rows),
             })
         });
         let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
-        let mut plane = || integers::decode::<i64>(input, rows, positions).into_iter();
-        Ok(match self.layout {
+        let mut plane = || integers::decode::<i64>(input, rows, positions).map(Vec::into_iter);
+        Some(match self.layout {
             Layout::Bool => {
-                let values = integers::decode::<u8>(input, rows, positions);
+                let values = integers::decode::<u8>(input, rows, positions)?;
                 Arc::new(BooleanArray::new(mask_of(&values, |value| value != 0), nulls))
             }
-            Layout::I16 => primitive::<Int16Type>(integers::decode(input, rows, positions), nulls),
-            Layout::I32 => primitive::<Int32Type>(integers::decode(input, rows, positions), nulls),
-            Layout::I64 => primitive::<Int64Type>(integers::decode(input, rows, positions), nulls),
-            Layout::F32 => primitive::<Float32Type>(plane().map(|bits| f32::from_bits(bits as u32)).collect(), nulls),
-            Layout::F64 => primitive::<Float64Type>(plane().map(|bits| f64::from_bits(bits as u64)).collect(), nulls),
+            Layout::I16 => primitive::<Int16Type>(integers::decode(input, rows, positions)?, nulls),
+            Layout::I32 => primitive::<Int32Type>(integers::decode(input, rows, positions)?, nulls),
+            Layout::I64 => primitive::<Int64Type>(integers::decode(input, rows, positions)?, nulls),
+            Layout::F32 => primitive::<Float32Type>(plane()?.map(|bits| f32::from_bits(bits as u32)).collect(), nulls),
+            Layout::F64 => primitive::<Float64Type>(plane()?.map(|bits| f64::from_bits(bits as u64)).collect(), nulls),
             Layout::I128 => {
-                let values = plane().zip(plane()).map(|(low, excess)| join_halves(low, excess));
+                let values = plane()?.zip(plane()?).map(|(low, excess)| join_halves(low, excess));
                 primitive::<Decimal128Type>(values.collect(), nulls)
             }
             Layout::Numeric => {
                 let join = |((low, excess), header)| Numeric::with_header(join_halves(low, excess), header as u8);
-                let values = plane().zip(plane()).zip(plane()).map(join).map(Numeric::pack);
+                let values = plane()?.zip(plane()?).zip(plane()?).map(join).map(Numeric::pack);
                 primitive::<Decimal256Type>(values.collect(), nulls)
             }
             Layout::Interval => {
                 let join = |((months, days), micros)| IntervalMonthDayNano::new(months as i32, days as i32, micros);
-                primitive::<IntervalMonthDayNanoType>(plane().zip(plane()).zip(plane()).map(join).collect(), nulls)
+                primitive::<IntervalMonthDayNanoType>(plane()?.zip(plane()?).zip(plane()?).map(join).collect(), nulls)
             }
-            Layout::Text | Layout::Bytes => text::decode(self, input, positions, nulls)
-                .ok_or_else(|| SqlError::corrupted("invalid text in a table's file"))?,
+            Layout::Text | Layout::Bytes => text::decode(self, input, positions, nulls)?,
         })
     }
 

@@ -5,6 +5,7 @@
 //! from a table that is learned once for each column of a file.
 
 use std::hash::BuildHasher;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::*;
@@ -226,13 +227,15 @@ impl SymbolTable {
         Compressor::rebuild_from(&self.symbols[..self.count], &self.lengths[..self.count])
     }
 
-    fn decompress(&self, compressed: &[u8], length: usize, out: &mut Vec<u8>) {
+    fn decompress(&self, compressed: &[u8], length: usize, out: &mut Vec<u8>) -> Option<()> {
         out.reserve(length + DECOMPRESSION_SLACK);
-        let written =
-            Decompressor::new(&self.symbols, &self.lengths).decompress_into(compressed, out.spare_capacity_mut());
-        assert_eq!(written, length, "a frame of text is not as long as its strings");
+        let decompressor = Decompressor::new(&self.symbols, &self.lengths);
+        // FSST reports ill-formed input only by panicking, and checking it first would take a second pass.
+        let decompress = AssertUnwindSafe(|| decompressor.decompress_into(compressed, out.spare_capacity_mut()));
+        let written = catch_unwind(decompress).ok().filter(|&written| written == length)?;
         // SAFETY: the decompressor initialised this many bytes of the spare capacity.
         unsafe { out.set_len(out.len() + written) };
+        Some(())
     }
 }
 
@@ -266,13 +269,13 @@ pub(super) fn decode(
     positions: Option<&[u32]>,
     nulls: Option<NullBuffer>,
 ) -> Option<ArrayRef> {
-    let kind = take_bytes(input, 1)[0];
+    let kind = take_bytes(input, 1)?[0];
     if kind == CODES {
-        let codes = UInt32Array::new(integers::decode::<u32>(input, block.rows, positions).into(), nulls);
+        let codes = UInt32Array::new(integers::decode::<u32>(input, block.rows, positions)?.into(), nulls);
         return TextDictionary::new(codes, block.column.dictionary.as_ref()?).ok().map(TextDictionary::into_array);
     }
     let symbols = block.column.symbols.as_ref().filter(|_| kind == COMPRESSED);
-    let lengths = integers::decode::<i32>(input, block.rows, None);
+    let lengths = integers::decode::<i32>(input, block.rows, None)?;
     let (offsets, bytes) = match positions {
         Some(positions) => decode_some(input, &lengths, symbols, positions)?,
         None => decode_all(input, &lengths, symbols)?,
@@ -288,11 +291,11 @@ fn decode_all(
     lengths: &[i32],
     symbols: Option<&SymbolTable>,
 ) -> Option<(OffsetBuffer<i32>, Vec<u8>)> {
-    let offsets = offsets_of(lengths)?;
+    let offsets = possible_offsets(lengths, input)?;
     let mut bytes = Vec::with_capacity(offsets[lengths.len()] as usize + DECOMPRESSION_SLACK);
     for start in (0..lengths.len()).step_by(FRAME_ROWS) {
         let length = offsets[lengths.len().min(start + FRAME_ROWS)] - offsets[start];
-        append_frame(take_frame(input), length as usize, symbols, &mut bytes);
+        append_frame(take_frame(input)?, length as usize, symbols, &mut bytes)?;
     }
     Some((offsets, bytes))
 }
@@ -303,32 +306,37 @@ fn decode_some(
     symbols: Option<&SymbolTable>,
     mut positions: &[u32],
 ) -> Option<(OffsetBuffer<i32>, Vec<u8>)> {
-    let offsets = offsets_of(&look_up(lengths, positions, |length| length))?;
+    let offsets = possible_offsets(&look_up(lengths, positions, |length| length), input)?;
     let mut bytes = Vec::with_capacity(offsets[positions.len()] as usize);
     let mut frame = Vec::new();
     for (number, lengths) in lengths.chunks(FRAME_ROWS).enumerate() {
-        let (stored, wanted) = (take_frame(input), take_below(&mut positions, (number + 1) * FRAME_ROWS));
+        let (stored, wanted) = (take_frame(input)?, take_below(&mut positions, (number + 1) * FRAME_ROWS));
         if wanted.is_empty() {
             continue;
         }
-        let frame_offsets = offsets_of(lengths)?;
+        let frame_offsets = possible_offsets(lengths, stored)?;
         frame.clear();
-        append_frame(stored, frame_offsets[lengths.len()] as usize, symbols, &mut frame);
+        append_frame(stored, frame_offsets[lengths.len()] as usize, symbols, &mut frame)?;
         let strings = Strings { offsets: &frame_offsets, bytes: &frame };
         wanted.iter().for_each(|&row| bytes.extend_from_slice(strings.get(row as usize % FRAME_ROWS)));
     }
     Some((offsets, bytes))
 }
 
-fn take_frame<'a>(input: &mut &'a [u8]) -> &'a [u8] {
-    let length = take_varint(input) as usize;
+/// `None` if the strings are longer than `stored` could hold. A stored byte stands for a symbol of at most eight.
+fn possible_offsets(lengths: &[i32], stored: &[u8]) -> Option<OffsetBuffer<i32>> {
+    offsets_of(lengths).filter(|offsets| offsets[lengths.len()] as usize <= 8 * stored.len())
+}
+
+fn take_frame<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = take_varint(input)? as usize;
     take_bytes(input, length)
 }
 
-fn append_frame(stored: &[u8], length: usize, symbols: Option<&SymbolTable>, out: &mut Vec<u8>) {
+fn append_frame(stored: &[u8], length: usize, symbols: Option<&SymbolTable>, out: &mut Vec<u8>) -> Option<()> {
     match symbols {
         Some(symbols) if length > 0 => symbols.decompress(stored, length, out),
-        _ => out.extend_from_slice(stored),
+        _ => (stored.len() == length).then(|| out.extend_from_slice(stored)),
     }
 }
 
