@@ -7,7 +7,7 @@ A figure is what was measured at the time, on the machine that the entry names. 
 | --- | --- |
 | Foundations | [Why not DataFusion](why-not-datafusion.md) · [the parser](parser.md) · [stored definitions](stored-definitions.md) · [numerics](numerics.md) · [arrays](arrays.md) · [the column file, and why not Parquet](file-format.md) |
 | Durability | [storage](storage.md) · [unreadable is not absent](unreadable-is-not-absent.md) · [deep segments](deep-segments.md) · [commit across segments](commit-across-segments.md) · [the coordinators' log](coordinator-log.md) · [failover](failover.md) · [half failures and power cuts](half-failures-and-power-cuts.md) · [a host that limps](limping-hosts.md) · [on separate machines](failover-on-separate-machines.md) · [stalls](stalls.md) |
-| Checking it | [the promises, from outside](checking-the-promises.md) |
+| Checking it | [the promises, from outside](checking-the-promises.md) · [fuzzing the decoders](fuzzing-the-decoders.md) |
 | Planning | [subqueries](subqueries.md) · [join order](join-order.md) · [motion planning](motion-planning.md) · [naming the rewrites and fast paths](rewrite-rules.md) |
 | Execution | [phases and threads](execution-order.md) · [the interconnect](interconnect.md) · [many segments](many-segments.md) · [scaling out](scaling-out.md) · [the hash join](hash-join.md) · [aggregation](aggregation.md) · [sorting and windows](sorting-and-windows.md) · [clustered keys](clustered-keys.md) · [loading](loading.md) |
 | Memory | [admission](admission.md) · [the broker and the guard](memory.md) · [refusing an allocation](refusing-allocations.md) |
