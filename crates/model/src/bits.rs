@@ -117,6 +117,7 @@ pub fn put_varint(mut number: u64, out: &mut Vec<u8>) {
 }
 
 #[inline]
+#[inline]
 pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {
