@@ -1,0 +1,258 @@
+//! One site's way through the [`crate::runtime::phases`] of one query.
+//!
+//! Invariant: everything that the query holds here is owned by the future of [`crate::Executor::run`] or by tasks that it
+//! owns, so dropping that future frees it all.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use futures::future::{BoxFuture, try_join, try_join_all};
+use futures::{FutureExt, TryStreamExt};
+use model::{Batch, Result, Rule, Site, SqlError, SqlState};
+use parking_lot::Mutex;
+use plan::BreakerKind;
+use plan::logical::CteId;
+use plan::physical::{Gang, Join, Node, NodeId, Operator, Plan, RuntimeFilterId};
+use tokio::sync::mpsc;
+
+use crate::operator::{Breaker, Writer};
+use crate::operators::{aggregate, join, motion, sort, window};
+use crate::rowset::coalesce::coalesce;
+use crate::rowset::spool::{Spool, SpoolWriter};
+use crate::runtime::phases::{self, Phase, Sink};
+use crate::stream::Rows;
+use crate::worker::site::SiteContext;
+use crate::worker::workers_for;
+
+/// What a finished phase leaves for the node that will output it.
+#[derive(Clone)]
+pub enum Prepared {
+    Join(Arc<join::Built>),
+    Breaker {
+        breaker: Arc<dyn Breaker>,
+        workers: usize,
+    },
+    /// In place of a breaker that was not filled: see [`crate::runtime::clustered`].
+    Ranges(Arc<columnar::KeyRanges>),
+    Spool(Arc<Spool>),
+}
+
+/// One job on one site, as the runtime sees it.
+pub struct Run {
+    pub local: SiteContext,
+    /// The data of a COPY from the client. Only the coordinator has it.
+    pub client_data: Mutex<Option<mpsc::Receiver<Result<Batch>>>>,
+    /// A node takes its entry when it is opened, so that the memory goes when its rows end.
+    pub prepared: Mutex<HashMap<NodeId, Prepared>>,
+    pub filters: Mutex<HashMap<RuntimeFilterId, join::ReadyFilter>>,
+    pub phases_done: AtomicUsize,
+    /// Each scan that has been opened, with the number of rows that it had to read.
+    pub scans: Mutex<HashMap<NodeId, (Weak<columnar::Scan>, u64)>>,
+    /// The nodes beneath the probe sides of joins that have no build rows on any site. They never run.
+    skipped: Mutex<HashSet<NodeId>>,
+    most_workers: usize,
+    results: Option<mpsc::Sender<Batch>>,
+}
+
+impl Run {
+    pub fn new(
+        local: SiteContext,
+        most_workers: usize,
+        results: Option<mpsc::Sender<Batch>>,
+        client_data: Option<mpsc::Receiver<Result<Batch>>>,
+    ) -> Self {
+        assert_eq!(results.is_some(), local.here == Site::Coordinator, "only the coordinator delivers results");
+        Run {
+            local,
+            client_data: Mutex::new(client_data),
+            prepared: Mutex::default(),
+            filters: Mutex::default(),
+            phases_done: AtomicUsize::new(0),
+            scans: Mutex::default(),
+            skipped: Mutex::default(),
+            most_workers,
+            results,
+        }
+    }
+
+    /// Gives a spool to each scan of `cte` under `body`.
+    pub fn offer(&self, cte: CteId, spool: &Arc<Spool>, body: &Node) {
+        let mut prepared = self.prepared.lock();
+        body.visit(&mut |node| {
+            if matches!(node.operator, Operator::CteScan { cte: scanned, .. } if scanned == cte) {
+                prepared.insert(node.id, Prepared::Spool(spool.clone()));
+            }
+        });
+    }
+
+    pub async fn run_plan(self: Arc<Self>, plan: Arc<Plan>) -> Result<()> {
+        for phase in phases::of_plan(&plan.root) {
+            self.run_phases(vec![phase]).await?;
+            self.phases_done.fetch_add(1, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Boxed, because a recursion runs phases inside a phase.
+    pub fn run_phases<'a>(self: &'a Arc<Self>, phases: Vec<Phase<'a>>) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            for phase in phases {
+                if self.is_skipped(phase.input) {
+                    continue;
+                }
+                if let (Sink::Breaker(node, _), Some(ranges)) = (phase.sink, self.key_ranges(&phase)?) {
+                    self.prepared.lock().insert(node.id, Prepared::Ranges(Arc::new(ranges)));
+                    continue;
+                }
+                // Workers would interleave distant morsels, and scans skip rows only if they are stored in order.
+                let width =
+                    if phase.input.writes_when_read() { 1 } else { self.local.tasks.width().min(self.most_workers) };
+                let feeders = self.feed(phase.input, phase.gang, width);
+                if self.local.grid.contains(phase.gang, self.local.here) {
+                    let workers = self.open(phase.input, phase.gang, width)?;
+                    try_join(feeders, self.fill(&phase, workers, width)).await?;
+                } else {
+                    feeders.await?;
+                }
+                if let Sink::Build(node) = phase.sink {
+                    self.skip_probe_side_if_empty(node).await?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    pub fn is_skipped(&self, node: &Node) -> bool {
+        self.skipped.lock().contains(&node.id)
+    }
+
+    /// Every site calls this after the join's build phase, whether or not it runs the join.
+    async fn skip_probe_side_if_empty(&self, node: &Node) -> Result<()> {
+        let Operator::Join(Join { emptiness_exchange: Some(motion), .. }) = node.operator else { return Ok(()) };
+        let has_rows =
+            matches!(self.prepared.lock().get(&node.id), Some(Prepared::Join(built)) if !built.outputs_nothing());
+        if join::is_empty_everywhere(&self.local, motion, !has_rows).await? {
+            self.local.context.rules.record(Rule::ProbeSideSkipping);
+            node.inputs[0].visit(&mut |below| {
+                self.skipped.lock().insert(below.id);
+                self.prepared.lock().remove(&below.id);
+            });
+        }
+        Ok(())
+    }
+
+    /// Runs this site's senders and relays for the motions that flow into `node`, which `gang` runs.
+    fn feed<'a>(self: &'a Arc<Self>, node: &'a Node, gang: Gang, width: usize) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            if self.is_skipped(node) {
+                return Ok(());
+            }
+            if let Operator::Motion(motion) = &node.operator {
+                let feeders = self.feed(&node.inputs[0], motion.senders, width);
+                let feeders = try_join(feeders, motion::relay(&self.local, node, motion, gang));
+                if !self.local.grid.contains(motion.senders, self.local.here) {
+                    return feeders.await.map(drop);
+                }
+                let workers = self.open(&node.inputs[0], motion.senders, width)?;
+                return try_join(feeders, motion::send(&self.local, node, motion, gang, workers)).await.map(drop);
+            }
+            for input in node.streamed_inputs() {
+                self.feed(input, gang, width).await?;
+            }
+            if let Operator::Join(join) = &node.operator {
+                // Every scan that could use them has been opened by now.
+                self.filters.lock().retain(|id, _| join.runtime_filters.iter().all(|filter| filter.id != *id));
+            }
+            Ok(())
+        })
+    }
+
+    async fn fill(self: &Arc<Self>, phase: &Phase<'_>, workers: Vec<Rows>, width: usize) -> Result<()> {
+        match phase.sink {
+            Sink::Build(node) => {
+                let sites = self.local.grid.size(phase.gang).into();
+                let builder = join::Builder::new(node, &self.local.setup(node, width), sites)?;
+                self.write_all(node, workers, || Ok(builder.writer())).await?;
+                let (built, filters) = self.local.meter(node).time(|| builder.finish())?;
+                self.prepared.lock().insert(node.id, Prepared::Join(Arc::new(built)));
+                for filter in filters {
+                    let (id, ready) = filter.complete(&self.local).await?;
+                    self.filters.lock().insert(id, ready);
+                }
+            }
+            Sink::Breaker(node, kind) => {
+                let setup = self.local.setup(node, width);
+                let breaker = match kind {
+                    BreakerKind::Sort => sort::sort(node, &setup)?,
+                    BreakerKind::Window => window::window(node, &setup)?,
+                    BreakerKind::Aggregate => aggregate::complete(node, &setup)?,
+                };
+                let workers = workers.into_iter().map(coalesce).collect();
+                let rows = self.write_all(node, workers, || breaker.clone().writer()).await?;
+                let workers = if breaker.is_ordered() { 1 } else { workers_for(rows as f64, width) };
+                self.prepared.lock().insert(node.id, Prepared::Breaker { breaker, workers });
+            }
+            Sink::Spool(node) => {
+                let Operator::With { cte, .. } = node.operator else { unreachable!("only a With fills a spool") };
+                let spool = SpoolWriter::new(phase.input.column_ids(), &self.local.meter(node).memory);
+                self.write_all(node, workers, || Ok(Box::new(spool.clone()))).await?;
+                self.offer(cte, &spool.into_spool(), &node.inputs[1]);
+            }
+            Sink::Results => {
+                let results = self.results.as_ref().expect("the coordinator has the results");
+                let deliver = |mut rows: Rows| {
+                    let results = results.clone();
+                    async move {
+                        while let Some(batch) = rows.try_next().await? {
+                            results.send(memory::refusable(|| batch.flatten())?).await.map_err(|_| results_closed())?;
+                        }
+                        Ok(())
+                    }
+                };
+                self.run_workers(workers.into_iter().map(deliver).collect()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Drains each worker into a writer of its own, and counts the rows.
+    async fn write_all(
+        &self,
+        sink: &Node,
+        workers: Vec<Rows>,
+        new_writer: impl Fn() -> Result<Box<dyn Writer>>,
+    ) -> Result<usize> {
+        let drain = |mut rows: Rows| {
+            let mut writer = new_writer()?;
+            let meter = self.local.meter(sink);
+            Ok(async move {
+                let mut count = 0;
+                while let Some(batch) = rows.try_next().await? {
+                    count += batch.rows();
+                    meter.time(|| writer.push(batch))?;
+                }
+                meter.time(|| writer.finish()).map(|()| count)
+            })
+        };
+        let workers = workers.into_iter().map(drain).collect::<Result<_>>()?;
+        Ok(self.run_workers(workers).await?.into_iter().sum())
+    }
+
+    /// The calling task is the first worker, so that a small pipeline wakes no other thread.
+    async fn run_workers<T: Send + 'static>(
+        &self,
+        workers: Vec<impl Future<Output = Result<T>> + Send + 'static>,
+    ) -> Result<Vec<T>> {
+        let start = |(number, worker): (usize, _)| match number {
+            0 => FutureExt::left_future(worker),
+            _ => self.local.tasks.spawn(worker).right_future(),
+        };
+        let started: Vec<_> = workers.into_iter().enumerate().map(start).collect();
+        try_join_all(started).await
+    }
+}
+
+pub fn results_closed() -> SqlError {
+    SqlError::new(SqlState::QUERY_CANCELED, "canceling statement because its results are no longer wanted")
+}
