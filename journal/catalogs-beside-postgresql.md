@@ -11,7 +11,7 @@ a forgotten UNLOGGED, and a NULL `attmissingval`. Yet two products cannot list t
 - The first attempt named each array type on its own, and gave `t` and `_t` arrays of one name. They are now named in one pass, in the order of their oids.
 - UNLOGGED is a new stored field, which changes the coordinators' format. Refusing the word would have broken loading scripts that work today.
 
-**What the runner excludes, and why in this way** (`bench/regression/catalogs.py`). A list of excused words or files is the shortest rule, but excuses the whole
+**What the runner excludes, and why in this way** (`bench/compatibility/regression/catalogs.py`). A list of excused words or files is the shortest rule, but excuses the whole
 statement, so it was not used. Each rule takes one thing out of both answers, and requires the rest to be equal:
 
 | Taken out | How |
