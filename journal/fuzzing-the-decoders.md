@@ -35,6 +35,11 @@ brought back from a backup can all have a valid checksum.
 The panics were by design: an ill-formed block failed its query with an internal error. It now fails with XX001. A footer is checked
 once, when it is read, and the block decoders return `None` where their bounds checks used to panic. FSST can only panic, so that one call is caught.
 
+The first version read varints with `step_by` and `split_off`, and scanned four numeric columns 30% slower. A plain loop is level with the old
+code: 1.03 ms against 1.04 for those, and 8.1 against 8.7 for all columns. Those are the best of four runs of the `file_format` example on
+500,000 rows, in a development build with only `columnar` fully optimised. The number of codegen units changed between the two trials too,
+so the first loss may have been the build's.
+
 ## What is not covered
 
 - `call` and `raft_record` have few seeds, and none with a plan or a catalog. Calls that their crates do not export are left out.

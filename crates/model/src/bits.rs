@@ -120,19 +120,23 @@ pub fn put_varint(mut number: u64, out: &mut Vec<u8>) {
 #[inline]
 pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
-    for shift in (0..u64::BITS).step_by(7) {
+    let mut shift = 0;
+    while shift < u64::BITS {
         let byte = take_bytes(input, 1)?[0];
         number |= u64::from(byte & 0x7f) << shift;
         if byte < 0x80 {
             return Some(number);
         }
+        shift += 7;
     }
     None
 }
 
 #[inline]
 pub fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Option<&'a [u8]> {
-    input.split_off(..length)
+    let (taken, rest) = input.split_at_checked(length)?;
+    *input = rest;
+    Some(taken)
 }
 
 #[cfg(test)]
