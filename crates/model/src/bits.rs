@@ -117,7 +117,6 @@ pub fn put_varint(mut number: u64, out: &mut Vec<u8>) {
 }
 
 #[inline]
-#[inline]
 pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     let mut shift = 0;
