@@ -10,6 +10,7 @@ use testbed::{Reply, RoundTrip, Wire, difference, view_round_trip};
 use crate::dice::{Dice, Part};
 use crate::errors::{Mistake, without_mistake};
 use crate::from::parenthesized;
+use crate::patterns::lookups;
 use crate::query::{FENCE, digest};
 use crate::scope::Scope;
 use crate::tables::{Table, tables};
@@ -19,7 +20,8 @@ pub const STATEMENTS: usize = 500;
 const STATEMENTS_PER_SETTINGS: usize = 10;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
 const HANG: Duration = Duration::from_secs(120);
-const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0";
+/// PostgreSQL 15's Memoize forgets the outer columns in a LATERAL item's select list, and gives another row's values.
+const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0 -c enable_memoize=off";
 const LONGEST_STATEMENT: usize = 5000;
 /// This share of the statements is run again under EXPLAIN, to count the rules that fire.
 const EXPLAINED_PERCENT: usize = 10;
@@ -70,6 +72,8 @@ enum Outcome {
     DependsOnOrder {
         we_failed: bool,
     },
+    /// Ledgerline found a second row in a lookup on which PostgreSQL fails too, but which its plan happened not to run.
+    RanAFailingLookup,
     /// Both rejected a statement that may be wrong in several places, with different SQLSTATEs.
     ReportedAnotherMistake,
     /// A statement with a mistake also used something that Ledgerline says it does not support.
@@ -152,6 +156,7 @@ impl Round {
                 let who = if we_failed { "both" } else { "only PostgreSQL" };
                 tally.count(&format!("depends on the order of evaluation: {who} failed"));
             }
+            Outcome::RanAFailingLookup => tally.count("tolerated: only Ledgerline ran a lookup that fails on both"),
             Outcome::ReportedAnotherMistake => tally.count("depends on the order of analysis: both failed"),
             Outcome::NeedsRules => {
                 println!(
@@ -234,7 +239,20 @@ impl Round {
             };
             must(&mut self.ours, &format!("SET ledgerline.disabled_rules = '{}'", self.disabled)).await;
         }
-        if let Outcome::FailedAlone(how) = outcome { Outcome::Differed(how) } else { outcome }
+        let Outcome::FailedAlone(how) = outcome else { return outcome };
+        if how.contains("Ledgerline: 21000") && self.has_failing_lookup(&statement.sql).await {
+            return Outcome::RanAFailingLookup;
+        }
+        Outcome::Differed(how)
+    }
+
+    async fn has_failing_lookup(&mut self, sql: &str) -> bool {
+        for lookup in lookups(sql) {
+            if matches!(error(&self.reference.query(&lookup).await), Some(("21000", _))) {
+                return true;
+            }
+        }
+        false
     }
 
     async fn compare_once(&mut self, statement: &Statement, commits: bool) -> Outcome {

@@ -9,14 +9,14 @@ use arrow::datatypes::i256;
 use model::Type::{Decimal, Int4, Numeric};
 use model::{Layout, Result, Type, Value};
 
+use super::call::{Call, Row};
 use super::cast::{self, fixed_scale_of};
 use super::{MEAN, Meaning, Overload, function, ok};
 use crate::Expr;
-use crate::cell::{Cell, View};
-use crate::eval::Datum;
-use crate::eval::call::{Call, Row};
-use crate::eval::vector::{array_of, either_null, map, values, zip};
 use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round};
+use crate::vector::Datum;
+use crate::vector::cell::{Cell, View};
+use crate::vector::loops::{array_of, either_null, map, values, zip};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("+", &[Numeric, Numeric], Numeric, |r| ok(numeric::add(r.numeric(0), r.numeric(1))?))
@@ -40,7 +40,8 @@ pub const FUNCTIONS: &[Overload] = &[
         .infallible(),
     function("% mod", &[Numeric, Numeric], Numeric, |r| ok(numeric::remainder(r.numeric(0), r.numeric(1))?))
         .refined(|args| digits(&args[0]).zip(digits(&args[1])).and_then(|(a, b)| decimal(a.0.min(b.0), a.1.max(b.1))))
-        .kernel(|call, args| by_pairs(call, args, numeric::remainder)),
+        .kernel(|call, args| by_pairs(call, args, numeric::remainder))
+        .means(Meaning::Remainder),
     function("div", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide_truncating(r.numeric(0), r.numeric(1))?))
         .refined(|_| decimal(MAX_DIGITS, 0)),
     function("+", &[Numeric], Numeric, |r| ok(r.numeric(0))).refined(same_type).infallible(),

@@ -12,8 +12,8 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
-use crate::decorrelate::{is_gate, joins_subquery};
 use crate::scalar::{ColumnSet, any, ids, rejects_nulls, size, substitute};
+use crate::subquery_joins::{is_gate, joins_subquery};
 
 /// How much a predicate may grow by passing one projection. Nested ones could otherwise double it at each level.
 const GROWTH: usize = 100;
@@ -123,8 +123,10 @@ impl Pushdown<'_> {
     ) -> Logical {
         let mut condition = condition.into_conjuncts();
         let (lefts, rights) = (ids(&left.outputs()), ids(&right.outputs()));
-        if let Some((position, kind, constants)) =
-            as_existence_test(&kind, &right, &condition, &predicates, self.rules())
+        // A subquery in the condition can be given its guard only while the join is still an outer join.
+        if !self.has_subqueries
+            && let Some((position, kind, constants)) =
+                as_existence_test(&kind, &right, &condition, &predicates, self.rules())
         {
             predicates.remove(position);
             let join = self.join(kind, [left, right], Expr::all(condition), false, Vec::new());
