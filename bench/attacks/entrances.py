@@ -14,7 +14,6 @@ from contextlib import suppress
 from pathlib import Path
 
 SOURCE = "".join(file.read_text() for file in (Path(__file__).resolve().parents[2] / "crates").glob("*/src/**/*.rs"))
-WIRE_VERSION = int(re.search(r"WIRE_VERSION: u32 = (\d+)", SOURCE)[1])
 CHALLENGE_BYTES = 36
 LISTENING = "0A"
 CONSOLE_OFFSET = 3
@@ -83,8 +82,9 @@ class Entrances:
 
     def answer(self, challenge, port, key=None):
         """What a member says to a listener's challenge. See crates/trust/src/handshake.rs."""
-        nonce, agreed = os.urandom(32), struct.pack("<IQBB", WIRE_VERSION, self.cluster_id, 0, self.internal_tls)
-        return nonce + sign(key or self.key, agreed + challenge[4:] + nonce + b"127.0.0.1:%d" % port)
+        greeting = challenge[:4] + os.urandom(28)  # It offers the same versions as the listener.
+        agreed = struct.pack("<QBB", self.cluster_id, 0, self.internal_tls)
+        return greeting + sign(key or self.key, agreed + challenge + greeting + b"127.0.0.1:%d" % port)
 
     def prove_membership(self, connection, port):
         connection.sendall(self.answer(receive(connection, CHALLENGE_BYTES), port))

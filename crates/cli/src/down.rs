@@ -10,7 +10,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::time::Instant;
 
-use crate::folder::{ClusterFolder, Process};
+use crate::folder::{ClusterFolder, HostFolder, Process};
 
 /// How long a host has to stop its own children.
 const GRACE: Duration = Duration::from_secs(3);
@@ -19,9 +19,13 @@ const TIME_LIMIT: Duration = Duration::from_secs(60);
 /// Returns once every process has gone.
 pub async fn down(dir: &Path) -> Result<()> {
     let cluster = ClusterFolder::open(dir)?;
+    stop(&cluster.hosts.iter().map(|(_, folder)| folder).collect::<Vec<_>>()).await
+}
+
+pub async fn stop(hosts: &[&HostFolder]) -> Result<()> {
     let began = Instant::now();
     loop {
-        let running: Vec<_> = cluster.hosts.iter().flat_map(|(_, folder)| folder.running()).collect();
+        let running: Vec<_> = hosts.iter().flat_map(|folder| folder.running()).collect();
         let Some((straggler, pid)) = running.first() else { return Ok(()) };
         if began.elapsed() > TIME_LIMIT {
             bail!("the {straggler} process (pid {pid}) does not stop");

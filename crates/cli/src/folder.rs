@@ -4,6 +4,7 @@
 //! DIR/cluster.toml                 made by `up`; `ledgerline host` is given one of the folders below instead
 //! DIR/secrets/                     made by `up` too
 //! DIR/h0/host-h0-of-cluster-42     whose folder this is; the name says it all, so damaged contents cannot lie
+//!        format-version-1          which builds may run on it
 //!        cluster.toml              the configuration with which the host last started
 //!        secrets/member.toml       and the secrets
 //!        coordinator-0/  segment-3/
@@ -85,6 +86,7 @@ impl ClusterFolder {
         if !dir.join(CONFIG_FILE).exists() {
             bail!("there is no cluster in {}", dir.display());
         }
+        crate::folder_version::check(&dir)?;
         let config = read_config(&dir.join(CONFIG_FILE))?;
         let itself = HostFolder(dir.clone());
         Ok(match config.host_ids().find(|host| itself.belongs_to(&config, *host)) {

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use futures::FutureExt;
 use futures::future::select_all;
-use interconnect::Network;
+use interconnect::{CallError, Network};
+use model::Retry;
 use model::call::Call;
 use model::config::ClusterConfig;
 
@@ -18,12 +20,37 @@ pub async fn ask<C: Call>(
     question: &C,
     patience: Duration,
 ) -> Option<C::Reply> {
+    ask_until(network, config, question, patience, Result::ok).await
+}
+
+/// The same for a request that the leader may refuse, and that does no harm if it is repeated.
+pub async fn request<C: Call>(
+    network: &Arc<Network>,
+    config: &ClusterConfig,
+    request: &C,
+    patience: Duration,
+) -> anyhow::Result<C::Reply> {
+    let if_final = |outcome| match outcome {
+        Ok(reply) => Some(Ok(reply)),
+        Err(CallError::Refused(error)) if error.retry != Retry::AfterInterruption => Some(Err(error)),
+        Err(_) => None,
+    };
+    Ok(ask_until(network, config, request, patience, if_final).await.context("no leader answers")??)
+}
+
+async fn ask_until<C: Call, T>(
+    network: &Arc<Network>,
+    config: &ClusterConfig,
+    question: &C,
+    patience: Duration,
+    if_final: impl Fn(Result<C::Reply, CallError>) -> Option<T>,
+) -> Option<T> {
     let keep_asking = async |address: String| {
         let mut pause = REDIAL_INTERVAL;
         loop {
-            match network.call(&address, question).await {
-                Ok(answer) => return answer,
-                Err(_) => tokio::time::sleep(pause).await,
+            match if_final(network.call(&address, question).await) {
+                Some(answer) => return answer,
+                None => tokio::time::sleep(pause).await,
             }
             pause += REDIAL_INTERVAL;
         }

@@ -4,12 +4,15 @@ mod declare_lost;
 mod demo;
 mod down;
 mod folder;
+mod folder_version;
 mod host;
 mod leader;
+mod maintenance;
 mod secrets;
 mod server;
 mod status;
 mod up;
+mod upgrade;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -49,6 +52,24 @@ enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
+    /// Move a running cluster that `up` made onto this build, one host at a time; the previous build moves it back
+    Upgrade(maintenance::Options),
+    /// Take all work off a host, and return when it can be stopped without failing a query
+    Drain {
+        #[command(flatten)]
+        options: maintenance::Options,
+        #[arg(long)]
+        host: String,
+    },
+    /// Give a drained host its work back, and return when the cluster is healthy
+    Undrain {
+        #[command(flatten)]
+        options: maintenance::Options,
+        #[arg(long)]
+        host: String,
+    },
+    /// Let the cluster write this build's newest formats; after that, no older build can run it
+    RaiseVersion(maintenance::Options),
     /// Run one machine of a real cluster
     Host(host::Options),
     /// Make a real cluster's secrets, certificates and first password, in a folder beside its file
@@ -110,6 +131,10 @@ fn run(command: Command) -> Result<()> {
         Command::Up { options, detach: false } => block_on(up::in_foreground(&options)),
         Command::Status { dir, json } => block_on(status::print(&dir, json)),
         Command::Down { dir } => block_on(down::down(&dir)),
+        Command::Upgrade(options) => block_on(upgrade::upgrade(&options)),
+        Command::Drain { options, host } => block_on(maintenance::drain(&options, &host)),
+        Command::Undrain { options, host } => block_on(maintenance::undrain(&options, &host)),
+        Command::RaiseVersion(options) => block_on(maintenance::raise_version(&options)),
         Command::Host(options) => block_on(host::run(options)),
         Command::Secrets { config, also_named } => secrets::make(&config, &also_named),
         Command::Demo(options) => block_on(demo::run(&options)),

@@ -225,7 +225,7 @@ async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTree
     }
 }
 
-fn start_host(dir: &Path, name: &str, folder: &HostFolder) -> Result<Child> {
+pub fn start_host(dir: &Path, name: &str, folder: &HostFolder) -> Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["host", "--overcommit", "--name", name]).arg("--config").arg(dir.join(CONFIG_FILE));
     command.arg("--dir").arg(&folder.0).current_dir("/");
@@ -236,7 +236,7 @@ fn start_host(dir: &Path, name: &str, folder: &HostFolder) -> Result<Child> {
     command.spawn().with_context(|| format!("cannot start host {name}"))
 }
 
-fn check_alive(name: &str, host: &mut Child) -> Result<()> {
+pub fn check_alive(name: &str, host: &mut Child) -> Result<()> {
     let Some(status) = host.try_wait()? else { return Ok(()) };
     let mut complaint = String::new();
     host.stderr.take().map(|mut stderr| stderr.read_to_string(&mut complaint)).transpose()?;

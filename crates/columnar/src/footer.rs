@@ -6,6 +6,7 @@ use arrow::array::{Array, StringArray};
 use foldhash::HashMap;
 use memory::Global;
 use model::dictionary::DictionaryValues;
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -15,8 +16,6 @@ use crate::encoding::SymbolTable;
 use crate::file::Extent;
 use crate::zone::Zone;
 
-/// The footer's first byte. It covers the whole file.
-const FORMAT_VERSION: u8 = 1;
 /// At 40 bytes for each column of a block, enough for 1.6 billion values.
 const CACHE_BYTES: usize = 16 << 20;
 
@@ -55,8 +54,9 @@ impl Footer {
         self.block_starts[block + 1] - self.block_starts[block]
     }
 
+    /// A footer begins with a format version, which covers the whole file.
     pub fn encode(&self) -> Result<Vec<u8>> {
-        postcard::to_extend(self, vec![FORMAT_VERSION]).map_err(|error| SqlError::internal(error.to_string()))
+        postcard::to_stdvec(&(version::active(), self)).map_err(|error| SqlError::internal(error.to_string()))
     }
 
     pub fn cached(file: &VisibleFile) -> Option<Arc<Footer>> {
@@ -73,11 +73,11 @@ impl Footer {
     }
 
     fn read(file: &VisibleFile) -> Result<Footer> {
-        match file.summary.footer.read(&*file.bytes)?.split_first() {
-            Some((&FORMAT_VERSION, body)) => postcard::from_bytes(body)
-                .map_err(|error| SqlError::corrupted(format!("invalid footer in a table's file: {error}"))),
-            _ => Err(SqlError::corrupted("a table's file has a format that this version of Ledgerline cannot read")),
-        }
+        let invalid = |error| SqlError::corrupted(format!("invalid footer in a table's file: {error}"));
+        let bytes = file.summary.footer.read(&*file.bytes)?;
+        let (version, body) = postcard::take_from_bytes::<FormatVersion>(&bytes).map_err(invalid)?;
+        version::check("a table's file", version).map_err(|error| SqlError::corrupted(error.message.clone()))?;
+        postcard::from_bytes(body).map_err(invalid)
     }
 
     fn held_bytes(&self) -> usize {

@@ -128,11 +128,12 @@ impl Leader {
         }
     }
 
-    /// A standby that does not limp, and that would not have to hand the leadership straight back.
-    async fn fit_standby(&self) -> Option<CoordinatorId> {
+    /// A standby that neither limps nor is draining, and that would not have to hand the leadership straight back.
+    pub(crate) async fn fit_standby(&self) -> Option<CoordinatorId> {
         let peers = &self.log.peers;
         for standby in peers.others() {
             if !self.heartbeats.limps(peers.config.coordinator_host(standby))
+                && !self.is_on_draining_host(standby)
                 && let Some(outage) = self.outage_under(standby).await
                 && outage.unreadable <= self.outage().unreadable
             {

@@ -199,6 +199,10 @@ impl Leader {
             let applied = self.applied();
             let oldest_snapshot = self.pins.oldest();
             let Heartbeats { watch, gate, .. } = &self.heartbeats;
+            if applied.state.draining().is_some() {
+                let tenures = self.routes_in_use.tenures();
+                watch.lock().note_tenures_in_use(tenures);
+            }
             let commands =
                 watch.lock().decide(self.heartbeats.now(), &applied.state, oldest_snapshot, &mut gate.lock());
             if commands.is_empty() {

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use model::catalog::Numbering;
+use model::version::SUPPORTED;
 use model::{CoordinatorId, Epoch, Site, SqlError, SqlState, Term, TxnId};
 use protocol::{Command, CopyAhead};
 use tokio::runtime::Handle;
@@ -17,10 +18,12 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::History;
+use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::heartbeats::Heartbeats;
 use crate::locks::LockManager;
 use crate::raft::{Applied, ReplicatedLog, Verdict};
+use crate::routes::RoutesInUse;
 use crate::snapshot::Pins;
 use crate::transaction::OpenSet;
 
@@ -39,6 +42,9 @@ pub struct Leader {
     pub(crate) runtime: Handle,
     pub(crate) heartbeats: Heartbeats,
     pub(crate) pins: Pins,
+    pub(crate) routes_in_use: RoutesInUse,
+    /// These belong to the coordinator, since a session can outlast a term.
+    pub(crate) clients: Arc<Clients>,
     pub(crate) open: OpenSet,
     pub(crate) locks: LockManager,
     /// Lets one compaction at a time work on a table.
@@ -59,11 +65,17 @@ impl Leader {
         log: ReplicatedLog,
         term: Term,
         handovers: &Handovers,
+        clients: Arc<Clients>,
         announce: impl Fn(&Arc<Leader>, bool),
     ) {
         let nonce = rand::random_range(0..1 << TxnId::NONCE_BITS);
         // This entry also puts the election in the history.
-        let begun = log.propose(term, vec![Command::BeginTerm { term, nonce }]).await;
+        let mut commands = vec![Command::BeginTerm { term, nonce }];
+        // A new cluster has no older build to go back to.
+        if log.applied.borrow().state.epoch() == Epoch(0) {
+            commands.push(Command::RaiseVersion(SUPPORTED.newest));
+        }
+        let begun = log.propose(term, commands).await;
         if !begun.is_some_and(|outcomes| outcomes.iter().all(Result::is_ok)) {
             return;
         }
@@ -75,6 +87,8 @@ impl Leader {
             runtime: Handle::current(),
             heartbeats: Heartbeats::new(),
             pins: Pins::default(),
+            routes_in_use: RoutesInUse::default(),
+            clients,
             open: OpenSet::starting_at(TxnId::new(term, nonce, 0)),
             locks: LockManager::default(),
             compactions: LockManager::default(),
@@ -93,6 +107,7 @@ impl Leader {
             () = leader.act_on_reports() => {}
             never = leader.hand_over_if_cut_off() => match never {},
             never = leader.hand_over_if_limping(handovers) => match never {},
+            never = leader.drain_coordinators() => match never {},
             () = leader.compact_untidy_tables() => {}
             () = leader.reclaim_dropped_columns() => {}
         }
@@ -129,6 +144,19 @@ impl Leader {
 
     pub(crate) fn applied(&self) -> Arc<Applied> {
         self.log.applied.borrow().clone()
+    }
+
+    /// Appends a command that an operator asked for, and waits until it has been applied. It fails with 40001 if the
+    /// term ends or the command is overtaken, and may then be asked for again.
+    pub(crate) async fn decree(&self, command: Command) -> model::Result<()> {
+        if let Some(lost_commits) = self.confirm_and_check_log().await? {
+            return Err(lost_commits);
+        }
+        tracing::info!("proposing {command:?}");
+        match self.log.propose(self.term, vec![command]).await.as_deref() {
+            Some([Ok(_)]) => Ok(()),
+            _ => Err(SqlError::interrupted("the cluster changed meanwhile")),
+        }
     }
 
     /// Does some work unless the term ends first, or the majority is lost for so long that it probably has.

@@ -9,6 +9,8 @@
 //! | `locks`, `transaction` | order conflicting writers, and drive commits |
 //! | `heartbeats` | tells the copies what the log says, and proposes what [`protocol::Watch`] makes of their answers |
 //! | `handover` | gives up the leadership if its own host limps, or a standby reaches more segments |
+//! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
+//! | `version` | raises the cluster version |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
 //! | `survey` | answers host processes and `ledgerline status` |
@@ -17,7 +19,9 @@
 //! The decisions are the `protocol` crate's. This one owns the sockets, clocks and tasks, and runs them all on the
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
+mod clients;
 mod compaction;
+mod drain;
 mod handover;
 mod heartbeats;
 mod history;
@@ -29,7 +33,10 @@ mod routes;
 mod snapshot;
 mod survey;
 mod transaction;
+mod version;
 
+pub use clients::ClientLease;
+pub use drain::{Drain, Undrain};
 pub use history::{Change, Event, Fate, History};
 pub use leader::Leader;
 pub use locks::HeldLocks;
@@ -37,5 +44,6 @@ pub use office::{Coordinator, Leadership};
 pub use raft::DeclareLost;
 pub use routes::Route;
 pub use snapshot::Snapshot;
-pub use survey::{AwaitAssignment, CheckWatermark, CopyStatus, Roster, Survey, TakeSurvey};
+pub use survey::{Assignment, AwaitAssignment, CheckWatermark, CopyStatus, Roster, Survey, TakeSurvey};
 pub use transaction::{Changes, Transaction};
+pub use version::{PinFolder, RaiseVersion, SupportedVersions};

@@ -11,18 +11,20 @@ use std::sync::Arc;
 use interconnect::{Credentials, Network};
 use model::call::Address;
 use model::config::ClusterConfig;
-use model::{CoordinatorId, Term};
+use model::{CoordinatorId, SqlError, SqlState, Term};
 use tokio::sync::{SetOnce, watch};
 
+use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::raft::{Joining, Peers, ReplicatedLog};
-use crate::{Leader, handover, survey};
+use crate::{ClientLease, Leader, drain, handover, survey, version};
 
 /// One of the three coordinators, leading or not.
 pub struct Coordinator {
     peers: Arc<Peers>,
     leadership: watch::Sender<Leadership>,
     handovers: Handovers,
+    clients: Arc<Clients>,
     failure: SetOnce<String>,
 }
 
@@ -47,8 +49,11 @@ impl Coordinator {
         let joining = Joining::open(peers.clone(), dir)?;
         let leadership = watch::Sender::new(Leadership::Unknown);
         let (handovers, failure) = (Handovers::new(), SetOnce::new());
-        let coordinator = Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, failure });
+        let coordinator =
+            Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, clients: Arc::default(), failure });
         survey::serve(&peers.network, &coordinator);
+        drain::serve(&peers.network, &coordinator);
+        version::serve(&peers.network, &coordinator);
         handover::serve(&peers);
         peers.network.listen(&peers.config.coordinator_address(me)).await?;
 
@@ -85,6 +90,21 @@ impl Coordinator {
     pub fn leadership_changed(&self) -> impl Future<Output = ()> + Send + use<> {
         let mut leadership = self.leadership.subscribe();
         async move { drop(leadership.changed().await) }
+    }
+
+    /// Registers a client that has logged in, through `standby` if it did not connect here. If that standby is
+    /// draining this fails with 57P03, on which drivers try their next address.
+    pub fn admit_client(&self, standby: Option<CoordinatorId>) -> model::Result<ClientLease> {
+        let entry = standby.unwrap_or(self.id());
+        // Registering comes first, so that either a drain finds this client or this client finds the drain.
+        let lease = self.clients.register(entry);
+        match self.leadership() {
+            Leadership::Here(leader) if leader.turns_away_clients_of(entry) => {
+                Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "this coordinator is being drained")
+                    .hint("Connect to another of the cluster's three."))
+            }
+            _ => Ok(lease),
+        }
     }
 
     /// Waits until this coordinator leads.
@@ -137,7 +157,7 @@ impl Coordinator {
                 Leadership::Unknown
             });
         };
-        Leader::serve_term(log.clone(), term, &self.handovers, announce).await;
+        Leader::serve_term(log.clone(), term, &self.handovers, self.clients.clone(), announce).await;
         self.leadership.send_replace(Leadership::Unknown);
     }
 }

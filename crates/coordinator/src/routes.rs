@@ -3,11 +3,14 @@
 //! Invariant: a route names only the primary that the log has appointed. With no whole copy up there is none, and the
 //! statement is refused rather than answered from part of the data.
 
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use model::call::Address;
 use model::{Epoch, HostId, Result, SegmentId, Site, SqlError, TxnId};
+use parking_lot::Mutex;
 use protocol::Place;
 use tokio::time::Instant;
 
@@ -17,13 +20,27 @@ use crate::Leader;
 pub const FAILOVER_PATIENCE: Duration = Duration::from_secs(15);
 pub const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Where a segment's primary is.
+/// Where a segment's primary is. While a route lives, a drain leaves that process able to finish the statement.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Route {
     pub address: Address,
     pub host: HostId,
     /// The epoch since which it has been the primary.
     pub epoch: Epoch,
+    lease: Arc<()>,
+}
+
+/// For each segment and tenure, the lease that its routes share.
+#[derive(Default)]
+pub(crate) struct RoutesInUse(Mutex<HashMap<(SegmentId, Epoch), Arc<()>>>);
+
+impl RoutesInUse {
+    /// The tenures to which some route still leads. A route that is made later is of a state that is read later.
+    pub fn tenures(&self) -> BTreeSet<(SegmentId, Epoch)> {
+        let mut leases = self.0.lock();
+        leases.retain(|_, lease| Arc::strong_count(lease) > 1);
+        leases.keys().copied().collect()
+    }
 }
 
 impl Leader {
@@ -90,13 +107,18 @@ impl Leader {
 
     /// `None` while a failover may be under way.
     fn route_now(&self, segment: SegmentId) -> Result<Option<Route>> {
+        // The state is read under this lock, so that no route to an old primary appears after a drain has found none.
+        let mut leases = self.routes_in_use.0.lock();
         let applied = self.applied();
         let membership = applied.state.membership(segment);
+        let lease = leases.entry((segment, membership.tenure)).or_default().clone();
+        drop(leases);
         match membership.primary {
             Some(primary) if self.heartbeats.is_answering(segment, primary) => Ok(Some(Route {
                 address: self.address_of(primary.place),
                 host: primary.place.host,
                 epoch: membership.tenure,
+                lease,
             })),
             None if !self.heartbeats.has_only_just_begun() => Err(no_whole_copy(segment)),
             _ => Ok(None),

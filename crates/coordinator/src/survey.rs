@@ -13,6 +13,7 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::{ClusterConfig, Shape};
+use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError};
 use protocol::{ClusterState, Member, Place, Watermark};
 use serde::{Deserialize, Serialize};
@@ -24,17 +25,26 @@ const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
 const ROSTER_FILE: &str = "roster";
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Waits until the copies that a host should run are other than `known`.
+/// What the log says to one host.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The copies that it should run.
+    pub copies: Vec<(SegmentId, Slot)>,
+    /// The cluster version.
+    pub version: FormatVersion,
+}
+
+/// Waits until a host's assignment is other than `known`.
 #[derive(Serialize, Deserialize)]
 pub struct AwaitAssignment {
     pub host: HostId,
     pub shape: Shape,
-    pub known: Option<Vec<(SegmentId, Slot)>>,
+    pub known: Option<Assignment>,
 }
 
 impl Call for AwaitAssignment {
     /// `None` if the host's configuration is of another shape than the cluster's.
-    type Reply = Option<Vec<(SegmentId, Slot)>>;
+    type Reply = Option<Assignment>;
     const NAME: &'static str = "await_assignment";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
@@ -76,6 +86,8 @@ pub struct Survey {
     /// The others that are taking part in Raft.
     pub standbys: Vec<CoordinatorId>,
     pub roster: Roster,
+    pub version: FormatVersion,
+    pub draining: Option<HostId>,
     /// Why the leader refuses every statement, if it does.
     pub error: Option<SqlError>,
 }
@@ -161,9 +173,12 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
             if shape != coordinator.config().shape() {
                 return Ok(None);
             }
-            leader.while_in_office(leader.membership_where(|state| Some(state.copies_on(host)) != known)).await?;
+            // A raise alone does not end this wait, but a host asks afresh every few seconds.
+            let assignment =
+                |state: &ClusterState| Assignment { copies: state.copies_on(host), version: state.version() };
+            leader.while_in_office(leader.membership_where(|state| Some(assignment(state)) != known)).await?;
             leader.confirm().await?;
-            Ok(Some(leader.applied().state.copies_on(host)))
+            Ok(Some(assignment(&leader.applied().state)))
         }
     });
     let asked = coordinator.clone();
@@ -211,7 +226,16 @@ impl Leader {
             copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
         }
         let standbys = standbys.into_iter().flatten().collect();
-        Ok(Survey { leader: peers.me, term: self.term(), standbys, roster, error })
+        let state = &self.applied().state;
+        Ok(Survey {
+            leader: peers.me,
+            term: self.term(),
+            standbys,
+            roster,
+            version: state.version(),
+            draining: state.draining(),
+            error,
+        })
     }
 }
 

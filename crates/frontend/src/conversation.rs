@@ -8,6 +8,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use coordinator::ClientLease;
 use expr::{Format, ValueReader};
 use futures::FutureExt;
 use model::{Result, SqlError, SqlState, Type, Value};
@@ -28,6 +29,7 @@ const FATAL_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Conversation {
     session: Session,
     wire: Wire,
+    lease: ClientLease,
     portals: HashMap<String, Portal>,
     /// What the client was last told of each reported setting.
     reported: HashMap<&'static str, String>,
@@ -53,11 +55,12 @@ enum Progress {
 }
 
 impl Conversation {
-    pub fn new(session: Session, mut wire: Wire) -> Self {
+    pub fn new(session: Session, mut wire: Wire, lease: ClientLease) -> Self {
         wire.outgoing.session = Some(session.handle().clone());
         Self {
             session,
             wire,
+            lease,
             portals: HashMap::new(),
             reported: HashMap::new(),
             is_skipping_to_sync: false,
@@ -75,6 +78,7 @@ impl Conversation {
             let _ = tokio::time::timeout(FATAL_PATIENCE, self.wire.outgoing.flush()).await;
         }
         drop(self.wire);
+        drop(self.lease);
         self.session.close().await;
     }
 
@@ -82,6 +86,11 @@ impl Conversation {
     async fn converse(&mut self) -> Result<()> {
         self.ready().await?;
         while let Some(received) = self.next_message().await? {
+            tokio::select! {
+                biased;
+                admitted = self.lease.become_busy() => admitted?,
+                error = self.session.handle().terminated() => return Err(error),
+            }
             let ends_exchange = matches!(received.kind, b'Q' | b'S' | b'F');
             if self.is_skipping_to_sync && received.kind != b'S' {
                 continue;
@@ -116,6 +125,7 @@ impl Conversation {
             biased;
             received = self.wire.incoming.next() => Ok(received),
             error = self.session.handle().terminated() => Err(error),
+            error = self.lease.dismissed() => Err(error),
             Some(()) = idled => Err(SqlError::new(
                 SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                 "terminating connection due to idle-in-transaction timeout",
@@ -305,7 +315,11 @@ impl Conversation {
             Status::InTransaction => TransactionStatus::Transaction,
             Status::Failed => TransactionStatus::Error,
         }));
-        self.wire.outgoing.flush().await
+        self.wire.outgoing.flush().await?;
+        if self.session.status() == Status::Idle {
+            self.lease.become_idle();
+        }
+        Ok(())
     }
 }
 

@@ -27,6 +27,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The code of the packet in which a standby names itself, spelt as the protocol's own requests are.
 pub const FORWARDED_BY: u32 = 1234 << 16 | 9000;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a former leader has to tell its clients why their sessions end.
+const FAREWELL_PATIENCE: Duration = Duration::from_millis(500);
 /// This many in a row take about as long as it takes to give up on a primary.
 const MISSED_CHECKS: u32 = 3;
 
@@ -87,9 +89,13 @@ impl Passage {
             let _ = SockRef::from(leader).shutdown(Shutdown::Both);
             std::future::pending().await
         };
+        let leader_replaced = async {
+            succeeded(address, me).await;
+            tokio::time::sleep(FAREWELL_PATIENCE).await;
+        };
         tokio::select! {
             replies = pass_on(leader, client) => replies,
-            () = succeeded(address, me) => Ok(()),
+            () = leader_replaced => Ok(()),
             () = peer_lost(client.into()) => Ok(()),
             never = requests => never,
             never = leader_lost => never,

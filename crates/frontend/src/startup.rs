@@ -5,6 +5,7 @@ use std::net::Shutdown;
 use std::sync::Arc;
 
 use bytes::Buf;
+use coordinator::ClientLease;
 use futures::FutureExt;
 use model::{CoordinatorId, Result, SqlError, SqlState};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
@@ -25,6 +26,7 @@ const CANCEL_REQUEST: u32 = 80877102;
 /// A client that has logged in.
 pub struct Greeted {
     session: Session,
+    lease: ClientLease,
     reader: ReadHalf<Channel>,
     outgoing: Outgoing,
     socket: Socket,
@@ -45,10 +47,10 @@ pub async fn greet(arrival: Arrival, door: &Door, warehouse: Result<Arc<Warehous
     let socket = socket_of(&channel)?;
     let (mut reader, writer) = tokio::io::split(channel);
     let mut outgoing = Outgoing::new(writer);
-    match open(code, &packet, &warehouse, &mut reader, &mut outgoing).await {
-        Ok(session) => {
+    match open(code, &packet, &warehouse, standby, &mut reader, &mut outgoing).await {
+        Ok((session, lease)) => {
             session.show_client(address);
-            Ok(Some(Greeted { session, reader, outgoing, socket, standby }))
+            Ok(Some(Greeted { session, lease, reader, outgoing, socket, standby }))
         }
         Err(error) => {
             tracing::debug!(client = %address, state = error.state.as_str(), "refused a client");
@@ -61,11 +63,11 @@ pub async fn greet(arrival: Arrival, door: &Door, warehouse: Result<Arc<Warehous
 
 impl Greeted {
     pub async fn converse(self, warehouse: Arc<Warehouse>) {
-        let Greeted { session, reader, outgoing, socket, standby } = self;
+        let Greeted { session, lease, reader, outgoing, socket, standby } = self;
         let watch = end_if_abandoned(session.handle().clone(), socket, standby, warehouse);
         let _watch = AbortOnDropHandle::new(tokio::spawn(watch));
         let incoming = Incoming::start(reader, session.handle().clone(), session.memory().clone());
-        Conversation::new(session, Wire { incoming, outgoing }).run().await;
+        Conversation::new(session, Wire { incoming, outgoing }, lease).run().await;
     }
 }
 
@@ -92,9 +94,10 @@ async fn open(
     version: u32,
     packet: &[u8],
     warehouse: &Result<Arc<Warehouse>>,
+    standby: Option<CoordinatorId>,
     incoming: &mut (impl AsyncRead + Unpin),
     outgoing: &mut Outgoing,
-) -> Result<Session> {
+) -> Result<(Session, ClientLease)> {
     let (major, minor) = (version >> 16, version & 0xffff);
     if major != 3 {
         return Err(SqlError::unsupported(format_args!("frontend protocol {major}.{minor}")));
@@ -118,10 +121,11 @@ async fn open(
     let user = user.ok_or_else(|| protocol_violation("no PostgreSQL user name specified in startup packet"))?;
     let warehouse = warehouse.clone()?;
     let login = authenticate(&user, &warehouse, incoming, outgoing).await?;
+    let lease = warehouse.coordinator().admit_client(standby)?;
     let session = Session::open(warehouse, &login, database.unwrap_or(user), &settings).await?;
     outgoing.send(Authentication::Ok);
     outgoing.send(BackendKeyData::new(session.handle().pid, SecretKey::I32(session.handle().secret)));
-    Ok(session)
+    Ok((session, lease))
 }
 
 /// libpq's `options`: `-c name=value` or `--name=value`, separated by spaces that no backslash escapes.

@@ -20,6 +20,7 @@ pub mod statistics;
 pub mod strings;
 mod types;
 mod value;
+pub mod version;
 pub mod vocabulary;
 
 pub use batch::Batch;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use model::call::{Call, Lane};
 use model::catalog::Table;
+use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,11 @@ pub struct Directive {
     pub horizon: CommitNumber,
     /// Sent only to a copy that may still hold a dropped table.
     pub live_storages: Option<LiveStorages>,
+    /// The cluster version.
+    pub version: FormatVersion,
+    /// Whether this copy stands in for one that will soon be back, and so should not fetch old files yet. This alone
+    /// is advice and not a fact, and the next directive replaces it.
+    pub defers_backfill: bool,
 }
 
 impl Directive {

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use imbl::Vector;
 use model::catalog::{Catalog, CatalogChange, changed_meanwhile};
+use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,11 @@ pub enum Command {
         term: Term,
         nonce: u32,
     },
+    /// Has a host give up its work, unless another is draining.
+    Drain(HostId),
+    Undrain(HostId),
+    /// Lets the forms of this version be written.
+    RaiseVersion(FormatVersion),
 }
 
 /// A few dozen bytes besides any DDL, whether it touches one segment or all of them.
@@ -100,6 +106,8 @@ pub struct ClusterState {
     /// Storages that have left the catalog but that an old snapshot can see, each with the commit that dropped it.
     dropped: Vector<(CommitNumber, StorageId)>,
     sweep: u64,
+    version: FormatVersion,
+    draining: Option<HostId>,
 }
 
 impl ClusterState {
@@ -121,6 +129,8 @@ impl ClusterState {
             lineage: Lineage::default(),
             dropped: Vector::new(),
             sweep: 0,
+            version: FormatVersion::FIRST,
+            draining: None,
         }
     }
 
@@ -139,6 +149,15 @@ impl ClusterState {
 
     pub fn horizon(&self) -> CommitNumber {
         self.horizon
+    }
+
+    /// The cluster version, which never falls.
+    pub fn version(&self) -> FormatVersion {
+        self.version
+    }
+
+    pub fn draining(&self) -> Option<HostId> {
+        self.draining
     }
 
     pub fn catalog(&self) -> &Catalog {
@@ -224,6 +243,8 @@ impl ClusterState {
             open,
             horizon: self.horizon,
             live_storages,
+            version: self.version,
+            defers_backfill: false,
         }
     }
 
@@ -258,6 +279,9 @@ impl ClusterState {
                 require(begun == term)?;
                 self.lineage.insert(term, TermRecord { term, nonce, last_commit: self.commit });
             }
+            Command::Drain(host) => require(*self.draining.get_or_insert(host) == host)?,
+            Command::Undrain(host) => self.draining = self.draining.filter(|draining| *draining != host),
+            Command::RaiseVersion(version) => self.version = self.version.max(version),
         }
         Ok(self.commit)
     }

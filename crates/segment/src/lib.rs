@@ -19,6 +19,8 @@ mod calls;
 mod compaction;
 mod fetch;
 mod mirroring;
+#[cfg(feature = "next-format")]
+mod next_format;
 mod peers;
 mod probes;
 mod server;
@@ -80,6 +82,8 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     network.handle(move |TakeVitals| std::future::ready(Ok(Vitals::of_copy(&watched, &store))));
     let watched = executor.clone();
     network.handle(move |call: ListJobs| std::future::ready(Ok(watched.jobs(call))));
+    #[cfg(feature = "next-format")]
+    next_format::serve(&network);
     network.handle(|Probe| std::future::ready(Ok(())));
     network.handle(|_: Parcel| std::future::ready(Ok(())));
     answer(&network, &server, |server, call: ListFiles| blocking(move || server.load_folder.list(&call.pattern)));

@@ -88,6 +88,8 @@ pub async fn prepare(server: Arc<Server>, call: Prepare) -> Result<Vote> {
     let Some((mirror, replica)) = admitted.and_then(|replica| Some((replica.membership().mirror?, replica))) else {
         return Ok(Vote::Superseded);
     };
+    #[cfg(feature = "next-format")]
+    crate::next_format::announce_prepare(&server, mirror).await?;
     let writes = server.store.prepare(call.txn, &call.statements)?;
     // A primary that was promoted in mid-commit has the record from its time as the mirror, and should have the files.
     server.store.accept(writes.clone())?;

@@ -37,6 +37,8 @@ pub struct Server {
     pub scrub_rate: ByteSize,
     /// Whether so many files have been verified, without a fault, that the rest need not be waited for.
     pub sample_is_sound: AtomicBool,
+    /// As the last directive said.
+    pub defers_backfill: AtomicBool,
     /// Kept up to date in the background.
     pub untidy: Mutex<Vec<StorageId>>,
 }
@@ -70,17 +72,20 @@ impl Server {
             backfill_rate: config.backfill_rate,
             scrub_rate: config.scrub_rate(),
             sample_is_sound,
+            defers_backfill: AtomicBool::new(false),
             untidy,
         }))
     }
 
     pub fn follow(&self, directive: &Directive) -> Result<std::result::Result<Report, Declined>> {
         check_segment(self.segment, directive.segment)?;
+        model::version::activate(directive.version)?;
         let mut followed = Ok(false);
         self.replica.send_if_modified(|replica| {
             let before = replica.membership().epoch;
             followed = replica.follow(directive, &mut &*self.store);
             let Ok(is_at_end) = followed else { return false };
+            self.defers_backfill.store(directive.defers_backfill, Ordering::Relaxed);
             if replica.is_astray() {
                 tracing::warn!(epoch = %before, "starting over, since no leader knows of this copy's term or epoch");
                 *replica = nobody_at(replica.me().place);

@@ -72,7 +72,8 @@ async fn backfill(server: &Server) -> Infallible {
     let mut changes = server.replica.subscribe();
     loop {
         let _ = changes.changed().await;
-        if !changes.borrow().needs_manifest(server.store.applied()) {
+        let is_deferred = server.defers_backfill.load(Ordering::Relaxed);
+        if !is_deferred && !changes.borrow().needs_manifest(server.store.applied()) {
             fetch_all(server, Condition::Missing).await;
         }
     }

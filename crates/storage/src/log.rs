@@ -11,6 +11,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::sync::Arc;
 
+use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, StorageId, TxnId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
@@ -19,7 +20,6 @@ use crate::WriteSet;
 use crate::manifest::Entry;
 use crate::write_set::LARGEST_WRITE_SET_BYTES;
 
-pub(crate) const FORMAT_VERSION: u32 = 4;
 const FRAME_HEADER_BYTES: u64 = 12;
 /// No record that is appended is longer. Those of a checkpoint may be.
 const LONGEST_APPENDED_BYTES: u64 = 2 * LARGEST_WRITE_SET_BYTES as u64;
@@ -36,7 +36,7 @@ pub struct Identity {
 pub(crate) enum Record {
     /// Comes first, and keeps this shape in every version.
     Header {
-        version: u32,
+        version: FormatVersion,
         identity: Identity,
     },
     Entry(StorageId, Entry),
@@ -56,6 +56,9 @@ pub(crate) enum Record {
         horizon: CommitNumber,
         storages: Vec<StorageId>,
     },
+    /// The record that the made-up next version adds, with which upgrades are tested. No other build can decode it.
+    #[cfg(feature = "next-format")]
+    Remark(String),
 }
 
 /// The end of a log: where the next frame goes, and the hash that it chains to.

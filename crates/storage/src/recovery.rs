@@ -12,10 +12,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use memory::PageFile;
+use model::version::{self, FormatVersion};
 use model::{CommitNumber, Result, SqlError, SqlState, TxnId};
 use protocol::Watermark;
 
-use crate::log::{End, FORMAT_VERSION, Reader, Record, Tail};
+use crate::log::{End, Reader, Record, Tail};
 use crate::manifest::Manifest;
 use crate::settling::Unsettled;
 use crate::{Identity, Store, WriteSet};
@@ -93,6 +94,8 @@ impl Recovered {
                     }
                 }
                 Record::Dropped { horizon, storages } => recovered.manifest.reclaim(horizon, &storages),
+                #[cfg(feature = "next-format")]
+                Record::Remark(_) => {}
             }
             if reader.end.offset - settled_at > SETTLE_EVERY_BYTES {
                 recovered.settle(last_horizon, pages)?;
@@ -123,7 +126,7 @@ impl Recovered {
     /// A whole log for this state. It shares the state's files and bitmaps, so it is quick to make.
     pub(crate) fn checkpoint(&self, identity: Identity) -> Vec<Record> {
         let Recovered { manifest, prepared } = self;
-        let mut records = vec![Record::Header { version: FORMAT_VERSION, identity }];
+        let mut records = vec![Record::Header { version: version::active(), identity }];
         for storage in manifest.storages() {
             records.extend(manifest.entries_of(storage).iter().map(|entry| Record::Entry(storage, entry.clone())));
         }
@@ -168,16 +171,14 @@ fn unreadable(path: &Path, reason: impl Display) -> SqlError {
     )
 }
 
-fn check_header(path: &Path, version: u32, found: Identity, expected: Identity) -> Result<()> {
+fn check_header(path: &Path, version: FormatVersion, found: Identity, expected: Identity) -> Result<()> {
     let folder = path.parent().unwrap_or(path).display();
     let problem = if found.cluster != expected.cluster {
         format!("folder \"{folder}\" belongs to another cluster")
     } else if found.segment != expected.segment {
         format!("folder \"{folder}\" holds segment {}, not segment {}", found.segment, expected.segment)
-    } else if version != FORMAT_VERSION {
-        return Err(unreadable(path, format!("it has format {version}, and this build reads format {FORMAT_VERSION}")));
     } else {
-        return Ok(());
+        return version::check("it", version).map_err(|error| unreadable(path, &error.message));
     };
     Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem)
         .hint("Nothing in it was changed. Move it away, and this copy will be rebuilt from the other."))

@@ -492,6 +492,10 @@ impl Ledger for &Store {
 impl State {
     fn record_prepared(&mut self, writes: Arc<WriteSet>) {
         self.logged.prepared.insert(writes.txn, writes.clone());
+        #[cfg(feature = "next-format")]
+        if model::version::active() >= model::version::FormatVersion::NEXT {
+            self.append(Record::Remark("a record of the next format".to_owned()));
+        }
         self.append(Record::Prepared(writes));
     }
 

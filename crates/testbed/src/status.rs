@@ -15,6 +15,8 @@ pub struct Status {
     pub takes_writes: bool,
     pub term: Option<u64>,
     pub epoch: u64,
+    pub version: Option<u16>,
+    pub draining: Option<String>,
     pub processes: Vec<Process>,
 }
 

@@ -18,7 +18,7 @@ mod pinning;
 mod secrets;
 mod tls;
 
-pub use handshake::{Credentials, WIRE_VERSION};
+pub use handshake::Credentials;
 pub use lobby::Lobby;
 pub use mint::SecretsFolder;
 pub use pinning::CoordinatorTls;

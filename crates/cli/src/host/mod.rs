@@ -17,19 +17,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::{AwaitAssignment, CheckWatermark, TakeSurvey};
+use coordinator::{AwaitAssignment, CheckWatermark, PinFolder, SupportedVersions, TakeSurvey};
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::ClusterConfig;
-use model::{HostId, SegmentId, Slot};
+use model::{HostId, SegmentId, Slot, SqlError, version};
 use nix::sys::stat::{Mode, umask};
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::child::Child;
 use crate::folder::{HostFolder, Notes, Process, read_config, secrets_in, write_config};
-use crate::{leader, secrets, server};
+use crate::{folder_version, leader, secrets, server};
 
 /// A question to the leader is put afresh this often, in case its connection has silently died.
 const ASSIGNMENT_PATIENCE: Duration = Duration::from_secs(5);
@@ -68,6 +68,7 @@ pub struct Options {
 /// Runs until it is told to stop.
 pub async fn run(options: Options) -> Result<()> {
     let Options { config: config_file, name, dir, secrets, overcommit } = options;
+    folder_version::check(&dir)?;
     let config = read_config(&config_file)?;
     let host = config.host_named(&name)?;
     let folder = HostFolder(std::path::absolute(dir)?);
@@ -97,6 +98,7 @@ pub async fn run(options: Options) -> Result<()> {
         let processes = [(Process::Host, std::process::id())].into_iter().chain(listed.children()).collect();
         std::future::ready(Ok((listed.clone(), processes, listed.notes())))
     });
+    answer_about_versions(&network, &config, &folder);
     let address = config.host_process_address(host);
     network.listen(&address).await.with_context(|| format!("host {name} cannot listen on {address}"))?;
 
@@ -114,6 +116,19 @@ pub async fn run(options: Options) -> Result<()> {
     let children = coordinators.into_iter().chain(copies.running.into_values());
     join_all(children.map(Child::stop)).await;
     Ok(())
+}
+
+fn answer_about_versions(network: &Network, config: &ClusterConfig, folder: &HostFolder) {
+    network.handle(|SupportedVersions| std::future::ready(Ok(version::SUPPORTED)));
+    let own_shape = config.shape();
+    let dir = folder.0.clone();
+    network.handle(move |PinFolder { shape, version }| {
+        std::future::ready(if shape == own_shape {
+            folder_version::pin(&dir, version)
+        } else {
+            Err(SqlError::corrupted("the request is for a cluster of another shape"))
+        })
+    });
 }
 
 async fn keep_logs_short(folder: HostFolder) {
@@ -158,7 +173,12 @@ impl Copies {
             };
             let assigned =
                 answer.context("the cluster has other hosts, coordinators or segments_per_host than this file")?;
-            self.conform_to(&assigned).await;
+            if question.known.as_ref().is_none_or(|known| known.version != assigned.version) {
+                // A new or restored folder has missed any raise, and must be pinned before a copy writes in it.
+                folder_version::pin(&self.folder.0, assigned.version).context("cannot record the cluster version")?;
+                version::activate(assigned.version)?;
+            }
+            self.conform_to(&assigned.copies).await;
             question.known = Some(assigned);
         }
     }

@@ -14,6 +14,7 @@ use coordinator::{CopyStatus, Roster, Survey, TakeSurvey};
 use futures::future::join_all;
 use interconnect::Network;
 use model::config::ClusterConfig;
+use model::version::FormatVersion;
 use model::{CoordinatorId, HostId, SegmentId};
 use segment::{Backfill, Vitals};
 use serde::{Serialize, Serializer};
@@ -42,9 +43,14 @@ pub struct Status {
     pub term: Option<u64>,
     /// Rises with each change to a segment's copies.
     pub epoch: u64,
+    /// The cluster version. `None` if there is no leader.
+    pub version: Option<FormatVersion>,
+    /// The host that is draining or drained.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub draining: Option<String>,
     pub processes: Vec<ProcessStatus>,
     #[serde(skip)]
-    leader: Option<CoordinatorId>,
+    pub leader: Option<CoordinatorId>,
 }
 
 #[derive(Serialize)]
@@ -72,6 +78,15 @@ pub struct ProcessStatus {
     vitals: Option<Vitals>,
     #[serde(skip)]
     process: Process,
+}
+
+impl ProcessStatus {
+    /// Says in a few words why a process that is not up is being waited for.
+    pub fn trouble(&self) -> String {
+        let state = if self.state == State::Syncing { "is catching up" } else { "does not answer" };
+        let error = self.error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
+        format!("{} on {} {state}{error}", self.process, self.host)
+    }
 }
 
 fn as_rfc_3339<S: Serializer>(time: &Option<SystemTime>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -137,6 +152,8 @@ impl Status {
             healthy: error.is_none() && processes.iter().all(|process| process.state == State::Up),
             takes_writes: error.is_none() && roster.takes_writes(),
             error,
+            version: survey.as_ref().map(|survey| survey.version),
+            draining: survey.as_ref().and_then(|survey| survey.draining).map(|host| config.host(host).name.clone()),
             term: survey.map(|survey| survey.term.0),
             epoch: roster.epoch.0,
             processes,

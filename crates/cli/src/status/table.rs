@@ -3,6 +3,7 @@
 use indicatif::{HumanBytes, HumanDuration};
 use itertools::Itertools;
 use model::config::ClusterConfig;
+use model::version::SUPPORTED;
 use session::Glance;
 
 use super::{ProcessStatus, State, Status};
@@ -32,6 +33,10 @@ pub(super) fn describe(config: &ClusterConfig, status: &Status, glance: Option<&
         let events = events.iter().map(|event| format!("{}  {}", when(event.at), event.change.describe(config)));
         paragraphs.push(list("The latest changes of role:", events));
         paragraphs.push(format!("Sessions: {sessions}. Queries: {running} running, {queued} queued."));
+    }
+    paragraphs.extend(status.draining.iter().map(|host| format!("{host} gets no work until `ledgerline undrain`.")));
+    if let Some(version) = status.version.filter(|version| *version < SUPPORTED.newest) {
+        paragraphs.push(format!("The cluster version is {version}. This build supports {SUPPORTED}."));
     }
     paragraphs.extend(status.error.iter().map(|error| format!("Error: {error}")));
     let Status { dsn, console, .. } = status;

@@ -13,6 +13,7 @@ mod members;
 mod operating;
 mod random_faults;
 mod restart;
+mod upgrade;
 mod workload;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");

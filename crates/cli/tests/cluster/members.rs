@@ -69,6 +69,8 @@ fn order_from_the_future(term: u64, epoch: u64) -> Directive {
         open: OpenTransactions { term: Term(term), ..OpenTransactions::default() },
         horizon: CommitNumber(0),
         live_storages: None,
+        version: model::version::FormatVersion::FIRST,
+        defers_backfill: false,
     }
 }
 

@@ -39,6 +39,8 @@ struct History {
     committed: BTreeSet<u64>,
     rolled_back: BTreeSet<u64>,
     read_errors: Vec<String>,
+    error_states: BTreeSet<String>,
+    failed_commits: usize,
     last_commit: Option<Instant>,
     longest_pause: Duration,
     stopping: bool,
@@ -61,6 +63,9 @@ pub struct Workload {
 /// What the clients went through.
 pub struct Experience {
     pub read_errors: Vec<String>,
+    /// Every SQLSTATE that a reader or a writer was given, and "timeout" if one gave up.
+    pub error_states: BTreeSet<String>,
+    pub failed_commits: usize,
 }
 
 impl Workload {
@@ -111,7 +116,11 @@ impl Workload {
         let (committed, rolled_back, pause) =
             (history.committed.len(), history.rolled_back.len(), history.longest_pause);
         println!("{committed} committed, {rolled_back} rolled back, longest pause in commits {pause:.1?}");
-        Experience { read_errors: history.read_errors.clone() }
+        Experience {
+            read_errors: history.read_errors.clone(),
+            error_states: history.error_states.clone(),
+            failed_commits: history.failed_commits,
+        }
     }
 }
 
@@ -139,9 +148,13 @@ async fn keep_working(dsn: String, role: Role, history: SharedHistory) {
                 let is_allowed =
                     matches!(sqlstate(&error), None | Some("40001" | "08007" | "57P03" | "57P01" | "08006"));
                 assert!(is_allowed, "a fault does not explain {error:?}");
+                history.get().error_states.extend(sqlstate(&error).map(str::to_owned));
                 format!("{error:?}")
             }
-            Err(elapsed) => elapsed.to_string(),
+            Err(elapsed) => {
+                history.get().error_states.insert("timeout".to_owned());
+                elapsed.to_string()
+            }
         };
         if let Role::Reader = role {
             history.get().read_errors.push(complaint);
@@ -173,6 +186,7 @@ async fn write(session: &Session, writer: usize, history: &SharedHistory) -> Res
     }
     let outcome = session.batch_execute("COMMIT").await;
     let mut history = history.get();
+    history.failed_commits += usize::from(outcome.is_err());
     match outcome.as_ref().map_err(sqlstate) {
         Ok(()) => {
             history.committed.insert(batch);

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use model::ClusterId;
+use model::version::{self, FormatVersion};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -24,7 +25,6 @@ const FILE: &str = "raft.redb";
 const DAMAGED_FILE: &str = "raft.redb.damaged-";
 /// So many are kept for diagnosis once the coordinator has a log again.
 const DAMAGED_FILES_KEPT: usize = 3;
-const FORMAT_VERSION: u32 = 5;
 /// Reads are served from the [`Image`], so the cache has only to hold the pages being written.
 const CACHE_BYTES: usize = 4 << 20;
 
@@ -135,13 +135,12 @@ fn claim(database: &Database, cluster: ClusterId) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     transaction.open_table(ENTRIES)?;
     let mut fields = transaction.open_table(FIELDS)?;
-    match field::<(u32, ClusterId)>(&fields, "owner")? {
-        None => set_field(&mut fields, "owner", &Some((FORMAT_VERSION, cluster)))?,
-        Some((FORMAT_VERSION, owner)) if owner == cluster => {}
-        Some((version, owner)) => {
-            let complaint = format!("the log belongs to cluster {owner} and has format {version}");
-            return Err(io::Error::other(format!("{complaint}; expected {cluster} and {FORMAT_VERSION}")).into());
+    match field::<(FormatVersion, ClusterId)>(&fields, "owner")? {
+        None => set_field(&mut fields, "owner", &Some((version::active(), cluster)))?,
+        Some((_, owner)) if owner != cluster => {
+            return Err(io::Error::other(format!("the log belongs to cluster {owner}, not to {cluster}")).into());
         }
+        Some((found, _)) => version::check("it", found).map_err(|error| io::Error::other(error.message.clone()))?,
     }
     drop(fields);
     Ok(transaction.commit()?)
@@ -180,7 +179,12 @@ fn write_change(transaction: &WriteTransaction, change: &Change) -> Result<(), r
             entries.retain_in(..=id.index, |_, _| false)?;
             set_field(&mut fields, "purged", &Some(id))?;
         }
-        Change::Snapshot(snapshot) => set_field(&mut fields, "snapshot", &Some(snapshot))?,
+        Change::Snapshot(snapshot) => {
+            set_field(&mut fields, "snapshot", &Some(snapshot))?;
+            // A snapshot has the forms of the active version, so the file's own version follows it.
+            let owner = field::<(FormatVersion, ClusterId)>(&fields, "owner")?;
+            set_field(&mut fields, "owner", &owner.map(|(found, cluster)| (found.max(version::active()), cluster)))?;
+        }
         Change::Lost(lost) => set_field(&mut fields, "lost", lost)?,
         Change::Replace(image) => {
             entries.retain(|_, _| false)?;

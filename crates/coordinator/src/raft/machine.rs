@@ -38,9 +38,12 @@ impl Applied {
     fn apply(&mut self, Proposal { commands, by, at }: &Proposal) -> Vec<Outcome> {
         self.history.note_leader(*at, self.term, *by);
         let apply = |command: &Command| match *command {
-            Command::Commit(_) | Command::Tidy { .. } | Command::BeginTerm { .. } => {
-                self.state.apply(self.term, command)
-            }
+            Command::Commit(_)
+            | Command::Tidy { .. }
+            | Command::BeginTerm { .. }
+            | Command::Drain(_)
+            | Command::Undrain(_)
+            | Command::RaiseVersion(_) => self.state.apply(self.term, command),
             Command::Reconfigure { segment, .. }
             | Command::AddCopy { segment, .. }
             | Command::DropCopy { segment, .. } => {
@@ -75,11 +78,18 @@ impl Machine {
         decode::<(ClusterState, History)>(state).map(drop)
     }
 
+    /// Fails, and so stops this coordinator, if the cluster version has passed what this build supports.
+    fn publish(&self, applied: Applied) -> io::Result<()> {
+        model::version::activate(applied.state.version()).map_err(io::Error::other)?;
+        self.applied.send_replace(Arc::new(applied));
+        Ok(())
+    }
+
     fn restore(&mut self, snapshot: &StoredSnapshot) -> io::Result<()> {
         let term = snapshot.meta.last_log_id.map_or(Term(0), term_of);
         let log_bytes = self.applied.borrow().log_bytes;
         let (state, history) = decode(&snapshot.state)?;
-        self.applied.send_replace(Arc::new(Applied { term, state, history, log_bytes }));
+        self.publish(Applied { term, state, history, log_bytes })?;
         self.meta = snapshot.meta.clone();
         Ok(())
     }
@@ -123,7 +133,7 @@ impl RaftStateMachine<Types> for Machine {
             }
             answers.extend(responder.map(|responder| (responder, outcomes)));
         }
-        self.applied.send_replace(Arc::new(next));
+        self.publish(next)?;
         answers.into_iter().for_each(|(responder, outcomes)| responder.send(outcomes));
         Ok(())
     }

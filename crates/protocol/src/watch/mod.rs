@@ -7,6 +7,7 @@
 //! every [`HEARTBEAT`] and as soon as the segment's membership or last commit changes. It gives the answers to
 //! [`Watch::heard`] or [`Watch::declined`], and several times a second proposes what [`Watch::decide`] returns and waits for the result.
 
+mod absence;
 mod cuts;
 mod limps;
 mod penalty;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
 use roaring::RoaringBitmap;
 
+use self::absence::PlannedAbsence;
 use self::cuts::Cuts;
 use self::limps::Limps;
 pub use self::penalty::Penalty;
@@ -44,6 +46,9 @@ pub struct Watch {
     sightings: Sightings,
     cuts: Cuts,
     limps: Limps,
+    absence: PlannedAbsence,
+    /// Each segment, with each of its tenures to which a running statement has been sent.
+    tenures_in_use: BTreeSet<(SegmentId, Epoch)>,
     troubles: BTreeMap<SegmentId, Trouble>,
     last_decision: Duration,
     last_tidy: (Duration, CommitNumber),
@@ -86,7 +91,13 @@ impl Watch {
         open: OpenTransactions,
     ) -> Directive {
         let declined = self.declined.get(&(segment, place)).copied();
-        state.directive(segment, open, self.last_report(segment, place), declined)
+        let defers_backfill = self.absence.defers_backfill(segment) && state.membership(segment).rank(place) == 2;
+        Directive { defers_backfill, ..state.directive(segment, open, self.last_report(segment, place), declined) }
+    }
+
+    /// Called before each decision during a drain, with what was noted after that decision's state was read.
+    pub fn note_tenures_in_use(&mut self, tenures: BTreeSet<(SegmentId, Epoch)>) {
+        self.tenures_in_use = tenures;
     }
 
     pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {
@@ -114,13 +125,17 @@ impl Watch {
         }
         self.cuts.review(now, state, &self.sightings);
         self.limps.review(now, &self.sightings);
+        self.absence.review(now, state, &self.sightings);
 
         let (cuts, limps) = (&self.cuts, &self.limps);
         let mut commands = Vec::new();
         let mut spares = None;
         for segment in state.layout().segment_ids() {
             let trouble = self.troubles.entry(segment).or_default();
-            let mut roles = Roles { now, state, segment, sightings: &mut self.sightings, cuts, limps, trouble, gate };
+            let mirrors_tenure = state.membership(segment).mirrors_tenure;
+            let mirror_has_readers = mirrors_tenure.is_some_and(|it| self.tenures_in_use.contains(&(segment, it)));
+            let sightings = &mut self.sightings;
+            let mut roles = Roles { now, state, segment, sightings, cuts, limps, trouble, gate, mirror_has_readers };
             commands.extend(roles.next_step());
             if roles.wants_another_copy() {
                 let spares = spares.get_or_insert_with(|| Spares::survey(now, state, &self.sightings, limps));

@@ -1,4 +1,4 @@
-//! Chooses one segment's next step: first a primary that works, then a mirror that works, then balance.
+//! Chooses one segment's next step: first a primary that works, then a mirror that works, then a drain, then balance.
 //!
 //! Invariant: a copy is proposed as primary only on its own word that it lacks nothing, and a copy is dropped only
 //! while two others say the same.
@@ -53,6 +53,8 @@ pub(super) struct Roles<'a> {
     pub limps: &'a Limps,
     pub trouble: &'a mut Trouble,
     pub gate: &'a mut WriteGate,
+    /// Whether reads that began before a switchover are still running on the old primary. Known only during a drain.
+    pub mirror_has_readers: bool,
 }
 
 impl<'a> Roles<'a> {
@@ -100,6 +102,9 @@ impl<'a> Roles<'a> {
                 self.replace_mirror(primary)
             }
             Some(mirror) if self.limps(mirror) => self.replace_mirror(primary),
+            Some(mirror) if self.is_draining(primary) || self.is_draining(mirror) => {
+                self.drain(primary, &report, mirror)
+            }
             Some(mirror) => self.restore_balance(primary, &report, mirror),
             None => self.replace_mirror(primary),
         }
@@ -108,7 +113,7 @@ impl<'a> Roles<'a> {
     /// Whether the segment has a primary, and no copy that is or could be a good mirror now, or is about to answer.
     pub fn wants_another_copy(&self) -> bool {
         let Membership { primary: Some(primary), mirror, .. } = *self.membership() else { return false };
-        mirror.is_none_or(|mirror| self.limps(mirror))
+        mirror.is_none_or(|mirror| self.limps(mirror) || self.is_draining(mirror))
             && self.answer_of(primary).is_some()
             && self.mirror_candidate(primary, |other| self.is_trusted(other)).is_none()
             && !self.membership().copies.iter().any(|place| self.is_starting(*place))
@@ -146,6 +151,32 @@ impl<'a> Roles<'a> {
         (mirror != old).then(|| self.reconfigure(Some(primary), mirror))
     }
 
+    /// Takes a member's role away without failing a statement. A primary first switches over and stays on as the
+    /// mirror. A mirror leaves once its reads have finished and a stand-in is answering.
+    fn drain(&mut self, primary: Member, report: &Report, mirror: Member) -> Option<Command> {
+        if self.mirror_has_readers {
+            return None;
+        }
+        if self.is_draining(mirror) {
+            let stand_in = self.mirror_candidate(primary, |other| self.is_trusted(other))?;
+            return Some(self.reconfigure(Some(primary), Some(stand_in)));
+        }
+        if !self.sightings.has_two_whole_members(self.now, self.segment, self.membership()) {
+            return None;
+        }
+        self.switch_over(primary, report, mirror)
+    }
+
+    /// Has two whole members exchange roles, if the mirror is fit to lead and no transaction is using the segment.
+    fn switch_over(&mut self, primary: Member, report: &Report, mirror: Member) -> Option<Command> {
+        if !self.is_reliable(mirror, report) || self.is_benched(mirror) {
+            self.trouble.handover_due_since = None;
+            return None;
+        }
+        let waited = self.now - *self.trouble.handover_due_since.get_or_insert(self.now);
+        self.gate.try_close(self.now, self.segment, waited).then(|| self.reconfigure(Some(mirror), Some(primary)))
+    }
+
     /// Brings a home copy back in as the mirror once it has caught up, lets the member that is nearer home lead, and
     /// drops the copies that stood in.
     fn restore_balance(&mut self, primary: Member, report: &Report, mirror: Member) -> Option<Command> {
@@ -164,13 +195,9 @@ impl<'a> Roles<'a> {
             self.trouble.handover_due_since = None;
             return None;
         }
-        if membership.rank(mirror.place) < membership.rank(primary.place)
-            && self.is_reliable(mirror, report)
-            && !self.is_benched(mirror)
-        {
-            let waited = self.now - *self.trouble.handover_due_since.get_or_insert(self.now);
-            if self.gate.try_close(self.now, self.segment, waited) {
-                return Some(self.reconfigure(Some(mirror), Some(primary)));
+        if membership.rank(mirror.place) < membership.rank(primary.place) {
+            if let Some(switchover) = self.switch_over(primary, report, mirror) {
+                return Some(switchover);
             }
         } else {
             self.trouble.handover_due_since = None;
@@ -242,8 +269,12 @@ impl<'a> Roles<'a> {
         self.limps.has(process.place.host)
     }
 
+    fn is_draining(&self, process: Member) -> bool {
+        self.state.draining() == Some(process.place.host)
+    }
+
     fn is_trusted(&self, process: Member) -> bool {
-        self.is_unpunished(process) && !self.limps(process)
+        self.is_unpunished(process) && !self.limps(process) && !self.is_draining(process)
     }
 
     fn is_unpunished(&self, process: Member) -> bool {

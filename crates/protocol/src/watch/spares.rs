@@ -32,7 +32,8 @@ impl Spares {
         if lost_lately > (hosts / 8).max(1) || lost.len() > (hosts / 3).max(2) {
             return Spares::default();
         }
-        let fit = sightings.fit_hosts(now).into_iter().filter(|host| !limps.has(*host));
+        let fit =
+            sightings.fit_hosts(now).into_iter().filter(|host| !limps.has(*host) && state.draining() != Some(*host));
         let mut loads: BTreeMap<_, _> = fit.map(|host| (host, 0)).collect();
         for (_, place) in state.copies() {
             loads.entry(place.host).and_modify(|load| *load += 1);

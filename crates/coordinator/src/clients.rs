@@ -1,0 +1,175 @@
+//! Knows which clients are inside a transaction, so that a drain can end their sessions between two.
+//!
+//! A client is *busy* from the first message of a transaction, or of a statement outside one, until it has been told
+//! that the session is ready and idle. A *pause* keeps idle clients from becoming busy. A *dismissed* client is sent
+//! 57P01 as soon as it is idle.
+//!
+//! Invariant: no client becomes busy during a pause or after its dismissal, and no busy client is interrupted.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use model::{CoordinatorId, Result, SqlError, SqlState};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+/// The clients whose sessions are on this coordinator.
+#[derive(Default)]
+pub(crate) struct Clients {
+    state: Mutex<State>,
+    pause_ended: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    clients: HashMap<u64, Client>,
+    last_id: u64,
+    is_paused: bool,
+}
+
+struct Client {
+    /// The coordinator to which it connected.
+    entry: CoordinatorId,
+    busy_since: Option<Instant>,
+    dismissal: CancellationToken,
+}
+
+impl Clients {
+    /// The client is busy at first, since opening a session takes a snapshot.
+    pub fn register(self: &Arc<Self>, entry: CoordinatorId) -> ClientLease {
+        let dismissal = CancellationToken::new();
+        let mut state = self.state.lock();
+        state.last_id += 1;
+        let id = state.last_id;
+        state.clients.insert(id, Client { entry, busy_since: Some(Instant::now()), dismissal: dismissal.clone() });
+        ClientLease { clients: self.clone(), id, is_busy: true, dismissal }
+    }
+
+    /// Dismisses the clients that connected to some coordinators, and returns how many of them are still there.
+    pub fn dismiss(&self, is_meant: impl Fn(CoordinatorId) -> bool) -> usize {
+        let state = self.state.lock();
+        let meant = state.clients.values().filter(|client| is_meant(client.entry));
+        meant.inspect(|client| client.dismissal.cancel()).count()
+    }
+
+    /// When the oldest transaction that is open began.
+    pub fn busy_since(&self) -> Option<Instant> {
+        self.state.lock().clients.values().filter_map(|client| client.busy_since).min()
+    }
+
+    pub fn pause(&self) -> Pause<'_> {
+        let was_paused = std::mem::replace(&mut self.state.lock().is_paused, true);
+        assert!(!was_paused, "only the leader's one drain task pauses clients");
+        Pause { clients: self, ends_sessions: false }
+    }
+}
+
+/// Lasts until it is dropped.
+pub(crate) struct Pause<'a> {
+    clients: &'a Clients,
+    /// Whether every client is dismissed when the pause ends, before any can go on.
+    pub ends_sessions: bool,
+}
+
+impl Drop for Pause<'_> {
+    fn drop(&mut self) {
+        if self.ends_sessions {
+            self.clients.dismiss(|_| true);
+        }
+        self.clients.state.lock().is_paused = false;
+        self.clients.pause_ended.notify_waiters();
+    }
+}
+
+/// One client's registration, which lasts as long as its connection.
+pub struct ClientLease {
+    clients: Arc<Clients>,
+    id: u64,
+    is_busy: bool,
+    dismissal: CancellationToken,
+}
+
+impl ClientLease {
+    /// Called before acting on any message. Between transactions it waits out a pause, and fails after a dismissal.
+    pub async fn become_busy(&mut self) -> Result<()> {
+        while !self.is_busy {
+            let pause_ended = self.clients.pause_ended.notified();
+            {
+                let mut state = self.clients.state.lock();
+                if self.dismissal.is_cancelled() {
+                    return Err(dismissed());
+                }
+                if !state.is_paused {
+                    state.clients.entry(self.id).and_modify(|client| client.busy_since = Some(Instant::now()));
+                    self.is_busy = true;
+                    break;
+                }
+            }
+            pause_ended.await;
+        }
+        Ok(())
+    }
+
+    /// Called once the client has been told that no transaction is open.
+    pub fn become_idle(&mut self) {
+        self.is_busy = false;
+        self.clients.state.lock().clients.entry(self.id).and_modify(|client| client.busy_since = None);
+    }
+
+    /// Returns the error with which to end the session, once it is dismissed. Never returns for a busy client.
+    pub async fn dismissed(&self) -> SqlError {
+        if self.is_busy {
+            std::future::pending::<()>().await;
+        }
+        self.dismissal.cancelled().await;
+        dismissed()
+    }
+}
+
+impl Drop for ClientLease {
+    fn drop(&mut self) {
+        self.clients.state.lock().clients.remove(&self.id);
+    }
+}
+
+fn dismissed() -> SqlError {
+    SqlError::new(SqlState::ADMIN_SHUTDOWN, "terminating connection because its coordinator is being drained")
+        .detail("No transaction was open, and any statement that was sent since the last one ended has not been run.")
+        .hint("Connect again.")
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_dismissed_client_finishes_its_transaction_and_begins_no_other() {
+        let clients = Arc::new(Clients::default());
+        let mut lease = clients.register(CoordinatorId(1));
+        assert_eq!(clients.dismiss(|entry| entry == CoordinatorId(1)), 1);
+        assert_eq!(lease.become_busy().now_or_never(), Some(Ok(())));
+        assert_eq!(lease.dismissed().now_or_never(), None);
+        lease.become_idle();
+        assert_eq!(lease.become_busy().now_or_never(), Some(Err(dismissed())));
+    }
+
+    #[test]
+    fn a_pause_holds_an_idle_client_and_then_lets_it_go_on_or_dismisses_it() {
+        for (ends_sessions, outcome) in [(false, Ok(())), (true, Err(dismissed()))] {
+            let clients = Arc::new(Clients::default());
+            let mut lease = clients.register(CoordinatorId(0));
+            lease.become_idle();
+            let mut pause = clients.pause();
+            let mut held = Box::pin(lease.become_busy());
+            assert_eq!((&mut held).now_or_never(), None);
+            assert_eq!(clients.busy_since(), None);
+            pause.ends_sessions = ends_sessions;
+            drop(pause);
+            assert_eq!(held.now_or_never(), Some(outcome));
+        }
+    }
+}

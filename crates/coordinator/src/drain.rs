@@ -1,0 +1,180 @@
+//! Takes all work off one host, so that it can be stopped without failing a statement.
+//!
+//! The log names the host that is draining, so a drain outlasts both the command that began it and a change of leader.
+//! [`protocol::Watch`] moves the segments' roles. This module moves the clients and the leadership:
+//!
+//! - Sessions that come through a standby on that host end between transactions, and new ones are refused.
+//! - Sessions cannot move to another leader, so a leader on that host needs a moment at which none is in a transaction.
+//!   It pauses new transactions while the open ones finish, hands over, and then ends every session. A pause that
+//!   runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interconnect::Network;
+use model::call::{Call, Lane};
+use model::config::Shape;
+use model::{CoordinatorId, HostId, Result, SqlError, SqlState};
+use protocol::Command;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::{Coordinator, Leader};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const QUIET_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// A pause may last this long, or half as long as the handover has been due if that is longer.
+const FIRST_PAUSE_LIMIT: Duration = Duration::from_secs(5);
+/// Longer than the ordinary election that follows a handover which the standby did not take up.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
+
+/// Begins to drain a host, unless it is draining already.
+#[derive(Serialize, Deserialize)]
+pub struct Drain {
+    pub shape: Shape,
+    pub host: HostId,
+}
+
+impl Call for Drain {
+    /// Why the host cannot be stopped yet. It can if there is no reason.
+    type Reply = Vec<String>;
+    const NAME: &'static str = "drain";
+    const LANE: Lane = Lane::Control;
+}
+
+/// Lets a host take its roles and clients back.
+#[derive(Serialize, Deserialize)]
+pub struct Undrain {
+    pub shape: Shape,
+    pub host: HostId,
+}
+
+impl Call for Undrain {
+    type Reply = ();
+    const NAME: &'static str = "undrain";
+    const LANE: Lane = Lane::Control;
+}
+
+pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
+    let asked = coordinator.clone();
+    network.handle(move |Drain { shape, host }| {
+        let coordinator = asked.clone();
+        async move { leader_for(&coordinator, shape, host).await?.drain(host).await }
+    });
+    let asked = coordinator.clone();
+    network.handle(move |Undrain { shape, host }| {
+        let coordinator = asked.clone();
+        async move { leader_for(&coordinator, shape, host).await?.decree(Command::Undrain(host)).await }
+    });
+}
+
+async fn leader_for(coordinator: &Coordinator, shape: Shape, host: HostId) -> Result<Arc<Leader>> {
+    let config = coordinator.config();
+    if shape != config.shape() || usize::from(host.0) >= config.hosts.len() {
+        return Err(SqlError::corrupted("the cluster has no such host"));
+    }
+    Ok(coordinator.leader_here().await)
+}
+
+impl Leader {
+    async fn drain(&self, host: HostId) -> Result<Vec<String>> {
+        let config = &self.log.peers.config;
+        let refusal = |reason: String| Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, reason));
+        match self.applied().state.draining() {
+            _ if config.hosts.len() < 3 => {
+                return refusal("a cluster of two hosts cannot do without either, so it cannot be drained".into());
+            }
+            Some(other) if other != host => {
+                return refusal(format!("{} is draining, and only one host may at a time", config.host(other).name));
+            }
+            Some(_) => {}
+            None => self.decree(Command::Drain(host)).await?,
+        }
+        let obstacles = self.obstacles_to_stopping(host).await;
+        // A deposed leader's view may be stale.
+        self.confirm().await?;
+        Ok(obstacles)
+    }
+
+    async fn obstacles_to_stopping(&self, host: HostId) -> Vec<String> {
+        let peers = &self.log.peers;
+        let mut obstacles = Vec::new();
+        let roster = self.roster();
+        let affected = roster.copies.chunk_by(|a, b| a.segment == b.segment).filter(|copies| {
+            let others = copies.iter().filter(|copy| copy.place.host != host && copy.is_member && copy.is_up);
+            copies.iter().any(|copy| copy.place.host == host) && others.count() < 2
+        });
+        let segments: Vec<_> = affected.map(|copies| copies[0].segment.to_string()).collect();
+        if !segments.is_empty() {
+            obstacles.push(format!("these segments still need it: {}", segments.join(", ")));
+        }
+        if self.is_on_draining_host(peers.me) {
+            obstacles.push("its coordinator leads, and needs a moment at which no transaction is open".into());
+        } else if self.dismiss_forwarded_clients() > 0 {
+            obstacles.push("clients of its coordinator are still in transactions".into());
+        }
+        // A coordinator that restarts must hear from both of the others, and meanwhile they are the majority.
+        for standby in peers.others().filter(|standby| !self.is_on_draining_host(*standby)) {
+            if peers.config.coordinators_on(host).next().is_some() && !self.hears_from(standby).await {
+                let name = &peers.config.host(peers.config.coordinator_host(standby)).name;
+                obstacles.push(format!("the coordinator on {name} does not answer"));
+            }
+        }
+        obstacles
+    }
+
+    pub(crate) fn is_on_draining_host(&self, coordinator: CoordinatorId) -> bool {
+        self.applied().state.draining() == Some(self.log.peers.config.coordinator_host(coordinator))
+    }
+
+    /// Whether clients that connect to this coordinator should go to another. The leader has to take them all anyway.
+    pub(crate) fn turns_away_clients_of(&self, entry: CoordinatorId) -> bool {
+        entry != self.log.peers.me && self.is_on_draining_host(entry)
+    }
+
+    /// Returns how many remain.
+    fn dismiss_forwarded_clients(&self) -> usize {
+        self.clients.dismiss(|entry| self.turns_away_clients_of(entry))
+    }
+
+    pub(crate) async fn drain_coordinators(&self) -> Infallible {
+        let mut due_since = None;
+        loop {
+            sleep(LOOK_EVERY).await;
+            if self.is_on_draining_host(self.log.peers.me) {
+                let waited = due_since.get_or_insert_with(Instant::now).elapsed();
+                self.try_quiet_handover(FIRST_PAUSE_LIMIT.max(waited / 2)).await;
+                continue;
+            }
+            due_since = None;
+            if self.applied().state.draining().is_some() {
+                self.dismiss_forwarded_clients();
+            }
+        }
+    }
+
+    async fn try_quiet_handover(&self, pause_limit: Duration) {
+        // A transaction that has already lasted as long as the pause could is unlikely to end within it.
+        if self.clients.busy_since().is_some_and(|oldest| oldest.elapsed() > pause_limit) {
+            return;
+        }
+        let Some(successor) = self.fit_standby().await else { return };
+        let began = Instant::now();
+        let mut pause = self.clients.pause();
+        while self.clients.busy_since().is_some() {
+            if began.elapsed() > pause_limit || !self.is_on_draining_host(self.log.peers.me) {
+                drop(pause);
+                // The transactions that were held back get their turn before the next attempt.
+                sleep(began.elapsed()).await;
+                return;
+            }
+            sleep(QUIET_CHECK_INTERVAL).await;
+        }
+        tracing::info!(paused = ?began.elapsed(), "handing over to coordinator {successor}, since this host is draining");
+        // The end of the term drops this task, and the pause with it. So clients reconnect only when there is a successor.
+        pause.ends_sessions = true;
+        self.log.hand_over_to(successor).await;
+        sleep(HANDOVER_PATIENCE).await;
+    }
+}

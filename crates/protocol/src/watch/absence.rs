@@ -1,0 +1,53 @@
+//! Decides when a mirror that stands in for a drained host need not fetch history.
+//!
+//! No commit is acknowledged on one copy, so even a planned restart needs a stand-in for each of the host's copies.
+//! But the host will be back with its disk, and to copy all of its data for that short while would be a waste.
+//!
+//! Invariant: backfill is deferred only while the segment's other home copy is an answering primary, and the absent
+//! one has answered lately. Otherwise the absence is treated as any failure is.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use model::{HostId, SegmentId};
+
+use super::roles::PRIMARY_SILENCE;
+use super::sightings::Sightings;
+use crate::ClusterState;
+
+/// How long a drained host may be silent, and how long it has to take its roles back once the drain has ended.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Default)]
+pub(super) struct PlannedAbsence {
+    /// The host that was last seen draining, and when.
+    last_drained: Option<(HostId, Duration)>,
+    deferred: BTreeSet<SegmentId>,
+}
+
+impl PlannedAbsence {
+    pub fn review(&mut self, now: Duration, state: &ClusterState, sightings: &Sightings) {
+        self.last_drained = match state.draining() {
+            Some(host) => Some((host, now)),
+            None => self.last_drained.filter(|(_, seen)| now < *seen + PATIENCE),
+        };
+        self.deferred.clear();
+        let Some((host, _)) = self.last_drained else { return };
+        for segment in state.layout().segment_ids() {
+            let membership = state.membership(segment);
+            let Some(primary) = membership.primary.map(|primary| primary.place) else { continue };
+            let Some(absent) = membership.copies.iter().take(2).find(|home| home.host == host) else { continue };
+            if primary != *absent
+                && membership.rank(primary) < 2
+                && sightings.silence(now, segment, primary) < PRIMARY_SILENCE
+                && sightings.silence(now, segment, *absent) < PATIENCE
+            {
+                self.deferred.insert(segment);
+            }
+        }
+    }
+
+    pub fn defers_backfill(&self, segment: SegmentId) -> bool {
+        self.deferred.contains(&segment)
+    }
+}

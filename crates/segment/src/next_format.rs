@@ -1,0 +1,40 @@
+//! The message that the made-up next version adds, so that upgrades can be tested between builds that really differ.
+//!
+//! An older build does not answer it, so to send it before the cluster version allows that would fail every commit.
+
+use std::sync::Once;
+
+use interconnect::{CallError, Network};
+use model::Result;
+use model::call::{Call, Lane};
+use model::version::{self, FormatVersion};
+use protocol::Member;
+use serde::{Deserialize, Serialize};
+
+use crate::server::Server;
+
+#[derive(Serialize, Deserialize)]
+struct AnnouncePrepare;
+
+impl Call for AnnouncePrepare {
+    type Reply = ();
+    const NAME: &'static str = "announce_prepare";
+    const LANE: Lane = Lane::Log;
+}
+
+pub fn serve(network: &Network) {
+    static FIRST: Once = Once::new();
+    network.handle(|AnnouncePrepare| {
+        FIRST.call_once(|| tracing::info!("received a message of the next format"));
+        std::future::ready(Ok(()))
+    });
+}
+
+pub async fn announce_prepare(server: &Server, mirror: Member) -> Result<()> {
+    if version::active() >= FormatVersion::NEXT
+        && let Err(CallError::Refused(error)) = server.peers.call(mirror.place, &AnnouncePrepare).await
+    {
+        return Err(error);
+    }
+    Ok(())
+}
