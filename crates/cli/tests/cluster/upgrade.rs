@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use coordinator::SupportedVersions;
+use futures::TryStreamExt;
 use interconnect::Network;
 use model::config::ClusterConfig;
 use model::version::SUPPORTED;
@@ -71,7 +72,10 @@ async fn roll_onto(program: &str, cluster: &Cluster, workload: &mut Workload) {
 async fn keep_transacting(dsn: String, stop: CancellationToken) -> usize {
     let mut dismissals = 0;
     while !stop.is_cancelled() {
-        let session = eventually("a coordinator accepts a client", async || Session::open(&dsn).await.ok()).await;
+        let Ok(session) = Session::open(&dsn).await else {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            continue;
+        };
         while !stop.is_cancelled() {
             if let Err(error) = session.batch_execute("BEGIN").await {
                 // This driver reports only a closed connection if the error came while it was idle.
@@ -189,6 +193,11 @@ async fn a_drained_host_can_be_stopped_with_no_failover_and_its_stand_ins_fetch_
     direct.run("CREATE TABLE t AS SELECT n, md5(n::text) AS memo FROM generate_series(1, 200000) n").await;
     let forwarded = Session::open(&via(host)).await.unwrap();
     forwarded.run("BEGIN").await;
+    // This read takes some ten seconds. Once it has sent a row it cannot be run again, so the drain must wait for it.
+    let slow = "SELECT memo FROM t WHERE pg_sleep(0.00015 + n * 0) IS NOT NULL";
+    let mut rows = Box::pin(direct.query_raw(slow, [0; 0]).await.unwrap());
+    rows.try_next().await.unwrap();
+    let rest = tokio::spawn(rows.try_fold(0, async |count, _| Ok(count + 1)));
 
     let waiting = cluster.ledgerline(&["drain", "--host", host, "--timeout=0"]).await.unwrap_err();
     assert!(waiting.contains("still in transactions"), "{waiting}");
@@ -203,6 +212,7 @@ async fn a_drained_host_can_be_stopped_with_no_failover_and_its_stand_ins_fetch_
 
     let drained = cluster.status().await;
     drained.on_host(host).kill();
+    assert_eq!(rest.await.unwrap().unwrap(), 199_999);
     direct.run("INSERT INTO t SELECT n, '' FROM generate_series(1, 1000) n").await;
     assert_eq!(moved.value("SELECT count(*) FROM t").await, "201000");
     assert_eq!(cluster.status().await.epoch, drained.epoch);

@@ -89,6 +89,7 @@ pub struct Process {
     /// The files that are to be fetched before any backfill.
     urgent: BTreeSet<TxnId>,
     has_gaps: bool,
+    defers_backfill: bool,
     stuck_since: Option<Duration>,
     slow_since: Option<Duration>,
     /// When each of the hosts that it probes was last within reach.
@@ -107,6 +108,7 @@ impl Process {
             preparing,
             urgent,
             has_gaps: true,
+            defers_backfill: false,
             stuck_since: None,
             slow_since: None,
             probed,
@@ -168,7 +170,7 @@ impl Process {
     /// Some of the files that it lacks, the mirror's newest first.
     pub fn wanted_files(&mut self, disk: &Disk) -> Vec<TxnId> {
         let mut wanted: Vec<_> = std::mem::take(&mut self.urgent).into_iter().collect();
-        if self.has_gaps {
+        if self.has_gaps && !self.defers_backfill {
             let before = wanted.len();
             wanted.extend(self.missing(disk).take(2));
             self.has_gaps = wanted.len() > before;
@@ -183,6 +185,7 @@ impl Process {
     fn follow(&mut self, context: &mut Context, disk: &mut Disk, directive: &Directive) -> Result<Report, Declined> {
         let tenure = self.replica.tenure();
         self.replica.follow(directive, &mut self.store)?;
+        self.defers_backfill = directive.defers_backfill;
         if self.replica.tenure() != tenure {
             self.store.work.clear();
         }

@@ -19,7 +19,8 @@ mod world;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use ledgerline_protocol::Layout;
+use ledgerline_protocol::{Command, Layout};
+use model::HostId;
 
 use crate::checker::Violation;
 use crate::faults::Chaos;
@@ -61,6 +62,28 @@ fn the_promises_hold_under_random_faults() {
     std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(run_seeds))));
     println!("{seeds} seeds: {commits:?} commits, {reads:?} reads, {epochs:?} changes of membership");
     assert!(commits.into_inner() > 50 * seeds && reads.into_inner() > 50 * seeds, "too little happened to prove much");
+}
+
+#[test]
+fn the_promises_hold_when_hosts_are_drained_amid_random_faults() {
+    for seed in 0..60 {
+        let hosts = 3 + seed as u16 % 2;
+        let mut world = World::new(seed, Layout { hosts, segments_per_host: 1, slots_per_host: 4 }, None);
+        let mut chaos = Chaos::new(false);
+        for host in (0..hosts).map(HostId) {
+            for command in [Command::Drain(host), Command::Undrain(host)] {
+                world.append(&command);
+                let until = world.now + Duration::from_secs(8);
+                while world.now < until {
+                    chaos.step(&mut world);
+                    world.step().unwrap_or_else(|violation| panic!("seed {seed}: {}", violation.0));
+                }
+            }
+        }
+        chaos.calm(&mut world);
+        let recovery = world.run_until(Duration::from_secs(900), World::is_balanced).unwrap();
+        assert!(recovery.is_some(), "seed {seed} never recovered: {:#?}", world.state);
+    }
 }
 
 #[test]

@@ -85,6 +85,42 @@ fn no_write_is_lost_as_roles_go_home() {
 }
 
 #[test]
+fn each_host_in_turn_is_drained_and_restarted_without_losing_a_write() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 3 + seed as u16 % 2, 2);
+        let lost = world.leader().writes_lost;
+        let leaders_host = world.leader().host;
+        for host in (0..world.state.layout().hosts).map(HostId).filter(|host| *host != leaders_host) {
+            world.append(&Command::Drain(host));
+            within(&mut world, 30, |world| has_members(world, |_, place| place.host != host));
+            let epoch = world.state.epoch();
+            world.cut_power(host);
+            commits_again(&mut world, 2);
+            wait(&mut world, 6);
+            world.dead_hosts.clear();
+            wait(&mut world, 6);
+            assert_eq!(world.state.epoch(), epoch, "the drained host was missed, or was given work");
+            world.append(&Command::Undrain(host));
+            within(&mut world, 60, World::is_balanced);
+        }
+        assert_eq!(world.leader().writes_lost, lost);
+    }
+}
+
+#[test]
+fn a_drained_host_is_called_back_when_another_fails() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 3, 1);
+        let [drained, failed] = [1, 2].map(|step| HostId((world.leader().host.0 + step) % 3));
+        world.append(&Command::Drain(drained));
+        within(&mut world, 30, |world| has_members(world, |_, place| place.host != drained));
+        world.cut_power(failed);
+        within(&mut world, 15, |world| has_members(world, |_, place| place.host != failed));
+        commits_again(&mut world, 5);
+    }
+}
+
+#[test]
 fn a_paused_mirror_is_replaced_within_five_seconds_and_its_primary_keeps_its_tenure() {
     for seed in SEEDS {
         let (mut world, [_, mirror]) = busy_cluster(seed, 4, 1);

@@ -287,7 +287,7 @@ impl World {
         }
     }
 
-    fn append(&mut self, command: &Command) {
+    pub fn append(&mut self, command: &Command) {
         let (before, term) = (self.state.clone(), self.leader().term);
         let result = self.state.apply(term, command);
         let leader = self.leaders.last_mut().unwrap();
