@@ -14,5 +14,5 @@ A figure is what was measured at the time, on the machine that the entry names. 
 | Right answers | [other people's queries](outside-suites.md) · [the fuzzer](right-answers.md) · [the forms of a column](vector-forms.md) |
 | Clients | [the system catalogs](system-catalogs.md) |
 | Security | [members and TLS](members-and-tls.md) · [roles and grants](roles-and-grants.md) |
-| Operating | [watching a cluster](watching-a-cluster.md) |
+| Operating | [watching a cluster](watching-a-cluster.md) · [rolling upgrades](rolling-upgrades.md) |
 | Speed | [the baseline and the results](speed.md) · [a second workload](text-keys.md) · [a third, and its cliffs](unseen-workloads.md) · [less work for each row](work-per-row.md) |

@@ -32,8 +32,7 @@ impl Spares {
         if lost_lately > (hosts / 8).max(1) || lost.len() > (hosts / 3).max(2) {
             return Spares::default();
         }
-        let fit =
-            sightings.fit_hosts(now).into_iter().filter(|host| !limps.has(*host) && state.draining() != Some(*host));
+        let fit = sightings.fit_hosts(now).into_iter().filter(|host| !limps.has(*host));
         let mut loads: BTreeMap<_, _> = fit.map(|host| (host, 0)).collect();
         for (_, place) in state.copies() {
             loads.entry(place.host).and_modify(|load| *load += 1);
@@ -42,17 +41,20 @@ impl Spares {
     }
 
     /// The least loaded host that has room, no copy of this segment, and a way to its primary.
-    /// A dead host's copies thus go to many.
+    /// A dead host's copies thus go to many. A draining host is the last resort of a segment that cannot commit.
     pub fn take_for(&mut self, state: &ClusterState, segment: SegmentId, cuts: &Cuts) -> Option<HostId> {
-        let Membership { primary, copies, .. } = state.membership(segment);
+        let Membership { primary, mirror, copies, .. } = state.membership(segment);
         let primary = primary.as_ref()?.place.host;
+        let is_draining = |host: HostId| state.draining() == Some(host);
         let has_room = |host: HostId, load: u16| {
             load < state.layout().slots_per_host
                 && copies.iter().all(|place| place.host != host)
                 && !cuts.separate(primary, host)
+                && (mirror.is_none() || !is_draining(host))
         };
         let candidates = self.loads.iter_mut().filter(|(host, load)| has_room(**host, **load));
-        let (host, load) = candidates.min_by_key(|(host, load)| (self.slow.contains(host), **load))?;
+        let (host, load) =
+            candidates.min_by_key(|(host, load)| (is_draining(**host), self.slow.contains(host), **load))?;
         *load += 1;
         Some(*host)
     }

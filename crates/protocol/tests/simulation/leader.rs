@@ -109,6 +109,11 @@ impl Leader {
         self.watch.copy_ahead()
     }
 
+    /// How long its oldest open transaction has been running.
+    pub fn longest_wait(&self, now: Duration) -> Duration {
+        self.transactions.values().map(|transaction| now - transaction.began).max().unwrap_or_default()
+    }
+
     pub fn finds_limping(&self, host: HostId) -> bool {
         self.watch.limps(host)
     }

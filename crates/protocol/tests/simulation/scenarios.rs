@@ -95,8 +95,10 @@ fn each_host_in_turn_is_drained_and_restarted_without_losing_a_write() {
             within(&mut world, 30, |world| has_members(world, |_, place| place.host != host));
             let epoch = world.state.epoch();
             world.cut_power(host);
-            commits_again(&mut world, 2);
-            wait(&mut world, 6);
+            let before = world.state.last_commit(SEGMENT);
+            let stall = world.run_until(seconds(10), |world| world.leader().longest_wait(world.now) > seconds(2));
+            assert_eq!(stall.unwrap(), None, "a commit stalled");
+            assert!(world.state.last_commit(SEGMENT) > before);
             world.dead_hosts.clear();
             wait(&mut world, 6);
             assert_eq!(world.state.epoch(), epoch, "the drained host was missed, or was given work");
