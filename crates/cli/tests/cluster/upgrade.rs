@@ -218,12 +218,24 @@ async fn a_drained_host_can_be_stopped_with_no_failover_and_its_stand_ins_fetch_
     assert_eq!(cluster.status().await.epoch, drained.epoch);
     cluster.up().await;
     cluster.ledgerline(&["undrain", "--host", host, PATIENCE]).await.unwrap();
+    assert_eq!(cluster.status().await.term, before.term);
+
+    // The next leader takes over this drain, with its stand-ins.
+    direct.run("BEGIN").await;
+    eventually("only the open transaction is in the way", async || {
+        let waiting = cluster.ledgerline(&["drain", "--host", leader, "--timeout=0"]).await.unwrap_err();
+        (!waiting.contains("segments")).then_some(())
+    })
+    .await;
+    direct.run("COMMIT").await;
+    cluster.ledgerline(&["drain", "--host", leader, PATIENCE]).await.unwrap();
+    assert_ne!(cluster.status().await.one(Role::Coordinator).host, *leader);
+    cluster.ledgerline(&["undrain", "--host", leader, PATIENCE]).await.unwrap();
 
     // With three hosts, a segment's stand-in is on the one that is not its home.
     for segment in 0..3 {
         let name = format!("h{}/segment-{segment}.log", (segment + 2) % 3);
         assert!(!cluster.logs().iter().any(|(log, text)| *log == name && text.contains("were Missing")), "{name}");
     }
-    assert_eq!(cluster.status().await.term, before.term);
     cluster.assert_nothing_panicked();
 }

@@ -6,7 +6,6 @@
 //! Invariant: backfill is deferred only while the segment's other home copy is an answering primary, and the absent
 //! one has answered lately. Otherwise the absence is treated as any failure is.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use model::{HostId, SegmentId};
@@ -22,32 +21,31 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub(super) struct PlannedAbsence {
     /// The host that was last seen draining, and when.
     last_drained: Option<(HostId, Duration)>,
-    deferred: BTreeSet<SegmentId>,
 }
 
 impl PlannedAbsence {
-    pub fn review(&mut self, now: Duration, state: &ClusterState, sightings: &Sightings) {
+    pub fn review(&mut self, now: Duration, state: &ClusterState) {
         self.last_drained = match state.draining() {
             Some(host) => Some((host, now)),
             None => self.last_drained.filter(|(_, seen)| now < *seen + PATIENCE),
         };
-        self.deferred.clear();
-        let Some((host, _)) = self.last_drained else { return };
-        for segment in state.layout().segment_ids() {
-            let membership = state.membership(segment);
-            let Some(primary) = membership.primary.map(|primary| primary.place) else { continue };
-            let Some(absent) = membership.copies.iter().take(2).find(|home| home.host == host) else { continue };
-            if primary != *absent
-                && membership.rank(primary) < 2
-                && sightings.silence(now, segment, primary) < PRIMARY_SILENCE
-                && sightings.silence(now, segment, *absent) < PATIENCE
-            {
-                self.deferred.insert(segment);
-            }
-        }
     }
 
-    pub fn defers_backfill(&self, segment: SegmentId) -> bool {
-        self.deferred.contains(&segment)
+    /// It reads the drain from the state, since a new leader sends its first directives before its first review.
+    pub fn defers_backfill(
+        &self,
+        now: Duration,
+        state: &ClusterState,
+        sightings: &Sightings,
+        segment: SegmentId,
+    ) -> bool {
+        let Some(host) = state.draining().or(self.last_drained.map(|(host, _)| host)) else { return false };
+        let membership = state.membership(segment);
+        let Some(primary) = membership.primary.map(|primary| primary.place) else { return false };
+        let Some(absent) = membership.copies.iter().take(2).find(|home| home.host == host) else { return false };
+        primary != *absent
+            && membership.rank(primary) < 2
+            && sightings.silence(now, segment, primary) < PRIMARY_SILENCE
+            && sightings.silence(now, segment, *absent) < PATIENCE
     }
 }

@@ -91,7 +91,8 @@ impl Watch {
         open: OpenTransactions,
     ) -> Directive {
         let declined = self.declined.get(&(segment, place)).copied();
-        let defers_backfill = self.absence.defers_backfill(segment) && state.membership(segment).rank(place) == 2;
+        let defers_backfill = state.membership(segment).rank(place) == 2
+            && self.absence.defers_backfill(self.last_decision, state, &self.sightings, segment);
         Directive { defers_backfill, ..state.directive(segment, open, self.last_report(segment, place), declined) }
     }
 
@@ -125,7 +126,7 @@ impl Watch {
         }
         self.cuts.review(now, state, &self.sightings);
         self.limps.review(now, &self.sightings);
-        self.absence.review(now, state, &self.sightings);
+        self.absence.review(now, state);
 
         let (cuts, limps) = (&self.cuts, &self.limps);
         let mut commands = Vec::new();
