@@ -3,8 +3,8 @@
 //! No commit is acknowledged on one copy, so even a planned restart needs a stand-in for each of the host's copies.
 //! But the host will be back with its disk, and to copy all of its data for that short while would be a waste.
 //!
-//! Invariant: backfill is deferred only while the segment's other home copy is an answering primary, and the absent
-//! one has answered lately. Otherwise the absence is treated as any failure is.
+//! Invariant: backfill is deferred only while the segment's primary is at home and answering, and the other home is
+//! either its mirror or a drained copy that has answered lately. Any other absence is treated as a failure.
 
 use std::time::Duration;
 
@@ -43,7 +43,9 @@ impl PlannedAbsence {
         let membership = state.membership(segment);
         let Some(primary) = membership.primary.map(|primary| primary.place) else { return false };
         let Some(absent) = membership.copies.iter().take(2).find(|home| home.host == host) else { return false };
-        primary != *absent
+        // Once the host has taken its primary back, the stand-in is only waiting to be dropped.
+        let is_mirror_at_home = membership.mirror.is_some_and(|mirror| membership.rank(mirror.place) < 2);
+        (primary != *absent || is_mirror_at_home)
             && membership.rank(primary) < 2
             && sightings.silence(now, segment, primary) < PRIMARY_SILENCE
             && sightings.silence(now, segment, *absent) < PATIENCE

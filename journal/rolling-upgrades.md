@@ -1,0 +1,69 @@
+# Rolling upgrades
+
+## The problem
+
+Four places compared a version for equality: the handshake, a segment's log, the Raft file and a column file's footer. The
+wire's had reached 12. So two builds could not meet, and a change to a stored format meant loading the data again. Stopping a host
+was a crash, too: safe, but it failed the writes in flight, and had other hosts copy all of its data.
+
+## One version
+
+A build supports a range of versions, and the Raft log holds a cluster version that says which forms may be written
+(`model::version`). That is CockroachDB's and Kafka's way. These were weighed by argument, and only the chosen ones were built.
+
+| Question | Chosen | Rather than |
+| --- | --- | --- |
+| How many numbers? | One | One for each format. An operator asks only "can I still go back?", and every combination would need a test. |
+| What decides the form of a message? | The cluster version | The version negotiated on each connection. Plans and directives are relayed, and log entries are both sent and stored, so the next hop is the wrong thing to ask. The handshake only checks that the ranges meet. |
+| Who raises it? | An operator, by `raise-version` | The last host to restart. The days after an upgrade are just when one wants to go back. |
+| How does code learn it? | One atomic in the process | A parameter through every writer. The price is that one test process cannot hold clusters of two versions. |
+| How is an old build stopped? | An empty file, `format-version-N`, read before anything else | Each file's own header, which is still checked. By the time that a copy reads its log, its host has rewritten the configuration and written logs. |
+
+**The folders are pinned before the raise is logged.** The first design had each host mark its folder when it heard of the raise.
+But a host could then go back between the check and the entry, and a standby stores entries before it applies them. So the leader
+asks every host, has each pin its folder, and only then appends. After a raise a process also stops offering the older
+versions, which shuts out an old build that starts with an empty folder.
+
+One gap remains. A new or restored folder is pinned when its host first hears from the leader, and its coordinator may have
+copied the log a moment sooner. An old build that is started on it just then is refused by its peers or by the decoder, but it does write logs.
+
+## Draining
+
+**Mirrors.** To commit on one copy while a host restarts would be simplest, and breaks the first promise. To hold commits
+meanwhile stops the close for as long as a reboot takes. So a stand-in is started before the host stops, as after a failure, and is told
+not to fetch history. History then has one running copy for that while, and a second on the stopped host's disk.
+
+**Reads.** After a switchover the old primary stays on as the mirror, and must not be replaced until its reads end. The copy cannot say
+when that is, since a query whose job there is done still fails if that primary is lost. So the leader counts the routes that statements hold.
+
+**Sessions** live in the leader, so they cannot outlast a handover. Ending each as it falls idle, and making newcomers wait, would let one
+long query stop everybody for no gain. Instead the leader pauses new transactions for a limited time, and ends sessions only if
+the pause reached a quiet moment. It hands over first and ends them after, so that a client that reconnects at once finds the successor.
+[deploy.md](../docs/deploy.md#what-a-client-can-notice) lists what a client can still notice.
+
+## How it is tested
+
+The cargo feature `next-format` builds a version 2, with a new record in the segment's log, a new call before each prepare, and
+2 in its headers and footers. Version 1 can read none of them. The feature does not compile without debug assertions, so no release can have it.
+The test builds it into a folder of its own and shares the compiled dependencies. That took about 2.5 minutes on a crowded machine (9 processor minutes).
+
+    cargo test --workspace --test cluster upgrade:: -- --nocapture
+
+FIGURES
+
+## What went wrong
+
+- The simulation found that when a host failed during a drain in a cluster of three, some segments never got a mirror,
+  because the draining host was barred from taking a copy. It is now the last resort.
+- Stand-ins began to copy history when the leader's own host was drained. The new leader sent its first directives
+  before its first decision, and one directive was enough to start on the whole list of files. The tests had not seen it; the logs of a close did.
+  The test that was then added found them starting again when the host took its primary back, just before they were dropped.
+- The simulated restart first demanded a commit on one segment within 2 s. Writes come to it at random, 1.25 a second, so that fails one time in twelve
+  with nothing wrong. It now demands that no transaction on any segment take over 2 s, for as long as the host is down.
+
+## Not done
+
+- Overlapping write transactions of over 2 s, or one that is left open, hold a drain up for as long as they last.
+- Real machines have the steps but no program that takes them, and all this has run only on one machine.
+- No test drops an old version from the range, since there is none to drop. That will need old files to be rewritten first.
+- Folders from before release 0.1 are refused, with a message that wrongly calls the build too old: their formats had higher numbers.
