@@ -45,18 +45,34 @@ the pause reached a quiet moment. It hands over first and ends them after, so th
 
 The cargo feature `next-format` builds a version 2, with a new record in the segment's log, a new call before each prepare, and
 2 in its headers and footers. Version 1 can read none of them. The feature does not compile without debug assertions, so no release can have it.
-The test builds it into a folder of its own and shares the compiled dependencies. That took about 2.5 minutes on a crowded machine (9 processor minutes).
+The test builds it into a folder of its own and shares the compiled dependencies. That took about two minutes on a crowded machine (8 processor minutes), and the test itself one.
 
     cargo test --workspace --test cluster upgrade:: -- --nocapture
 
-FIGURES
+Under three writers, two readers and three clients with slow transactions, three hosts go forward (killed halfway, and resumed), back and
+forward, and the version is raised. Each roll took 12 to 15 s. In four runs no commit failed, the only SQLSTATE was 57P01, and the longest pause
+in commits was 0.6 to 0.8 s. A build that was altered to send its new call before the raise fails the test.
+
+One close was run through an upgrade and a raise: four hosts of two segments, a million rows, 40 clients, development builds, and 32 cores
+that were shared with other work (a load average near 120). So the waits say little, and the counts are the result.
+
+    bench/closebench.py load run check --dsn "$DSN" --rows 1000000 --decks 110 --idle-sessions 10    # and `ledgerline upgrade` 3 s into the run
+
+| | |
+| --- | --- |
+| The upgrade | 16 s of the close's 49 |
+| Queries | 11,000: none wrong and none failed |
+| Retries | 42, as many as there were working clients, and no statement twice. All 10 idle sessions were ended. |
+| The pause before the handover | 0.33 s |
+| A query's wait: median, p99, longest | 0.11, 0.64, 1.2 s during the upgrade; 0.15, 0.82, 1.6 s after it |
+| Files that any copy backfilled | none |
 
 ## What went wrong
 
 - The simulation found that when a host failed during a drain in a cluster of three, some segments never got a mirror,
   because the draining host was barred from taking a copy. It is now the last resort.
 - Stand-ins began to copy history when the leader's own host was drained. The new leader sent its first directives
-  before its first decision, and one directive was enough to start on the whole list of files. The tests had not seen it; the logs of a close did.
+  before its first decision, and one directive was enough to start on the whole list of files. The tests had not seen it; the logs of a first, shorter close did.
   The test that was then added found them starting again when the host took its primary back, just before they were dropped.
 - The simulated restart first demanded a commit on one segment within 2 s. Writes come to it at random, 1.25 a second, so that fails one time in twelve
   with nothing wrong. It now demands that no transaction on any segment take over 2 s, for as long as the host is down.
