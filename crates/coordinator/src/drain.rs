@@ -125,7 +125,7 @@ impl Leader {
     }
 
     pub(crate) fn is_on_draining_host(&self, coordinator: CoordinatorId) -> bool {
-        self.applied().state.draining() == Some(self.log.peers.config.coordinator_host(coordinator))
+        self.applied().state.draining() == Some(self.layout().coordinator_host(coordinator))
     }
 
     /// Whether clients that connect to this coordinator should go to another. The leader has to take them all anyway.

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use model::catalog::Numbering;
 use model::version::SUPPORTED;
 use model::{CoordinatorId, Epoch, Site, SqlError, SqlState, Term, TxnId};
-use protocol::{Command, CopyAhead};
+use protocol::{Command, CopyAhead, Layout, LayoutChange};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -71,8 +71,10 @@ impl Leader {
         let nonce = rand::random_range(0..1 << TxnId::NONCE_BITS);
         // This entry also puts the election in the history.
         let mut commands = vec![Command::BeginTerm { term, nonce }];
-        // A new cluster has no older build to go back to.
-        if log.applied.borrow().state.epoch() == Epoch(0) {
+        // Every earlier entry has been applied, so no other founding can come between.
+        if !log.applied.borrow().state.layout().is_founded() {
+            commands.insert(0, Command::ChangeLayout(LayoutChange::Found(log.peers.config.as_ref().into())));
+            // A new cluster has no older build to go back to.
             commands.push(Command::RaiseVersion(SUPPORTED.newest));
         }
         let begun = log.propose(term, commands).await;
@@ -122,8 +124,13 @@ impl Leader {
         self.deposed.cancelled().await;
     }
 
+    pub fn layout(&self) -> Arc<Layout> {
+        self.log.applied.borrow().state.layout().clone()
+    }
+
+    /// It never falls, so it is at least that of any table in a snapshot that was taken earlier.
     pub fn segments(&self) -> u16 {
-        self.log.peers.config.segments()
+        self.log.applied.borrow().state.layout().segment_count()
     }
 
     /// A number that the cluster has never used and never will again.
@@ -187,7 +194,7 @@ impl Leader {
         let unknown = self.heartbeats.copy_ahead();
         self.confirm().await?;
         Ok(unknown.map(|CopyAhead { segment, host, watermark }| {
-            let host = &self.log.peers.config.host(host).name;
+            let host = self.layout().host(host).name.clone();
             let problem = format!(
                 "the coordinators' log has lost commits: segment {segment} on {host} is ahead of it, at commit {} and transaction {}",
                 watermark.applied, watermark.txn

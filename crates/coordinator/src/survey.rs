@@ -15,14 +15,14 @@ use model::call::{Call, Lane};
 use model::config::{ClusterConfig, Shape};
 use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError};
-use protocol::{ClusterState, Member, Place, Watermark};
+use protocol::{ClusterState, Layout, Member, Place, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::raft::ReplicatedLog;
+use crate::roster_file::ROSTER_FILE;
 use crate::{Coordinator, Leader};
 
 const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
-const ROSTER_FILE: &str = "roster";
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What the log says to one host.
@@ -85,6 +85,7 @@ pub struct Survey {
     pub term: model::Term,
     /// The others that are taking part in Raft.
     pub standbys: Vec<CoordinatorId>,
+    pub layout: Arc<Layout>,
     pub roster: Roster,
     pub version: FormatVersion,
     pub draining: Option<HostId>,
@@ -185,11 +186,14 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     network.handle(move |CheckWatermark { shape, segment, host, watermark }| {
         let coordinator = asked.clone();
         async move {
-            let config = coordinator.config();
-            if shape != config.shape() || segment.0 >= config.segments() || usize::from(host.0) >= config.hosts.len() {
-                return Err(SqlError::corrupted("a watermark is of a copy that the cluster cannot have"));
+            let impossible = || SqlError::corrupted("a watermark is of a copy that the cluster cannot have");
+            if shape != coordinator.config().shape() {
+                return Err(impossible());
             }
             let leader = coordinator.leader_here().await;
+            if segment.0 >= leader.segments() || !leader.layout().has_host(host) {
+                return Err(impossible());
+            }
             leader.heartbeats.check_watermark(&leader.applied().state, segment, host, watermark);
             Ok(leader.confirm_and_check_log().await?.is_none())
         }
@@ -231,17 +235,13 @@ impl Leader {
             leader: peers.me,
             term: self.term(),
             standbys,
+            layout: self.layout(),
             roster,
             version: state.version(),
             draining: state.draining(),
             error,
         })
     }
-}
-
-/// Whether the coordinator in `dir` has ever been part of a running cluster.
-pub(crate) fn has_roster(dir: &Path) -> std::io::Result<bool> {
-    dir.join(ROSTER_FILE).try_exists()
 }
 
 /// Leaves `status` something to show when the whole cluster is down.

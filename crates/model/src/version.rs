@@ -27,6 +27,12 @@ impl FormatVersion {
     pub const NEXT: FormatVersion = FormatVersion(NEWEST.0 + 1);
 }
 
+impl Default for FormatVersion {
+    fn default() -> Self {
+        FormatVersion::FIRST
+    }
+}
+
 const OLDEST: FormatVersion = FormatVersion::FIRST;
 const NEWEST: FormatVersion = FormatVersion::FIRST;
 

@@ -12,26 +12,32 @@
 //! | [`Outage`] | the leader | whether a standby could serve more segments |
 //! | [`Replica`] | every copy of a segment | what to apply, refuse and acknowledge |
 //!
+//! `watch` is the top layer: it reads the state and the messages, and no other module imports it.
+//!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod layout;
 mod lineage;
 mod membership;
 mod messages;
 mod outage;
 mod outcomes;
-mod placement;
+mod probes;
 mod replica;
 mod state;
+mod timing;
 mod watch;
 mod write_gate;
 
+pub use layout::{Host, Layout};
 pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place};
 pub use messages::{Compact, Declined, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
 pub use outage::Outage;
 pub use outcomes::TxnStatus;
-pub use placement::Layout;
+pub use probes::{ProbePlan, ProbeTarget};
 pub use replica::{Ledger, Preparation, Readiness, Replica};
-pub use state::{ClusterState, Command, CommitRecord, Rejection};
-pub use watch::{HEARTBEAT, PROBE_SILENCE, Penalty, Watch};
+pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
+pub use timing::HEARTBEAT;
+pub use watch::{PROBE_SILENCE, Penalty, Watch};
 pub use write_gate::WriteGate;

@@ -71,6 +71,7 @@ fn order_from_the_future(term: u64, epoch: u64) -> Directive {
         live_storages: None,
         version: model::version::FormatVersion::FIRST,
         defers_backfill: false,
+        probes: None,
     }
 }
 

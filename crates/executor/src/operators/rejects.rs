@@ -34,7 +34,7 @@ impl Rejects {
         let Some(policy) = &copy.rejects else { return Ok(None) };
         let open = |log: &RejectLog| {
             let columns = log.columns.iter().zip(RejectLog::COLUMNS).map(|(number, (_, ty))| (*number, ty)).collect();
-            Target::new(local, log.storage).map(|target| Appender::new(target, columns, &local.meter(node).memory))
+            Target::new(local).map(|target| Appender::new(target, log.storage, columns, &local.meter(node).memory))
         };
         Ok(Some(Self {
             limit: policy.limit,

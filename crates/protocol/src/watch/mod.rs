@@ -28,12 +28,12 @@ pub use self::penalty::Penalty;
 use self::roles::{PRIMARY_SILENCE, Roles, Trouble};
 use self::sightings::Sightings;
 use self::spares::Spares;
+use crate::timing::HEARTBEAT;
 use crate::{
-    ClusterState, Command, CopyAhead, Declined, Directive, Member, OpenTransactions, Outage, Place, Report, Watermark,
-    WriteGate,
+    ClusterState, Command, CopyAhead, Declined, Directive, Member, OpenTransactions, Outage, Place, ProbePlan, Report,
+    Watermark, WriteGate,
 };
 
-pub const HEARTBEAT: Duration = Duration::from_millis(500);
 /// With a heartbeat to report it, this is no more than a mirror may stall. So a cut is known as such before the mirror
 /// beyond it is given up, which may be the only copy that can take over.
 pub const PROBE_SILENCE: Duration = Duration::from_secs(2);
@@ -91,9 +91,13 @@ impl Watch {
         open: OpenTransactions,
     ) -> Directive {
         let declined = self.declined.get(&(segment, place)).copied();
+        let last = self.last_report(segment, place);
+        let layout_version = state.layout_version();
+        let needs_plan = last.is_some_and(|report| report.layout_version != layout_version);
+        let probes = needs_plan.then(|| ProbePlan { layout_version, targets: state.layout().probed_by(place) });
         let defers_backfill = state.membership(segment).rank(place) == 2
             && self.absence.defers_backfill(self.last_decision, state, &self.sightings, segment);
-        Directive { defers_backfill, ..state.directive(segment, open, self.last_report(segment, place), declined) }
+        Directive { probes, defers_backfill, ..state.directive(segment, open, last, declined) }
     }
 
     /// Called before each decision during a drain, with what was noted after that decision's state was read.

@@ -10,6 +10,7 @@
 mod checker;
 mod copy;
 mod faults;
+mod layout;
 mod leader;
 mod network;
 mod rewind;
@@ -29,7 +30,7 @@ use crate::world::{Bug, World};
 /// A minute of faults, and then calm until the cluster has put itself right.
 fn simulate(seed: u64, bug: Option<Bug>) -> Result<World, Violation> {
     let (hosts, segments_per_host) = [(4, 1), (3, 1), (4, 2), (5, 1), (2, 1)][seed as usize % 5];
-    let mut world = World::new(seed, Layout { hosts, segments_per_host, slots_per_host: 4 * segments_per_host }, bug);
+    let mut world = World::new(seed, Layout::regular(hosts, segments_per_host, 4 * segments_per_host), bug);
     // A reckless run may destroy a segment's last copy. The cluster must then refuse, but never be wrong.
     let mut chaos = Chaos::new(seed % 4 == 3);
     while world.now < Duration::from_secs(60) {
@@ -68,7 +69,7 @@ fn the_promises_hold_under_random_faults() {
 fn the_promises_hold_when_hosts_are_drained_amid_random_faults() {
     for seed in 0..60 {
         let hosts = 3 + seed as u16 % 2;
-        let mut world = World::new(seed, Layout { hosts, segments_per_host: 1, slots_per_host: 4 }, None);
+        let mut world = World::new(seed, Layout::regular(hosts, 1, 4), None);
         let mut chaos = Chaos::new(false);
         for host in (0..hosts).map(HostId) {
             for command in [Command::Drain(host), Command::Undrain(host)] {

@@ -4,18 +4,18 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::catalog::{
-    CheckConstraint, Definition, Distribution, Privileges, QualifiedName, Relation, Table, TableColumn,
+    CheckConstraint, Definition, Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn,
 };
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use crate::binder::Binder;
+use crate::column_names::{check_distinct_columns, column_position};
 use crate::query::Rows;
 use crate::relation::SEGMENT_ID;
 use crate::scope::Field;
 use crate::syntax::{
     CheckDefinition, ColumnDefinition, CreateTable, DistributedBy, Name, TableContent, TableElement, syntax_error,
 };
-use crate::write::{check_distinct_columns, column_position};
 use crate::{Statement, WriteVerb};
 
 const MAX_COLUMNS: u16 = 1600;
@@ -123,10 +123,11 @@ impl Binder<'_> {
         let mut table = Table {
             id: self.fresh_object(),
             name,
-            storage: StorageId(self.environment.fresh_id()),
+            partitioning: Partitioning::single(StorageId(self.environment.fresh_id())),
             columns: Vec::new(),
             next_column: ColumnNumber(1),
             distribution: Distribution::Random,
+            segments: self.environment.new_table_segments(),
             checks: Vec::new(),
             is_unlogged: false,
         };
@@ -179,7 +180,7 @@ impl Binder<'_> {
             ty.element().unwrap_or(ty),
             Type::Reg(_) | Type::Void | Type::Numbered(_) | Type::AclItem | Type::NodeTree | Type::AnyArray
         );
-        crate::scope::refuse(is_transient, &format!("a column of type {ty}"))?;
+        crate::refusal::refuse(is_transient, &format!("a column of type {ty}"))?;
         check_column_name(name)?;
         if table.next_column.0 > MAX_COLUMNS {
             return Err(SqlError::new(
@@ -258,7 +259,10 @@ impl Binder<'_> {
         for name in names {
             let old = self.table(name)?;
             self.require_on_rows(old.id, Privileges::TRUNCATE);
-            let new = Table { storage: StorageId(self.environment.fresh_id()), ..Table::clone(&old) };
+            let mut new = Table::clone(&old);
+            for partition in &mut new.partitioning.partitions {
+                partition.storage = StorageId(self.environment.fresh_id());
+            }
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }
         Ok(self.defined("TRUNCATE TABLE"))

@@ -3,12 +3,12 @@
 //! While FROM is bound, the level's sources are the items to the left, which LATERAL and function arguments can see.
 
 use expr::{CompareOp, Expr};
-use model::{Result, SqlError, SqlState};
+use model::Result;
 use plan::logical::{JoinKind, Logical};
 
-use super::sets::{Set, column_names, returns_set};
 use crate::binder::Binder;
 use crate::scope::{Clause, Field, Source, check_distinct_names, unqualified_fields};
+use crate::set_functions::{Set, column_names, returns_set};
 use crate::syntax::ast;
 
 pub(super) struct FromItem {
@@ -19,16 +19,11 @@ pub(super) struct FromItem {
 impl Binder<'_> {
     /// Cross-joins the items, after the target of an UPDATE or DELETE, and leaves them visible in the level.
     pub fn cross_join_items(&mut self, target: Option<Logical>, items: &[ast::FromItem]) -> Result<Logical> {
-        let target_columns = target.as_ref().map(Logical::outputs);
+        let targets = usize::from(target.is_some());
+        self.level().sources[..targets].iter_mut().for_each(|source| source.is_off_limits = true);
         let mut plan = target;
         for item in items {
             let item = self.table_reference(item)?;
-            if let Some(columns) = &target_columns
-                && item.plan.free_columns().iter().any(|column| columns.contains(column))
-            {
-                let message = "invalid reference to FROM-clause entry for the table that is being changed";
-                return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
-            }
             check_distinct_names(&self.level().sources, &item.sources)?;
             self.level().sources.extend(item.sources);
             plan = Some(match plan {
@@ -39,15 +34,17 @@ impl Binder<'_> {
                 None => item.plan,
             });
         }
+        self.level().sources[..targets].iter_mut().for_each(|source| source.is_off_limits = false);
         Ok(plan.unwrap_or_else(Logical::unit))
     }
 
     fn joined_tables(&mut self, join: &ast::Join) -> Result<FromItem> {
-        let mut left = self.table_reference(&join.left)?;
+        let left = self.table_reference(&join.left)?;
         let visible = self.level().sources.len();
-        self.level().sources.extend(left.sources);
+        let is_off_limits = matches!(join.preserved, ast::Preserved::Right | ast::Preserved::Both);
+        self.level().sources.extend(left.sources.iter().map(|source| Source { is_off_limits, ..source.clone() }));
         let right = self.table_reference(&join.right)?;
-        left.sources = self.level().sources.split_off(visible);
+        self.level().sources.truncate(visible);
         self.join(left, right, join.preserved, &join.constraint)
     }
 

@@ -1,0 +1,216 @@
+//! Applies one function to a batch: by its kernel if that is willing, and otherwise row by row.
+
+use std::any::Any;
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::AsArray;
+use memory::CacheRoom;
+use model::{Interval, Layout, Numeric, Result, Rule, Type};
+use parking_lot::Mutex;
+
+use super::Overload;
+use crate::Expr;
+use crate::array::TEXT_GROWTH;
+use crate::context::Clock;
+use crate::time::zone::Zone;
+use crate::vector::Datum;
+use crate::vector::cell::{Builder, Cell, View};
+
+pub struct Call {
+    pub overload: &'static Overload,
+    pub argument_types: Vec<Type>,
+    pub ty: Type,
+    pub clock: Clock,
+    is_literal: Vec<bool>,
+    compiled: OnceLock<Cache>,
+}
+
+/// How long a call keeps what it has compiled from its literal arguments.
+enum Cache {
+    ForTheQuery {
+        compiled: Arc<dyn Any + Send + Sync>,
+        _room: CacheRoom,
+    },
+    /// There was no room. It is dropped when any worker finishes a batch, and compiled again when it is next needed.
+    ForABatch(Mutex<Option<Arc<dyn Any + Send + Sync>>>),
+}
+
+/// A pattern, a format or the like, made from some of a function's arguments.
+pub enum Compiled<'a, T> {
+    Shared(&'a T),
+    ForThisRow(T),
+    Remembered(Arc<T>),
+}
+
+impl<T> Deref for Compiled<'_, T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        match self {
+            Compiled::Shared(compiled) => compiled,
+            Compiled::ForThisRow(compiled) => compiled,
+            Compiled::Remembered(compiled) => compiled,
+        }
+    }
+}
+
+impl Call {
+    pub fn new(overload: &'static Overload, args: &[Expr], ty: Type, clock: &Clock) -> Self {
+        let is_literal = args.iter().map(|arg| matches!(arg, Expr::Literal(..))).collect();
+        let argument_types = args.iter().map(Expr::ty).collect();
+        Self { overload, argument_types, ty, clock: clock.clone(), is_literal, compiled: OnceLock::new() }
+    }
+
+    pub fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
+        self.clock.wanted.check()?;
+        let result = self.apply_to_batch(args, rows);
+        if let Some(Cache::ForABatch(compiled)) = self.compiled.get() {
+            compiled.lock().take();
+        }
+        result
+    }
+
+    fn apply_to_batch(&self, args: &[Datum], rows: usize) -> Result<Datum> {
+        let overload = self.overload;
+        if overload.is_strict && args.iter().any(Datum::is_null_scalar) {
+            return Ok(Datum::null(self.ty));
+        }
+        let scalar = !overload.is_volatile && args.iter().all(|arg| arg.is_scalar());
+        if !scalar
+            && self.clock.rules.is_enabled(Rule::VectorizedKernels)
+            && let Some(array) = overload.kernel.and_then(|kernel| kernel(self, args))
+        {
+            self.clock.rules.record(Rule::VectorizedKernels);
+            return Ok(Datum::rows(array));
+        }
+
+        if self.ty.layout() == Layout::Text {
+            let arrays = args.iter().zip(&self.argument_types).filter(|(_, ty)| ty.element().is_some());
+            let longest = |(arg, _): (&Datum, _)| arg.array().as_binary::<i32>().offsets().lengths().max();
+            memory::make_room(TEXT_GROWTH * arrays.filter_map(longest).sum::<usize>())?;
+        }
+        let (views, rows) = (self.views(args), if scalar { 1 } else { rows });
+        let checks_nulls = overload.is_strict && args.iter().any(|arg| arg.array().null_count() > 0);
+        let mut results = Builder::new(self.ty, rows);
+        for row in 0..rows {
+            if checks_nulls && views.iter().any(|view| view.is_null(row)) {
+                results.push_null()?;
+            } else {
+                results.push(&(overload.definition)(Row { call: self, args: &views, row })?)?;
+            }
+        }
+        Ok(Datum::new(results.finish(), scalar))
+    }
+
+    pub fn views(&self, args: &[Datum]) -> Vec<View> {
+        args.iter().zip(&self.argument_types).map(|(arg, &ty)| View::new(arg.array(), ty, arg.is_scalar())).collect()
+    }
+
+    /// An argument that was left out counts as one.
+    pub fn are_literals(&self, positions: &[usize]) -> bool {
+        positions.iter().all(|&position| self.is_literal.get(position) != Some(&false))
+    }
+
+    /// Compiles once for the whole query if the arguments at these positions are literals, and there is room to keep it.
+    pub fn compiled<T: Any + Send + Sync>(
+        &self,
+        positions: &[usize],
+        compile: impl FnOnce() -> Result<T>,
+    ) -> Result<Compiled<'_, T>> {
+        self.compiled_with_scratch(positions, 0, compile)
+    }
+
+    /// The same, for something that grows by up to `scratch_bytes` as it is used.
+    pub fn compiled_with_scratch<T: Any + Send + Sync>(
+        &self,
+        positions: &[usize],
+        scratch_bytes: usize,
+        compile: impl FnOnce() -> Result<T>,
+    ) -> Result<Compiled<'_, T>> {
+        const ONE_KIND: &str = "a function compiles one kind of thing";
+        match self.compiled.get() {
+            Some(Cache::ForTheQuery { compiled, .. }) => Ok(Compiled::Shared(compiled.downcast_ref().expect(ONE_KIND))),
+            Some(Cache::ForABatch(slot)) => {
+                let known = slot.lock().clone();
+                let compiled = match known {
+                    Some(compiled) => compiled.downcast().expect(ONE_KIND),
+                    None => {
+                        let compiled = Arc::new(compile()?);
+                        *slot.lock() = Some(compiled.clone());
+                        compiled
+                    }
+                };
+                Ok(Compiled::Remembered(compiled))
+            }
+            None if !self.are_literals(positions) => compile().map(Compiled::ForThisRow),
+            None => {
+                let (compiled, bytes) = memory::measured(compile);
+                let compiled = Arc::new(compiled?);
+                self.compiled.get_or_init(|| match memory::room_to_cache(bytes + scratch_bytes) {
+                    Some(room) => Cache::ForTheQuery { compiled: compiled.clone(), _room: room },
+                    None => Cache::ForABatch(Mutex::new(Some(compiled.clone()))),
+                });
+                Ok(Compiled::Remembered(compiled))
+            }
+        }
+    }
+}
+
+/// A function's arguments for one row, by position.
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    pub call: &'a Call,
+    args: &'a [View],
+    row: usize,
+}
+
+impl<'a> Row<'a> {
+    pub fn count(self) -> usize {
+        self.args.len()
+    }
+
+    pub fn ty(self, position: usize) -> Type {
+        self.args[position].ty
+    }
+
+    pub fn zone(self) -> &'a Zone {
+        &self.call.clock.zone
+    }
+
+    pub fn cell(self, position: usize) -> Cell<'a> {
+        self.args[position].cell(self.row)
+    }
+
+    pub fn int(self, position: usize) -> i64 {
+        self.args[position].int(self.row)
+    }
+
+    pub fn int_or(self, position: usize, default: i64) -> i64 {
+        self.args.get(position).map_or(default, |arg| arg.int(self.row))
+    }
+
+    pub fn float(self, position: usize) -> f64 {
+        self.args[position].float(self.row)
+    }
+
+    pub fn numeric(self, position: usize) -> Numeric {
+        self.args[position].numeric(self.row)
+    }
+
+    pub fn interval(self, position: usize) -> Interval {
+        self.args[position].interval(self.row)
+    }
+
+    pub fn text(self, position: usize) -> &'a str {
+        self.args[position].text(self.row)
+    }
+
+    pub fn text_or(self, position: usize, default: &'a str) -> &'a str {
+        self.args.get(position).map_or(default, |arg| arg.text(self.row))
+    }
+
+    pub fn bytes(self, position: usize) -> &'a [u8] {
+        self.args[position].bytes(self.row)
+    }
+}

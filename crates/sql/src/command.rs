@@ -1,0 +1,319 @@
+//! Statements as they were written, before their names are looked up.
+
+use std::fmt;
+use std::sync::Arc;
+
+use model::catalog::{ObjectClass, Privileges};
+use model::{LockMode, SqlError, Type};
+
+use crate::{Statement, ast};
+
+/// The dotted parts of a name.
+pub(crate) type Name = Vec<String>;
+
+pub(crate) enum Command {
+    Query(Box<ast::Query>),
+    Write(Box<ast::Write>),
+    /// Its grammar is good, but it is wrong or not implemented. Binding it gives this error.
+    Refused(SqlError),
+    /// Needs no binding.
+    Session(Box<Statement>),
+    Explain {
+        command: Box<Command>,
+        analyze: bool,
+        costs: bool,
+        rules: bool,
+    },
+    Declare {
+        cursor: String,
+        query: Box<ast::Query>,
+        hold: bool,
+    },
+    Execute {
+        name: String,
+        arguments: Vec<ast::Expr>,
+    },
+    Copy(Copy),
+    /// To a file, or to or from a program. It is refused, but how depends on who asks.
+    CopyOnServer,
+    /// No names means every table.
+    /// Each table, with the columns that were listed for it.
+    Analyze(Vec<(Name, Vec<String>)>),
+    Vacuum(Vec<(Name, Vec<String>)>),
+    /// Any one of the privileges allows it.
+    Lock(Vec<Name>, Option<LockMode>, Privileges),
+    CreateSchema {
+        /// Without one, it is named after its owner.
+        name: Option<String>,
+        owner: RoleName,
+        if_not_exists: bool,
+    },
+    GiveSchema {
+        name: String,
+        owner: RoleName,
+    },
+    CreateTable(CreateTable),
+    CreateView(CreateView),
+    CreateIndex {
+        table: Name,
+        columns: Vec<String>,
+    },
+    Alter {
+        kind: ObjectKind,
+        name: Name,
+        if_exists: bool,
+        actions: Vec<Alteration>,
+    },
+    Drop {
+        kind: ObjectKind,
+        names: Vec<Name>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    Truncate(Vec<Name>),
+    Role(RoleCommand),
+    Grant(GrantCommand),
+    /// An empty text removes the comment.
+    Comment(Commented, String),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ObjectKind {
+    Table,
+    View,
+    Schema,
+}
+
+impl ObjectKind {
+    pub fn noun(self) -> &'static str {
+        match self {
+            ObjectKind::Table => "table",
+            ObjectKind::View => "view",
+            ObjectKind::Schema => "schema",
+        }
+    }
+}
+
+pub(crate) enum Commented {
+    Object(ObjectKind, Name),
+    /// The relation's name, and then the column's.
+    Column(Name),
+    Constraint {
+        name: String,
+        table: Name,
+    },
+    Role(String),
+    Database,
+}
+
+pub(crate) struct Copy {
+    pub rows: CopyRows,
+    /// The file, directory or glob to load. Without one, the rows come from the client or go to it.
+    pub path: Option<String>,
+    pub options: Vec<(String, OptionValue)>,
+    pub rejects: Option<RejectClause>,
+}
+
+/// `[LOG ERRORS [INTO table]] SEGMENT REJECT LIMIT n [ROWS | PERCENT]`.
+pub(crate) struct RejectClause {
+    pub logs: bool,
+    pub into: Option<Name>,
+    pub limit: plan::RejectLimit,
+}
+
+pub(crate) enum CopyRows {
+    IntoTable(Name, Vec<String>),
+    OutOfTable(Name, Vec<String>),
+    OutOfQuery(Box<ast::Query>),
+}
+
+pub(crate) enum OptionValue {
+    None,
+    One(String),
+    Names(Vec<String>),
+    Star,
+}
+
+pub(crate) struct CreateTable {
+    pub name: Name,
+    pub temporary: bool,
+    pub unlogged: bool,
+    pub if_not_exists: bool,
+    pub drops_at_commit: bool,
+    pub content: TableContent,
+    pub distribution: Option<DistributedBy>,
+}
+
+pub(crate) enum TableContent {
+    Elements(Vec<TableElement>),
+    Query { column_names: Vec<String>, query: Box<ast::Query>, with_data: bool },
+}
+
+pub(crate) enum TableElement {
+    Column(ColumnDefinition),
+    Check(CheckDefinition),
+    Like { table: Name, defaults: bool, constraints: bool },
+}
+
+pub(crate) struct ColumnDefinition {
+    pub name: String,
+    pub ty: Type,
+    pub second_digits: Option<u8>,
+    pub not_null: bool,
+    pub default: Option<ast::Expr>,
+    pub checks: Vec<CheckDefinition>,
+}
+
+pub(crate) struct CheckDefinition {
+    pub name: Option<String>,
+    pub condition: ast::Expr,
+}
+
+pub(crate) enum DistributedBy {
+    Columns(Vec<String>),
+    Replicated,
+    Randomly,
+}
+
+pub(crate) struct CreateView {
+    pub name: Name,
+    pub temporary: bool,
+    pub replace: bool,
+    pub column_names: Vec<String>,
+    pub query: Box<ast::Query>,
+}
+
+pub(crate) enum Alteration {
+    Rename(String),
+    SetSchema(String),
+    Owner(RoleName),
+    AddColumn { column: ColumnDefinition, if_not_exists: bool },
+    DropColumn { name: String, if_exists: bool, cascade: bool },
+    RenameColumn { old: String, new: String },
+    SetDefault { column: String, default: Option<ast::Expr> },
+    DropNotNull(String),
+    DropConstraint { name: String, if_exists: bool },
+}
+
+/// A role as a statement names it.
+pub(crate) enum RoleName {
+    Named(String),
+    CurrentUser,
+    SessionUser,
+    Public,
+}
+
+pub(crate) enum RoleCommand {
+    Create {
+        name: String,
+        is_user: bool,
+        options: Vec<RoleOption>,
+    },
+    Alter {
+        role: RoleName,
+        options: Vec<RoleOption>,
+    },
+    Rename {
+        old: String,
+        new: String,
+    },
+    /// No value means the default, and no name means every setting.
+    Set {
+        role: RoleName,
+        name: Option<String>,
+        value: Option<String>,
+    },
+    Drop {
+        names: Vec<String>,
+        if_exists: bool,
+    },
+}
+
+pub(crate) enum RoleOption {
+    Superuser(bool),
+    Inherit(bool),
+    CreateRole(bool),
+    CreateDatabase(bool),
+    Login(bool),
+    ConnectionLimit(i32),
+    /// In the clear, or as a verifier.
+    Password(Option<String>),
+    ValidUntil(String),
+    InRoles(Vec<RoleName>),
+    Members(Vec<RoleName>),
+    Admins(Vec<RoleName>),
+}
+
+pub(crate) enum GrantCommand {
+    OnObjects(Granted, Grant),
+    /// ALTER DEFAULT PRIVILEGES. No creator means the current user, and no schema means all.
+    ByDefault {
+        creators: Vec<RoleName>,
+        schemas: Vec<String>,
+        class: ObjectClass,
+        grant: Grant,
+    },
+    /// Revoking with `admin_option` takes only that away.
+    Membership {
+        verb: GrantVerb,
+        groups: Vec<String>,
+        members: Vec<RoleName>,
+        admin_option: bool,
+    },
+    ReassignOwned {
+        from: Vec<RoleName>,
+        to: RoleName,
+    },
+    DropOwned {
+        roles: Vec<RoleName>,
+        cascade: bool,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum GrantVerb {
+    Grant,
+    Revoke,
+}
+
+pub(crate) struct Grant {
+    pub verb: GrantVerb,
+    pub privileges: Privileges,
+    pub grantees: Vec<RoleName>,
+}
+
+pub(crate) enum Granted {
+    Relations(Vec<Name>),
+    AllRelationsIn(Vec<String>),
+    Schemas(Vec<String>),
+    Database(String),
+}
+
+/// One statement whose syntax is good. Cheap to clone.
+#[derive(Clone)]
+pub struct Parsed(Arc<Command>);
+
+impl Parsed {
+    pub(crate) fn new(command: Command) -> Self {
+        Self(Arc::new(command))
+    }
+
+    pub(crate) fn command(&self) -> &Command {
+        &self.0
+    }
+
+    /// The statement, if it is one that names no table (BEGIN, SET, FETCH, ...) and so needs no snapshot to bind.
+    pub fn as_session_statement(&self) -> Option<Statement> {
+        if let Command::Session(statement) = self.command() { Some(Statement::clone(statement)) } else { None }
+    }
+
+    pub fn is_lock_table(&self) -> bool {
+        matches!(self.command(), Command::Lock(..))
+    }
+}
+
+impl fmt::Debug for Parsed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Parsed")
+    }
+}
