@@ -13,8 +13,9 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::{ClusterConfig, Shape};
+use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError};
-use protocol::{ClusterState, Member, Place, Watermark};
+use protocol::{ClusterState, Layout, Member, Place, Watermark};
 use serde::{Deserialize, Serialize};
 
 use crate::raft::ReplicatedLog;
@@ -24,17 +25,26 @@ use crate::{Coordinator, Leader};
 const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Waits until the copies that a host should run are other than `known`.
+/// What the log says to one host.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The copies that it should run.
+    pub copies: Vec<(SegmentId, Slot)>,
+    /// The cluster version.
+    pub version: FormatVersion,
+}
+
+/// Waits until a host's assignment is other than `known`.
 #[derive(Serialize, Deserialize)]
 pub struct AwaitAssignment {
     pub host: HostId,
     pub shape: Shape,
-    pub known: Option<Vec<(SegmentId, Slot)>>,
+    pub known: Option<Assignment>,
 }
 
 impl Call for AwaitAssignment {
     /// `None` if the host's configuration is of another shape than the cluster's.
-    type Reply = Option<Vec<(SegmentId, Slot)>>;
+    type Reply = Option<Assignment>;
     const NAME: &'static str = "await_assignment";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
@@ -75,7 +85,10 @@ pub struct Survey {
     pub term: model::Term,
     /// The others that are taking part in Raft.
     pub standbys: Vec<CoordinatorId>,
+    pub layout: Arc<Layout>,
     pub roster: Roster,
+    pub version: FormatVersion,
+    pub draining: Option<HostId>,
     /// Why the leader refuses every statement, if it does.
     pub error: Option<SqlError>,
 }
@@ -161,20 +174,26 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
             if shape != coordinator.config().shape() {
                 return Ok(None);
             }
-            leader.while_in_office(leader.membership_where(|state| Some(state.copies_on(host)) != known)).await?;
+            // A raise alone does not end this wait, but a host asks afresh every few seconds.
+            let assignment =
+                |state: &ClusterState| Assignment { copies: state.copies_on(host), version: state.version() };
+            leader.while_in_office(leader.membership_where(|state| Some(assignment(state)) != known)).await?;
             leader.confirm().await?;
-            Ok(Some(leader.applied().state.copies_on(host)))
+            Ok(Some(assignment(&leader.applied().state)))
         }
     });
     let asked = coordinator.clone();
     network.handle(move |CheckWatermark { shape, segment, host, watermark }| {
         let coordinator = asked.clone();
         async move {
-            let config = coordinator.config();
-            if shape != config.shape() || segment.0 >= config.segments() || usize::from(host.0) >= config.hosts.len() {
-                return Err(SqlError::corrupted("a watermark is of a copy that the cluster cannot have"));
+            let impossible = || SqlError::corrupted("a watermark is of a copy that the cluster cannot have");
+            if shape != coordinator.config().shape() {
+                return Err(impossible());
             }
             let leader = coordinator.leader_here().await;
+            if segment.0 >= leader.segments() || !leader.layout().has_host(host) {
+                return Err(impossible());
+            }
             leader.heartbeats.check_watermark(&leader.applied().state, segment, host, watermark);
             Ok(leader.confirm_and_check_log().await?.is_none())
         }
@@ -211,7 +230,17 @@ impl Leader {
             copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
         }
         let standbys = standbys.into_iter().flatten().collect();
-        Ok(Survey { leader: peers.me, term: self.term(), standbys, roster, error })
+        let state = &self.applied().state;
+        Ok(Survey {
+            leader: peers.me,
+            term: self.term(),
+            standbys,
+            layout: self.layout(),
+            roster,
+            version: state.version(),
+            draining: state.draining(),
+            error,
+        })
     }
 }
 

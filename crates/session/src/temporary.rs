@@ -1,9 +1,7 @@
 //! Temporary tables are ordinary tables in a schema named for their session, which is dropped when that ends.
 
-use std::sync::Arc;
-
-use coordinator::{Changes, Leader};
 use futures::FutureExt;
+use leader::{Changes, LeaderHandle};
 use model::catalog::{Catalog, CatalogChange, TEMP_SCHEMA_PREFIX};
 use model::{LockMode, ObjectId, Result};
 
@@ -11,7 +9,7 @@ use model::{LockMode, ObjectId, Result};
 ///
 /// Another session's DROP ... CASCADE may reach a temporary view, so this locks what it drops, as any DROP does.
 /// It never waits for one lock while it holds another, so that it cannot make that session the victim of a deadlock.
-pub(crate) async fn drop_schemas(leader: &Arc<Leader>, chosen: impl Fn(&str) -> bool) -> Result<()> {
+pub(crate) async fn drop_schemas(leader: &LeaderHandle, chosen: impl Fn(&str) -> bool) -> Result<()> {
     let mut contended = None;
     loop {
         let changes = drops(leader.snapshot().await?.catalog(), &chosen);

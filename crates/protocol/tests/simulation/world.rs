@@ -193,6 +193,10 @@ impl World {
         self.leaders.last().unwrap()
     }
 
+    pub fn leader_mut(&mut self) -> &mut Leader {
+        self.leaders.last_mut().unwrap()
+    }
+
     pub fn cut_power(&mut self, host: HostId) {
         self.dead_hosts.insert(host);
         self.folders
@@ -221,7 +225,7 @@ impl World {
 
     /// The old leaders are not told.
     pub fn elect(&mut self) {
-        self.elect_among((0..self.state.layout().hosts).map(HostId).collect());
+        self.elect_among((0..self.state.layout().host_count()).map(HostId).collect());
     }
 
     fn elect_among(&mut self, candidates: Vec<HostId>) {
@@ -237,7 +241,7 @@ impl World {
         if self.has_majority(self.leader().host) {
             self.leader_heard_at = self.now;
             if self.leader().finds_limping(self.leader().host) {
-                let hosts = (0..self.state.layout().hosts).map(HostId);
+                let hosts = (0..self.state.layout().host_count()).map(HostId);
                 self.elect_among(hosts.filter(|host| !self.leader().finds_limping(*host)).collect());
             }
         } else if self.now > self.leader_heard_at + ELECTION_TIMEOUT {
@@ -250,7 +254,7 @@ impl World {
 
     fn has_majority(&self, host: HostId) -> bool {
         let cuts = self.network.cuts.iter().filter(|(from, _)| *from == host).count();
-        let is_cut_off = cuts + 1 == usize::from(self.state.layout().hosts);
+        let is_cut_off = cuts + 1 == usize::from(self.state.layout().host_count());
         !self.dead_hosts.contains(&host) && !self.paused_hosts.contains(&host) && !is_cut_off
     }
 
@@ -263,8 +267,7 @@ impl World {
             let folder = self.folders.entry((segment, place)).or_default();
             if folder.process.is_none() && self.random.random_bool(0.2) {
                 let me = Member { place, incarnation: Incarnation(self.random.random()) };
-                let probed = self.state.layout().probed_by(place).map(|other| (other.host, self.now)).collect();
-                folder.process = Some(Process::start(segment, me, &folder.disk, probed));
+                folder.process = Some(Process::start(segment, me, &folder.disk));
             }
         }
     }
@@ -292,7 +295,7 @@ impl World {
         }
     }
 
-    fn append(&mut self, command: &Command) {
+    pub fn append(&mut self, command: &Command) {
         let (before, term) = (self.state.clone(), self.leader().term);
         let result = self.state.apply(term, command);
         let leader = self.leaders.last_mut().unwrap();

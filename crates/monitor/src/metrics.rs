@@ -1,0 +1,187 @@
+//! Asks the cluster's processes for their live metrics, when somebody looks at a view of them.
+//!
+//! Nothing is pushed and nothing is sampled, so queries pay nothing to be monitored and an idle cluster stays quiet.
+//!
+//! Invariant: a process that is dead or paused delays an answer by at most [`PATIENCE`], and its metrics are left out.
+//! Sizes of tables are the exception, since a part of one would be a wrong answer: they wait for a failover, or fail.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dispatch::{Dispatcher, QueryState, QueryStatus, ReadView};
+use executor::{JobProgress, ListJobs};
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
+use interconnect::Network;
+use leader::{CopyStatus, LeaderHandle};
+use model::call::{Address, Call};
+use model::config::ClusterConfig;
+use model::{ByteSize, CoordinatorId, HostId, ObjectId, Result, SegmentId, Site, SqlError, StorageId};
+use segment_api::{Measure, SliceSize, TakeVitals, Vitals};
+use serde::{Deserialize, Serialize};
+
+use crate::sessions::SessionRegistry;
+
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Bounds the answers in the coordinator's memory at once.
+const CONCURRENT_MEASUREMENTS: usize = 32;
+/// A measurement is tried once, and once more after a failover.
+const MEASUREMENT_ATTEMPTS: usize = 2;
+
+/// A coordinator, or a copy of a segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Process {
+    pub kind: ProcessKind,
+    pub host: HostId,
+    /// Where clients reach a coordinator, or the cluster a copy.
+    pub address: Address,
+    pub memory_cap: ByteSize,
+    /// `None` if it did not answer.
+    pub vitals: Option<Vitals>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ProcessKind {
+    Coordinator { id: CoordinatorId, leads: bool },
+    Copy(CopyStatus),
+}
+
+/// The size of one table over all the segments.
+#[derive(Clone, Copy, Default)]
+pub struct TableSize {
+    pub total: SliceSize,
+    pub fewest_rows: Option<u64>,
+    /// The most rows on one segment, and that segment.
+    pub most_rows: Option<(u64, SegmentId)>,
+}
+
+impl TableSize {
+    fn add(&mut self, segment: SegmentId, slice: SliceSize) {
+        self.total = self.total.plus(slice);
+        self.fewest_rows = Some(self.fewest_rows.map_or(slice.rows, |fewest| fewest.min(slice.rows)));
+        self.most_rows = self.most_rows.max(Some((slice.rows, segment)));
+    }
+}
+
+/// The source of every live metric on one coordinator.
+pub struct Monitor {
+    pub sessions: SessionRegistry,
+    pub dispatcher: Arc<Dispatcher>,
+    pub config: Arc<ClusterConfig>,
+    pub(crate) network: Arc<Network>,
+    /// The coordinator that this process is.
+    coordinator: CoordinatorId,
+    /// Held by the one statement that is asking the segments about the nodes of their jobs.
+    node_metrics_turn: tokio::sync::Mutex<()>,
+}
+
+impl Monitor {
+    pub fn new(
+        dispatcher: Arc<Dispatcher>,
+        network: Arc<Network>,
+        config: Arc<ClusterConfig>,
+        coordinator: CoordinatorId,
+    ) -> Monitor {
+        let sessions = SessionRegistry::default();
+        Monitor { sessions, dispatcher, config, network, coordinator, node_metrics_turn: tokio::sync::Mutex::default() }
+    }
+
+    async fn ask<C: Call>(&self, address: &str, question: &C) -> Option<C::Reply> {
+        tokio::time::timeout(PATIENCE, self.network.call(address, question)).await.ok()?.ok()
+    }
+
+    /// The coordinators, and then the copies in the order of their segments.
+    pub async fn processes(&self, leader: &LeaderHandle) -> Vec<Process> {
+        let config = &self.config;
+        let coordinators = config.coordinator_ids().map(|id| async move {
+            Process {
+                kind: ProcessKind::Coordinator { id, leads: id == self.coordinator },
+                host: leader.layout().coordinator_host(id),
+                address: config.sql_address(id),
+                memory_cap: config.coordinator_memory,
+                vitals: self.ask(&config.motion_address(id), &TakeVitals).await,
+            }
+        });
+        let copies = leader.roster().copies.into_iter().map(|copy| async move {
+            let (host, address) = (copy.place.host, leader.address_of(copy.place));
+            let vitals = if copy.is_up { self.ask(&address, &TakeVitals).await } else { None };
+            Process { kind: ProcessKind::Copy(copy), host, address, memory_cap: config.segment_memory, vitals }
+        });
+        <[_; 2]>::from(tokio::join!(join_all(coordinators), join_all(copies))).concat()
+    }
+
+    /// The open and the recent queries that are `wanted`, with what their sites have done so far.
+    pub async fn queries(
+        &self,
+        leader: &LeaderHandle,
+        question: ListJobs,
+        wanted: impl Fn(&QueryStatus) -> bool,
+    ) -> Vec<QueryStatus> {
+        // Every node of every job is megabytes from a large cluster, so such requests take turns.
+        let _turn = if question.with_nodes { Some(self.node_metrics_turn.lock().await) } else { None };
+        let mut statuses: Vec<_> =
+            self.dispatcher.queries.records().iter().map(|record| record.status()).filter(wanted).collect();
+        statuses.sort_by_key(|status| status.id);
+        let running = statuses.iter_mut().filter(|status| status.state == QueryState::Running);
+        let mut running: HashMap<_, _> = running.map(|status| (status.id, status)).collect();
+
+        let copies =
+            if running.values().any(|status| status.segments > 0) { leader.roster().copies } else { Vec::new() };
+        let mut answers = FuturesUnordered::new();
+        for copy in copies.iter().filter(|copy| copy.is_primary && copy.is_up) {
+            let (site, address) = (Site::Segment(copy.segment), leader.address_of(copy.place));
+            answers.push(async move { (site, self.ask(&address, &question).await.unwrap_or_default()) });
+        }
+        let mut count = |site, jobs: Vec<JobProgress>| {
+            jobs.iter()
+                .for_each(|job| running.get_mut(&job.query).into_iter().for_each(|it| _ = it.add_progress(site, job)));
+        };
+        count(Site::Coordinator, self.dispatcher.executor.jobs(question));
+        while let Some((site, jobs)) = answers.next().await {
+            count(site, jobs);
+        }
+        statuses
+    }
+
+    /// The sizes of all tables, as the view sees them.
+    pub async fn measure(&self, view: &ReadView) -> Result<HashMap<ObjectId, TableSize>> {
+        let storages: Vec<_> = view.catalog.tables().flat_map(|table| table.storages()).collect();
+        let slices = (0..view.leader.segments()).map(|segment| self.measure_on(SegmentId(segment), view, &storages));
+        let mut slices = futures::stream::iter(slices.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_MEASUREMENTS);
+        let mut sizes = HashMap::<_, TableSize>::new();
+        while let Some((segment, slices)) = slices.try_next().await? {
+            let mut slices = slices.into_iter();
+            for table in view.catalog.tables() {
+                let slice = slices.by_ref().take(table.storages().len()).fold(SliceSize::default(), SliceSize::plus);
+                if segment.0 < table.segments {
+                    sizes.entry(table.id).or_default().add(segment, slice);
+                }
+            }
+        }
+        Ok(sizes)
+    }
+
+    async fn measure_on(
+        &self,
+        segment: SegmentId,
+        view: &ReadView,
+        storages: &[StorageId],
+    ) -> Result<(SegmentId, Vec<SliceSize>)> {
+        for _ in 0..MEASUREMENT_ATTEMPTS {
+            let route = view.route(segment).await?;
+            let call =
+                Measure { storages: storages.to_vec(), stamp: view.stamp(segment, &route, view.next_statement()) };
+            tokio::select! {
+                slices = self.network.call(&route.address, &call) => match slices.map_err(SqlError::from) {
+                    // The leader may not know yet that it is lost.
+                    Err(error) if error.retry == model::Retry::AfterInterruption => tokio::time::sleep(PATIENCE).await,
+                    slices => return Ok((segment, slices?)),
+                },
+                () = view.leader.route_lost(segment, &route) => {}
+            }
+        }
+        Err(SqlError::unavailable(Site::Segment(segment)))
+    }
+}

@@ -1,0 +1,495 @@
+//! The state that the coordinators replicate, and what each entry of their log does to it.
+//!
+//! Commands are proposed on old information, so each carries what it assumed, and is checked when it is applied.
+//! The log's order then settles every race between a commit and a change of membership.
+//!
+//! Invariant: a segment's primary holds every commit of the segment's chain, and each commit was flushed by the two
+//! processes that were the segment's members when it was applied.
+
+mod layout_changes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use imbl::Vector;
+use model::catalog::{Catalog, CatalogChange, changed_meanwhile};
+use model::version::FormatVersion;
+use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+pub use self::layout_changes::LayoutChange;
+use crate::lineage::Lineage;
+use crate::outcomes::Outcomes;
+use crate::{
+    Directive, Layout, LiveStorages, Member, Membership, OpenTransactions, Place, Prepare, Report, TermRecord,
+    TxnStatus, Watermark,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    Commit(CommitRecord),
+    /// Ends the epoch `from` and begins one with these members.
+    Reconfigure {
+        segment: SegmentId,
+        from: Epoch,
+        primary: Option<Member>,
+        /// For a new primary: the commit at which it reported that it lacked no file.
+        whole_at: Option<CommitNumber>,
+        mirror: Option<Member>,
+    },
+    /// Has a host start one more copy, which can become a member once it answers.
+    AddCopy {
+        segment: SegmentId,
+        host: HostId,
+    },
+    /// Has a host delete a copy that is not a member, both members of `epoch` being whole.
+    DropCopy {
+        segment: SegmentId,
+        epoch: Epoch,
+        place: Place,
+    },
+    /// Raises the horizon, and forgets the links up to `settled` of every chain but those in `except`.
+    Tidy {
+        horizon: CommitNumber,
+        settled: CommitNumber,
+        except: RoaringBitmap,
+    },
+    /// Notes the nonce of a term's transactions. Its leader begins none until this has been applied.
+    BeginTerm {
+        term: Term,
+        nonce: u32,
+    },
+    /// Has a host give up its work, unless another is draining.
+    Drain(HostId),
+    Undrain(HostId),
+    /// Lets the forms of this version be written.
+    RaiseVersion(FormatVersion),
+    ChangeLayout(LayoutChange),
+}
+
+/// A few dozen bytes besides any DDL, whether it touches one segment or all of them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommitRecord {
+    pub txn: TxnId,
+    /// [`ClusterState::epoch`] of the state from which the [`Prepare`]s were made.
+    pub prepared_in: Epoch,
+    #[serde(serialize_with = "as_runs")]
+    pub segments: RoaringBitmap,
+    pub storages: Vec<StorageId>,
+    pub catalog: Vec<CatalogChange>,
+}
+
+/// Why a command changed nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rejection {
+    /// The membership that it assumed is gone. A transaction may prepare again.
+    Superseded,
+    /// The transaction can never commit, or the layout cannot be changed in that way.
+    Failed(SqlError),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Segment {
+    membership: Membership,
+    /// The last link of the chain that was forgotten.
+    settled: CommitNumber,
+    chain: Vector<(CommitNumber, TxnId)>,
+}
+
+/// Cloning is cheap, so a snapshot is simply a clone. The default is the state of an empty log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClusterState {
+    layout: Arc<Layout>,
+    layout_version: u64,
+    commit: CommitNumber,
+    epoch: Epoch,
+    horizon: CommitNumber,
+    catalog: Catalog,
+    segments: Vector<Segment>,
+    outcomes: Outcomes,
+    lineage: Lineage,
+    /// Storages that have left the catalog but that an old snapshot can see, each with the commit that dropped it.
+    dropped: Vector<(CommitNumber, StorageId)>,
+    sweep: u64,
+    version: FormatVersion,
+    draining: Option<HostId>,
+}
+
+impl ClusterState {
+    /// A cluster that has just been founded: no tables, and no members until the copies at home answer.
+    pub fn new(layout: Layout) -> ClusterState {
+        let mut state = ClusterState::default();
+        state.change_layout(&LayoutChange::Found(layout)).expect("a cluster is founded on a valid layout");
+        state
+    }
+
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+
+    /// Counts the changes of layout. Founding is the first.
+    pub fn layout_version(&self) -> u64 {
+        self.layout_version
+    }
+
+    pub fn commit(&self) -> CommitNumber {
+        self.commit
+    }
+
+    /// Rises with every change to any segment's members or copies, and to the layout once it is founded.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    pub fn horizon(&self) -> CommitNumber {
+        self.horizon
+    }
+
+    /// The cluster version, which never falls.
+    pub fn version(&self) -> FormatVersion {
+        self.version
+    }
+
+    pub fn draining(&self) -> Option<HostId> {
+        self.draining
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn membership(&self, segment: SegmentId) -> &Membership {
+        &self.segment(segment).membership
+    }
+
+    pub fn last_commit(&self, segment: SegmentId) -> CommitNumber {
+        self.last_commit_through(segment, self.commit)
+    }
+
+    /// The last link of a segment's chain that is no later than `commit`, or else the last that was forgotten.
+    pub(crate) fn last_commit_through(&self, segment: SegmentId, commit: CommitNumber) -> CommitNumber {
+        let Segment { settled, chain, .. } = self.segment(segment);
+        chain.iter().rev().map(|link| link.0).find(|link| *link <= commit).unwrap_or(*settled)
+    }
+
+    pub(crate) fn settled(&self, segment: SegmentId) -> CommitNumber {
+        self.segment(segment).settled
+    }
+
+    /// Every copy that should be running. A host deletes any other, given a list of a later [`ClusterState::epoch`]
+    /// than any that it has seen.
+    pub fn copies(&self) -> impl Iterator<Item = (SegmentId, Place)> {
+        let segments = self.layout.segment_ids().zip(&self.segments);
+        segments.flat_map(|(id, segment)| segment.membership.copies.iter().map(move |place| (id, *place)))
+    }
+
+    pub fn copies_on(&self, host: HostId) -> Vec<(SegmentId, Slot)> {
+        self.copies().filter(|(_, place)| place.host == host).map(|(segment, place)| (segment, place.slot)).collect()
+    }
+
+    /// `open` must have been noted before this state was read.
+    pub fn status(&self, txn: TxnId, open: &OpenTransactions) -> TxnStatus {
+        self.outcomes.status(txn, open)
+    }
+
+    pub fn term_record(&self, term: Term) -> Option<TermRecord> {
+        self.lineage.get(&term).copied()
+    }
+
+    /// Whether this log knows everything that a copy holds, however old.
+    pub fn knows(&self, watermark: Watermark) -> bool {
+        self.term_record(watermark.txn.term).is_some_and(|term| term.covers(watermark))
+    }
+
+    /// This state as a snapshot, for the primary of `tenure`.
+    pub fn stamp(&self, segment: SegmentId, term: Term, tenure: Epoch, own: Option<OwnWrites>) -> SegmentStamp {
+        SegmentStamp { term, epoch: tenure, snapshot: self.commit, last_commit: self.last_commit(segment), own }
+    }
+
+    /// `open` must have been noted before this state was read. `last` is the copy's last report, to save repeating.
+    /// `declined` is the watermark with which it last declined a directive.
+    pub fn directive(
+        &self,
+        segment: SegmentId,
+        open: OpenTransactions,
+        last: Option<&Report>,
+        declined: Option<Watermark>,
+    ) -> Directive {
+        let terms = declined.map(|watermark| watermark.txn.term).into_iter().chain([open.term]);
+        let terms = terms.filter_map(|term| self.term_record(term)).collect();
+        let Segment { membership, chain, .. } = self.segment(segment);
+        let after = self.last_commit_through(segment, last.map_or(CommitNumber(0), |report| report.durable));
+        let mut commits: Vec<_> = chain.iter().rev().take_while(|link| link.0 > after).copied().collect();
+        commits.reverse();
+        let live_storages = last.is_some_and(|report| report.sweep != self.sweep).then(|| {
+            let dropped = self.dropped.iter().map(|(_, storage)| *storage);
+            LiveStorages {
+                sweep: self.sweep,
+                storages: storages_of(&self.catalog).into_iter().chain(dropped).collect(),
+            }
+        });
+        Directive {
+            segment,
+            membership: membership.clone(),
+            after,
+            commits,
+            terms,
+            open,
+            horizon: self.horizon,
+            live_storages,
+            version: self.version,
+            defers_backfill: false,
+            probes: None,
+        }
+    }
+
+    /// The calls that must all vote yes before a record with `prepared_in: self.epoch()` is proposed, and where to
+    /// send each. Fails with the first segment that lacks a member.
+    pub fn prepares(
+        &self,
+        txn: TxnId,
+        writes: &BTreeMap<SegmentId, RoaringBitmap>,
+    ) -> Result<Vec<(Place, Prepare)>, SegmentId> {
+        let prepare = |(&segment, statements): (&SegmentId, &RoaringBitmap)| {
+            let Membership { epoch, primary: Some(primary), mirror: Some(_), .. } = *self.membership(segment) else {
+                return Err(segment);
+            };
+            let last_commit = self.last_commit(segment);
+            Ok((primary.place, Prepare { segment, epoch, last_commit, txn, statements: statements.clone() }))
+        };
+        writes.iter().map(prepare).collect()
+    }
+
+    /// Applies an entry that was appended in `term`, and returns the latest commit number.
+    pub fn apply(&mut self, term: Term, command: &Command) -> Result<CommitNumber, Rejection> {
+        match *command {
+            Command::Commit(ref record) => self.apply_commit(term, record)?,
+            Command::Reconfigure { segment, from, primary, whole_at, mirror } => {
+                self.reconfigure(segment, from, primary, whole_at, mirror)?;
+            }
+            Command::AddCopy { segment, host } => self.add_copy(segment, host)?,
+            Command::DropCopy { segment, epoch, place } => self.drop_copy(segment, epoch, place)?,
+            Command::Tidy { horizon, settled, ref except } => self.tidy(horizon, settled, except),
+            Command::ChangeLayout(ref change) => self.change_layout(change).map_err(Rejection::Failed)?,
+            Command::BeginTerm { term: begun, nonce } => {
+                require(begun == term)?;
+                self.lineage.insert(term, TermRecord { term, nonce, last_commit: self.commit });
+            }
+            Command::Drain(host) => require(*self.draining.get_or_insert(host) == host)?,
+            Command::Undrain(host) => self.draining = self.draining.filter(|draining| *draining != host),
+            Command::RaiseVersion(version) => self.version = self.version.max(version),
+        }
+        Ok(self.commit)
+    }
+
+    fn apply_commit(&mut self, term: Term, record: &CommitRecord) -> Result<(), Rejection> {
+        // This comes first: a repeat that lands in a later term must not be answered as a rollback.
+        if self.outcomes.has_committed(record.txn) {
+            return Ok(());
+        }
+        if record.txn.term != term {
+            // Its locks died with the leader that held them, and the copies may have been told that it ended.
+            return Err(Rejection::Failed(SqlError::interrupted("the coordinator changed during the transaction")));
+        }
+        let segments = || record.segments.iter().map(|segment| SegmentId(segment as u16));
+        require(segments().all(|segment| self.membership(segment).epoch <= record.prepared_in))?;
+        let (catalog, dropped) = self.catalog_after(record).map_err(Rejection::Failed)?;
+
+        let commit = self.commit.next();
+        self.commit = commit;
+        self.catalog = catalog;
+        self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
+        self.outcomes.record_commit(record.txn);
+        if let Some(record) = self.lineage.get_mut(&term) {
+            record.last_commit = commit;
+        }
+        segments().for_each(|segment| self.segment_mut(segment).chain.push_back((commit, record.txn)));
+        Ok(())
+    }
+
+    /// The catalog after a commit, and the storages that it leaves without a table.
+    fn catalog_after(&self, record: &CommitRecord) -> model::Result<(Catalog, Vec<StorageId>)> {
+        let mut known = storages_of(&self.catalog);
+        let new_tables = record.catalog.iter().filter_map(|change| match change {
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => new.as_table(),
+            _ => None,
+        });
+        for table in new_tables {
+            if table.segments > self.layout.segment_count() {
+                return Err(SqlError::internal("a table cannot lie on more segments than the cluster has"));
+            }
+            known.extend(table.storages());
+        }
+        if !record.storages.iter().all(|storage| known.contains(storage)) {
+            return Err(changed_meanwhile());
+        }
+        let catalog = self.catalog.with(&record.catalog)?;
+        let dropped = if record.catalog.is_empty() { BTreeSet::new() } else { &known - &storages_of(&catalog) };
+        Ok((catalog, dropped.into_iter().collect()))
+    }
+
+    fn reconfigure(
+        &mut self,
+        segment: SegmentId,
+        from: Epoch,
+        primary: Option<Member>,
+        whole_at: Option<CommitNumber>,
+        mirror: Option<Member>,
+    ) -> Result<(), Rejection> {
+        let old = self.membership(segment);
+        require(old.epoch == from)?;
+        require(primary.iter().chain(&mirror).all(|member| old.copies.contains(&member.place)))?;
+        require(mirror.is_none_or(|mirror| primary.is_some_and(|primary| primary.place.host != mirror.place.host)))?;
+        let epoch = self.epoch.next();
+        let (tenure, mirrors_tenure) = if primary == old.primary {
+            (old.tenure, old.mirrors_tenure.filter(|_| mirror == old.mirror))
+        } else {
+            require(primary.is_none_or(|new| whole_at.is_some_and(|at| self.holds_every_commit(segment, new, at))))?;
+            (epoch, (mirror.is_some() && mirror == old.primary).then_some(old.tenure))
+        };
+        let (base, copies) = (self.last_commit(segment), old.copies.clone());
+        self.epoch = epoch;
+        self.segment_mut(segment).membership =
+            Membership { epoch, base, primary, tenure, mirror, mirrors_tenure, copies };
+        Ok(())
+    }
+
+    /// Whether a process that was whole at `whole_at` has the segment's entire chain now. A member has, if it was whole
+    /// at its epoch's base, since it flushed all that came after. Any other must have been whole at the very end.
+    pub(crate) fn holds_every_commit(&self, segment: SegmentId, process: Member, whole_at: CommitNumber) -> bool {
+        let membership = self.membership(segment);
+        whole_at == self.last_commit(segment) || (membership.has(process) && whole_at >= membership.base)
+    }
+
+    fn add_copy(&mut self, segment: SegmentId, host: HostId) -> Result<(), Rejection> {
+        require(self.membership(segment).copies.iter().all(|copy| copy.host != host))?;
+        let place = self.free_places(host).next().ok_or(Rejection::Superseded)?;
+        self.segment_mut(segment).membership.copies.push(place);
+        self.epoch = self.epoch.next();
+        Ok(())
+    }
+
+    fn drop_copy(&mut self, segment: SegmentId, epoch: Epoch, place: Place) -> Result<(), Rejection> {
+        let membership = &mut self.segment_mut(segment).membership;
+        let is_another = |member: Option<Member>| member.is_some_and(|member| member.place != place);
+        require(membership.epoch == epoch && is_another(membership.primary) && is_another(membership.mirror))?;
+        require(membership.rank(place) == 2)?;
+        membership.copies.retain(|copy| *copy != place);
+        self.epoch = self.epoch.next();
+        Ok(())
+    }
+
+    fn tidy(&mut self, horizon: CommitNumber, settled: CommitNumber, except: &RoaringBitmap) {
+        self.horizon = self.horizon.max(horizon.min(self.commit));
+        while self.dropped.front().is_some_and(|(commit, _)| *commit <= self.horizon) {
+            self.dropped.pop_front();
+            self.sweep += 1;
+        }
+        for id in self.layout.segment_ids().filter(|segment| !except.contains(u32::from(segment.0))) {
+            while let Some(&(commit, _)) = self.segment(id).chain.front().filter(|link| link.0 <= settled) {
+                let segment = self.segment_mut(id);
+                segment.chain.pop_front();
+                segment.settled = commit;
+            }
+        }
+    }
+
+    fn segment(&self, segment: SegmentId) -> &Segment {
+        &self.segments[usize::from(segment.0)]
+    }
+
+    fn segment_mut(&mut self, segment: SegmentId) -> &mut Segment {
+        &mut self.segments[usize::from(segment.0)]
+    }
+}
+
+fn require(assumption: bool) -> Result<(), Rejection> {
+    if assumption { Ok(()) } else { Err(Rejection::Superseded) }
+}
+
+fn as_runs<S: serde::Serializer>(segments: &RoaringBitmap, serializer: S) -> Result<S::Ok, S::Error> {
+    let mut runs = segments.clone();
+    runs.optimize();
+    runs.serialize(serializer)
+}
+
+fn storages_of(catalog: &Catalog) -> BTreeSet<StorageId> {
+    catalog.tables().flat_map(|table| table.storages()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use model::catalog::{Access, Bounds, Distribution, ObjectClass, Partition, Partitioning};
+    use model::catalog::{DEFAULT_SCHEMA, QualifiedName, Relation, Table, TableColumn};
+    use model::{ColumnNumber, ObjectId, RoleId, Type, Value};
+
+    use super::*;
+
+    /// It has a partition for each of these values, whose storage has the same number.
+    fn table(segments: u16, values: &[u64]) -> Relation {
+        let key = TableColumn {
+            number: ColumnNumber(1),
+            name: "key".to_owned(),
+            ty: Type::Int8,
+            second_digits: None,
+            not_null: false,
+            default: None,
+            missing: Value::Null,
+        };
+        let partition = |&value: &u64| Partition {
+            bounds: Bounds::List(vec![Value::Int(value.into())]),
+            storage: StorageId(value),
+        };
+        Relation::Table(Arc::new(Table {
+            id: ObjectId(20_000),
+            name: QualifiedName { schema: DEFAULT_SCHEMA.to_owned(), name: "t".to_owned() },
+            partitioning: Partitioning { key: vec![key.number], partitions: values.iter().map(partition).collect() },
+            columns: vec![key],
+            next_column: ColumnNumber(2),
+            distribution: Distribution::Random,
+            segments,
+            checks: Vec::new(),
+            is_unlogged: false,
+        }))
+    }
+
+    /// Returns whether it committed.
+    fn commit(state: &mut ClusterState, storages: &[u64], catalog: Vec<CatalogChange>) -> bool {
+        let txn = TxnId { term: Term(1), sequence: state.commit().0 };
+        let storages = storages.iter().copied().map(StorageId).collect();
+        let record = CommitRecord { txn, prepared_in: Epoch(0), segments: RoaringBitmap::new(), storages, catalog };
+        state.apply(Term(1), &Command::Commit(record)).is_ok()
+    }
+
+    #[test]
+    fn a_storage_lasts_as_long_as_its_partition() {
+        let mut state = ClusterState::new(Layout::regular(3, 1, 3));
+        let create = |table| vec![CatalogChange::Create(table, Access::new(ObjectClass::Relation, RoleId::BOOTSTRAP))];
+        let dropped = |state: &ClusterState| state.dropped.iter().map(|(_, storage)| storage.0).collect::<Vec<_>>();
+        assert!(!commit(&mut state, &[], create(table(4, &[1]))), "the cluster has only three segments");
+        assert!(!commit(&mut state, &[], create(table(3, &[1, 1]))), "the partitions are the same");
+        assert!(commit(&mut state, &[1, 3], create(table(3, &[1, 2, 3]))));
+
+        let drop_partition = CatalogChange::Replace { old: table(3, &[1, 2, 3]), new: table(3, &[1, 3]) };
+        assert!(commit(&mut state, &[], vec![drop_partition]));
+        assert_eq!(dropped(&state), [2]);
+        assert!(commit(&mut state, &[3], Vec::new()) && !commit(&mut state, &[2], Vec::new()));
+
+        assert!(commit(&mut state, &[], vec![CatalogChange::Drop(ObjectId(20_000))]));
+        assert_eq!(dropped(&state), [2, 1, 3]);
+    }
+
+    #[test]
+    fn a_record_that_is_repeated_in_a_later_term_is_still_a_commit() {
+        let mut state = ClusterState::new(Layout::regular(3, 1, 3));
+        let record = |sequence| {
+            let (segments, storages, catalog) = Default::default();
+            let txn = TxnId { term: Term(1), sequence };
+            Command::Commit(CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog })
+        };
+        assert_eq!(state.apply(Term(1), &record(0)), Ok(CommitNumber(1)));
+        assert_eq!(state.apply(Term(2), &record(0)), Ok(CommitNumber(1)));
+        assert!(matches!(state.apply(Term(2), &record(1)), Err(Rejection::Failed(_))));
+    }
+}

@@ -1,0 +1,250 @@
+//! One client's state. Its methods are grouped by the step of a statement's life that they carry out:
+//!
+//! | Module | Step |
+//! |---|---|
+//! | `execute` | parses a statement, takes its snapshot, binds it and takes its locks |
+//! | `environment` | answers the binder's questions |
+//! | `statements` | does what each kind of statement says |
+//! | `commit` | ends the transaction |
+
+mod commit;
+mod environment;
+mod execute;
+mod statements;
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::SystemTime;
+
+use dispatch::{Fields, Rows};
+use memory::{Account, Reservation};
+use model::{Result, RoleId, SqlError, SqlState, Term, Type};
+use monitor::{Guard, Handle, TransactionStatus as Status};
+use sql::Parsed;
+
+pub use self::statements::{Outcome, Tag};
+use crate::login::Login;
+use crate::settings::Settings;
+use crate::system_views::pg_settings::Assignments;
+use crate::transaction::Transaction;
+use crate::warehouse::Warehouse;
+
+/// The least memory that is charged for a prepared statement, cursor, portal or savepoint.
+pub const ENTRY_BYTES: usize = 1 << 10;
+
+pub struct Session {
+    warehouse: Arc<Warehouse>,
+    /// Accounts for all that the client makes this process hold, outside the executor.
+    memory: Account,
+    /// Accounts for the syntax trees that are being run. A PREPARE among them keeps them.
+    script_memory: Weak<Reservation>,
+    /// Accounts for the statement that was just bound, until whatever runs it takes the reservation over.
+    bound_memory: Option<Arc<Reservation>>,
+    database: String,
+    temp_schema: String,
+    settings: Settings,
+    /// The changes that `set_config` has asked for, and that the session has not yet made.
+    assignments: Assignments,
+    transaction: Option<Transaction>,
+    /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
+    prepared: HashMap<String, Arc<Prepared>>,
+    cursors: HashMap<String, Cursor>,
+    notices: Vec<SqlError>,
+    /// Rises as each transaction ends.
+    transactions_ended: u64,
+    savepoints_made: u64,
+    /// The term in which it made its temporary schema, or tried to.
+    temp_tables_since: Option<Term>,
+    context: expr::Context,
+    handle: Arc<Handle>,
+    guard: Guard,
+}
+
+struct Cursor {
+    pub rows: Rows,
+    /// For one declared WITH HOLD, the transaction that must commit for it to outlive that transaction.
+    pub held_since: Option<u64>,
+    /// How many savepoints had been made when it was declared. Rolling back to any of those closes it.
+    pub savepoints_before: u64,
+    pub _memory: Reservation,
+}
+
+pub struct Prepared {
+    /// `None` for an empty query string.
+    pub statement: Option<Parsed>,
+    pub parameter_types: Vec<Type>,
+    /// `None` if it returns no rows.
+    pub fields: Option<Fields>,
+    /// Its text, as `pg_stat_activity` shows it.
+    text: Arc<str>,
+    _memory: (Option<Arc<Reservation>>, Reservation),
+}
+
+impl Session {
+    pub async fn open(
+        warehouse: Arc<Warehouse>,
+        login: &Login,
+        database: String,
+        settings: &[(String, String)],
+    ) -> Result<Self> {
+        let leader = warehouse.leader().await?;
+        let role = login.role_in(leader.snapshot().await?.catalog())?.clone();
+        let settings = Settings::at_startup(&role, settings)?;
+        warehouse.tidy_once_a_term(&leader);
+        let handle = warehouse.monitor.sessions.register(&role)?;
+        handle.activity().database = database.as_str().into();
+        Ok(Session {
+            temp_schema: crate::temporary::schema_name(handle.pid),
+            guard: handle.arm(None),
+            memory: warehouse.broker.client_account(),
+            script_memory: Weak::new(),
+            bound_memory: None,
+            warehouse,
+            database,
+            settings,
+            handle,
+            assignments: Assignments::default(),
+            transaction: None,
+            prepared: HashMap::new(),
+            cursors: HashMap::new(),
+            notices: Vec::new(),
+            transactions_ended: 0,
+            savepoints_made: 0,
+            temp_tables_since: None,
+            context: expr::Context::default(),
+        })
+    }
+
+    pub fn handle(&self) -> &Arc<Handle> {
+        &self.handle
+    }
+
+    pub fn memory(&self) -> &Account {
+        &self.memory
+    }
+
+    /// `current_user`: the role whose rights its statements have.
+    pub fn current_role(&self) -> RoleId {
+        self.settings.identity().current_role()
+    }
+
+    /// `session_user`.
+    pub fn session_role(&self) -> RoleId {
+        self.settings.identity().session_role()
+    }
+
+    pub fn show_client(&self, address: SocketAddr) {
+        self.handle.activity().client = Some(address);
+    }
+
+    /// The protocol's Execute has come, perhaps long after its Parse.
+    pub fn show_executing(&self, prepared: &Prepared) {
+        self.handle.activity().begin_statement(prepared.text.clone());
+    }
+
+    /// The client is being told that the session is ready.
+    pub fn show_idle(&self) {
+        self.handle.activity().become_idle(self.status(), self.settings.text("application_name"));
+    }
+
+    /// COPY TO has sent so many more rows and bytes.
+    pub fn show_copied(&self, rows: u64, bytes: u64) {
+        self.handle.activity().add_copied(rows, bytes);
+    }
+
+    /// The time zone and clock of the statement that is running.
+    pub fn context(&self) -> &expr::Context {
+        &self.context
+    }
+
+    /// The time zone and clock of a statement that would start now.
+    pub fn next_context(&self) -> expr::Context {
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
+        let transaction_start = self.transaction.as_ref().map_or(now, |transaction| transaction.started);
+        expr::Context {
+            time_zone: self.settings.text("timezone").to_owned(),
+            transaction_start,
+            statement_start: now,
+            ..expr::Context::default()
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        match &self.transaction {
+            Some(transaction) if transaction.has_failed => Status::Failed,
+            Some(transaction) if transaction.is_explicit => Status::InTransaction,
+            _ => Status::Idle,
+        }
+    }
+
+    /// How long the session may now wait for its client's next message, if there is a limit.
+    pub fn idle_timeout(&self) -> Option<std::time::Duration> {
+        self.settings.timeout("idle_in_transaction_session_timeout").filter(|_| self.status() != Status::Idle)
+    }
+
+    /// A portal lasts only as long as this stays the same.
+    pub fn transactions_ended(&self) -> u64 {
+        self.transactions_ended
+    }
+
+    pub fn take_notices(&mut self) -> Vec<SqlError> {
+        std::mem::take(&mut self.notices)
+    }
+
+    /// The settings whose changes are reported to the client.
+    pub fn reported_settings(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        self.settings.reported()
+    }
+
+    pub fn prepared(&self, name: &str) -> Result<Arc<Prepared>> {
+        self.prepared.get(name).cloned().ok_or_else(|| {
+            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, format!("prepared statement \"{name}\" does not exist"))
+        })
+    }
+
+    pub fn cursor_fields(&self, name: &str) -> Option<Fields> {
+        Some(self.cursors.get(name)?.rows.fields.clone())
+    }
+
+    pub fn deallocate(&mut self, name: &str) {
+        self.prepared.remove(name);
+    }
+
+    /// Starts the clock of `statement_timeout`, and begins to listen for a cancel.
+    pub fn arm(&mut self) {
+        self.guard = self.handle.arm(self.settings.timeout("statement_timeout"));
+    }
+
+    fn guard(&self) -> Guard {
+        self.guard.clone()
+    }
+
+    fn open_transaction(&mut self) -> &mut Transaction {
+        self.transaction.as_mut().expect("a statement has begun")
+    }
+
+    async fn drop_temp_tables(&mut self) -> Result<()> {
+        if self.temp_tables_since.is_some() {
+            crate::temporary::drop_schemas(&self.warehouse.leader().await?, |schema| schema == self.temp_schema)
+                .await?;
+            // If the wait for a lock was cancelled, they are still to be dropped when the session ends.
+            self.temp_tables_since = None;
+        }
+        Ok(())
+    }
+
+    /// Rolls back whatever is open, and drops the session's temporary tables.
+    pub async fn close(mut self) {
+        self.roll_back();
+        if let Err(error) = self.drop_temp_tables().await {
+            tracing::info!(%error, "temporary tables are left for the next leader to drop");
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.warehouse.monitor.sessions.unregister(self.handle.pid);
+    }
+}
