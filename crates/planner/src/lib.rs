@@ -20,6 +20,7 @@ mod cost;
 mod dataflow;
 mod decorrelate;
 mod empty_build;
+mod environment;
 mod estimate;
 mod explain;
 mod finish;
@@ -34,61 +35,17 @@ mod scalar;
 mod subquery_joins;
 mod validate;
 
-use std::collections::HashMap;
-use std::sync::Arc;
-
-use model::catalog::{Distribution, Table};
-use model::statistics::TableStatistics;
-use model::{ObjectId, Result, RuleSet, Rules, SegmentId};
+use model::catalog::Distribution;
+use model::{Result, RuleSet, SegmentId};
+use plan::Columns;
 use plan::logical::{Logical, Query};
 use plan::physical::Plan;
-use plan::{Columns, Grid};
 
 pub use actuals::NodeActuals;
 pub use decorrelate::may_fail_needlessly;
+pub use environment::{Environment, Options};
 pub use explain::explain;
 pub use outline::{OutlineNode, outline};
-
-#[derive(Clone, Copy)]
-pub struct Environment<'a> {
-    pub segments: u16,
-    /// A segment that is up. Work that any one segment could do, such as reading a replicated table, goes there.
-    /// It should be among the first [`segments_with_every_copy`], or the planner takes another, which may be down.
-    pub any_segment: SegmentId,
-    /// A table that is missing here is taken to be small.
-    pub statistics: &'a HashMap<ObjectId, Arc<TableStatistics>>,
-    pub context: &'a expr::Context,
-    pub options: Options,
-}
-
-impl Environment<'_> {
-    fn rules(&self) -> &Rules {
-        &self.context.rules
-    }
-
-    /// The number of segments that a table lies on, if it is *narrow*: if the cluster has more.
-    fn narrow_segments(&self, table: &Table) -> Option<u16> {
-        Some(table.segments).filter(|segments| *segments < self.segments)
-    }
-
-    fn grid(&self) -> Grid {
-        Grid::new(self.segments, self.options.grid_width, self.any_segment)
-    }
-}
-
-/// Most of these let tests get the plans of large tables and clusters from small ones. None may change an answer.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Options {
-    /// Whether a speculative plan has just failed, so that subqueries must be exact. See [`may_fail_needlessly`].
-    pub exact_subqueries: bool,
-    /// Moves rows even where they already lie as they should.
-    pub force_motions: bool,
-    /// Unless zero, seeds an exaggeration of each table's size, so that small tables get the plans of large ones.
-    /// If it is odd, every possible run-time filter is also thought worth making.
-    pub exaggeration: u32,
-    /// See [`Grid`]. At 1 nothing is relayed.
-    pub grid_width: Option<u16>,
-}
 
 pub struct Planned {
     pub plan: Plan,

@@ -1,0 +1,50 @@
+//! What the planner is told about the cluster, the tables and the session.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use model::catalog::Table;
+use model::statistics::TableStatistics;
+use model::{ObjectId, Rules, SegmentId};
+use plan::Grid;
+
+#[derive(Clone, Copy)]
+pub struct Environment<'a> {
+    pub segments: u16,
+    /// A segment that is up. Work that any one segment could do, such as reading a replicated table, goes there.
+    /// It should be among the first [`crate::segments_with_every_copy`], or the planner takes another, which may be down.
+    pub any_segment: SegmentId,
+    /// A table that is missing here is taken to be small.
+    pub statistics: &'a HashMap<ObjectId, Arc<TableStatistics>>,
+    pub context: &'a expr::Context,
+    pub options: Options,
+}
+
+impl Environment<'_> {
+    pub(crate) fn rules(&self) -> &Rules {
+        &self.context.rules
+    }
+
+    /// The number of segments that a table lies on, if it is *narrow*: if the cluster has more.
+    pub(crate) fn narrow_segments(&self, table: &Table) -> Option<u16> {
+        Some(table.segments).filter(|segments| *segments < self.segments)
+    }
+
+    pub(crate) fn grid(&self) -> Grid {
+        Grid::new(self.segments, self.options.grid_width, self.any_segment)
+    }
+}
+
+/// Most of these let tests get the plans of large tables and clusters from small ones. None may change an answer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Whether a speculative plan has just failed, so that subqueries must be exact. See [`crate::may_fail_needlessly`].
+    pub exact_subqueries: bool,
+    /// Moves rows even where they already lie as they should.
+    pub force_motions: bool,
+    /// Unless zero, seeds an exaggeration of each table's size, so that small tables get the plans of large ones.
+    /// If it is odd, every possible run-time filter is also thought worth making.
+    pub exaggeration: u32,
+    /// See [`Grid`]. At 1 nothing is relayed.
+    pub grid_width: Option<u16>,
+}
