@@ -31,6 +31,17 @@ would have to notice. And it needs the length of each nested message before writ
 
 The footer is faster because its block entries are now packed records, and not because of CBOR. It is 16 KB larger, in a file of five million values.
 
+Whole statements hide most of this. These are the processor times of all the processes of 4 hosts with 2 segments each, in release builds of fb98f69 and 611584d,
+under `pgbench` with two clients. Each figure is the median of seven runs of 400 statements, and each of the four comes from a new pair of clusters.
+
+| | postcard | minicbor |
+| --- | --- | --- |
+| A join and aggregate of 200 rows, ms | 12.5, 11.3, 11.5, 11.4 | 13.1, 10.4, 11.7, 11.5 |
+| An insert of one row, ms | 5.15, 4.05, 4.45, 4.95 | 5.23, 4.10, 4.55, 5.03 |
+| That insert's bytes in a segment's log | 270 | 364 |
+
+Runs on one cluster differed by 10% or more. The join shows no difference. The insert was 1 to 2% dearer each time, which is within that noise but may be real.
+
 ## Why not derive on the live types
 
 The first plan was `#[derive(Encode, Decode)]` and `#[n(0)]` on every struct. Reading the derived code ended it.

@@ -6,16 +6,15 @@ use arrow::array::Array;
 use foldhash::HashMap;
 use memory::Global;
 use model::dictionary::DictionaryValues;
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError, codec};
 use parking_lot::Mutex;
 
-use crate::VisibleFile;
 use crate::encoding::SymbolTable;
 use crate::file::Extent;
 use crate::zone::Zone;
+use crate::{FileSummary, VisibleFile};
 
-/// The footer's first byte. It covers the whole file.
-const FORMAT_VERSION: u8 = 2;
 /// At 40 bytes for each column of a block, enough for 1.6 billion values.
 const CACHE_BYTES: usize = 16 << 20;
 
@@ -51,9 +50,11 @@ impl Footer {
         self.block_starts[block + 1] - self.block_starts[block]
     }
 
+    /// A footer begins with a format version, which covers the whole file.
     pub fn encode(&self) -> Result<Vec<u8>> {
-        let mut bytes = vec![FORMAT_VERSION];
-        codec::append(self, &mut bytes).map_err(|error| SqlError::internal(error.to_string()))?;
+        let failed = |error: codec::CodecError| SqlError::internal(error.to_string());
+        let mut bytes = codec::to_bytes(&version::active()).map_err(failed)?;
+        codec::append(self, &mut bytes).map_err(failed)?;
         Ok(bytes)
     }
 
@@ -70,12 +71,36 @@ impl Footer {
         Ok(footer)
     }
 
-    fn read(file: &VisibleFile) -> Result<Footer> {
-        match file.summary.footer.read(&*file.bytes)?.split_first() {
-            Some((&FORMAT_VERSION, body)) => codec::from_bytes(body)
-                .map_err(|error| SqlError::corrupted(format!("invalid footer in a table's file: {error}"))),
-            _ => Err(SqlError::corrupted("a table's file has a format that this version of Ledgerline cannot read")),
+    pub fn read(file: &VisibleFile) -> Result<Footer> {
+        let footer = Footer::decode(file)?;
+        if !footer.fits(&file.summary, file.summary.columns.get()?.len()) {
+            return Err(SqlError::corrupted("the footer of a table's file does not fit the file"));
         }
+        Ok(footer)
+    }
+
+    /// Whether it has an entry for each block of each column, and points only inside the file. Readers rely on that.
+    fn fits(&self, summary: &FileSummary, columns: usize) -> bool {
+        let is_inside = |extent: Extent| {
+            extent.offset.checked_add(extent.length).is_some_and(|end| u64::from(end) <= summary.bytes)
+        };
+        let is_whole = |column: &ColumnIndex| {
+            column.blocks.len() == self.blocks() && column.blocks.iter().all(|block| is_inside(block.extent))
+        };
+        self.block_starts.first() == Some(&0)
+            && self.block_starts.last() == Some(&summary.rows)
+            && self.block_starts.is_sorted_by(|start, end| start < end)
+            && self.columns.len() == columns
+            && self.columns.iter().all(is_whole)
+            && self.sketch.map_or(self.blocks() <= 1, is_inside)
+    }
+
+    fn decode(file: &VisibleFile) -> Result<Footer> {
+        let invalid = |error| SqlError::corrupted(format!("invalid footer in a table's file: {error}"));
+        let bytes = file.summary.footer.read(&*file.bytes)?;
+        let (version, body) = codec::from_prefix::<FormatVersion>(&bytes).map_err(invalid)?;
+        version::check("a table's file", version).map_err(|error| SqlError::corrupted(error.message.clone()))?;
+        codec::from_bytes(body).map_err(invalid)
     }
 
     fn held_bytes(&self) -> usize {

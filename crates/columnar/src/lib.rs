@@ -23,6 +23,8 @@ mod encoding;
 mod file;
 mod footer;
 mod format;
+#[doc(hidden)]
+pub mod fuzzing;
 mod key_filter;
 mod mask;
 mod scan;

@@ -8,9 +8,13 @@ use model::config::Shape;
 use model::{CoordinatorId, Epoch, HostId, SegmentId, Slot, SqlError, Term};
 use protocol::{Directive, Layout, Place, Watermark};
 
+use crate::drain::{Drain, Undrain};
 use crate::handover::RelayDirectives;
 use crate::history::{Change, Event, Fate, History};
+use crate::survey::Assignment;
 use crate::survey::{AwaitAssignment, CheckWatermark, CopyStatus, Roster, Survey, TakeSurvey};
+use crate::version::{PinFolder, RaiseVersion, SupportedVersions};
+use model::version::FormatVersion;
 
 model::formats! {
     call RelayDirectives(0 => places: Vec<(Place, Directive)>)
@@ -34,7 +38,7 @@ model::formats! {
     call AwaitAssignment {
         0 => host: HostId,
         1 => shape: Shape,
-        2 => known: Option<Vec<(SegmentId, Slot)>>,
+        2 => known: Option<Assignment>,
     }
 
     call CheckWatermark {
@@ -53,6 +57,8 @@ model::formats! {
         3 => layout: Arc<Layout>,
         4 => roster: Roster,
         5 => error: Option<SqlError>,
+        6 => version: FormatVersion,
+        7 => draining: Option<HostId>,
     }
 
     struct Roster { 0 => epoch: Epoch, 1 => copies: Vec<CopyStatus> }
@@ -66,4 +72,11 @@ model::formats! {
         5 => is_up: bool,
         6 => is_in_sync: bool,
     }
+
+    call Drain { 0 => shape: Shape, 1 => host: HostId }
+    call Undrain { 0 => shape: Shape, 1 => host: HostId }
+    struct Assignment { 0 => copies: Vec<(SegmentId, Slot)>, 1 => version: FormatVersion }
+    call RaiseVersion { 0 => shape: Shape, 1 => to: FormatVersion }
+    call SupportedVersions {}
+    call PinFolder { 0 => shape: Shape, 1 => version: FormatVersion }
 }

@@ -7,6 +7,8 @@
 mod calls;
 mod cipher;
 mod format;
+#[doc(hidden)]
+pub mod fuzzing;
 mod inbox;
 mod link;
 mod mailbox;

@@ -13,6 +13,7 @@ use crate::scram::{Key, Verifier};
 use crate::snapshot::{OwnWrites, SegmentStamp};
 use crate::types::{Registry, Type};
 use crate::value::{Interval, Numeric, Value};
+use crate::version::{FormatVersion, VersionRange};
 use crate::{ByteSize, CommitNumber, Element, Epoch, SegmentId, StatementNumber, Term, TxnId};
 
 crate::formats! {
@@ -109,6 +110,9 @@ crate::formats! {
         6 => Text(0 => value: String),
         7 => Bytes(0 => bytes: Vec<u8>),
     }
+
+    newtype FormatVersion(u16)
+    struct VersionRange { 0 => oldest: FormatVersion, 1 => newest: FormatVersion }
 }
 
 /// Rules go by the names that `ledgerline.disabled_rules` takes, since their positions differ between builds.

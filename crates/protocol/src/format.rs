@@ -6,6 +6,7 @@ use std::time::Duration;
 use imbl::{OrdSet, Vector};
 use model::catalog::{Catalog, CatalogChange, Table};
 use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
+use model::version::FormatVersion;
 use model::{
     CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId,
 };
@@ -60,6 +61,8 @@ model::formats! {
         6 => horizon: CommitNumber,
         7 => live_storages: Option<LiveStorages>,
         8 => probes: Option<ProbePlan>,
+        9 => version: FormatVersion,
+        10 => defers_backfill: bool,
     }
 
     newtype Declined(Watermark)
@@ -140,6 +143,9 @@ model::formats! {
         },
         5 => BeginTerm { 0 => term: Term, 1 => nonce: u32 },
         6 => ChangeLayout(0 => layout_change: LayoutChange),
+        7 => Drain(0 => host: HostId),
+        8 => Undrain(0 => host: HostId),
+        9 => RaiseVersion(0 => version: FormatVersion),
     }
 
     custom CommitRecord {}
@@ -172,6 +178,8 @@ model::formats! {
         8 => lineage: Lineage,
         9 => dropped: Vector<(CommitNumber, StorageId)>,
         10 => sweep: u64,
+        11 => version: FormatVersion,
+        12 => draining: Option<HostId>,
     }
 }
 

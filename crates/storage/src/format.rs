@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use columnar::{FileSummary, SettledDeletes};
+use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, Epoch, SegmentId, StorageId, TxnId};
 use roaring::RoaringBitmap;
 
@@ -26,7 +27,7 @@ model::formats! {
     struct Identity { 0 => cluster: ClusterId, 1 => segment: SegmentId }
 
     enum Record {
-        0 => Header { 0 => version: u32, 1 => identity: Identity },
+        0 => Header { 0 => version: FormatVersion, 1 => identity: Identity },
         1 => Entry(0 => storage_id: StorageId, 1 => entry: Entry),
         2 => CheckpointEnd {
             0 => applied: CommitNumber,
@@ -36,6 +37,8 @@ model::formats! {
         3 => Prepared(0 => write_set: Arc<WriteSet>),
         4 => Committed { 0 => commit: CommitNumber, 1 => txn: TxnId, 2 => horizon: CommitNumber },
         5 => Dropped { 0 => horizon: CommitNumber, 1 => storages: Vec<StorageId> },
+        #[cfg(feature = "next-format")]
+        1000 => Remark(0 => text: String),
     }
 
     struct Entry {

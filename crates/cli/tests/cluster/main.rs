@@ -14,6 +14,7 @@ mod operating;
 mod random_faults;
 mod releases;
 mod restart;
+mod upgrade;
 mod workload;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");

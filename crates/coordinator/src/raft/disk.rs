@@ -14,6 +14,7 @@ use std::sync::mpsc;
 
 use model::ClusterId;
 use model::codec::{self, Format};
+use model::version::{self, FormatVersion};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
 
 use super::Entry;
@@ -25,12 +26,11 @@ const FILE: &str = "raft.redb";
 const DAMAGED_FILE: &str = "raft.redb.damaged-";
 /// So many are kept for diagnosis once the coordinator has a log again.
 const DAMAGED_FILES_KEPT: usize = 3;
-const FORMAT_VERSION: u32 = 8;
 /// Reads are served from the [`Image`], so the cache has only to hold the pages being written.
 const CACHE_BYTES: usize = 4 << 20;
 
-const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
-const FIELDS: TableDefinition<&str, &[u8]> = TableDefinition::new("fields");
+pub(super) const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+pub(super) const FIELDS: TableDefinition<&str, &[u8]> = TableDefinition::new("fields");
 
 pub type OnFlush = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -111,7 +111,7 @@ fn is_damage(error: &redb::Error) -> bool {
     }
 }
 
-fn load(path: &Path, cluster: ClusterId) -> Result<(Database, Image), redb::Error> {
+pub(super) fn load(path: &Path, cluster: ClusterId) -> Result<(Database, Image), redb::Error> {
     let mut database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
     database.check_integrity()?;
     claim(&database, cluster)?;
@@ -136,13 +136,12 @@ fn claim(database: &Database, cluster: ClusterId) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     transaction.open_table(ENTRIES)?;
     let mut fields = transaction.open_table(FIELDS)?;
-    match field::<(u32, ClusterId)>(&fields, "owner")? {
-        None => set_field(&mut fields, "owner", &Some((FORMAT_VERSION, cluster)))?,
-        Some((FORMAT_VERSION, owner)) if owner == cluster => {}
-        Some((version, owner)) => {
-            let complaint = format!("the log belongs to cluster {owner} and has format {version}");
-            return Err(io::Error::other(format!("{complaint}; expected {cluster} and {FORMAT_VERSION}")).into());
+    match field::<(FormatVersion, ClusterId)>(&fields, "owner")? {
+        None => set_field(&mut fields, "owner", &Some((version::active(), cluster)))?,
+        Some((_, owner)) if owner != cluster => {
+            return Err(io::Error::other(format!("the log belongs to cluster {owner}, not to {cluster}")).into());
         }
+        Some((found, _)) => version::check("it", found).map_err(|error| io::Error::other(error.message.clone()))?,
     }
     drop(fields);
     Ok(transaction.commit()?)
@@ -160,7 +159,7 @@ fn write_until_closed(database: &Database, queued: &mpsc::Receiver<(Change, OnFl
     }
 }
 
-fn flush(database: &Database, changes: &[Change]) -> Result<(), redb::Error> {
+pub(super) fn flush(database: &Database, changes: &[Change]) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
     changes.iter().try_for_each(|change| write_change(&transaction, change))?;
     Ok(transaction.commit()?)
@@ -182,7 +181,10 @@ fn write_change(transaction: &WriteTransaction, change: &Change) -> Result<(), r
             set_field(&mut fields, "purged", &Some(EntryId::from(*id)))?;
         }
         Change::Snapshot(snapshot) => {
-            set_field(&mut fields, "snapshot", &Some(SnapshotRecord::from(snapshot.clone())))?
+            set_field(&mut fields, "snapshot", &Some(SnapshotRecord::from(snapshot.clone())))?;
+            // A snapshot has the forms of the active version, so the file's own version follows it.
+            let owner = field::<(FormatVersion, ClusterId)>(&fields, "owner")?;
+            set_field(&mut fields, "owner", &owner.map(|(found, cluster)| (found.max(version::active()), cluster)))?;
         }
         Change::Lost(lost) => set_field(&mut fields, "lost", lost)?,
         Change::Replace(image) => {

@@ -9,6 +9,7 @@ mod bounds;
 mod confirm;
 mod disk;
 mod format;
+pub mod fuzzing;
 mod machine;
 mod rejoin;
 mod store;

@@ -118,6 +118,7 @@ macro_rules! declare_format {
     };
 
     (enum $name:ident { $(
+        $(#[$condition:meta])?
         $tag:literal => $variant:ident
         $(($($item_number:literal => $item:ident: $item_ty:ty),* $(,)?))?
         $({ $($number:literal => $field:ident: $ty:ty),* $(,)? })?
@@ -129,6 +130,7 @@ macro_rules! declare_format {
             #[derive(minicbor::Encode)]
             #[cbor(flat)]
             enum Borrowed<'a> {$(
+                $(#[$condition])?
                 #[n($tag)]
                 $variant {
                     $($(#[n($item_number)] $item: Field<&'a $item_ty>,)*)?
@@ -141,6 +143,7 @@ macro_rules! declare_format {
             #[derive(minicbor::Decode)]
             #[cbor(flat, context_bound = "AsMut<Budget>")]
             enum Stored {$(
+                $(#[$condition])?
                 #[n($tag)]
                 $variant {
                     $($(#[n($item_number)] $item: Field<$item_ty>,)*)?
@@ -151,6 +154,7 @@ macro_rules! declare_format {
             impl Format for $name {
                 fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> ::core::result::Result<(), EncodeError<W>> {
                     let borrowed = match self {$(
+                        $(#[$condition])?
                         Self::$variant $(($($item),*))? $({ $($field),* })? => Borrowed::$variant {
                             $($($item: Field($item),)*)?
                             $($($field: Field($field),)*)?
@@ -162,7 +166,8 @@ macro_rules! declare_format {
 
                 fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> ::core::result::Result<Self, DecodeError> {
                     match minicbor::Decode::decode(decoder, budget) {
-                        $(Ok(Stored::$variant { $($($item: Field($item),)*)? $($($field: Field($field),)*)? }) => {
+                        $($(#[$condition])?
+                        Ok(Stored::$variant { $($($item: Field($item),)*)? $($($field: Field($field),)*)? }) => {
                             Ok(Self::$variant $(($($item),*))? $({ $($field),* })?)
                         })*
                         Err(error) => Err($crate::codec::unknown_variant_is_fatal(error, stringify!($name))),
@@ -172,7 +177,8 @@ macro_rules! declare_format {
                 #[inline]
                 fn sample(sampler: &mut Sampler) -> Self {
                     match sampler.variant() {
-                        $($tag => Self::$variant
+                        $($(#[$condition])?
+                        $tag => Self::$variant
                             $(($(<$item_ty as Format>::sample(sampler)),*))?
                             $({ $($field: <$ty as Format>::sample(sampler)),* })?,)*
                         _ => unreachable!("every enum has a variant 0"),
@@ -190,8 +196,10 @@ macro_rules! add_samples {
         $crate::add_samples!($samples struct $name $body);
         $samples.add_call::<$name>();
     };
-    ($samples:ident enum $name:ident { $($tag:literal => $variant:ident $(($($items:tt)*))? $({ $($fields:tt)* })?),* $(,)? }) => {
-        $($samples.add::<$name>(
+    ($samples:ident enum $name:ident { $(
+        $(#[$condition:meta])? $tag:literal => $variant:ident $(($($items:tt)*))? $({ $($fields:tt)* })?
+    ),* $(,)? }) => {
+        $($(#[$condition])? $samples.add::<$name>(
             concat!(stringify!($name), "::", stringify!($variant)),
             stringify!($($($items)*)? $($($fields)*)?),
             $tag,

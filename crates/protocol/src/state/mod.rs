@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use imbl::Vector;
 use model::catalog::{Catalog, CatalogChange, changed_meanwhile};
+use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 
@@ -58,6 +59,11 @@ pub enum Command {
         term: Term,
         nonce: u32,
     },
+    /// Has a host give up its work, unless another is draining.
+    Drain(HostId),
+    Undrain(HostId),
+    /// Lets the forms of this version be written.
+    RaiseVersion(FormatVersion),
     ChangeLayout(LayoutChange),
 }
 
@@ -104,6 +110,8 @@ pub struct ClusterState {
     /// Storages that have left the catalog but that an old snapshot can see, each with the commit that dropped it.
     pub(crate) dropped: Vector<(CommitNumber, StorageId)>,
     pub(crate) sweep: u64,
+    pub(crate) version: FormatVersion,
+    pub(crate) draining: Option<HostId>,
 }
 
 impl ClusterState {
@@ -134,6 +142,15 @@ impl ClusterState {
 
     pub fn horizon(&self) -> CommitNumber {
         self.horizon
+    }
+
+    /// The cluster version, which never falls.
+    pub fn version(&self) -> FormatVersion {
+        self.version
+    }
+
+    pub fn draining(&self) -> Option<HostId> {
+        self.draining
     }
 
     pub fn catalog(&self) -> &Catalog {
@@ -219,6 +236,8 @@ impl ClusterState {
             open,
             horizon: self.horizon,
             live_storages,
+            version: self.version,
+            defers_backfill: false,
             probes: None,
         }
     }
@@ -255,6 +274,9 @@ impl ClusterState {
                 require(begun == term)?;
                 self.lineage.insert(term, TermRecord { term, nonce, last_commit: self.commit });
             }
+            Command::Drain(host) => require(*self.draining.get_or_insert(host) == host)?,
+            Command::Undrain(host) => self.draining = self.draining.filter(|draining| *draining != host),
+            Command::RaiseVersion(version) => self.version = self.version.max(version),
         }
         Ok(self.commit)
     }

@@ -1,0 +1,109 @@
+"""Breaks real clusters at random while `promises` records their clients, and reports every broken promise.
+
+    python bench/robustness/faults --faults 200 --clusters 10 [--seed 1] [--only REGEX] [--keep FOLDER]
+    python bench/robustness/faults --grid-width 3 --paged           # motions go through relays, and manifests do not fit in memory
+    python bench/robustness/faults --segments-per-host 9            # 36 segments, which have relays without being asked
+    python bench/robustness/faults --stalls .                       # staged power cuts, partitions and clients that vanish
+    python bench/robustness/faults --soak 60
+    python bench/robustness/faults --close '--rows 100000000 --decks 10'
+
+It needs Linux with user namespaces, `ip`, `tc` and `strace`. Each cluster takes about one core.
+"""
+
+import argparse
+import json
+import os
+import re
+import statistics
+import subprocess
+import sys
+import tempfile
+from collections import Counter, defaultdict
+from pathlib import Path
+from random import Random
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.append(str(Path(__file__).resolve().parents[2]))
+
+from faults import close, repertoire, soak, stalls, trial
+from faults.rig import HOSTS, PRIVATE_NAMESPACES
+from servers import RELEASE_BUILD
+
+MOST_SEGMENTS_WITHOUT_RELAYS = 32
+
+
+def deal(args):
+    """Goes through the whole deck before repeating any fault."""
+    random, cards = Random(args.seed), []
+    has_relays = args.grid_width > 1 or args.segments_per_host * len(HOSTS) > MOST_SEGMENTS_WITHOUT_RELAYS
+    deck = [card for card in repertoire.deck(has_relays) if re.search(args.only, " ".join(card))]
+    while len(cards) < args.faults:
+        cards += random.sample(deck, len(deck))
+    return [cards[first : args.faults : args.clusters] for first in range(args.clusters)]
+
+
+def plans(args):
+    """One for each cluster."""
+    if args.stalls:
+        return [name for name in stalls.SCENARIOS if re.search(args.stalls, name)]
+    return [args.close.split()] if args.close else deal(args)
+
+
+def report(folders, in_detail):
+    tally, peaks, outages, problems = Counter(), Counter(), defaultdict(list), []
+    for folder in folders:
+        if not (folder / "verdict.json").exists():
+            problems.append(f"{folder.name}: the trial itself failed")
+            continue
+        verdict = json.loads((folder / "verdict.json").read_text())
+        tally.update(verdict["tally"])
+        peaks |= Counter(verdict["peaks"])
+        problems += [f"{folder.name}: {problem}" for problem in verdict["problems"]]
+        for fault, reads, writes in verdict["outages"]:
+            name = "(missed its moment)" if fault.get("missed") else fault["what"]
+            outages[name if in_detail else name.partition(":")[0]].append((reads, writes, fault.get("healthy", fault["until"]) - fault["until"]))
+    print(f"{'median and worst, in seconds':48}{'times':>6}{'no reads':>14}{'no commits':>14}{'to health':>14}")
+    for name, figures in sorted(outages.items()):
+        print(f"{name:48}{len(figures):6}", *(f"{statistics.median(each):7.1f}{max(each):6.1f}" for each in zip(*figures)))
+    print(", ".join(f"{count} {what}" for what, count in sorted(tally.items())))
+    print("peak MiB:", ", ".join(f"{role} {peak >> 20}" for role, peak in peaks.items()))
+    print(*problems, f"{sum(map(len, outages.values()))} faults, {len(problems)} problems", sep="\n")
+    return not problems
+
+
+def run_trials(args):
+    with tempfile.TemporaryDirectory(prefix="ledgerline-") as scratch:
+        folders, trials = [], []
+        if args.grid_width:
+            os.environ["PGOPTIONS"] = f"-c ledgerline.grid_width={args.grid_width} {os.environ.get('PGOPTIONS', '')}"
+        for number, plan in enumerate(plans(args)):
+            folders.append(Path(args.keep or scratch, f"cluster-{number}").resolve())
+            folders[-1].mkdir(parents=True)
+            orders = json.dumps([str(folders[-1]), f"{args.seed}.{number}", plan])
+            trials.append(subprocess.Popen([*PRIVATE_NAMESPACES, sys.executable, *sys.argv, "--trial", orders]))
+        for process in trials:
+            process.wait()
+        return report(folders, in_detail=args.close or args.only)
+
+
+parser = argparse.ArgumentParser(prog="faults", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+parser.add_argument("--ledgerline", default=RELEASE_BUILD, type=os.path.abspath, help="the program")
+parser.add_argument("--faults", type=int, default=200, help="besides the loss of every primary, with which each cluster ends")
+parser.add_argument("--clusters", type=int, default=10, help="to share them among")
+parser.add_argument("--seed", type=int, default=1)
+parser.add_argument("--only", default="", help="a pattern for the faults to deal, such as 'cut_host leader'")
+parser.add_argument("--segments-per-host", type=int, default=2)
+parser.add_argument("--grid-width", type=int, default=0, help="relay motions and plans, as a large cluster does")
+parser.add_argument("--paged", action="store_true", help="with a table of so many files and columns that segments page their manifests")
+parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
+parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
+parser.add_argument("--stalls", metavar="PATTERN", help="instead, the scenarios of stalls.py whose names match")
+parser.add_argument("--keep", help="a new folder for the records and logs")
+parser.add_argument("--trial", help=argparse.SUPPRESS)
+arguments = parser.parse_args()
+if arguments.soak:
+    arguments.clusters = 1
+if arguments.trial:
+    (soak if arguments.soak else close if arguments.close else stalls if arguments.stalls else trial).run(arguments, *json.loads(arguments.trial))
+else:
+    sys.exit(0 if run_trials(arguments) else 1)
