@@ -41,14 +41,16 @@ construct has been bound, the casts of untyped text in it are matched with its l
 text as a moment and as something else, as in `CASE at WHEN 'today' THEN 'today' END`, the match is ambiguous. That is refused
 with 0A000 and a hint to add casts. This is the weakest part of the design: an identity on literals in `expr` would remove it.
 
-Only literals that need the session are stored as values: `timestamptz`, moments that mention the present, arrays of those, and
-`regclass`. DateStyle and IntervalStyle have one value each, so other literals stay as text. If either gets a second value,
+Only literals that need the session are stored as values: `timestamptz`, moments that mention the present, arrays of those,
+`regclass` and `regtype`. A `regrole` is refused, as in PostgreSQL. A `regproc` and a `regnamespace` stay as text, since no function
+or schema can be renamed. DateStyle and IntervalStyle have one value each, so other literals stay as text. If either gets a second value,
 the stored text must go on being read in the first.
 
 ## What went wrong
 
 - The first version bound the form with every parenthesis, and a sum of 950 terms became too deep for the grammar. It now binds the pretty form.
 - It printed moments in UTC, and made a view temporary if it named a temporary table as a `regclass`. The round trip showed that PostgreSQL does neither.
+- It kept a `regtype` as text. The round trip caught that once tables had row types, whose names depend on the search path.
 - It matched the literals of window functions across the whole query. That would have refused the same `lead(at, 1, '2099-12-31')` written twice.
 - It guessed from the syntax how often a comparison uses an operand, and guessed too low for rows and for IN lists. So in
   `'2025-02-01' IN (at, date '2025-02-01')` both uses became a `timestamptz`, and the answer depended on the reader's time zone.

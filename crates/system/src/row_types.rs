@@ -6,11 +6,10 @@ use std::collections::HashSet;
 
 use expr::{MAX_NAME_BYTES, quote_identifier};
 use model::ObjectId;
-use model::catalog::{LAST_ID, QualifiedName, Relation};
+use model::catalog::{QualifiedName, Relation};
+use sql::ROW_ARRAY_OFFSET;
 
 use crate::Snapshot;
-
-const ARRAY_OFFSET: u32 = LAST_ID + 1;
 
 #[derive(Clone, Copy)]
 pub(crate) struct RowType<'a> {
@@ -20,7 +19,7 @@ pub(crate) struct RowType<'a> {
 
 impl RowType<'_> {
     pub fn oid(self) -> u32 {
-        self.relation.id().0 + if self.is_array { ARRAY_OFFSET } else { 0 }
+        self.relation.id().0 + if self.is_array { ROW_ARRAY_OFFSET } else { 0 }
     }
 
     /// As `format_type` spells it. A built-in type of the same name hides it.
@@ -60,8 +59,8 @@ impl Snapshot {
     }
 
     pub(crate) fn row_type(&self, oid: u32) -> Option<RowType<'_>> {
-        let is_array = oid >= ARRAY_OFFSET;
-        let relation = self.catalog.get(ObjectId(if is_array { oid - ARRAY_OFFSET } else { oid }))?;
+        let is_array = oid >= ROW_ARRAY_OFFSET;
+        let relation = self.catalog.get(ObjectId(if is_array { oid - ROW_ARRAY_OFFSET } else { oid }))?;
         Some(RowType { relation, is_array })
     }
 }

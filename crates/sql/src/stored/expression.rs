@@ -4,7 +4,7 @@ use std::ptr::from_ref;
 
 use expr::{ColumnId, quote_identifier};
 use itertools::Itertools;
-use model::catalog::{Relation, Term};
+use model::catalog::{LAST_ID, Relation, Term};
 use model::oids::TYPES;
 use model::{ColumnNumber, ObjectId, Registry, Result, SqlError, Type, Value};
 use plan::{FrameExclusion, FrameUnits};
@@ -13,6 +13,9 @@ use super::record::without_collation;
 use super::writer::{Writer, recorded};
 use crate::scalar::INTERVAL_FIELDS;
 use crate::syntax::ast::{self, Access, Expr, FrameBound, Literal, QuantifiedSet};
+
+/// A relation's row type has the relation's oid. The oid of the type for arrays of those rows is greater by this.
+pub const ROW_ARRAY_OFFSET: u32 = LAST_ID + 1;
 
 /// How tightly an expression holds together, loosest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -147,7 +150,7 @@ impl Writer {
                 let fields = recorded(&notes.stars, from_ref(node))?;
                 self.between("ROW(", ")", |w| w.list(fields, ", ", |w, field| w.reference(field.column.id)))?;
             }
-            Expr::Literal(literal) => self.literal(node, literal),
+            Expr::Literal(literal) => self.literal(node, literal)?,
             Expr::Parameter(_) | Expr::Default => return Err(SqlError::internal("a definition has a placeholder")),
             Expr::Cast(operand, target) => self.cast(operand, target)?,
             Expr::Collate(operand, collation) => {
@@ -247,12 +250,10 @@ impl Writer {
         self.recorded.constants.contains_key(&from_ref(node))
     }
 
-    fn literal(&mut self, node: &Expr, literal: &Literal) {
+    fn literal(&mut self, node: &Expr, literal: &Literal) -> Result<()> {
         match (self.recorded.constants.get(&from_ref(node)).cloned(), literal) {
-            (Some((Value::Bytes(value), ty @ Type::Reg(Registry::Class))), _) => {
-                let (oid, _) = expr::reg_parts(&value);
-                self.term(Term::Constant(Value::Int(oid.into()), ty));
-                self.dependencies.extend(self.catalog.get(ObjectId(oid)).map(Relation::id));
+            (Some((Value::Bytes(value), Type::Reg(registry))), _) => {
+                self.object(registry, expr::reg_parts(&value).0)?
             }
             (Some((value, ty)), _) => self.term(Term::Constant(value, ty)),
             (None, Literal::Null) => self.sql("NULL"),
@@ -260,6 +261,21 @@ impl Writer {
             (None, Literal::Number(digits)) => self.sql(digits),
             (None, Literal::Text(text)) => self.sql(&quote_text(text)),
         }
+        Ok(())
+    }
+
+    /// A `regclass` or one of its kin is stored as its oid. A row type stands and falls with its relation.
+    fn object(&mut self, registry: Registry, oid: u32) -> Result<()> {
+        let relation = match registry {
+            Registry::Class => self.catalog.get(ObjectId(oid)),
+            Registry::Type => self.catalog.get(ObjectId(oid % ROW_ARRAY_OFFSET)),
+            // PostgreSQL refuses it too.
+            Registry::Role => return Err(SqlError::unsupported("a regrole constant in a view, a default or a check")),
+            Registry::Namespace | Registry::Proc | Registry::Procedure => None,
+        };
+        self.dependencies.extend(relation.map(Relation::id));
+        self.term(Term::Constant(Value::Int(oid.into()), Type::Reg(registry)));
+        Ok(())
     }
 
     fn cast(&mut self, operand: &Expr, target: &ast::TypeName) -> Result<()> {

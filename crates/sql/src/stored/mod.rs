@@ -14,8 +14,9 @@ mod record;
 mod writer;
 
 use expr::Expr;
+pub use expression::ROW_ARRAY_OFFSET;
 use model::catalog::{Catalog, Definition, Table, TableColumn};
-use model::{ObjectId, Result, Type};
+use model::{ObjectId, Registry, Result, Type};
 pub use print::{Printer, Reader};
 use writer::Writer;
 
@@ -32,7 +33,7 @@ impl Reader for Exact {
         false
     }
 
-    fn regclass_name(&self, _: ObjectId) -> Option<String> {
+    fn object_name(&self, _: Registry, _: ObjectId) -> Option<String> {
         None
     }
 

@@ -12,8 +12,8 @@ use super::expression::{quote_text, spell_type};
 pub trait Reader {
     /// Whether a relation's name finds it without its schema.
     fn is_on_search_path(&self, relation: ObjectId) -> bool;
-    /// Without a name, a `regclass` is printed as its number.
-    fn regclass_name(&self, relation: ObjectId) -> Option<String>;
+    /// Without a name, a `regclass` or one of its kin is printed as its number.
+    fn object_name(&self, registry: Registry, object: ObjectId) -> Option<String>;
     fn time_zone(&self) -> &str;
 }
 
@@ -97,8 +97,8 @@ impl Printer<'_> {
                     sql += &quote_identifier(&column.name);
                     last_column = Some(&column.name);
                 }
-                Term::Constant(Value::Int(oid), Type::Reg(Registry::Class)) => {
-                    sql += &self.regclass(ObjectId(*oid as u32));
+                Term::Constant(Value::Int(oid), Type::Reg(registry)) => {
+                    sql += &self.object(*registry, ObjectId(*oid as u32));
                 }
                 Term::Constant(value, ty) => sql += &constant(value, *ty, self.reader.time_zone())?,
             }
@@ -119,9 +119,9 @@ impl Printer<'_> {
         Ok(items)
     }
 
-    fn regclass(&self, relation: ObjectId) -> String {
-        let name = self.reader.regclass_name(relation).unwrap_or_else(|| relation.0.to_string());
-        format!("{}::regclass", quote_text(&name))
+    fn object(&self, registry: Registry, object: ObjectId) -> String {
+        let name = self.reader.object_name(registry, object).unwrap_or_else(|| object.0.to_string());
+        format!("{}::{}", quote_text(&name), Type::Reg(registry))
     }
 }
 

@@ -63,8 +63,8 @@ impl sql::Reader for Snapshot {
         self.relation(relation).is_some_and(|relation| self.is_visible(relation))
     }
 
-    fn regclass_name(&self, relation: ObjectId) -> Option<String> {
-        self.spell(Registry::Class, relation)
+    fn object_name(&self, registry: Registry, object: ObjectId) -> Option<String> {
+        self.spell(registry, object)
     }
 
     fn time_zone(&self) -> &str {

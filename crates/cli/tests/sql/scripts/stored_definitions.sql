@@ -120,6 +120,34 @@ DROP TABLE renamed CASCADE;
 INSERT INTO pointing (id) VALUES (2);
 TABLE pointing;
 
+-- So does a regtype of a row type, or of its array.
+CREATE TABLE typed (id int);
+CREATE TABLE listed (id int);
+CREATE VIEW typing AS SELECT 'typed'::regtype::text AS own, 'listed[]'::regtype::text AS many, coalesce(NULL::regtype, 'typed')::text AS implied, 'int4'::regtype::text AS built_in;
+CREATE TABLE typed_by_default (id int, target text DEFAULT 'typed'::regtype CHECK (target = 'typed'::regtype::text));
+ALTER TABLE typed RENAME TO retyped;
+ALTER TABLE listed RENAME TO relisted;
+CREATE TABLE typed (id int);
+TABLE typing;
+INSERT INTO typed_by_default (id) VALUES (1);
+INSERT INTO typed_by_default VALUES (2, 'typed');
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'typed_by_default'::regclass;
+DROP TABLE relisted;
+DROP TABLE relisted CASCADE;
+TABLE typing;
+DROP TABLE retyped;
+DROP TABLE retyped CASCADE;
+INSERT INTO typed_by_default (id) VALUES (3);
+TABLE typed_by_default;
+
+-- A regnamespace is stored by name, which is sound only while no schema can be renamed. A regrole cannot be stored.
+CREATE SCHEMA stored_before;
+CREATE VIEW placing AS SELECT 'stored_before'::regnamespace::text AS place, 'now'::regproc::text AS routine, 'abs(int)'::regprocedure::text AS overload;
+-- expect: 0A000
+ALTER SCHEMA stored_before RENAME TO stored_after;
+TABLE placing;
+CREATE VIEW owning AS SELECT '10'::regrole::text;
+
 -- A view depends on the columns that it uses, also through another view, and on no others.
 CREATE TABLE wide (a int, b int, c int);
 INSERT INTO wide VALUES (1, 2, 3);
