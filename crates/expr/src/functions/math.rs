@@ -9,7 +9,6 @@ use model::Type::{Float4, Float8, Int4, Int8, Numeric};
 use super::arithmetic::{checked, checked_float};
 use super::call::Row;
 use super::{Overload, function, ok};
-use crate::errors::out_of_range;
 use crate::numeric::{self, from_int, transcendental};
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
@@ -192,7 +191,11 @@ fn float_bucket(r: Row) -> Result<Cell> {
         _ if value < from => ok(0),
         _ if value >= to => ok(count + 1),
         position if position.is_finite() => ok(position as i64 + 1),
-        _ => Err(out_of_range(Int4)),
+        // A difference or the product overflowed. Differences of halves cannot.
+        _ => {
+            let fraction = (value / 2.0 - from / 2.0) / (to / 2.0 - from / 2.0);
+            ok(count.min((count as f64 * fraction) as i64 + 1))
+        }
     }
 }
 
