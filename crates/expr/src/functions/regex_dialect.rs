@@ -181,7 +181,10 @@ pub fn from_similar(mut rest: &str, escape: &str) -> Result<String> {
             _ if Some(c) == escape => match pop(&mut rest) {
                 Some('"') if !is_in_brackets => {
                     let Some(separator) = ["){1,1}?(", "){1,1}(?:"].get(separators) else {
-                        return fail!(INVALID_ESCAPE_SEQUENCE, "SQL regular expression has too many separators");
+                        return fail!(
+                            INVALID_USE_OF_ESCAPE_CHARACTER,
+                            "SQL regular expression has too many separators"
+                        );
                     };
                     regex += separator;
                     separators += 1;

@@ -673,6 +673,7 @@ SELECT 'a' LIKE '%#%#_x' ESCAPE '#',
        'Hello World' LIKE '%#%#_x' ESCAPE '#',
        CAST('ab  ' AS varchar(6)) LIKE '%#%#_x' ESCAPE '#',
        CAST('ab' AS char(5)) LIKE '%#%#_x' ESCAPE '#';
+SELECT substring('abcdefg' SIMILAR 'a*#"%#"g*#"x' ESCAPE '#');
 SELECT 'abc' SIMILAR TO '%[0-9]+%',
        '  pad  ' SIMILAR TO '%[0-9]+%',
        ',' SIMILAR TO '%[0-9]+%',
