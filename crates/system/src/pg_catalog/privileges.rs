@@ -7,6 +7,7 @@ use model::Type::{Bool, Int2, Name, Oid, Text};
 use model::catalog::{DATABASE, Privileges, Relation, no_such_schema};
 use model::{ObjectId, Result, RoleId, SqlError, SqlState, Value};
 
+use super::relations::has_dropped_column;
 use crate::{Args, IntoValue, Module, NULL, Snapshot, function};
 
 /// Declares each function for every way to give its role and its object.
@@ -85,6 +86,7 @@ fn on_column(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let Some(table) = snapshot.relation(snapshot.relation_argument(args, question.object)?) else { return Ok(NULL) };
     let mut columns = table.columns().iter();
     match &args.values[question.object + 1] {
+        Value::Text(name) if has_dropped_column(table, name) => Ok(NULL),
         Value::Text(name) => require_column(table, name).and_then(|()| question.answer(snapshot, table.id())),
         Value::Int(number) if !columns.any(|column| i128::from(column.number.0) == *number) => Ok(NULL),
         _ => question.answer(snapshot, table.id()),

@@ -121,6 +121,10 @@ fn missing_value(column: &TableColumn) -> Option<Value> {
     }
 }
 
+pub(super) fn has_dropped_column(relation: &Relation, name: &str) -> bool {
+    attributes(relation).any(|(_, column)| is_dropped(&column) && column.name == name)
+}
+
 fn is_dropped(column: &TableColumn) -> bool {
     column.ty == Type::Unknown
 }

@@ -3,6 +3,8 @@ CREATE TABLE crate (a int, gone text NOT NULL, b int, last_gone int DEFAULT 1) D
 ALTER TABLE crate DROP COLUMN gone, DROP COLUMN last_gone;
 ALTER TABLE crate ADD COLUMN is_full bool DEFAULT true, ADD COLUMN label text DEFAULT 'a b', ADD COLUMN sizes int[] DEFAULT '{1,2}';
 SELECT attnum, attname, atttypid, attisdropped, attnotnull, atthasdef, attstattarget, atthasmissing, attmissingval FROM pg_attribute WHERE attrelid = 'crate'::regclass AND attnum > 0 ORDER BY attnum;
+SELECT attname, has_column_privilege(attrelid, attname, 'select') FROM pg_attribute WHERE attrelid = 'crate'::regclass AND attnum > 0;
+SELECT has_column_privilege('crate', '........pg.dropped.1........', 'select');
 
 -- Each table and view has a row type, and an array of it.
 CREATE VIEW "Full Crate" AS SELECT a FROM crate;
