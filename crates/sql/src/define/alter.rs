@@ -97,10 +97,10 @@ impl Binder<'_> {
                 self.skip_or_fail(*if_exists, no_such_column(table, name))?
             }
             Alteration::DropColumn { name, cascade, .. } => self.drop_column(table, name, *cascade)?,
-            Alteration::RenameColumn { new, .. } if has(new) => return Err(column_exists(table, new)),
+            Alteration::RenameColumn { old, new } if has(old) && has(new) => return Err(column_exists(table, new)),
             Alteration::RenameColumn { old, new } => {
-                check_column_name(new)?;
                 let position = column_position(table, old)?;
+                check_column_name(new)?;
                 table.columns[position].name.clone_from(new);
             }
             Alteration::SetDefault { column, default } => {

@@ -125,11 +125,16 @@ impl Binder<'_> {
         argument_of(construct, self.scalar(expr)?, Type::Bool, Coercion::Implicit)
     }
 
+    fn is_in_default(&mut self) -> bool {
+        let level = self.level();
+        level.around_aggregate.unwrap_or(level.clause) == Clause::Default
+    }
+
     fn scalar_node(&mut self, node: &ast::Expr) -> Result<Expr> {
         use ast::Expr as Node;
         match node {
             Node::Default => Err(syntax_error("DEFAULT is not allowed in this context")),
-            Node::Column(_) if self.level().clause == Clause::Default => {
+            Node::Column(_) if self.is_in_default() => {
                 Err(SqlError::unsupported("a column reference in a DEFAULT expression"))
             }
             Node::Column(name) => {
