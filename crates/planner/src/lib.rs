@@ -15,10 +15,12 @@
 //!
 //! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
+mod actuals;
 mod cost;
 mod dataflow;
 mod decorrelate;
 mod empty_build;
+mod environment;
 mod estimate;
 mod explain;
 mod finish;
@@ -33,52 +35,17 @@ mod scalar;
 mod subquery_joins;
 mod validate;
 
-use std::collections::HashMap;
-use std::sync::Arc;
-
-use model::statistics::TableStatistics;
-use model::{Result, RuleSet, Rules, SegmentId, StorageId};
-use plan::logical::Query;
+use model::catalog::Distribution;
+use model::{Result, RuleSet, SegmentId};
+use plan::Columns;
+use plan::logical::{Logical, Query};
 use plan::physical::Plan;
-use plan::{Columns, Grid};
 
+pub use actuals::NodeActuals;
 pub use decorrelate::may_fail_needlessly;
+pub use environment::{Environment, Options};
 pub use explain::explain;
 pub use outline::{OutlineNode, outline};
-
-pub struct Environment<'a> {
-    pub segments: u16,
-    /// A segment that is up. Work that any one segment could do, such as reading a replicated table, goes there.
-    pub any_segment: SegmentId,
-    /// A table that is missing here is taken to be small.
-    pub statistics: &'a HashMap<StorageId, Arc<TableStatistics>>,
-    pub context: &'a expr::Context,
-    pub options: Options,
-}
-
-impl Environment<'_> {
-    fn rules(&self) -> &Rules {
-        &self.context.rules
-    }
-
-    fn grid(&self) -> Grid {
-        Grid::new(self.segments, self.options.grid_width, self.any_segment)
-    }
-}
-
-/// Most of these let tests get the plans of large tables and clusters from small ones. None may change an answer.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Options {
-    /// Whether a speculative plan has just failed, so that subqueries must be exact. See [`may_fail_needlessly`].
-    pub exact_subqueries: bool,
-    /// Moves rows even where they already lie as they should.
-    pub force_motions: bool,
-    /// Unless zero, seeds an exaggeration of each table's size, so that small tables get the plans of large ones.
-    /// If it is odd, every possible run-time filter is also thought worth making.
-    pub exaggeration: u32,
-    /// See [`Grid`]. At 1 nothing is relayed.
-    pub grid_width: Option<u16>,
-}
 
 pub struct Planned {
     pub plan: Plan,
@@ -87,7 +54,22 @@ pub struct Planned {
     pub fired: RuleSet,
 }
 
+/// How many of the cluster's first segments have a copy of each replicated table that a plan reads.
+pub fn segments_with_every_copy(plan: &Logical, cluster_segments: u16) -> u16 {
+    let mut segments = cluster_segments;
+    plan.visit(&mut |node| {
+        if let Logical::Scan(scan) = node
+            && scan.table.distribution == Distribution::Replicated
+        {
+            segments = segments.min(scan.table.segments);
+        }
+    });
+    segments
+}
+
 pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
+    let any_segment = environment.any_segment.0 % segments_with_every_copy(&query.root, environment.segments);
+    let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
     let Query { root, outputs, mut columns } = query;
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);

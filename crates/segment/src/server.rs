@@ -10,7 +10,7 @@ use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{ByteSize, Result, SegmentId, SqlError, StorageId};
 use parking_lot::Mutex;
-use protocol::{Declined, Directive, Incarnation, Layout, Member, Place, Readiness, Replica, Report};
+use protocol::{Declined, Directive, Incarnation, Member, Place, Readiness, Replica, Report};
 use storage::{Identity, Recovered, Store};
 use tokio::sync::watch;
 
@@ -40,6 +40,8 @@ pub struct Server {
     pub scrub_rate: ByteSize,
     /// Whether so many files have been verified, without a fault, that the rest need not be waited for.
     pub sample_is_sound: AtomicBool,
+    /// As the last directive said.
+    pub defers_backfill: AtomicBool,
     /// Kept up to date in the background.
     pub untidy: Mutex<Vec<StorageId>>,
 }
@@ -56,8 +58,7 @@ impl Server {
         let peers = Arc::new(Peers::new(config.clone(), segment, network.clone(), replica.subscribe()));
         let store = Store::open(dir, Identity { cluster: config.cluster_id, segment }, peers.as_other_copy())?;
         let fetcher = Fetcher::new(store.clone(), peers.clone());
-        let probes = Probes::of(place, Layout::from(&**config));
-        let (traffic, lags, stalls, sample_is_sound, untidy) = Default::default();
+        let (probes, traffic, lags, stalls, sample_is_sound, untidy) = Default::default();
         let load_folder =
             copy::LoadFolder { host: place.host, path: config.load_folder_of(place.host).map(Into::into) };
         Ok(Arc::new(Server {
@@ -74,17 +75,20 @@ impl Server {
             backfill_rate: config.backfill_rate,
             scrub_rate: config.scrub_rate(),
             sample_is_sound,
+            defers_backfill: AtomicBool::new(false),
             untidy,
         }))
     }
 
     pub fn follow(&self, directive: &Directive) -> Result<std::result::Result<Report, Declined>> {
         check_segment(self.segment, directive.segment)?;
+        model::version::activate(directive.version)?;
         let mut followed = Ok(false);
         self.replica.send_if_modified(|replica| {
             let before = replica.membership().epoch;
             followed = replica.follow(directive, &mut &*self.store);
             let Ok(is_at_end) = followed else { return false };
+            self.defers_backfill.store(directive.defers_backfill, Ordering::Relaxed);
             if replica.is_astray() {
                 tracing::warn!(epoch = %before, "starting over, since no leader knows of this copy's term or epoch");
                 *replica = nobody_at(replica.me().place);
@@ -98,6 +102,9 @@ impl Server {
         });
         if let Err(declined) = followed {
             return Ok(Err(declined));
+        }
+        if let Some(plan) = &directive.probes {
+            self.probes.follow(plan);
         }
         // Held so that no manifest is adopted between reading how far it goes and what it lacks.
         let replica = self.replica.borrow();
@@ -122,6 +129,7 @@ impl Server {
             slowest_flush,
             mirror_lag: self.lags.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             mirror_stall: self.stalls.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
+            layout_version: self.probes.layout_version(),
             unreachable: self.probes.unreachable(),
             links: self.probes.paces(),
             is_network_busy: self.traffic.is_heavy(),

@@ -73,7 +73,8 @@ async fn backfill(server: &Server) -> Infallible {
     let mut changes = server.replica.subscribe();
     loop {
         let _ = changes.changed().await;
-        if !changes.borrow().needs_manifest(server.store.applied()) {
+        let is_deferred = server.defers_backfill.load(Ordering::Relaxed);
+        if !is_deferred && !changes.borrow().needs_manifest(server.store.applied()) {
             fetch_all(server, Condition::Missing).await;
         }
     }
@@ -93,6 +94,9 @@ async fn fetch_all(server: &Server, condition: Condition) -> bool {
     let wanted = server.store.files_that_are(condition);
     let mut fetched = 0;
     for file in &wanted {
+        if matches!(condition, Condition::Missing) && server.defers_backfill.load(Ordering::Relaxed) {
+            return false;
+        }
         let due = Instant::now() + time_for(server, file.length);
         match server.fetcher.fetch(file, Urgency::Background).await {
             Ok(()) => {

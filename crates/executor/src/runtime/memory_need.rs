@@ -115,10 +115,12 @@ impl Sizer {
                 own = at_most(legs * 2 * self.motion_bytes);
                 below = motion.senders;
             }
-            Operator::Insert { values, .. } => {
+            Operator::Insert { table, values, .. } => {
+                let open_files = table.partitioning.partitions.len().min(crate::operators::write::MOST_OPEN_FILES);
                 let rows = self.bytes(&node.inputs[0], gang, 0);
                 own = MemoryNeed::exactly(
-                    rows.min(for_columns(values.len(), WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES)).max(OPERATOR_BYTES),
+                    rows.min(open_files * for_columns(values.len(), WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES))
+                        .max(OPERATOR_BYTES),
                 );
             }
             Operator::ReadParquet { copy, .. } => {

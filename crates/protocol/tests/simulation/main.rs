@@ -10,6 +10,7 @@
 mod checker;
 mod copy;
 mod faults;
+mod layout;
 mod leader;
 mod network;
 mod rewind;
@@ -19,7 +20,8 @@ mod world;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use ledgerline_protocol::Layout;
+use ledgerline_protocol::{Command, Layout};
+use model::HostId;
 
 use crate::checker::Violation;
 use crate::faults::Chaos;
@@ -28,7 +30,7 @@ use crate::world::{Bug, World};
 /// A minute of faults, and then calm until the cluster has put itself right.
 fn simulate(seed: u64, bug: Option<Bug>) -> Result<World, Violation> {
     let (hosts, segments_per_host) = [(4, 1), (3, 1), (4, 2), (5, 1), (2, 1)][seed as usize % 5];
-    let mut world = World::new(seed, Layout { hosts, segments_per_host, slots_per_host: 4 * segments_per_host }, bug);
+    let mut world = World::new(seed, Layout::regular(hosts, segments_per_host, 4 * segments_per_host), bug);
     // A reckless run may destroy a segment's last copy. The cluster must then refuse, but never be wrong.
     let mut chaos = Chaos::new(seed % 4 == 3);
     while world.now < Duration::from_secs(60) {
@@ -61,6 +63,28 @@ fn the_promises_hold_under_random_faults() {
     std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(run_seeds))));
     println!("{seeds} seeds: {commits:?} commits, {reads:?} reads, {epochs:?} changes of membership");
     assert!(commits.into_inner() > 50 * seeds && reads.into_inner() > 50 * seeds, "too little happened to prove much");
+}
+
+#[test]
+fn the_promises_hold_when_hosts_are_drained_amid_random_faults() {
+    for seed in 0..60 {
+        let hosts = 3 + seed as u16 % 2;
+        let mut world = World::new(seed, Layout::regular(hosts, 1, 4), None);
+        let mut chaos = Chaos::new(false);
+        for host in (0..hosts).map(HostId) {
+            for command in [Command::Drain(host), Command::Undrain(host)] {
+                world.append(&command);
+                let until = world.now + Duration::from_secs(8);
+                while world.now < until {
+                    chaos.step(&mut world);
+                    world.step().unwrap_or_else(|violation| panic!("seed {seed}: {}", violation.0));
+                }
+            }
+        }
+        chaos.calm(&mut world);
+        let recovery = world.run_until(Duration::from_secs(900), World::is_balanced).unwrap();
+        assert!(recovery.is_some(), "seed {seed} never recovered: {:#?}", world.state);
+    }
 }
 
 #[test]

@@ -18,8 +18,8 @@ fn seconds(seconds: u64) -> Duration {
 
 /// A cluster that has been committing for a while, and the homes of [`SEGMENT`].
 fn busy_cluster(seed: u64, hosts: u16, segments_per_host: u16) -> (World, [Place; 2]) {
-    let layout = Layout { hosts, segments_per_host, slots_per_host: 4 * segments_per_host };
-    let mut world = World::new(seed, layout, None);
+    let layout = Layout::regular(hosts, segments_per_host, 4 * segments_per_host);
+    let mut world = World::new(seed, layout.clone(), None);
     wait(&mut world, 20);
     assert!(world.is_balanced());
     (world, layout.homes(SEGMENT))
@@ -66,7 +66,7 @@ fn any_one_host_is_replaced_within_ten_seconds_and_takes_its_roles_back() {
 
 /// The transactions that are lost between a dead host's return and the cluster's being balanced again.
 fn writes_lost_as_roles_go_home(seed: u64, bug: Option<Bug>) -> u64 {
-    let mut world = World::new(seed, Layout { hosts: 4, segments_per_host: 2, slots_per_host: 8 }, bug);
+    let mut world = World::new(seed, Layout::regular(4, 2, 8), bug);
     wait(&mut world, 20);
     world.cut_power(HostId(1 + seed as u16 % 3));
     wait(&mut world, 20);
@@ -82,6 +82,44 @@ fn no_write_is_lost_as_roles_go_home() {
     let lost = |bug| SEEDS.map(|seed| writes_lost_as_roles_go_home(seed, bug)).sum::<u64>();
     assert_eq!(lost(None), 0);
     assert!(lost(Some(Bug::WalkPastTheGate)) > 0, "the scenario never reaches the race");
+}
+
+#[test]
+fn each_host_in_turn_is_drained_and_restarted_without_losing_a_write() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 3 + seed as u16 % 2, 2);
+        let lost = world.leader().writes_lost;
+        let leaders_host = world.leader().host;
+        for host in (0..world.state.layout().host_count()).map(HostId).filter(|host| *host != leaders_host) {
+            world.append(&Command::Drain(host));
+            within(&mut world, 30, |world| has_members(world, |_, place| place.host != host));
+            let epoch = world.state.epoch();
+            world.cut_power(host);
+            let before = world.state.last_commit(SEGMENT);
+            let stall = world.run_until(seconds(10), |world| world.leader().longest_wait(world.now) > seconds(2));
+            assert_eq!(stall.unwrap(), None, "a commit stalled");
+            assert!(world.state.last_commit(SEGMENT) > before);
+            world.dead_hosts.clear();
+            wait(&mut world, 6);
+            assert_eq!(world.state.epoch(), epoch, "the drained host was missed, or was given work");
+            world.append(&Command::Undrain(host));
+            within(&mut world, 60, World::is_balanced);
+        }
+        assert_eq!(world.leader().writes_lost, lost);
+    }
+}
+
+#[test]
+fn a_drained_host_is_called_back_when_another_fails() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 3, 1);
+        let [drained, failed] = [1, 2].map(|step| HostId((world.leader().host.0 + step) % 3));
+        world.append(&Command::Drain(drained));
+        within(&mut world, 30, |world| has_members(world, |_, place| place.host != drained));
+        world.cut_power(failed);
+        within(&mut world, 15, |world| has_members(world, |_, place| place.host != failed));
+        commits_again(&mut world, 5);
+    }
 }
 
 #[test]
@@ -215,7 +253,7 @@ fn nobody_limps_when_all_are_slow_or_a_link_is_merely_full() {
 
 #[test]
 fn a_mirror_that_limps_is_kept_while_there_is_no_room_for_another() {
-    let mut world = World::new(0, Layout { hosts: 4, segments_per_host: 1, slots_per_host: 2 }, None);
+    let mut world = World::new(0, Layout::regular(4, 1, 2), None);
     wait(&mut world, 20);
     world.network.slow_hosts.insert(HostId(3));
     wait(&mut world, 30);

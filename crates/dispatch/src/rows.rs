@@ -1,0 +1,262 @@
+//! A result, on its way from a running query to its client.
+//!
+//! A [`Spool`] keeps the first rows in memory and the rest on disk, so it can take a result of any size. Whether
+//! it is asked to is [`deliver`]'s decision: a query normally waits for its client, and runs ahead into the spool
+//! only when waiting would hold up other people.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use memory::{Account, OVERSIZE_BYTES, Reservation, SpillFile, SpillReader, SpillWriter};
+use model::batch::BATCH_BYTES;
+use model::{Batch, ColumnNumber, ObjectId, Result, SqlError, Type, Value};
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
+
+/// So much of a result is held back. A query can be run again unseen until its first row has gone to the client.
+const HELD_BACK_BYTES: usize = 1 << 20;
+/// How long a query waits for its client, in all, before it asks whether anyone is waiting for it.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// What any running query takes, however few its rows.
+const RUNNING_BYTES: usize = 64 << 10;
+/// The batches that are on their way out of the executor while a query waits for its client.
+const STALLED_BYTES: usize = 3 * BATCH_BYTES;
+
+/// The names and types of a result's columns.
+pub type Fields = Vec<Field>;
+
+#[derive(Clone, Debug)]
+pub struct Field {
+    pub name: String,
+    pub ty: Type,
+    /// The column of a table or view, if it merely repeats one.
+    pub origin: Option<(ObjectId, ColumnNumber)>,
+}
+
+pub(crate) enum Piece {
+    Memory(Batch, Reservation),
+    Disk(SpillFile),
+}
+
+/// Rows in order: those in `memory`, then those on `disk`.
+pub struct Spool {
+    account: Account,
+    memory: VecDeque<(Batch, Reservation)>,
+    held_bytes: usize,
+    disk: Option<SpillWriter>,
+    rows_pushed: u64,
+}
+
+impl Spool {
+    pub fn new(account: Account) -> Self {
+        Self { account, memory: VecDeque::new(), held_bytes: 0, disk: None, rows_pushed: 0 }
+    }
+
+    pub fn rows_pushed(&self) -> u64 {
+        self.rows_pushed
+    }
+
+    pub fn push(&mut self, batch: Batch) -> Result<()> {
+        self.rows_pushed += batch.rows() as u64;
+        let batch = batch.flatten()?;
+        let mut held = self.account.reservation();
+        if !self.is_full() && batch.flat_bytes() <= OVERSIZE_BYTES && held.try_resize(batch.held_bytes()) {
+            self.held_bytes += held.size();
+            self.memory.push_back((batch, held));
+            return Ok(());
+        }
+        self.account.step(|| match &mut self.disk {
+            Some(disk) => disk.write(&batch),
+            none => none.insert(self.account.spill()?).write(&batch),
+        })
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<Piece> {
+        let Some((batch, held)) = self.memory.pop_front() else {
+            return self.disk.take().map(|disk| Piece::Disk(disk.finish()));
+        };
+        self.held_bytes -= held.size();
+        Some(Piece::Memory(batch, held))
+    }
+
+    fn is_empty(&self) -> bool {
+        self.memory.is_empty() && self.disk.is_none()
+    }
+
+    fn is_full(&self) -> bool {
+        self.disk.is_some() || self.held_bytes >= HELD_BACK_BYTES
+    }
+}
+
+/// What becomes of the rows of a query.
+pub enum Delivery<'a> {
+    /// Rows go to the client as they come. Nobody waits for the segments' reports.
+    Stream(&'a Outlet),
+    /// All rows are kept, and every segment reports.
+    Keep,
+    /// The rows are thrown away, and every segment reports.
+    Discard,
+}
+
+impl Delivery<'_> {
+    /// Whether the client has been sent any rows.
+    pub(crate) fn has_begun(&self) -> bool {
+        matches!(self, Delivery::Stream(outlet) if outlet.is_used())
+    }
+}
+
+/// The channel to a client that is reading while the query runs.
+pub struct Outlet {
+    pieces: mpsc::Sender<Piece>,
+    used: AtomicBool,
+}
+
+impl Outlet {
+    /// Whether the client may have seen a row.
+    pub(crate) fn is_used(&self) -> bool {
+        self.used.load(Relaxed)
+    }
+
+    pub(crate) async fn drain(&self, mut spool: Spool) {
+        while let Some(piece) = spool.pop() {
+            let _ = self.pieces.send(piece).await;
+        }
+    }
+}
+
+/// Moves a query's `batches` through `spool` to `outlet` until they end. The last batches stay in the spool.
+/// Without an outlet, all batches stay there.
+pub(crate) async fn deliver(
+    mut batches: mpsc::Receiver<Batch>,
+    spool: &mut Spool,
+    outlet: Option<&Outlet>,
+    holds_others_up: impl Fn() -> bool,
+) -> Result<()> {
+    let mut waited = Duration::ZERO;
+    let mut runs_ahead = outlet.is_none();
+    let mut stalled = spool.account.reservation();
+    loop {
+        let outlet = outlet.filter(|outlet| !spool.is_empty() && (outlet.is_used() || spool.is_full()));
+        let is_stalled = spool.is_full() && !runs_ahead;
+        let since = tokio::time::Instant::now();
+        tokio::select! {
+            biased;
+            Some((outlet, Ok(slot))) = async { Some((outlet?, outlet?.pieces.reserve().await)) } => {
+                outlet.used.store(true, Relaxed);
+                slot.send(spool.pop().expect("the spool is not empty"));
+            }
+            batch = batches.recv(), if !is_stalled => match batch {
+                Some(batch) => spool.push(batch)?,
+                None => return Ok(()),
+            },
+            () = tokio::time::sleep(PATIENCE), if is_stalled => {}
+        }
+        if is_stalled {
+            waited += since.elapsed();
+            runs_ahead = waited >= PATIENCE && (holds_others_up() || !stalled.try_resize(STALLED_BYTES));
+        }
+    }
+}
+
+/// A result, to be read through its session. Dropping it cancels the query.
+pub struct Rows {
+    pub fields: Fields,
+    /// What is left of the last piece.
+    batch: Option<Batch>,
+    file: Option<SpillReader>,
+    source: Source,
+    /// Accounts for `batch`.
+    held: Option<Reservation>,
+    /// The session's account, which pays for rows that are read back from disk.
+    account: Option<Account>,
+}
+
+enum Source {
+    Finished(Spool),
+    Running { pieces: mpsc::Receiver<Piece>, query: AbortOnDropHandle<Result<()>>, _memory: Reservation },
+    Ended(Result<()>),
+}
+
+impl Rows {
+    fn new(fields: Fields, source: Source, account: Option<Account>) -> Self {
+        Self { fields, batch: None, file: None, source, held: None, account }
+    }
+
+    pub fn finished(fields: Fields, spool: Spool) -> Self {
+        let account = spool.account.clone();
+        Self::new(fields, Source::Finished(spool), Some(account))
+    }
+
+    pub(crate) fn running<F>(fields: Fields, account: &Account, query: impl FnOnce(Outlet) -> F) -> Result<Self>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let _memory = account.require(RUNNING_BYTES)?;
+        let (sender, pieces) = mpsc::channel(1);
+        let query = tokio::spawn(query(Outlet { pieces: sender, used: AtomicBool::new(false) }));
+        Ok(Self::new(
+            fields,
+            Source::Running { pieces, query: AbortOnDropHandle::new(query), _memory },
+            Some(account.clone()),
+        ))
+    }
+
+    pub fn of_text(fields: Fields, rows: Vec<Vec<String>>) -> Self {
+        let rows: Vec<Vec<_>> = rows.into_iter().map(|row| row.into_iter().map(Value::Text).collect()).collect();
+        let batch = Batch::from_rows(&vec![Type::Text.layout(); fields.len()], &rows);
+        Self { batch: Some(batch), ..Self::new(fields, Source::Ended(Ok(())), None) }
+    }
+
+    /// The next rows, at least one and at most `limit`, or `None` at the end.
+    pub async fn next(&mut self, limit: usize) -> Result<Option<Batch>> {
+        self.next_slice(limit, usize::MAX).await
+    }
+
+    /// Like [`Rows::next`], but returns at most about `bytes` of rows.
+    pub async fn next_slice(&mut self, limit: usize, bytes: usize) -> Result<Option<Batch>> {
+        loop {
+            if let Some(batch) = self.batch.take().filter(|batch| batch.rows() > 0) {
+                let rows = (bytes / (batch.flat_bytes() / batch.rows() + 1)).clamp(1, batch.rows()).min(limit);
+                self.batch = Some(batch.slice(rows, batch.rows() - rows));
+                return Ok(Some(batch.slice(0, rows)));
+            }
+            self.held = None;
+            if let (Some(file), Some(account)) = (&mut self.file, &self.account)
+                && let Some(batch) = account.step(|| file.next()).transpose()?
+            {
+                // An oversize batch is one row, which is formatted whole, and `bytea` at twice its length.
+                let copies = if batch.flat_bytes() > OVERSIZE_BYTES { 3 } else { 1 };
+                self.held = Some(account.require(copies * batch.held_bytes())?);
+                self.batch = Some(batch);
+                continue;
+            }
+            self.file = None;
+            match self.next_piece().await? {
+                Some(Piece::Memory(batch, held)) => {
+                    self.batch = Some(batch);
+                    self.held = Some(held);
+                }
+                Some(Piece::Disk(file)) => self.file = Some(file.reader()),
+                None => return Ok(None),
+            }
+        }
+    }
+
+    async fn next_piece(&mut self) -> Result<Option<Piece>> {
+        match &mut self.source {
+            Source::Finished(spool) => Ok(spool.pop()),
+            Source::Ended(outcome) => outcome.clone().map(|()| None),
+            Source::Running { pieces, query, .. } => {
+                if let Some(piece) = pieces.recv().await {
+                    return Ok(Some(piece));
+                }
+                // Only the task's outcome ends a result, since the channel also closes when the task panics.
+                let outcome =
+                    query.await.unwrap_or_else(|error| Err(SqlError::internal(format!("the query failed: {error}"))));
+                self.source = Source::Ended(outcome.clone());
+                outcome.map(|()| None)
+            }
+        }
+    }
+}

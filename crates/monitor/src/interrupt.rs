@@ -1,0 +1,102 @@
+//! The ways in which a running statement is stopped from outside: cancel, time-out and a client that has gone.
+//!
+//! Stopping a statement is dropping its future. So a session guards each wait that is safe to abandon, and leaves
+//! unguarded the one that is not: a commit, whose outcome the client must hear.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use model::{Result, RoleId, SqlError, SqlState};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::activity::Activity;
+
+/// A session, as other tasks can reach it.
+pub struct Handle {
+    pub pid: i32,
+    /// The role that logged in.
+    pub role: RoleId,
+    /// The key that a cancel request must present.
+    pub secret: i32,
+    interruption: watch::Sender<Option<SqlError>>,
+    is_writing: AtomicBool,
+    activity: Mutex<Activity>,
+}
+
+impl Handle {
+    pub(crate) fn new(pid: i32, role: RoleId) -> Self {
+        Self {
+            pid,
+            role,
+            secret: rand::random(),
+            interruption: watch::Sender::new(None),
+            is_writing: false.into(),
+            activity: Mutex::new(Activity::new()),
+        }
+    }
+
+    pub fn activity(&self) -> MutexGuard<'_, Activity> {
+        self.activity.lock()
+    }
+
+    /// Whether its open transaction may hold locks.
+    pub fn is_writing(&self) -> bool {
+        self.is_writing.load(Relaxed)
+    }
+
+    pub fn set_writing(&self, is_writing: bool) {
+        self.is_writing.store(is_writing, Relaxed);
+    }
+
+    /// Cancels the statement that is running, if there is one.
+    pub fn cancel(&self) {
+        let error = SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to user request");
+        self.interruption.send_modify(|interruption| _ = interruption.get_or_insert(error));
+    }
+
+    /// Fails the statement that is running, and every later one.
+    pub fn terminate(&self, reason: &str) {
+        self.interruption.send_replace(Some(SqlError::new(SqlState::ADMIN_SHUTDOWN, reason)));
+    }
+
+    /// Resolves once the session has been terminated: for the waits on its client, which no [`Guard`] covers.
+    pub async fn terminated(&self) -> SqlError {
+        let mut interruption = self.interruption.subscribe();
+        let is_final = |error: &Option<SqlError>| error.as_ref().is_some_and(|it| it.state == SqlState::ADMIN_SHUTDOWN);
+        let error = interruption.wait_for(is_final).await.ok().and_then(|error| error.clone());
+        error.expect("the sender is this handle's own")
+    }
+
+    /// Begins a statement. A cancel that came between statements was meant for the last one.
+    pub fn arm(&self, timeout: Option<Duration>) -> Guard {
+        self.interruption.send_if_modified(|error| error.take_if(|e| e.state == SqlState::QUERY_CANCELED).is_some());
+        Guard { interruption: self.interruption.subscribe(), deadline: timeout.map(|timeout| Instant::now() + timeout) }
+    }
+}
+
+/// Abandons a statement's work when the statement is cancelled, terminated or timed out.
+#[derive(Clone)]
+pub struct Guard {
+    interruption: watch::Receiver<Option<SqlError>>,
+    deadline: Option<Instant>,
+}
+
+impl Guard {
+    pub async fn run<T>(mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let timed_out = async {
+            match self.deadline {
+                Some(deadline) => tokio::time::sleep_until(deadline).await,
+                None => std::future::pending().await,
+            }
+        };
+        let interrupted = async { self.interruption.wait_for(Option::is_some).await.ok()?.clone() };
+        tokio::select! {
+            biased;
+            Some(error) = interrupted => Err(error),
+            () = timed_out => Err(SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to statement timeout")),
+            outcome = work => outcome,
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! What the binder may ask of a session.
+
+use dispatch::ReadView;
+use model::catalog::{Catalog, Numbering, Privileges};
+use model::scram::Salt;
+use model::{Result, RoleId, Type, Value};
+
+use super::Session;
+use crate::settings::{self, SERVER_VERSION};
+use crate::transaction::Transaction;
+use crate::xact_id;
+
+pub(crate) struct Environment<'a> {
+    pub session: &'a Session,
+    pub transaction: &'a Transaction,
+    pub view: &'a ReadView,
+    pub context: expr::Context,
+}
+
+impl sql::Environment for Environment<'_> {
+    fn catalog(&self) -> &Catalog {
+        &self.view.catalog
+    }
+
+    fn context(&self) -> &expr::Context {
+        &self.context
+    }
+
+    fn current_role(&self) -> RoleId {
+        self.session.current_role()
+    }
+
+    fn session_role(&self) -> RoleId {
+        self.session.session_role()
+    }
+
+    fn search_path(&self) -> Vec<String> {
+        let catalog = self.catalog();
+        let user = self.current_role();
+        let temp_schema = &self.session.temp_schema;
+        let mut schemas = self.session.settings.search_path(&catalog.roles().name_of(user), temp_schema);
+        schemas.retain(|name| {
+            name == temp_schema
+                || catalog.schema_id(name).is_none_or(|id| catalog.privileges(user, id).contains(Privileges::USAGE))
+        });
+        schemas
+    }
+
+    fn temp_schema(&self) -> String {
+        self.session.temp_schema.clone()
+    }
+
+    fn fresh_id(&self) -> u64 {
+        self.transaction.leader.fresh_id()
+    }
+
+    fn segments(&self) -> u16 {
+        self.transaction.leader.segments()
+    }
+
+    fn new_table_segments(&self) -> u16 {
+        self.session.settings.table_segments().unwrap_or(u16::MAX).min(self.segments())
+    }
+
+    fn numbering(&self) -> &Numbering {
+        self.transaction.leader.numbering()
+    }
+
+    fn fresh_salt(&self) -> Salt {
+        rand::random()
+    }
+
+    fn check_setting(&self, name: &str, value: Option<&str>) -> Result<Option<String>> {
+        settings::check_allowed(name, self.catalog().roles().is_superuser(self.current_role()))?;
+        value.map(|value| settings::canonical(name, value)).transpose()
+    }
+
+    fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
+        let text = |text: Option<String>| (text.map_or(Value::Null, Value::Text), Type::Text);
+        let identifier = |name: Option<String>| (name.map_or(Value::Null, Value::Text), Type::Name);
+        let session = self.session;
+        Some(Ok(match (name, args) {
+            ("version", []) => {
+                text(Some(format!("PostgreSQL {SERVER_VERSION} (Ledgerline {})", env!("CARGO_PKG_VERSION"))))
+            }
+            ("current_user", []) => identifier(Some(self.catalog().roles().name_of(self.current_role()))),
+            ("session_user", []) => identifier(Some(self.catalog().roles().name_of(self.session_role()))),
+            ("current_database" | "current_catalog", []) => identifier(Some(session.database.clone())),
+            ("current_schema", []) => {
+                let is_system = |schema: &str| matches!(schema, "pg_catalog" | "information_schema");
+                let exists = |schema: &String| {
+                    is_system(schema) || *schema == session.temp_schema || self.catalog().has_schema(schema)
+                };
+                identifier(self.search_path().into_iter().find(exists))
+            }
+            ("pg_backend_pid", []) => (Value::Int(session.handle().pid.into()), Type::Int4),
+            ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),
+            ("pg_current_xact_id" | "txid_current", []) => {
+                let ty = if name == "txid_current" { Type::Int8 } else { Type::Xid8 };
+                (Value::Int(xact_id::number(self.transaction.writer().id())), ty)
+            }
+            ("pg_xact_status" | "txid_status", [(id, _)]) => {
+                return Some(
+                    xact_id::status(&self.transaction.leader, id).map(|status| text(status.map(str::to_owned))),
+                );
+            }
+            _ => return None,
+        }))
+    }
+}

@@ -1,0 +1,101 @@
+//! The cluster's processes and its failovers, under Greenplum's names and with its columns first.
+
+use std::sync::Arc;
+
+use leader::{Change, Event};
+use model::HostId;
+use model::config::COORDINATORS;
+use monitor::{Process, ProcessKind};
+use protocol::Layout;
+use system::{Module, NULL, relation};
+
+use super::{Live, Watcher, timestamp, two_places};
+
+/// The `content` of a coordinator.
+const NO_SEGMENT: i32 = -1;
+
+pub(crate) const CLUSTER: Module<Live> = Module {
+    relations: &[
+        relation!(pg_catalog.gp_segment_configuration(12220), |live|
+            for process in live.watcher.monitor.processes(&live.watcher.view.leader).await => {
+                dbid: Int4 = dbid(process, &live.watcher.layout()),
+                content: Int4 = match &process.kind {
+                    ProcessKind::Coordinator { .. } => NO_SEGMENT,
+                    ProcessKind::Copy(copy) => copy.segment.0.into(),
+                },
+                role: InternalChar = role(match &process.kind {
+                    ProcessKind::Coordinator { leads, .. } => *leads,
+                    ProcessKind::Copy(copy) => copy.is_primary,
+                }),
+                preferred_role: InternalChar = role(match &process.kind {
+                    ProcessKind::Coordinator { leads, .. } => *leads,
+                    ProcessKind::Copy(copy) => copy.is_preferred,
+                }),
+                mode: InternalChar = match &process.kind {
+                    ProcessKind::Copy(copy) if !copy.is_in_sync => 'n',
+                    _ => if is_up(process) { 's' } else { 'n' },
+                },
+                status: InternalChar = if is_up(process) { 'u' } else { 'd' },
+                port: Int4 = process.address.rsplit(':').next().and_then(|port| port.parse::<u16>().ok()),
+                hostname: Text = live.watcher.layout().host(process.host).name.clone(),
+                address: Text = process.address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']'])),
+                datadir: Text = NULL,
+                memory_bytes: Int8 = process.vitals.map(|vitals| vitals.resident_bytes),
+                peak_memory_bytes: Int8 = process.vitals.map(|vitals| vitals.peak_resident_bytes),
+                memory_cap_bytes: Int8 = process.memory_cap.0,
+                spill_bytes: Int8 = process.vitals.map(|vitals| vitals.spill_bytes),
+                backfill_progress: Float8 = process.vitals.and_then(|vitals| Some(two_places(vitals.backfill?.done()))),
+                backfill_bytes_left: Int8 = process.vitals.map(|vitals| vitals.backfill.map_or(0, |it| it.missing_bytes)),
+                last_scrub: TimestampTz = process.vitals.and_then(|vitals| vitals.integrity?.last_scrub).map(timestamp),
+                damaged_files: Int8 = process.vitals.and_then(|vitals| Some(vitals.integrity?.damaged_files)),
+            }
+        ),
+        relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event) in live.watcher.events() => {
+            time: TimestampTz = timestamp(event.at),
+            desc: Text = event.change.describe(&live.watcher.layout()),
+            number: Int8 = *number,
+            term: Int8 = event.term.0,
+            content: Int4 = match event.change {
+                Change::Elected(_) => NO_SEGMENT,
+                Change::Copy { segment, .. } => segment.0.into(),
+            },
+            hostname: Text = live.watcher.layout().host(event.change.host(&live.watcher.layout())).name.clone(),
+            event: Text = event.change.kind(),
+        }),
+    ],
+    functions: &[],
+};
+
+impl Watcher {
+    fn layout(&self) -> Arc<Layout> {
+        self.view.leader.layout()
+    }
+
+    fn events(&self) -> Vec<(u64, Event)> {
+        self.view.leader.history().events().collect()
+    }
+}
+
+/// From 1: the coordinators, and then every host's slots.
+fn dbid(process: &Process, layout: &Layout) -> u32 {
+    1 + match &process.kind {
+        ProcessKind::Coordinator { id, .. } => id.0.into(),
+        ProcessKind::Copy(copy) => {
+            let earlier_slots: u32 =
+                (0..copy.place.host.0).map(|host| u32::from(layout.host(HostId(host)).slots)).sum();
+            COORDINATORS as u32 + earlier_slots + u32::from(copy.place.slot.0)
+        }
+    }
+}
+
+fn role(is_primary: bool) -> char {
+    if is_primary { 'p' } else { 'm' }
+}
+
+/// A copy is what the heartbeats say, since those decide a failover.
+fn is_up(process: &Process) -> bool {
+    match &process.kind {
+        ProcessKind::Coordinator { .. } => process.vitals.is_some(),
+        ProcessKind::Copy(copy) => copy.is_up,
+    }
+}

@@ -1,0 +1,87 @@
+//! The system relations and functions that show a session and the cluster as they are now, at no snapshot.
+//!
+//! They only present what `monitor` and the settings know. The web console and the metrics read these and nothing
+//! else. `docs/operating.md` is their manual.
+//!
+//! Invariant: a role sees what a session is doing, or stops it, only if PostgreSQL's rules would allow that.
+
+mod cluster;
+pub(crate) mod pg_settings;
+mod queries;
+mod sessions;
+mod sizes;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, SystemTime};
+
+use dispatch::ReadView;
+use memory::Global;
+use model::{ObjectId, RoleId};
+use monitor::{Monitor, TableSize};
+use system::{Listing, Module};
+use tokio::sync::OnceCell;
+
+use self::cluster::CLUSTER;
+use self::pg_settings::StatementSettings;
+use self::queries::QUERIES;
+use self::sessions::SESSIONS;
+use self::sizes::SIZES;
+
+/// What the formulas of these relations and functions read. Each statement has its own.
+pub(crate) struct Live {
+    pub settings: StatementSettings,
+    pub watcher: Watcher,
+    pub database: String,
+}
+
+pub(crate) const MODULES: &[Module<Live>] = &[pg_settings::MODULE, SESSIONS, QUERIES, CLUSTER, SIZES];
+
+pub(crate) static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));
+
+/// A statement that may look at the cluster, and the role whose rights it has.
+pub(crate) struct Watcher {
+    monitor: Arc<Monitor>,
+    view: ReadView,
+    role: RoleId,
+    /// The pid of the statement's own session.
+    pid: i32,
+    /// A statement that is cancelled finishes its batch, by when its session may have begun the next.
+    has_cancelled_itself: AtomicBool,
+    /// The tables' sizes are measured once, however many rows ask for them.
+    sizes: OnceCell<HashMap<ObjectId, TableSize>>,
+}
+
+impl Watcher {
+    pub(crate) fn new(monitor: Arc<Monitor>, view: ReadView, role: RoleId, pid: i32) -> Watcher {
+        Watcher { monitor, view, role, pid, has_cancelled_itself: false.into(), sizes: OnceCell::new() }
+    }
+
+    fn may_watch(&self, user: RoleId) -> bool {
+        self.view.catalog.roles().may_watch(self.role, user)
+    }
+
+    /// `None` once the role has been dropped.
+    fn name_of(&self, role: RoleId) -> Option<&str> {
+        Some(&self.view.catalog.roles().get(role)?.name)
+    }
+}
+
+fn timestamp(time: SystemTime) -> i64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i64
+}
+
+fn milliseconds(duration: Duration) -> f64 {
+    duration.as_micros() as f64 / 1e3
+}
+
+/// The ratio of the largest share to the mean: 1 when all have the same, and the number of sites when one has everything.
+fn skew(most: u64, total: u64, sites: u16) -> Option<f64> {
+    (total > 0 && sites > 1).then(|| two_places(most as f64 * f64::from(sites) / total as f64))
+}
+
+/// Rounds down, so that an unfinished query never shows a progress of 1.
+fn two_places(number: f64) -> f64 {
+    (number * 100.0).floor() / 100.0
+}

@@ -1,0 +1,116 @@
+//! How large tables are, and how evenly they are spread.
+//!
+//! A size is that of the files which the statement's snapshot sees, on the primaries. The mirrors hold as much again.
+//! As in PostgreSQL anyone may know it, but only those who may read a table are told of its rows.
+
+use std::collections::HashMap;
+
+use expr::system::Pending;
+use model::catalog::{DATABASE, Distribution, Privileges, Table};
+use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
+use monitor::TableSize;
+use system::{Args, Function, IntoValue, Module, function, relation};
+
+use super::{LISTING, Live, Watcher, skew};
+
+const RELATION: &[Type] = &[Type::Reg(Registry::Class)];
+
+pub(crate) const SIZES: Module<Live> = Module {
+    relations: &[
+        relation!(pg_catalog.gp_table_size(12230), |live| for (table, size) in live.watcher.tables().await? => {
+            relid: Oid = table.id,
+            schemaname: Name = &table.name.schema,
+            relname: Name = &table.name.name,
+            rows: Int8 = size.total.rows / copies_of(table),
+            deleted_rows: Int8 = size.total.deleted_rows / copies_of(table),
+            bytes: Int8 = size.total.bytes,
+            files: Int8 = size.total.files,
+            min_rows: Int8 = size.fewest_rows,
+            max_rows: Int8 = size.most_rows.map(|(rows, _)| rows),
+            max_segment: Int4 = size.most_rows.map(|(_, segment)| segment.0),
+            skew: Float8 = size.most_rows.and_then(|(most, _)| skew(most, size.total.rows, table.segments)),
+        }),
+    ],
+    // There are no indexes and no TOAST, so these are all one.
+    functions: &[
+        of_relation("pg_relation_size"),
+        function("pg_relation_size", &[Type::Reg(Registry::Class), Type::Text], Type::Int8, fork_size)
+            .prepared_by(measure),
+        of_relation("pg_table_size"),
+        of_relation("pg_total_relation_size"),
+        function("pg_indexes_size", RELATION, Type::Int8, indexes_size),
+        function("pg_database_size", &[Type::Name], Type::Int8, database_size).prepared_by(measure),
+        function("pg_database_size", &[Type::Oid], Type::Int8, database_size).prepared_by(measure),
+    ],
+};
+
+const fn of_relation(name: &'static str) -> Function<Live> {
+    function(name, RELATION, Type::Int8, relation_size).prepared_by(measure)
+}
+
+fn measure(live: &Live) -> Pending<'_, ()> {
+    Box::pin(async { live.watcher.sizes().await.map(drop) })
+}
+
+/// NULL if there is no such relation. Views and the system's relations store nothing.
+fn relation_size(live: &Live, args: Args) -> Result<Value> {
+    let size = |table: &Table| Some(live.watcher.sizes.get()?.get(&table.id)?.total.bytes);
+    match live.watcher.view.catalog.get(args.object(0)).and_then(|relation| relation.as_table()) {
+        Some(table) => Ok(size(table).into_value()),
+        None => Ok(zero_if_exists(live, args.object(0))),
+    }
+}
+
+fn indexes_size(live: &Live, args: Args) -> Result<Value> {
+    Ok(zero_if_exists(live, args.object(0)))
+}
+
+fn zero_if_exists(live: &Live, relation: ObjectId) -> Value {
+    let exists = live.watcher.view.catalog.get(relation).is_some() || LISTING.has_relation(relation);
+    exists.then_some(0).into_value()
+}
+
+/// PostgreSQL keeps a table's rows in its main fork. Ledgerline has nothing like the others.
+fn fork_size(live: &Live, args: Args) -> Result<Value> {
+    let size = relation_size(live, args)?;
+    match args.text(1) {
+        "main" => Ok(size),
+        "fsm" | "vm" | "init" => Ok(size.as_int().map(|_| 0).into_value()),
+        _ => Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "invalid fork name")),
+    }
+}
+
+/// A cluster has one database, which a session knows by the name that it connected to.
+fn database_size(live: &Live, args: Args) -> Result<Value> {
+    match &args.values[0] {
+        Value::Text(name) if *name == live.database => {}
+        Value::Int(_) if args.object(0) == DATABASE => {}
+        // Every PostgreSQL has the templates, so whoever asks for them is not at fault.
+        Value::Text(name) if !matches!(name.as_str(), "template0" | "template1") => {
+            return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist")));
+        }
+        _ => return Err(SqlError::unsupported("the size of another database")),
+    }
+    Ok(live.watcher.sizes.get().map(|sizes| sizes.values().map(|size| size.total.bytes).sum::<u64>()).into_value())
+}
+
+impl Watcher {
+    async fn sizes(&self) -> Result<&HashMap<ObjectId, TableSize>> {
+        self.sizes.get_or_try_init(|| self.monitor.measure(&self.view)).await
+    }
+
+    async fn tables(&self) -> Result<Vec<(&Table, TableSize)>> {
+        let sizes = self.sizes().await?;
+        let catalog = &self.view.catalog;
+        let reads_all_stats = catalog.roles().has_privileges_of(self.role, RoleId::READ_ALL_STATS);
+        let may_see =
+            |table: &&Table| reads_all_stats || catalog.privileges(self.role, table.id).contains(Privileges::SELECT);
+        let tables = catalog.tables().map(|table| &**table).filter(may_see);
+        Ok(tables.filter_map(|table| Some((table, *sizes.get(&table.id)?))).collect())
+    }
+}
+
+/// How many segments hold each row.
+fn copies_of(table: &Table) -> u64 {
+    if table.distribution == Distribution::Replicated { table.segments.into() } else { 1 }
+}
