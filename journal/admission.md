@@ -11,7 +11,7 @@ AMD EPYC threads. Each is **one run** of 1,000 queries, timed without checking a
 154,800 and 174,700 in two runs, so differences under 10% mean nothing. DuckDB did 101,400 there, with a short p95
 of 0.33 s and a p99 of 10.5 s.
 
-## First design: admit by estimated memory (`f58a84e`, the `baseline` tag)
+## First design: admit by estimated memory (`f58a84e`)
 
 Each long query claimed the memory that it was estimated to want, up to 40% of the pool, and started when the claims
 fitted in 75% of it. Its place in the queue was its arrival plus four times its estimated work.

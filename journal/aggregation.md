@@ -4,7 +4,7 @@
 
 Nearly every query groups, and the groups are of two kinds. Most queries have a few dozen, keyed by text that came
 through a join, and pay for every input row. A few have millions (`receivables_aging` has a million on each segment), and
-have a few megabytes in which to do it. FINDINGS shows other engines overrunning or failing on a third kind: one group
+have a few megabytes in which to do it. An earlier survey found other engines overrunning or failing on a third kind: one group
 that is larger than memory, under a median, a DISTINCT or a `string_agg`.
 
 ## What was built

@@ -29,7 +29,7 @@ of CSV is one long string. Two changes followed.
 Motions within one machine have since stopped compressing anything; these figures are from before that.
 On an idle machine with 32 cores, 4 hosts x 2 segments, the median and range of three alternating runs at 10 million rows:
 
-| MB/s | `baseline` | With both |
+| MB/s | `f58a84e` | With both |
 | --- | --- | --- |
 | To the leader | 188 (175 to 192) | **474** (449 to 475) |
 | Through a standby | 182 (171 to 185) | **454** (394 to 464) |

@@ -3,7 +3,7 @@
 ## The problem
 
 The close has a window over 3 million rows a segment in partitions of ten, and a running sum over one partition of 4
-million rows, each with a few megabytes. FINDINGS measured 2.7 to 4.6 GB for such a partition in DataFusion. Two
+million rows, each with a few megabytes. An earlier survey measured 2.7 to 4.6 GB for such a partition in DataFusion. Two
 implementations, one vectorised and one on disk, would have meant every function and frame twice.
 
 ## What was built

@@ -1,7 +1,7 @@
 # Speed: the baseline and the results
 
 The number is correct queries an hour on the close: 100 million rows, 40 clients, the writer on, 4 hosts x 2 segments
-of 256 MiB. The yardstick is DuckDB with 64 GiB on the same machine. The baseline is `f58a84e` (the tag `baseline`), the
+of 256 MiB. The yardstick is DuckDB with 64 GiB on the same machine. The baseline is `f58a84e`, the
 first commit that passed that run.
 
 Everything here ran on a virtual machine with 32 AMD EPYC threads and 125 GiB, clients included. Its host has other
