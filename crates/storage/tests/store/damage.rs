@@ -59,9 +59,10 @@ fn a_log_that_cannot_be_read_or_is_of_another_build_is_refused_untouched() {
     let folder = folder.restart_after(|dir| {
         let path = dir.join("log");
         let (length, header) = (log[0] as usize, &log[12..]);
-        let other_version = [&[0, 99], &header[2..length]].concat();
-        let one_more_field = [&header[..length], &[0]].concat();
-        for (record, reason) in [(other_version, "format 99"), (one_more_field, "unknown to this build")] {
+        // The header begins with its array, its variant and its version, in a byte each. 99 takes two.
+        let other_version = [&header[..2], &[0x18, 99], &header[3..length]].concat();
+        let one_more_byte = [&header[..length], &[0]].concat();
+        for (record, reason) in [(other_version, "format 99"), (one_more_byte, "unknown to this build")] {
             let hash = xxh3_64_with_seed(&record, 0);
             let forged = [&(record.len() as u32).to_le_bytes()[..], &hash.to_le_bytes(), &record].concat();
             fs::write(&path, &forged).unwrap();
