@@ -5,6 +5,7 @@ mod demo;
 mod down;
 mod folder;
 mod folder_version;
+mod format;
 mod host;
 mod leader;
 mod maintenance;

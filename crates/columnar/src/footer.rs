@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, StringArray};
+use arrow::array::Array;
 use foldhash::HashMap;
 use memory::Global;
 use model::dictionary::DictionaryValues;
 use model::version::{self, FormatVersion};
-use model::{Result, SqlError};
+use model::{Result, SqlError, codec};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use crate::encoding::SymbolTable;
 use crate::file::Extent;
@@ -19,7 +18,6 @@ use crate::{FileSummary, VisibleFile};
 /// At 40 bytes for each column of a block, enough for 1.6 billion values.
 const CACHE_BYTES: usize = 16 << 20;
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Footer {
     /// The first row of each block, and then the number of rows.
     pub block_starts: Vec<u32>,
@@ -29,16 +27,14 @@ pub(crate) struct Footer {
     pub sketch: Option<Extent>,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct ColumnIndex {
     pub blocks: Vec<BlockEntry>,
     /// What the codes in the column's blocks stand for.
-    #[serde(with = "strings")]
     pub dictionary: Option<DictionaryValues>,
     pub symbols: Option<SymbolTable>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct BlockEntry {
     pub zone: Zone,
     /// Empty if the zone says all there is to say.
@@ -56,7 +52,10 @@ impl Footer {
 
     /// A footer begins with a format version, which covers the whole file.
     pub fn encode(&self) -> Result<Vec<u8>> {
-        postcard::to_stdvec(&(version::active(), self)).map_err(|error| SqlError::internal(error.to_string()))
+        let failed = |error: codec::CodecError| SqlError::internal(error.to_string());
+        let mut bytes = codec::to_bytes(&version::active()).map_err(failed)?;
+        codec::append(self, &mut bytes).map_err(failed)?;
+        Ok(bytes)
     }
 
     pub fn cached(file: &VisibleFile) -> Option<Arc<Footer>> {
@@ -99,9 +98,9 @@ impl Footer {
     fn decode(file: &VisibleFile) -> Result<Footer> {
         let invalid = |error| SqlError::corrupted(format!("invalid footer in a table's file: {error}"));
         let bytes = file.summary.footer.read(&*file.bytes)?;
-        let (version, body) = postcard::take_from_bytes::<FormatVersion>(&bytes).map_err(invalid)?;
+        let (version, body) = codec::from_prefix::<FormatVersion>(&bytes).map_err(invalid)?;
         version::check("a table's file", version).map_err(|error| SqlError::corrupted(error.message.clone()))?;
-        postcard::from_bytes(body).map_err(invalid)
+        codec::from_bytes(body).map_err(invalid)
     }
 
     fn held_bytes(&self) -> usize {
@@ -150,22 +149,5 @@ impl Cache {
         }
         self.young_bytes += bytes;
         self.young.insert(key, footer);
-    }
-}
-
-/// Stores a dictionary's values as a list of strings.
-mod strings {
-    use serde::{Deserializer, Serializer};
-
-    use super::*;
-
-    pub fn serialize<S: Serializer>(values: &Option<DictionaryValues>, serializer: S) -> Result<S::Ok, S::Error> {
-        let strings = values.as_ref().map(|values| values.strings().iter().flatten().collect::<Vec<_>>());
-        strings.serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<DictionaryValues>, D::Error> {
-        let strings = Option::<Vec<&str>>::deserialize(deserializer)?;
-        Ok(strings.map(|strings| DictionaryValues::new(&StringArray::from_iter_values(strings))))
     }
 }

@@ -22,6 +22,7 @@ mod deleted;
 mod encoding;
 mod file;
 mod footer;
+mod format;
 #[doc(hidden)]
 pub mod fuzzing;
 mod key_filter;

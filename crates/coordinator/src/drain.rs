@@ -17,7 +17,6 @@ use model::call::{Call, Lane};
 use model::config::Shape;
 use model::{CoordinatorId, HostId, Result, SqlError, SqlState};
 use protocol::Command;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{Coordinator, Leader};
@@ -30,7 +29,6 @@ const FIRST_PAUSE_LIMIT: Duration = Duration::from_secs(5);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Begins to drain a host, unless it is draining already.
-#[derive(Serialize, Deserialize)]
 pub struct Drain {
     pub shape: Shape,
     pub host: HostId,
@@ -44,7 +42,6 @@ impl Call for Drain {
 }
 
 /// Lets a host take its roles and clients back.
-#[derive(Serialize, Deserialize)]
 pub struct Undrain {
     pub shape: Shape,
     pub host: HostId,

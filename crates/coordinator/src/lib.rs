@@ -24,6 +24,7 @@
 mod clients;
 mod compaction;
 mod drain;
+mod format;
 mod handover;
 mod heartbeats;
 mod history;

@@ -14,9 +14,8 @@ use interconnect::Network;
 use model::call::{Call, Lane};
 use model::config::{ClusterConfig, Shape};
 use model::version::FormatVersion;
-use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError};
+use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
 use protocol::{ClusterState, Layout, Member, Place, Watermark};
-use serde::{Deserialize, Serialize};
 
 use crate::raft::ReplicatedLog;
 use crate::roster_file::ROSTER_FILE;
@@ -26,7 +25,7 @@ const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What the log says to one host.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq)]
 pub struct Assignment {
     /// The copies that it should run.
     pub copies: Vec<(SegmentId, Slot)>,
@@ -35,7 +34,6 @@ pub struct Assignment {
 }
 
 /// Waits until a host's assignment is other than `known`.
-#[derive(Serialize, Deserialize)]
 pub struct AwaitAssignment {
     pub host: HostId,
     pub shape: Shape,
@@ -51,7 +49,6 @@ impl Call for AwaitAssignment {
 }
 
 /// Shows the leader the watermark of a copy that is not assigned to its host, and so gets no directives.
-#[derive(Serialize, Deserialize)]
 pub struct CheckWatermark {
     /// This call can stop the cluster, and almost any few bytes would decode as its other fields.
     pub shape: Shape,
@@ -69,7 +66,6 @@ impl Call for CheckWatermark {
 }
 
 /// Has the leader call every process that it directs, and say who answered.
-#[derive(Serialize, Deserialize)]
 pub struct TakeSurvey;
 
 impl Call for TakeSurvey {
@@ -79,7 +75,7 @@ impl Call for TakeSurvey {
     const CANCELLABLE: bool = true;
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Survey {
     pub leader: CoordinatorId,
     pub term: model::Term,
@@ -94,13 +90,13 @@ pub struct Survey {
 }
 
 /// Every copy of every segment, in the order of the segments.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Roster {
     pub epoch: Epoch,
     pub copies: Vec<CopyStatus>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct CopyStatus {
     pub segment: SegmentId,
     pub place: Place,
@@ -149,13 +145,13 @@ impl Roster {
     }
 
     fn read(dir: &Path) -> Option<Roster> {
-        postcard::from_bytes(&std::fs::read(dir.join(ROSTER_FILE)).ok()?).ok()
+        codec::from_bytes(&std::fs::read(dir.join(ROSTER_FILE)).ok()?).ok()
     }
 
     /// Not flushed: it is only ever shown to a person.
     fn write(&self, dir: &Path) -> std::io::Result<()> {
         let draft = dir.join(ROSTER_FILE).with_extension("new");
-        std::fs::write(&draft, postcard::to_stdvec(self).map_err(std::io::Error::other)?)?;
+        std::fs::write(&draft, codec::to_bytes(self)?)?;
         std::fs::rename(draft, dir.join(ROSTER_FILE))
     }
 }

@@ -19,7 +19,6 @@ use model::config::Shape;
 use model::version::{FormatVersion, VersionRange};
 use model::{Result, SqlError, SqlState};
 use protocol::Command;
-use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::{Coordinator, Leader};
@@ -27,7 +26,6 @@ use crate::{Coordinator, Leader};
 const HOST_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Asked of the leader. It may be repeated.
-#[derive(Serialize, Deserialize)]
 pub struct RaiseVersion {
     pub shape: Shape,
     pub to: FormatVersion,
@@ -41,7 +39,6 @@ impl Call for RaiseVersion {
 }
 
 /// Asked of a host process.
-#[derive(Serialize, Deserialize)]
 pub struct SupportedVersions;
 
 impl Call for SupportedVersions {
@@ -51,7 +48,6 @@ impl Call for SupportedVersions {
 }
 
 /// Asked of a host process, which refuses if it does not support the version.
-#[derive(Serialize, Deserialize)]
 pub struct PinFolder {
     pub shape: Shape,
     pub version: FormatVersion,

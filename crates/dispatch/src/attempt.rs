@@ -162,7 +162,7 @@ impl Attempt<'_> {
 
     /// Accounts for the messages of a long plan, each of which stays in memory until its socket has taken it.
     fn reserve_messages(&self, job: &Job, segments: usize) -> Result<Reservation> {
-        self.memory.require(if has_long_plan(job) { (segments + 1) * interconnect::encoded_bytes(job) } else { 0 })
+        self.memory.require(if has_long_plan(job) { (segments + 1) * model::codec::encoded_size(job) } else { 0 })
     }
 
     /// Returns the calls to the segments. They are made when first polled, and dropping them cancels the jobs.

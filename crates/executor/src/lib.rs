@@ -9,6 +9,7 @@
 //! | `worker` | The threads on which operators run, and what they are given on their site. |
 //! | `rowset` | Ways to compare, buffer and spill rows. |
 
+mod format;
 mod job;
 pub mod operator;
 mod operators;

@@ -29,6 +29,7 @@ mod context;
 mod errors;
 mod eval;
 mod explain;
+mod format;
 mod functions;
 mod interest;
 pub mod numeric;

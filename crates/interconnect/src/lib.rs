@@ -6,6 +6,7 @@
 
 mod calls;
 mod cipher;
+mod format;
 #[doc(hidden)]
 pub mod fuzzing;
 mod inbox;
@@ -15,7 +16,7 @@ mod network;
 mod streams;
 mod watchdog;
 
-pub use calls::{CallError, encoded_bytes};
+pub use calls::CallError;
 pub use network::Network;
 pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams};
 pub use trust::Credentials;

@@ -14,7 +14,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use model::Site;
 use model::call::{Address, Call, Lane};
-use serde::{Deserialize, Serialize};
 
 use crate::Network;
 use crate::mailbox::{Mailbox, MailboxKey, lost_contact};
@@ -29,8 +28,7 @@ const LONGEST_QUESTION: u32 = 15;
 const ROUNDS_BETWEEN_SWEEPS: u64 = 10;
 
 /// Which of these queries is the peer running?
-#[derive(Serialize, Deserialize)]
-struct AtWork(Vec<MailboxKey>);
+pub(crate) struct AtWork(pub(crate) Vec<MailboxKey>);
 
 impl Call for AtWork {
     type Reply = Vec<Status>;
@@ -39,8 +37,8 @@ impl Call for AtWork {
     const LANE: Lane = Lane::Rows;
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Status {
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Status {
     AtWork,
     /// Its plan may not have arrived yet, or its last rows may not have.
     InDoubt,

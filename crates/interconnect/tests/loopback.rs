@@ -9,7 +9,6 @@ use memory::Account;
 use model::call::{Call, Lane};
 use model::config::ClusterConfig;
 use model::*;
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use trust::{Secrets, SecretsFolder};
 
@@ -116,8 +115,9 @@ async fn a_sender_whose_plan_is_late_is_not_taken_for_one_that_has_gone() {
     assert_eq!(batch.unwrap().rows(), 10);
 }
 
-#[derive(Serialize, Deserialize)]
 struct Halve(u32);
+
+model::declare_format!(call Halve(0 => number: u32));
 
 impl Call for Halve {
     type Reply = u32;
@@ -151,8 +151,9 @@ async fn giving_up_on_a_call_cancels_its_handler() {
     assert!(handler.await.is_err());
 }
 
-#[derive(Serialize, Deserialize)]
 struct Echo(Bytes);
+
+model::declare_format!(call Echo(0 => bytes: Bytes));
 
 impl Call for Echo {
     type Reply = Bytes;

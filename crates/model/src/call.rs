@@ -1,7 +1,6 @@
 //! Declares a request that one process can make of another. The interconnect carries it.
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use crate::codec::{Format, Message, Samples};
 
 /// `host:port`.
 pub type Address = String;
@@ -21,12 +20,19 @@ pub enum Lane {
     Rows,
 }
 
-/// Calls are encoded by postcard. Hold bulk data as `bytes::Bytes`, which is copied whole and not byte by byte.
-pub trait Call: Serialize + DeserializeOwned + Send + 'static {
-    type Reply: Serialize + DeserializeOwned + Send + 'static;
+/// Each call is declared in its crate's `format` module: see [`crate::codec`].
+pub trait Call: Message + Send + 'static {
+    type Reply: Format + Send + 'static;
     /// Unique among calls; it names the handler on the wire.
     const NAME: &'static str;
     const LANE: Lane;
     /// Whether the handler is dropped when the caller gives up or is lost. Otherwise it runs to its end.
     const CANCELLABLE: bool = false;
+}
+
+impl Samples {
+    /// Adds the call's name, and a sample of its reply.
+    pub fn add_call<C: Call>(&mut self) {
+        self.add::<C::Reply>(&format!("reply to \"{}\"", C::NAME), "", 0);
+    }
 }

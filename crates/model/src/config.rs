@@ -99,8 +99,8 @@ pub struct HostConfig {
 /// A digest of the settings that give processes their identities, which they need before they can read the log: a host
 /// or a coordinator is its position in the file, and `segments_per_host` gives its slots. Addresses, ports and memory
 /// may differ between machines and between starts, but this may not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shape(u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape(pub(crate) u64);
 
 impl ClusterConfig {
     /// Many hosts played by one machine, on consecutive ports from `port`.

@@ -12,11 +12,11 @@
 use std::fmt;
 use std::sync::atomic::{AtomicU16, Ordering};
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::{Result, SqlError, SqlState};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct FormatVersion(pub u16);
 
 impl FormatVersion {
@@ -45,7 +45,7 @@ pub const SUPPORTED: VersionRange = VersionRange { oldest: OLDEST, newest: Forma
 compile_error!("the feature `next-format` writes data that no release can read, and is only for tests");
 
 /// Both ends are included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VersionRange {
     pub oldest: FormatVersion,
     pub newest: FormatVersion,

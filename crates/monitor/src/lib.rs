@@ -12,6 +12,7 @@
 //! in SQL are in `session`, since they are bound and run as part of a statement.
 
 mod activity;
+mod format;
 mod interrupt;
 mod metrics;
 mod sessions;

@@ -20,7 +20,6 @@ use model::call::{Address, Call};
 use model::config::ClusterConfig;
 use model::{ByteSize, CoordinatorId, HostId, ObjectId, Result, SegmentId, Site, SqlError, StorageId};
 use segment_api::{Measure, SliceSize, TakeVitals, Vitals};
-use serde::{Deserialize, Serialize};
 
 use crate::sessions::SessionRegistry;
 
@@ -31,7 +30,7 @@ const CONCURRENT_MEASUREMENTS: usize = 32;
 const MEASUREMENT_ATTEMPTS: usize = 2;
 
 /// A coordinator, or a copy of a segment.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Process {
     pub kind: ProcessKind,
     pub host: HostId,
@@ -42,7 +41,7 @@ pub struct Process {
     pub vitals: Option<Vitals>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum ProcessKind {
     Coordinator { id: CoordinatorId, leads: bool },
     Copy(CopyStatus),

@@ -8,14 +8,12 @@ use memory::Broker;
 use model::Result;
 use model::call::{Call, Lane};
 use segment_api::{TakeVitals, Vitals};
-use serde::{Deserialize, Serialize};
 
 use crate::metrics::{Monitor, Process};
 
 const EVENTS: usize = 6;
 
 /// This call is sent to the leader, at its [`motion_address`](model::config::ClusterConfig::motion_address).
-#[derive(Serialize, Deserialize)]
 pub struct GetLiveStatus;
 
 impl Call for GetLiveStatus {
@@ -25,7 +23,6 @@ impl Call for GetLiveStatus {
     const CANCELLABLE: bool = true;
 }
 
-#[derive(Serialize, Deserialize)]
 pub struct LiveStatus {
     pub processes: Vec<Process>,
     pub sessions: usize,

@@ -10,12 +10,11 @@ use std::collections::BTreeSet;
 use model::call::Address;
 use model::config::{COORDINATORS, ClusterConfig};
 use model::{CoordinatorId, HostId, Result, SegmentId, Slot, SqlError, SqlState};
-use serde::{Deserialize, Serialize};
 
 use crate::Place;
 
 /// It is empty until the cluster is founded.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Layout {
     pub(crate) hosts: Vec<Host>,
     /// For each segment, the primary's home and then the mirror's.
@@ -24,7 +23,7 @@ pub struct Layout {
     pub(crate) coordinators: Vec<HostId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Host {
     pub name: String,
     /// The name or IP address with which it joined. A configuration file that names the host overrides it and `port`.

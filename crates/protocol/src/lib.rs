@@ -16,6 +16,7 @@
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod format;
 mod layout;
 mod lineage;
 mod membership;

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use model::HostId;
-use serde::{Deserialize, Serialize};
 
 use crate::{HEARTBEAT, Layout, Place};
 
@@ -23,14 +22,14 @@ const HOSTS_AT_FULL_RATE: u16 = 8;
 const MOST_PARCEL_SLOWDOWN: u16 = 5;
 
 /// The copies that one copy probes.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct ProbePlan {
     /// The [`ClusterState::layout_version`](crate::ClusterState::layout_version) from which it was made.
     pub layout_version: u64,
     pub targets: Vec<ProbeTarget>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ProbeTarget {
     pub place: Place,
     pub interval: Duration,

@@ -4,6 +4,7 @@
 //! `executor`, and those for commits, heartbeats and compaction are in `protocol`.
 
 mod calls;
+mod format;
 mod vitals;
 
 pub use calls::{Describe, Description, ListFiles, Measure, SliceSize};

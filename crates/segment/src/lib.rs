@@ -17,6 +17,7 @@
 
 mod compaction;
 mod fetch;
+mod format;
 mod mirroring;
 #[cfg(feature = "next-format")]
 mod next_format;

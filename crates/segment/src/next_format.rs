@@ -9,12 +9,12 @@ use model::Result;
 use model::call::{Call, Lane};
 use model::version::{self, FormatVersion};
 use protocol::Member;
-use serde::{Deserialize, Serialize};
 
 use crate::server::Server;
 
-#[derive(Serialize, Deserialize)]
 struct AnnouncePrepare;
+
+model::declare_format!(call AnnouncePrepare {});
 
 impl Call for AnnouncePrepare {
     type Reply = ();

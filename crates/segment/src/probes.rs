@@ -19,7 +19,6 @@ use model::HostId;
 use model::call::{Call, Lane};
 use parking_lot::Mutex;
 use protocol::{HEARTBEAT, PROBE_SILENCE, Pace, ProbePlan, ProbeTarget};
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -32,7 +31,6 @@ const QUICK_PARCEL: Duration = Duration::from_millis(150);
 const SLOW_PARCEL: Duration = Duration::from_millis(750);
 const OVERTAKES_THAT_ARE_SLOW: u32 = 3;
 
-#[derive(Serialize, Deserialize)]
 pub struct Probe;
 
 impl Call for Probe {
@@ -41,8 +39,7 @@ impl Call for Probe {
     const LANE: Lane = Lane::Control;
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Parcel(Bytes);
+pub struct Parcel(pub(crate) Bytes);
 
 impl Call for Parcel {
     type Reply = ();

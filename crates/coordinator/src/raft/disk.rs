@@ -13,11 +13,12 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use model::ClusterId;
+use model::codec::{self, Format};
 use model::version::{self, FormatVersion};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
+use super::Entry;
+use super::format::{EntryId, EntryRecord, SnapshotRecord, VoteRecord};
 use super::store::{Change, Image};
 
 const FILE: &str = "raft.redb";
@@ -117,15 +118,15 @@ pub(super) fn load(path: &Path, cluster: ClusterId) -> Result<(Database, Image),
     let transaction = database.begin_read()?;
     let fields = transaction.open_table(FIELDS)?;
     let mut image = Image {
-        vote: field(&fields, "vote")?,
-        purged: field(&fields, "purged")?,
-        snapshot: field(&fields, "snapshot")?,
+        vote: field::<VoteRecord>(&fields, "vote")?.map(Into::into),
+        purged: field::<EntryId>(&fields, "purged")?.map(Into::into),
+        snapshot: field::<SnapshotRecord>(&fields, "snapshot")?.map(Into::into),
         lost: field(&fields, "lost")?,
         ..Image::default()
     };
     for row in transaction.open_table(ENTRIES)?.iter()? {
         let (index, entry) = row?;
-        image.entries.insert(index.value(), decode(entry.value())?);
+        image.entries.insert(index.value(), decode::<EntryRecord>(entry.value())?.into());
     }
     Ok((database, image))
 }
@@ -168,19 +169,19 @@ fn write_change(transaction: &WriteTransaction, change: &Change) -> Result<(), r
     let mut entries = transaction.open_table(ENTRIES)?;
     let mut fields = transaction.open_table(FIELDS)?;
     match change {
-        Change::Vote(vote) => set_field(&mut fields, "vote", &Some(vote))?,
+        Change::Vote(vote) => set_field(&mut fields, "vote", &Some(VoteRecord::from(*vote)))?,
         Change::Append(appended) => {
             for entry in appended {
-                entries.insert(entry.log_id.index, encode(entry)?.as_slice())?;
+                entries.insert(entry.log_id.index, encode_entry(entry)?.as_slice())?;
             }
         }
         Change::TruncateFrom(index) => entries.retain_in(*index.., |_, _| false)?,
         Change::PurgeThrough(id) => {
             entries.retain_in(..=id.index, |_, _| false)?;
-            set_field(&mut fields, "purged", &Some(id))?;
+            set_field(&mut fields, "purged", &Some(EntryId::from(*id)))?;
         }
         Change::Snapshot(snapshot) => {
-            set_field(&mut fields, "snapshot", &Some(snapshot))?;
+            set_field(&mut fields, "snapshot", &Some(SnapshotRecord::from(snapshot.clone())))?;
             // A snapshot has the forms of the active version, so the file's own version follows it.
             let owner = field::<(FormatVersion, ClusterId)>(&fields, "owner")?;
             set_field(&mut fields, "owner", &owner.map(|(found, cluster)| (found.max(version::active()), cluster)))?;
@@ -189,24 +190,24 @@ fn write_change(transaction: &WriteTransaction, change: &Change) -> Result<(), r
         Change::Replace(image) => {
             entries.retain(|_, _| false)?;
             for (index, entry) in &image.entries {
-                entries.insert(index, encode(entry)?.as_slice())?;
+                entries.insert(index, encode_entry(entry)?.as_slice())?;
             }
-            set_field(&mut fields, "vote", &image.vote)?;
-            set_field(&mut fields, "purged", &image.purged)?;
-            set_field(&mut fields, "snapshot", &image.snapshot)?;
+            set_field(&mut fields, "vote", &image.vote.map(VoteRecord::from))?;
+            set_field(&mut fields, "purged", &image.purged.map(EntryId::from))?;
+            set_field(&mut fields, "snapshot", &image.snapshot.clone().map(SnapshotRecord::from))?;
         }
     }
     Ok(())
 }
 
-fn field<T: DeserializeOwned>(
+fn field<T: Format>(
     fields: &impl ReadableTable<&'static str, &'static [u8]>,
     name: &str,
 ) -> Result<Option<T>, redb::Error> {
     Ok(fields.get(name)?.map(|bytes| decode(bytes.value())).transpose()?.flatten())
 }
 
-fn set_field<T: Serialize>(
+fn set_field<T: Format>(
     fields: &mut redb::Table<&'static str, &'static [u8]>,
     name: &str,
     value: &Option<T>,
@@ -215,16 +216,18 @@ fn set_field<T: Serialize>(
     Ok(())
 }
 
-pub fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
-    postcard::to_stdvec(value).map_err(io::Error::other)
+fn encode_entry(entry: &Entry) -> io::Result<Vec<u8>> {
+    encode(&EntryRecord::from(entry.clone()))
+}
+
+pub fn encode(value: &impl Format) -> io::Result<Vec<u8>> {
+    Ok(codec::to_bytes(value)?)
 }
 
 /// Its input has passed a checksum, so a failure means another build and not damage.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    match postcard::take_from_bytes(bytes) {
-        Ok((value, [])) => Ok(value),
-        _ => Err(io::Error::other("a record is intact, but unknown to this build")),
-    }
+pub fn decode<T: Format>(bytes: &[u8]) -> io::Result<T> {
+    codec::from_bytes(bytes)
+        .map_err(|error| io::Error::other(format!("a record is intact, but unknown to this build ({error})")))
 }
 
 #[cfg(test)]

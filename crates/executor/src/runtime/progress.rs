@@ -15,7 +15,6 @@ use model::call::{Call, Lane};
 use model::{QueryId, SqlError};
 use parking_lot::Mutex;
 use plan::physical::{Gang, Node, NodeId, NodeMetrics, Operator, Plan};
-use serde::{Deserialize, Serialize};
 
 use crate::job::LoadTally;
 use crate::runtime::phases;
@@ -27,7 +26,7 @@ pub const SLOW_QUERY: Duration = Duration::from_secs(1);
 const NEARLY_DONE: f64 = 0.95;
 
 /// Asks a site about all of its jobs.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct ListJobs {
     pub with_nodes: bool,
 }
@@ -38,7 +37,7 @@ impl Call for ListJobs {
     const LANE: Lane = Lane::Queries;
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct JobProgress {
     pub query: QueryId,
     /// From 0 to 1.

@@ -9,6 +9,7 @@
 mod access;
 mod comments;
 mod definition;
+mod format;
 mod numbering;
 mod partitions;
 mod roles;
@@ -23,7 +24,6 @@ pub use partitions::{Bounds, Partition, PartitionIndex, Partitioning, RangeBound
 pub use roles::{BOOTSTRAP_ROLE, Membership, Role, Roles, no_such_role};
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 
 use self::numbering::Newest;
 use crate::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
@@ -36,7 +36,7 @@ pub const DATABASE: ObjectId = ObjectId(5);
 /// PostgreSQL's own id for it.
 const DEFAULT_SCHEMA_ID: ObjectId = ObjectId(2200);
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Table {
     pub id: ObjectId,
     pub name: QualifiedName,
@@ -66,7 +66,7 @@ impl Table {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct TableColumn {
     pub number: ColumnNumber,
     pub name: String,
@@ -79,14 +79,14 @@ pub struct TableColumn {
     pub missing: Value,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct CheckConstraint {
     pub id: ObjectId,
     pub name: String,
     pub condition: Definition,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Distribution {
     Hashed(Vec<ColumnNumber>),
     Replicated,
@@ -99,7 +99,7 @@ impl Distribution {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct View {
     pub id: ObjectId,
     pub name: QualifiedName,
@@ -108,7 +108,7 @@ pub struct View {
     pub query: Definition,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QualifiedName {
     pub schema: String,
     pub name: String,
@@ -120,7 +120,7 @@ impl QualifiedName {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Relation {
     Table(Arc<Table>),
     View(Arc<View>),
@@ -166,7 +166,7 @@ impl Relation {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum CatalogChange {
     CreateSchema {
         name: String,
@@ -203,7 +203,7 @@ pub enum CatalogChange {
     Comment(Subject, Option<Arc<str>>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Catalog {
     schemas: OrdMap<String, ObjectId>,
     relations: OrdMap<ObjectId, Relation>,

@@ -9,25 +9,23 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{ColumnNumber, Result, SqlError, SqlState, StorageId, Value};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Partitioning {
     /// Empty for an ordinary table.
     pub key: Vec<ColumnNumber>,
     pub partitions: Vec<Partition>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Partition {
     pub bounds: Bounds,
     pub storage: StorageId,
 }
 
 /// The keys that a partition takes. Its values are in the types of the key's columns.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Bounds {
     /// Every key that no other partition takes.
     Default,
@@ -37,7 +35,7 @@ pub enum Bounds {
     List(Vec<Value>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum RangeBound {
     MinValue,
     Value(Value),

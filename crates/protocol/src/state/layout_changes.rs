@@ -11,13 +11,12 @@ use std::sync::Arc;
 use imbl::Vector;
 use model::config::COORDINATORS;
 use model::{CommitNumber, CoordinatorId, HostId, Result, SegmentId, Slot};
-use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, Segment};
 use crate::layout::{refusal, require};
 use crate::{Host, Layout, Membership, Place};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum LayoutChange {
     /// Gives a new cluster its layout, in the first entry of its first leader.
     Found(Layout),

@@ -6,7 +6,7 @@
 //! Invariant: a segment's primary holds every commit of the segment's chain, and each commit was flushed by the two
 //! processes that were the segment's members when it was applied.
 
-mod layout_changes;
+pub(crate) mod layout_changes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,7 +16,6 @@ use model::catalog::{Catalog, CatalogChange, changed_meanwhile};
 use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize};
 
 pub use self::layout_changes::LayoutChange;
 use crate::lineage::Lineage;
@@ -26,7 +25,7 @@ use crate::{
     TxnStatus, Watermark,
 };
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Command {
     Commit(CommitRecord),
     /// Ends the epoch `from` and begins one with these members.
@@ -69,19 +68,18 @@ pub enum Command {
 }
 
 /// A few dozen bytes besides any DDL, whether it touches one segment or all of them.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct CommitRecord {
     pub txn: TxnId,
     /// [`ClusterState::epoch`] of the state from which the [`Prepare`]s were made.
     pub prepared_in: Epoch,
-    #[serde(serialize_with = "as_runs")]
     pub segments: RoaringBitmap,
     pub storages: Vec<StorageId>,
     pub catalog: Vec<CatalogChange>,
 }
 
 /// Why a command changed nothing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Rejection {
     /// The membership that it assumed is gone. A transaction may prepare again.
     Superseded,
@@ -89,31 +87,31 @@ pub enum Rejection {
     Failed(SqlError),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Segment {
-    membership: Membership,
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Segment {
+    pub(crate) membership: Membership,
     /// The last link of the chain that was forgotten.
-    settled: CommitNumber,
-    chain: Vector<(CommitNumber, TxnId)>,
+    pub(crate) settled: CommitNumber,
+    pub(crate) chain: Vector<(CommitNumber, TxnId)>,
 }
 
 /// Cloning is cheap, so a snapshot is simply a clone. The default is the state of an empty log.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct ClusterState {
-    layout: Arc<Layout>,
-    layout_version: u64,
-    commit: CommitNumber,
-    epoch: Epoch,
-    horizon: CommitNumber,
-    catalog: Catalog,
-    segments: Vector<Segment>,
-    outcomes: Outcomes,
-    lineage: Lineage,
+    pub(crate) layout: Arc<Layout>,
+    pub(crate) layout_version: u64,
+    pub(crate) commit: CommitNumber,
+    pub(crate) epoch: Epoch,
+    pub(crate) horizon: CommitNumber,
+    pub(crate) catalog: Catalog,
+    pub(crate) segments: Vector<Segment>,
+    pub(crate) outcomes: Outcomes,
+    pub(crate) lineage: Lineage,
     /// Storages that have left the catalog but that an old snapshot can see, each with the commit that dropped it.
-    dropped: Vector<(CommitNumber, StorageId)>,
-    sweep: u64,
-    version: FormatVersion,
-    draining: Option<HostId>,
+    pub(crate) dropped: Vector<(CommitNumber, StorageId)>,
+    pub(crate) sweep: u64,
+    pub(crate) version: FormatVersion,
+    pub(crate) draining: Option<HostId>,
 }
 
 impl ClusterState {
@@ -406,12 +404,6 @@ impl ClusterState {
 
 fn require(assumption: bool) -> Result<(), Rejection> {
     if assumption { Ok(()) } else { Err(Rejection::Superseded) }
-}
-
-fn as_runs<S: serde::Serializer>(segments: &RoaringBitmap, serializer: S) -> Result<S::Ok, S::Error> {
-    let mut runs = segments.clone();
-    runs.optimize();
-    runs.serialize(serializer)
 }
 
 fn storages_of(catalog: &Catalog) -> BTreeSet<StorageId> {

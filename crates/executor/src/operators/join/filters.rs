@@ -11,7 +11,7 @@ use arrow::array::{AsArray, BinaryArray};
 use columnar::{KeyFilter, KeyFilterBuilder};
 use interconnect::{Channel, Leg};
 use memory::{Account, Reservation};
-use model::{Batch, MotionId, Result, Site, SqlError};
+use model::{Batch, MotionId, Result, Site, SqlError, codec};
 use plan::physical::{RuntimeFilter, RuntimeFilterId};
 
 use crate::worker::site::SiteContext;
@@ -61,7 +61,7 @@ async fn send(local: &SiteContext, channel: Channel, to: &[Site], filter: &KeyFi
     if to.is_empty() {
         return Ok(());
     }
-    let bytes = BinaryArray::from_iter_values([postcard::to_stdvec(filter).map_err(garbled)?]);
+    let bytes = BinaryArray::from_iter_values([codec::to_bytes(filter).map_err(garbled)?]);
     local.streams.sender(channel, to).broadcast(&Batch::new(vec![Arc::new(bytes)], 1), true).await
 }
 
@@ -71,12 +71,12 @@ async fn receive(local: &SiteContext, channel: Channel, from: &[Site], mut take:
     }
     let receiver = local.streams.receiver(channel, from);
     while let Some(batch) = receiver.next().await? {
-        take(postcard::from_bytes(batch.column(0).as_binary::<i32>().value(0)).map_err(garbled)?);
+        take(codec::from_bytes(batch.column(0).as_binary::<i32>().value(0)).map_err(garbled)?);
     }
     Ok(())
 }
 
-fn garbled(error: postcard::Error) -> SqlError {
+fn garbled(error: codec::CodecError) -> SqlError {
     SqlError::internal(format!("a run-time filter is garbled: {error}"))
 }
 

@@ -1,0 +1,81 @@
+//! Every release's data folder, in `tests/releases`, must open with this build. `scripts/make-release-folder` makes one.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use model::config::ClusterConfig;
+use testbed::{Cluster, Session, eventually};
+
+use crate::LEDGERLINE;
+
+#[tokio::test]
+async fn the_data_folder_of_every_release_opens_with_its_contents_and_takes_writes() {
+    let releases = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases")).unwrap();
+    let releases: Vec<_> = releases.map(|entry| entry.unwrap().path()).filter(|path| path.is_dir()).collect();
+    assert!(!releases.is_empty());
+    for release in releases {
+        let cluster = unpack(&release).await;
+        cluster.up().await;
+        cluster.await_health().await;
+        let session = cluster.connect().await;
+        check_contents(&session, &release).await;
+        check_writes(&session).await;
+
+        // The logs now hold the records of two builds.
+        let totals = session.rows("SELECT * FROM books.totals ORDER BY 1").await;
+        cluster.down().await;
+        edit_config(&cluster, |config| config.authentication = Some(true));
+        cluster.up().await;
+        let dsn = cluster.dsn().replace("ledgerline@", "alice:not_a_secret@");
+        let alice = eventually("the stored password is accepted", async || Session::open(&dsn).await.ok()).await;
+        assert_eq!(alice.rows("SELECT * FROM books.totals ORDER BY 1").await, totals);
+        cluster.assert_nothing_panicked();
+    }
+}
+
+/// The folder gets this test's ports, as an operator would give them. It has no secrets, so `up` makes new ones.
+async fn unpack(release: &Path) -> Cluster {
+    let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    fs::create_dir(cluster.dir()).unwrap();
+    let tar = Command::new("tar").arg("-xJf").arg(release.join("cluster.tar.xz")).arg("-C").arg(cluster.dir()).status();
+    assert!(tar.unwrap().success());
+    edit_config(&cluster, |config| config.hosts = cluster.config().hosts.clone());
+    cluster
+}
+
+fn edit_config(cluster: &Cluster, edit: impl FnOnce(&mut ClusterConfig)) {
+    let file = cluster.dir().join("cluster.toml");
+    let mut config = ClusterConfig::from_toml(&fs::read_to_string(&file).unwrap()).unwrap();
+    edit(&mut config);
+    fs::write(file, config.to_toml().unwrap()).unwrap();
+}
+
+/// `answers.txt` has each query, and then the rows that the release itself gave.
+async fn check_contents(session: &Session, release: &Path) {
+    let answers = fs::read_to_string(release.join("answers.txt")).unwrap();
+    for paragraph in answers.trim_end().split("\n\n") {
+        let lines: Vec<_> = paragraph.lines().collect();
+        assert_eq!(session.rows(lines[0]).await, lines[1..], "{}: {}", release.display(), lines[0]);
+    }
+}
+
+async fn check_writes(session: &Session) {
+    session.run("INSERT INTO books.entries (id, account, amount) VALUES (0, 'account 0', 1)").await;
+    assert_eq!(session.value("SELECT booked, currency FROM books.entries WHERE id = 0").await, "2025-01-02|EUR");
+    assert!(session.error("INSERT INTO books.entries (id, amount) VALUES (0, -1)").await.starts_with("23514"));
+    assert!(session.error("INSERT INTO books.entries (amount) VALUES (1)").await.starts_with("23502"));
+    assert!(session.error("DROP TABLE books.accounts").await.starts_with("2BP01"));
+
+    session.run("DELETE FROM books.entries WHERE id > 20000").await;
+    session.run("VACUUM books.entries").await;
+    session.run("CREATE TABLE books.copied AS SELECT * FROM books.entries DISTRIBUTED BY (id)").await;
+    assert_eq!(session.value("SELECT count(*) FROM books.entries JOIN books.copied USING (id)").await, "18001");
+    assert_eq!(session.value("SELECT has_table_privilege('alice', 'books.copied', 'select')").await, "t");
+
+    // The same keys are hashed again by this build, and must go to the segments that already have them.
+    session.run("CREATE TABLE scattered AS SELECT * FROM keys DISTRIBUTED RANDOMLY").await;
+    session.run("INSERT INTO keys SELECT * FROM scattered").await;
+    let homes = "SELECT count(*) FROM (SELECT DISTINCT n, gp_segment_id FROM keys) homes";
+    assert_eq!(session.value(homes).await, "50");
+}

@@ -1,0 +1,82 @@
+//! The formats of the history in a snapshot, the roster's file, and the calls that a coordinator answers.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use imbl::Vector;
+use model::config::Shape;
+use model::{CoordinatorId, Epoch, HostId, SegmentId, Slot, SqlError, Term};
+use protocol::{Directive, Layout, Place, Watermark};
+
+use crate::drain::{Drain, Undrain};
+use crate::handover::RelayDirectives;
+use crate::history::{Change, Event, Fate, History};
+use crate::survey::Assignment;
+use crate::survey::{AwaitAssignment, CheckWatermark, CopyStatus, Roster, Survey, TakeSurvey};
+use crate::version::{PinFolder, RaiseVersion, SupportedVersions};
+use model::version::FormatVersion;
+
+model::formats! {
+    call RelayDirectives(0 => places: Vec<(Place, Directive)>)
+    struct History { 0 => events: Vector<Event>, 1 => forgotten: u64, 2 => term: Term }
+    struct Event { 0 => at: SystemTime, 1 => term: Term, 2 => change: Change }
+
+    enum Change {
+        0 => Elected(0 => coordinator_id: CoordinatorId),
+        1 => Copy { 0 => segment: SegmentId, 1 => host: HostId, 2 => fate: Fate },
+    }
+
+    enum Fate {
+        0 => PrimaryLost,
+        1 => Promoted,
+        2 => MirrorLost,
+        3 => Mirroring,
+        4 => Added,
+        5 => Dropped,
+    }
+
+    call AwaitAssignment {
+        0 => host: HostId,
+        1 => shape: Shape,
+        2 => known: Option<Assignment>,
+    }
+
+    call CheckWatermark {
+        0 => shape: Shape,
+        1 => segment: SegmentId,
+        2 => host: HostId,
+        3 => watermark: Watermark,
+    }
+
+    call TakeSurvey {}
+
+    struct Survey {
+        0 => leader: CoordinatorId,
+        1 => term: model::Term,
+        2 => standbys: Vec<CoordinatorId>,
+        3 => layout: Arc<Layout>,
+        4 => roster: Roster,
+        5 => error: Option<SqlError>,
+        6 => version: FormatVersion,
+        7 => draining: Option<HostId>,
+    }
+
+    struct Roster { 0 => epoch: Epoch, 1 => copies: Vec<CopyStatus> }
+
+    struct CopyStatus {
+        0 => segment: SegmentId,
+        1 => place: Place,
+        2 => is_primary: bool,
+        3 => is_preferred: bool,
+        4 => is_member: bool,
+        5 => is_up: bool,
+        6 => is_in_sync: bool,
+    }
+
+    call Drain { 0 => shape: Shape, 1 => host: HostId }
+    call Undrain { 0 => shape: Shape, 1 => host: HostId }
+    struct Assignment { 0 => copies: Vec<(SegmentId, Slot)>, 1 => version: FormatVersion }
+    call RaiseVersion { 0 => shape: Shape, 1 => to: FormatVersion }
+    call SupportedVersions {}
+    call PinFolder { 0 => shape: Shape, 1 => version: FormatVersion }
+}

@@ -1,0 +1,28 @@
+//! The formats of the calls that copies of segments make to each other.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use model::{Epoch, SegmentId};
+use protocol::Member;
+use storage::{FileId, FileRecord, WriteSet};
+
+use crate::mirroring::{Mirror, Mirrored, Offer};
+use crate::peers::{ReadFile, ReadLog};
+use crate::probes::{Parcel, Probe};
+
+model::formats! {
+    call Mirror { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => writes: Arc<WriteSet> }
+
+    enum Mirrored {
+        0 => FlushedBy(0 => member: Member),
+        1 => Fetching { 0 => chunks_fetched: u64, 1 => is_receiving: bool },
+        2 => NotTheMirror,
+    }
+
+    call Offer { 0 => segment: SegmentId, 1 => file: Arc<FileRecord> }
+    call ReadFile { 0 => file: FileId, 1 => offset: u64, 2 => length: usize }
+    call ReadLog { 0 => segment: SegmentId, 1 => offset: u64 }
+    call Probe {}
+    call Parcel(0 => bytes: Bytes)
+}
