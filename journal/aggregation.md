@@ -45,7 +45,7 @@ On a cluster of 8 segments with 10 million events, 30 queries chosen to be hosti
 
 ## What was tried
 
-- **Dealing rows to buckets**, three ways: joining a megabyte of batches and fetching each bucket's rows (up to `3f6d8b4`);
+- **Distributing rows to buckets**, three ways: joining a megabyte of batches and fetching each bucket's rows (up to `3f6d8b4`);
   writing each value to its place (`92d3040`); and sorting each batch by bucket while it is in cache (`781c02d`). For the
   clustered case at 8 MiB they took 60, 61 and 64 ns, and for a window 67, 58 and 57. The third stays because motions
   and joins already use it.

@@ -23,7 +23,7 @@ the victim is killed meanwhile. The same tool makes disks slow and failing, and 
 
 No run lost a commit or gave a wrong answer.
 
-**[Fixed later](limping-hosts.md):** a host whose network was slow but answered kept its primaries. At 2 Mbit/s commits stopped for up to 15.5 s.
+**[Fixed later](degraded-hosts.md):** a host whose network was slow but answered kept its primaries. At 2 Mbit/s commits stopped for up to 15.5 s.
 
 ## Where the checker was wrong at first
 
@@ -94,15 +94,15 @@ Someone other than the author of each change read it. The first four accepted so
 | The backup's pause | It excuses nothing, however long. As at first, it is taken while the clients work, so an old disk has some of their commits and lacks the rest. Most of the disk is copied beforehand, which keeps the pause short. | Taking it before the clients began was tried first, and a review found that weaker. |
 | The check of where rows lie | It is judged as a reader again, and must still get through. [The race is fixed](stalls.md#a-write-as-its-role-goes-home). | 35 faults passed, and it got through 12 times in the soak. |
 | Floods sent as a member | 0.25% of connections, against 0.2% at first. Strangers' floods come on top. | 4,000 statements passed. |
-| The soak's rule for creep | Each process against itself, for its whole life, and a coordinator in the same office. | **The original failed once in 23 minutes**, as below. |
+| The soak's rule for creep | Each process against itself, for its whole life, and a coordinator in the same role. | **The original failed once in 23 minutes**, as below. |
 
 Connections between processes are now closed after 30 s without use. In the soak a coordinator went from 31 descriptors to 91 while it led, and back to 30. But the rule flagged another, which was a standby in the first third of its
 life and *the leader* in the last: 30 and then 79. Nothing was wrong or lost in that run's 48 faults. A former leader also stays larger, at 57 MiB against 30 in a development build, where the rule allows 53.5. About 12 MiB of
 that is pages of code that it has run, and the rest was not traced. That run did not flag it, since it came early.
 
 The first is the rule's mistake: a leader needs its connections, and could pass only by closing them between queries. So each late sample of a coordinator is now held against its own early samples in the same
-office, or if it has none, against those of the coordinators that had that office then. The thirds and the allowances are the same, and so is the verdict on any process whose office never changed. It is stricter in one case:
-a process that led at first is now held to a standby's size afterwards. The failed run's figures pass it, with the offices read from the descriptors. Moving the leadership home before each measurement was not
+role, or if it has none, against those of the coordinators that had that role then. The thirds and the allowances are the same, and so is the verdict on any process whose role never changed. It is stricter in one case:
+a process that led at first is now held to a standby's size afterwards. The failed run's figures pass it, with the roles read from the descriptors. Moving the leadership home before each measurement was not
 tried, since that takes further faults.
 
 The second was the system's. The rest was freed memory: blocks in the caches of threads that had gone to sleep, and pages too few for the idle purge. A coordinator now gives both back five seconds after it stops leading, and

@@ -56,7 +56,7 @@ Each machine sent 46 MB/s, for which the tunnels and the kernel took 1.1 of its 
 
 ### Again, with TLS
 
-At e5a0e20, after [limping hosts](limping-hosts.md) and paged manifests, on 8 VMs of 8 cores. The close ran through the first three faults (3,000 answers, all right), and
+At e5a0e20, after [degraded hosts](degraded-hosts.md) and paged manifests, on 8 VMs of 8 cores. The close ran through the first three faults (3,000 answers, all right), and
 `bench/robustness/promises` through all four: 2,304 acknowledged writes and **no broken promise**. Throughput with one dead was not measured again.
 
 | Fault | Longest gap: reads | commits | The close's slowest batch |

@@ -1,6 +1,6 @@
 # Half failures and power cuts
 
-A killed process is the easy failure. These are the others: a link, a disk that limps, a disk that fills, and the loss of power.
+A killed process is the easy failure. These are the others: a link, a slow disk, a disk that fills, and the loss of power.
 
 **Everything here was measured on one machine**, with 4 hosts x 2 segments in network namespaces, under the clients of
 `bench/robustness/promises`, at a load average of 150 to 240 on 32 cores. See also `failover-on-separate-machines.md`.
@@ -59,7 +59,7 @@ Counting slowness as being unfit would have been less code, but on a cluster who
 
 Still weak: a slow primary can hold a commit for over 5 s, once. A copy without a role does not flush, so the only way to learn that
 its disk is better is to try it again, which holds commits each time. And a leader with a slow disk goes on leading.
-[A host that limps](limping-hosts.md) has what was done about these since.
+[A degraded host](degraded-hosts.md) has what was done about these since.
 
 ## A full disk
 

@@ -48,7 +48,7 @@ Costs still assume that rows are spread over every segment. A log of rejected ro
 
 ## The layout is in the log
 
-`Layout` holds the hosts, each segment's homes and each coordinator's host. The first leader's first entry founds it from
+`ClusterLayout` holds the hosts, each segment's homes and each coordinator's host. The first leader's first entry founds it from
 the file. `LayoutChange` adds a host with its segments, moves a home, retires a host or moves a coordinator, and each is
 checked when it is applied.
 
@@ -69,7 +69,7 @@ links relies on that.
 
 ### What the seal still protects
 
-`Shape` no longer decides where data lies. It stays, unchanged, because a process must know who it is before it can read the
+`ConfigDigest` no longer decides where data lies. It stays, unchanged, because a process must know who it is before it can read the
 log: a host or coordinator is its position in the file, and `segments_per_host` gives its ports. A file in another order
 would have one host run, or delete, another's copies.
 
@@ -80,7 +80,7 @@ makes a partitioned table. Insert, scan and delete over several partitions are t
 statistics, sizes and TRUNCATE over several have never run. Growth still needs:
 
 - a seal that accepts a file with more hosts, and a way for a new host to learn its id. Segment processes, relayed
-  directives and COPY's load folders still find hosts only in the file;
+  heartbeats and COPY's load folders still find hosts only in the file;
 - for a coordinator to really move: `MoveCoordinator` changes the record, but hosts start coordinators, and Raft finds its
   members, by the file. Raft's own membership change and new certificates are needed too, and the history should note
   the host of each election, which it now looks up;

@@ -14,14 +14,14 @@ so we read each thread's processor time from `/proc`, after 974 MB:
 | Threads | Seconds |
 | --- | --- |
 | Coordinator, sessions (read the socket, find the ends of rows) | 1.2 |
-| Coordinator, the one worker that deals the pieces | **3.5** |
+| Coordinator, the one worker that distributes the pieces | **3.5** |
 | Each of 8 primaries, workers (parse, route, encode) | 1.2 |
 | Each of 8 primaries, sockets | 0.3 |
 
 A serial stage of 3.5 s cannot pass 280 MB/s. `perf` put it in LZ4: a motion compressed every string column, and a piece
 of CSV is one long string. Two changes followed.
 
-- `7af4ae7`: raw bytes are not compressed. The dealer then took 0.57 s for 777 MB, a fifth as much for each byte. Between
+- `7af4ae7`: raw bytes are not compressed. That worker then took 0.57 s for 777 MB, a fifth as much for each byte. Between
   machines the coordinator now sends as many bytes as it receives; no real network was measured.
 - `19f805b`: four pieces may be on their way at once. A piece is larger than a sender's allowance, so each waited a round
   trip for credit. This was reasoned, and not measured apart from the first change.
@@ -44,7 +44,7 @@ or **2.2 GB a copy**, against a limit of 2.5. The standby's forwarding needed no
 1. Give each segment a range of bytes. A reader that starts in the middle cannot know whether it is inside quotes, or
    on which line. And eight distant ranges, read at once, put eight distant times into every block.
 2. Have every segment read the whole file, and keep every eighth piece. That is exact, but reads it once for each segment.
-3. Have one segment cut the file and deal the pieces, as the coordinator does for a client. It is exact, reads the file
+3. Have one segment cut the file and distribute the pieces, as the coordinator does for a client. It is exact, reads the file
    once, works when only one host has the file, and shares all the rest of the plan with `STDIN`.
 
 The reader cost about 0.8 s more than its neighbours for 777 MB, so one should feed about a gigabyte a second. Hence

@@ -81,7 +81,7 @@ These three were found on separate machines, with 2 billion events.
 | A query on one key | one segment, 7 or 8 messages |
 | A commit on every segment | 25 to 39 ms at the median; no torn snapshot |
 
-Those runs idled at 1.2 to 2 cores and 50 MB/s: the parcels that time links between neighbours had just been added, 384 of 256 KiB every 2 s.
+Those runs idled at 1.2 to 2 cores and 50 MB/s: the bandwidth probes that time links between neighbours had just been added, 384 of 256 KiB every 2 s.
 A cluster of that size now sends them every 10 s, and so finds a slow link up to 8 s later. It idles at 0.75 of a core.
 
 250 hosts of one segment held on 12 machines. 1,000 did not: the probes' first dials, one for each pair of hosts, swamped the handshakes, and

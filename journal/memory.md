@@ -96,7 +96,7 @@ instead of 149 gave 221 to 230 MiB, and broke two tests of long values.
 So we stopped guessing. A trial build sampled jemalloc's counters every millisecond, and recorded each of the guard's looks. These are
 three of its peaks, in MiB (`bench/benchmarks/close.py --rows 300000000 --hosts 3 --segments-per-host 1 --via sql --decks 2`):
 
-| Resident | Lent by the broker | Pages in use | of which threads' caches | Freed pages | Mapped | Code | jemalloc's books |
+| Resident | Lent by the broker | Pages in use | of which threads' caches | Freed pages | Mapped | Code | jemalloc's metadata |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 229 | 121 | 128 | 39 | 6 | 226 | 20 | 8 |
 | 231 | 78 | 128 | 43 | 66 | 249 | 20 | 8 |

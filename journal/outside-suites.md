@@ -25,7 +25,7 @@ Noise stops at the first length or checksum, so most garbage is a proper convers
 ports it knows the cluster's id and makes good checksums. Of 8,324 such connections, all but two were greeted back, and
 over 400 calls decoded and reached a handler. That harmed nothing, and we wrongly concluded that it could run beside sqlsmith.
 
-**The first full hour failed** (64c1a9f, seed 4). No process died or panicked, but after 40 seconds a random call was a valid directive with
+**The first full hour failed** (64c1a9f, seed 4). No process died or panicked, but after 40 seconds a random call was a valid heartbeat with
 epoch 13101110543017254, and segment 0 obeyed it and became a spare. Every query that needed it failed from then on, so only 5,709
 statements ran, and yet `status` said that the cluster was healthy. Half an hour in, the coordinator became unavailable too; we guess at a
 forged Raft message, but the logs do not say. The script then stopped before it had read the memory peaks.

@@ -14,7 +14,7 @@ A build supports a range of versions, and the Raft log holds a cluster version t
 | Question | Chosen | Rather than |
 | --- | --- | --- |
 | How many numbers? | One | One for each format. An operator asks only "can I still go back?", and every combination would need a test. |
-| What decides the form of a message? | The cluster version | The version negotiated on each connection. Plans and directives are relayed, and log entries are both sent and stored, so the next hop is the wrong thing to ask. The handshake only checks that the ranges meet. |
+| What decides the form of a message? | The cluster version | The version negotiated on each connection. Plans and heartbeats are relayed, and log entries are both sent and stored, so the next hop is the wrong thing to ask. The handshake only checks that the ranges meet. |
 | Who raises it? | An operator, by `raise-version` | The last host to restart. The days after an upgrade are just when one wants to go back. |
 | How does code learn it? | One atomic in the process | A parameter through every writer. The price is that one test process cannot hold clusters of two versions. |
 | How is an old build stopped? | An empty file, `format-version-N`, read before anything else | Each file's own header, which is still checked. By the time that a copy reads its log, its host has rewritten the configuration and written logs. |
@@ -71,8 +71,8 @@ that were shared with other work (a load average near 120). So the waits say lit
 
 - The simulation found that when a host failed during a drain in a cluster of three, some segments never got a mirror,
   because the draining host was barred from taking a copy. It is now the last resort.
-- Stand-ins began to copy history when the leader's own host was drained. The new leader sent its first directives
-  before its first decision, and one directive was enough to start on the whole list of files. The tests had not seen it; the logs of a first, shorter close did.
+- Stand-ins began to copy history when the leader's own host was drained. The new leader sent its first heartbeats
+  before its first decision, and one heartbeat was enough to start on the whole list of files. The tests had not seen it; the logs of a first, shorter close did.
   The test that was then added found them starting again when the host took its primary back, just before they were dropped.
 - The simulated restart first demanded a commit on one segment within 2 s. Writes come to it at random, 1.25 a second, so that fails one time in twelve
   with nothing wrong. It now demands that no transaction on any segment take over 2 s, for as long as the host is down.

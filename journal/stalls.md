@@ -37,8 +37,8 @@ learned of a restart only after 30 s, and a dead connection could fail the next 
 ## A leader that is cut from a segment
 
 Stepping down whenever a segment is unavailable would hold elections for as long as two hosts are really dead. Comparing how many hosts each coordinator reaches is cheaper than what we chose, but it
-cannot tell two neighbours from two unrelated hosts, nor a whole copy from a stale one. So a standby relays the leader's own directives, and the reports are judged by the rule that promotes a copy. Only this option was built.
-A leader that limps now hands over only to a standby that can read as many segments. If that one can write fewer, it hands the leadership back, and only the doubling wait between handovers for a limp damps this.
+cannot tell two neighbours from two unrelated hosts, nor a whole copy from a stale one. So a standby relays the leader's own heartbeats, and the reports are judged by the rule that promotes a copy. Only this option was built.
+A degraded leader now hands over only to a standby that can read as many segments. If that one can write fewer, it hands the leadership back, and only the doubling wait between handovers for degradation damps this.
 
 ## A write as its role goes home
 

@@ -94,7 +94,7 @@ Both cases are a copy that holds something which the log does not know, and one 
 It costs 20 bytes in memory for each election, for good; one more call to each copy in each term; and a new format for both kinds of log, so folders
 of earlier builds are refused. A leader now waits for one entry before it takes clients. The nonce has 24 bits, so two runs of a term are confused once in 17 million times.
 
-The copy cannot raise the alarm itself, since a late directive looks just like one from an old log. It only declines, which is always safe.
+The copy cannot raise the alarm itself, since a late heartbeat looks just like one from an old log. It only declines, which is always safe.
 The whole cluster refuses, and not just the segment, because the catalog is stale too. A restarted copy is not promoted while the segment's other copies may still be starting (3 s at most),
 so that a restored copy does not answer just before the one that would expose it.
 

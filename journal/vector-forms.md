@@ -49,7 +49,7 @@ run, `FUZZ_SEED=150000 FUZZ_ROUNDS=60` at `4ce3221`, compared 29,388 statements 
 A later run (seed 160007) did find a wrong answer, which had nothing to do with forms and was there at `2ae11d2`. A run-time filter
 from a replicated build side is not exchanged between segments, but a higher join's filter had thinned that side differently on
 each. Such a higher filter is now exchanged (`planner/src/runtime_filter.rs`, `stacked_runtime_filters.sql`). The first guess, junk
-beneath a NULL key, was wrong: cutting batches had only changed which segment was dealt which rows.
+beneath a NULL key, was wrong: cutting batches had only changed which segment was sent which rows.
 
 An independent review then looked for other ways in which the copies of replicated rows can differ, and found one:
 `DELETE FROM t WHERE gp_segment_id = 0` emptied one copy of a replicated table and left the others. It is now refused

@@ -33,7 +33,7 @@ checked and right, as were TPC-H and TPC-DS at scale 1.
 | Few-valued text was spelled out for every broadcast, bucket and join, and then hashed again | Small dictionaries are recoded onto one `Vocabulary`. Joins and the planner count such text as four bytes. | interning: 1.7% of the close to under 0.5% |
 | LZ4 on spills that never left the page cache: 6.7% of Bazaar | The first 512 MiB that a process spills are not compressed. That figure is reasoned; no spill here was read from a real disk. | copying in the kernel rose by about 3% |
 | Partial aggregates grew out of the cache to save a quarter of their rows: interning was 14% of Bazaar | The rate of hits tells how many groups there are. A table grows only if they fit and will repeat, and gives up unless it halves its rows (or saves a quarter, if it is small and has no text). | 7.5% |
-| A window sorted 16 million wide rows to keep the first of each visit | A `Shortlist` keeps each partition's best sort keys in a hash table, and drops rows that are behind them. | the window gets 2.07 million rows, of which 2.05 are wanted |
+| A window sorted 16 million wide rows to keep the first of each visit | A `PartitionTopN` keeps each partition's best sort keys in a hash table, and drops rows that are behind them. | the window gets 2.07 million rows, of which 2.05 are wanted |
 | `stddev` of floats ran a window first, to find a value to subtract | One pass, with moments that merge | 5,820 ms to 760; DuckDB 635 |
 | Percentiles of 2,000 groups were sorted by one worker | Groups are counted for each segment when choosing to select rather than sort. What must be sorted is, a bucket at a time. | 4,470 ms to 1,820; DuckDB 485 |
 | Linear probing in a hashed join: 3.3% of Bazaar | Five entries in a cache line, all compared | 2.6% |

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use columnar::FileWriter;
 use model::{ClusterId, ColumnNumber, Epoch, OwnWrites, Result, SegmentId, SegmentStamp, SqlError};
 use model::{StatementNumber, StorageId, Term, TxnId};
-use protocol::Ledger;
+use protocol::CommitStore;
 use storage::{Identity, Statement, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 

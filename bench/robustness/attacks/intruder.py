@@ -15,7 +15,7 @@ from .entrances import CHALLENGE_BYTES, STARTUP, dial, message, receive
 from .garbage import ORDERS, Garbage, drain
 
 FORWARDED_BY = struct.pack("!I", 1234 << 16 | 9000)
-# More than any lobby has places.
+# More than any pre-authentication queue has places.
 SQUATTERS = 5000
 
 

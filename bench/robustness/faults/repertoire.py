@@ -30,8 +30,8 @@ ROLES = ["primary", "mirror", "coordinator", "standby"]
 WHOSE = ["leader", "standby", "plain"]
 # Well past a failover, so that both sides act on the cut and connections back off.
 CUT_SECONDS = 20
-# Longer than a host is remembered to limp, and than a copy's first penalty.
-LIMP_SECONDS = 15
+# Longer than a host is remembered as degraded, and than a copy's first penalty.
+DEGRADED_SECONDS = 15
 DISKS = ["same", "empty", "old", "damaged"]
 
 
@@ -46,7 +46,7 @@ def deck(has_relays=False):
         "cut_link": [["leader-standby", "leader-plain", "standby-plain"], ["both ways", "one way"]],
         "slow_network": [WHOSE, ["outgoing", "incoming"]],
         "bad_disk": [WHOSE, ["full", "slow", "failing"]],
-        "limping_host": [WHOSE, ["outgoing", "incoming", "disk"]],
+        "degraded_host": [WHOSE, ["outgoing", "incoming", "disk"]],
         "every_disk_slow": [],
         "slow_mirror": [["1s", "2500ms", "20s"]],
         "damage_files": [["primary", "mirror"]],
@@ -209,8 +209,8 @@ class Fault:
             time.sleep(2)
             self.endure()
 
-    def limping_host(self, whose, trouble):
-        """It must lose its roles and the leader's office, and get none back while it limps."""
+    def degraded_host(self, whose, trouble):
+        """It must lose its roles and the leadership, and get none back while it is degraded."""
         host = self.hit_host(self.host(whose))
 
         def is_relieved():
@@ -220,18 +220,18 @@ class Fault:
 
         with self.slow_disks(host) if trouble == "disk" else self.rig.throttled([host], "2mbit", trouble):
             if not wait_for(is_relieved, PROMISED_RECOVERY, every=0.3):
-                raise Stuck(f"{host} limps, and keeps a role")
+                raise Stuck(f"{host} is degraded, and keeps a role")
             self.await_service()
             term = self.rig.status()["term"]
-            time.sleep(LIMP_SECONDS)
+            time.sleep(DEGRADED_SECONDS)
             if not (status := wait_for(is_relieved, 5, every=0.3)) or status["term"] != term:
-                raise Stuck(f"{host} still limps, yet it has a role again or there was another election")
+                raise Stuck(f"{host} is still degraded, yet it has a role again or there was another election")
 
     def every_disk_slow(self):
         """No host is worse than another, so there is nothing to gain by an election."""
         term = self.rig.status()["term"]
         with self.slow_disks(*HOSTS, flush="600ms"):
-            time.sleep(LIMP_SECONDS)
+            time.sleep(DEGRADED_SECONDS)
         if self.rig.await_health()["term"] != term:
             raise Stuck("the leader changed, though every disk was as slow as its own")
 

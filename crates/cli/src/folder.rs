@@ -128,10 +128,10 @@ impl HostFolder {
             let is_absent_or_damaged =
                 |cause: &io::Error| matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData);
             return match read_config(&self.0.join(CONFIG_FILE)) {
-                Ok(earlier) if earlier.shape() != config.shape() && !self.stored_segments()?.is_empty() => {
+                Ok(earlier) if earlier.digest() != config.digest() && !self.stored_segments()?.is_empty() => {
                     bail!("{dir} was made with other hosts, coordinators or segments_per_host, and these cannot change")
                 }
-                // It is about to be replaced, and might have shown another shape.
+                // It is about to be replaced, and might have shown another digest.
                 Err(error) if error.downcast_ref().is_some_and(|cause| !is_absent_or_damaged(cause)) => Err(error),
                 _ => Ok(()),
             };

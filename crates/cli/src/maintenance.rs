@@ -67,7 +67,7 @@ pub async fn undrain(options: &Options, name: &str) -> Result<()> {
 
 pub async fn raise_version(options: &Options) -> Result<()> {
     let maintenance = options.open()?;
-    let request = RaiseVersion { shape: maintenance.cluster.config.shape(), to: SUPPORTED.newest };
+    let request = RaiseVersion { config_digest: maintenance.cluster.config.digest(), to: SUPPORTED.newest };
     println!("The cluster version is {}.", maintenance.request(&request).await?);
     Ok(())
 }
@@ -75,13 +75,13 @@ pub async fn raise_version(options: &Options) -> Result<()> {
 impl Maintenance {
     /// Returns once the host can be stopped without failing a statement.
     pub async fn drain(&self, host: HostId) -> Result<()> {
-        let request = Drain { shape: self.cluster.config.shape(), host };
+        let request = Drain { config_digest: self.cluster.config.digest(), host };
         self.wait(&format!("{} to drain", self.name(host)), async || self.request(&request).await).await
     }
 
     /// Returns once the cluster is healthy, so that the next host can be drained.
     pub async fn undrain(&self, host: HostId) -> Result<()> {
-        self.request(&Undrain { shape: self.cluster.config.shape(), host }).await?;
+        self.request(&Undrain { config_digest: self.cluster.config.digest(), host }).await?;
         self.await_health(None).await
     }
 

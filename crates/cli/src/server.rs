@@ -85,7 +85,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     let process = Process::Coordinator(id);
     let (config, secrets, _, folder) = parent.enrol(process)?;
     let (credentials, dir) = (secrets.credentials(&config)?, folder.dir_of(process));
-    let door = frontend::Door::new(&config, id, &secrets)?;
+    let sql_port = frontend::SqlPort::new(&config, id, &secrets)?;
     let entry = session::Entry {
         requires_password: config.requires_authentication(),
         bootstrap: secrets.superuser_verifier()?,
@@ -110,7 +110,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         let coordinator =
             control.spawn(async move { Coordinator::start(shared, credentials, id, &dir).await }).await??;
         let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry);
-        tokio::spawn(frontend::serve(listener, door, warehouse));
+        tokio::spawn(frontend::serve(listener, sql_port, warehouse));
         tokio::spawn(shrink_after_leading(coordinator.clone()));
         bail!("the coordinator cannot go on: {}", coordinator.failure().await)
     });

@@ -59,15 +59,15 @@ impl Footer {
     }
 
     pub fn cached(file: &VisibleFile) -> Option<Arc<Footer>> {
-        memory::on_the_house(|| CACHE.lock().get(cache_key(file)))
+        memory::charge_to_process(|| CACHE.lock().get(cache_key(file)))
     }
 
     pub fn load(file: &VisibleFile) -> Result<Arc<Footer>> {
         if let Some(footer) = Footer::cached(file) {
             return Ok(footer);
         }
-        let footer = Arc::new(memory::on_the_house(|| Footer::read(file))?);
-        memory::on_the_house(|| CACHE.lock().insert(cache_key(file), footer.clone()));
+        let footer = Arc::new(memory::charge_to_process(|| Footer::read(file))?);
+        memory::charge_to_process(|| CACHE.lock().insert(cache_key(file), footer.clone()));
         Ok(footer)
     }
 

@@ -10,8 +10,8 @@
 //! | `database` | logs in as the visitor |
 //! | `api`, `metrics` | the SQL behind the page, and behind `/metrics` |
 //!
-//! Invariant: a connection carries one request, and is in a [`Lobby`] from first to last. So whatever is sent to this
-//! port, it holds a bounded number of sockets, buffers and sessions, each for a bounded time.
+//! Invariant: a connection carries one request, and is in a [`PreAuthQueue`] from first to last. So whatever is sent to
+//! this port, it holds a bounded number of sockets, buffers and sessions, each for a bounded time.
 
 mod api;
 mod database;
@@ -30,7 +30,7 @@ use model::config::ClusterConfig;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
-use trust::{Lobby, Secrets};
+use trust::{PreAuthQueue, Secrets};
 
 use crate::database::Database;
 
@@ -44,7 +44,7 @@ pub struct Console {
     config: Arc<ClusterConfig>,
     tls: Option<TlsAcceptor>,
     database: Database,
-    lobby: Lobby,
+    pre_auth: PreAuthQueue,
 }
 
 impl Console {
@@ -52,7 +52,7 @@ impl Console {
         Ok(Console {
             tls: config.encrypts_clients().then(|| secrets.acceptor_for_clients()).transpose()?,
             database: Database::new(&config, me, secrets)?,
-            lobby: Lobby::new(MOST_CONNECTIONS, PATIENCE),
+            pre_auth: PreAuthQueue::new(MOST_CONNECTIONS, PATIENCE),
             config,
         })
     }
@@ -64,7 +64,7 @@ impl Console {
             match listener.accept().await {
                 Ok((socket, _)) => {
                     let console = console.clone();
-                    tokio::spawn(async move { console.lobby.hold(console.converse(socket)).await });
+                    tokio::spawn(async move { console.pre_auth.hold(console.converse(socket)).await });
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a visitor to the console");

@@ -1,6 +1,6 @@
 //! Metrics in Prometheus's text format, made from the system views at each scrape.
 //!
-//! A [`Source`] is a query. Its first columns are labels, and each of the rest is one metric. A NULL is no sample.
+//! A [`MetricGroup`] is a query. Its first columns are labels, and each of the rest is one metric. A NULL is no sample.
 
 use std::fmt::Write;
 
@@ -9,7 +9,7 @@ use crate::routes::Refusal;
 
 pub(crate) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
-struct Source {
+struct MetricGroup {
     labels: &'static [(&'static str, &'static str)],
     from: &'static str,
     metrics: &'static [Metric],
@@ -18,8 +18,8 @@ struct Source {
 /// Its name, its formula, and what it means. As Prometheus has it, a name that ends in `_total` is a counter's.
 type Metric = (&'static str, &'static str, &'static str);
 
-const SOURCES: &[Source] = &[
-    Source {
+const SOURCES: &[MetricGroup] = &[
+    MetricGroup {
         labels: &[("host", "hostname"), ("dbid", "dbid"), ("segment", "nullif(content, -1)")],
         from: "gp_segment_configuration",
         metrics: &[
@@ -39,12 +39,12 @@ const SOURCES: &[Source] = &[
             ),
         ],
     },
-    Source {
+    MetricGroup {
         labels: &[("state", "coalesce(state, 'hidden')")],
         from: "pg_stat_activity WHERE pid <> pg_backend_pid() GROUP BY 1",
         metrics: &[("sessions", "count(*)", "Clients that are connected.")],
     },
-    Source {
+    MetricGroup {
         labels: &[],
         from: "gp_stat_queries WHERE pid <> pg_backend_pid()",
         metrics: &[
@@ -53,7 +53,7 @@ const SOURCES: &[Source] = &[
         ],
     },
     // Each id is a new series, so only queries that last are given one.
-    Source {
+    MetricGroup {
         labels: &[("query_id", "query_id"), ("user", "usename"), ("state", "state")],
         from: "gp_stat_queries WHERE query_end IS NULL AND elapsed_ms >= 1000 ORDER BY query_id LIMIT 300",
         metrics: &[
@@ -63,7 +63,7 @@ const SOURCES: &[Source] = &[
             ("query_spill_bytes", "spill_bytes", "What it has spilled in all."),
         ],
     },
-    Source {
+    MetricGroup {
         labels: &[("outcome", "outcome")],
         from: "gp_stat_query_totals GROUP BY 1",
         metrics: &[
@@ -71,7 +71,7 @@ const SOURCES: &[Source] = &[
             ("queries_queued_seconds_total", "sum(queued_ms) / 1000", "How long they waited to be admitted."),
         ],
     },
-    Source {
+    MetricGroup {
         labels: &[("event", "event")],
         from: "gp_configuration_history GROUP BY 1",
         metrics: &[("last_event_timestamp_seconds", "extract(epoch FROM max(time))", "The latest failover of a kind.")],
@@ -84,7 +84,7 @@ const DURATIONS: &str = "SELECT up_to_seconds, sum(sum(queries)) OVER so_far, su
 
 pub(crate) async fn scrape(session: &Session) -> Result<String, Refusal> {
     let mut text = String::new();
-    for Source { labels, from, metrics } in SOURCES {
+    for MetricGroup { labels, from, metrics } in SOURCES {
         let formulas: Vec<_> =
             labels.iter().map(|label| label.1).chain(metrics.iter().map(|metric| metric.1)).collect();
         let rows = session.rows(&format!("SELECT {} FROM {from}", formulas.join(", "))).await?;

@@ -57,7 +57,7 @@ async fn measure(
         let mut waits = Vec::new();
         while began.elapsed() < RUN_FOR {
             let asked = Instant::now();
-            act(leader).await.expect("the leader stays in office");
+            act(leader).await.expect("the leader keeps the leadership");
             waits.push(asked.elapsed());
         }
         waits

@@ -110,7 +110,7 @@ impl Leader {
     ) -> Result<BTreeSet<SegmentId>> {
         let transaction = self.begin();
         transaction.wait_out_drain().await;
-        self.while_in_office(self.compactions.acquire(transaction.id(), table, LockMode::Exclusive)).await?;
+        self.while_leading(self.compactions.acquire(transaction.id(), table, LockMode::Exclusive)).await?;
         let snapshot = self.snapshot().await?;
         let table = snapshot.catalog().get(table).and_then(|relation| relation.as_table());
         let Some(table) = table.filter(|table| has_storage(table, storage)) else {

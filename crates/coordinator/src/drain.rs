@@ -1,7 +1,7 @@
 //! Takes all work off one host, so that it can be stopped without failing a statement.
 //!
 //! The log names the host that is draining, so a drain outlasts both the command that began it and a change of leader.
-//! [`protocol::Watch`] moves the segments' roles. This module moves the clients and the leadership:
+//! [`protocol::FailureDetector`] moves the segments' roles. This module moves the clients and the leadership:
 //!
 //! - Sessions that come through a standby on that host end between transactions, and new ones are refused.
 //! - Sessions cannot move to another leader, so a leader on that host needs a moment at which none is in a transaction.
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use interconnect::Network;
 use model::call::{Call, Lane};
-use model::config::Shape;
+use model::config::ConfigDigest;
 use model::{CoordinatorId, HostId, Result, SqlError, SqlState};
 use protocol::Command;
 use tokio::time::{Instant, sleep};
@@ -30,7 +30,7 @@ const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Begins to drain a host, unless it is draining already.
 pub struct Drain {
-    pub shape: Shape,
+    pub config_digest: ConfigDigest,
     pub host: HostId,
 }
 
@@ -43,7 +43,7 @@ impl Call for Drain {
 
 /// Lets a host take its roles and clients back.
 pub struct Undrain {
-    pub shape: Shape,
+    pub config_digest: ConfigDigest,
     pub host: HostId,
 }
 
@@ -55,20 +55,20 @@ impl Call for Undrain {
 
 pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     let asked = coordinator.clone();
-    network.handle(move |Drain { shape, host }| {
+    network.handle(move |Drain { config_digest, host }| {
         let coordinator = asked.clone();
-        async move { leader_for(&coordinator, shape, host).await?.drain(host).await }
+        async move { leader_for(&coordinator, config_digest, host).await?.drain(host).await }
     });
     let asked = coordinator.clone();
-    network.handle(move |Undrain { shape, host }| {
+    network.handle(move |Undrain { config_digest, host }| {
         let coordinator = asked.clone();
-        async move { leader_for(&coordinator, shape, host).await?.decree(Command::Undrain(host)).await }
+        async move { leader_for(&coordinator, config_digest, host).await?.decree(Command::Undrain(host)).await }
     });
 }
 
-async fn leader_for(coordinator: &Coordinator, shape: Shape, host: HostId) -> Result<Arc<Leader>> {
+async fn leader_for(coordinator: &Coordinator, config_digest: ConfigDigest, host: HostId) -> Result<Arc<Leader>> {
     let config = coordinator.config();
-    if shape != config.shape() || usize::from(host.0) >= config.hosts.len() {
+    if config_digest != config.digest() || usize::from(host.0) >= config.hosts.len() {
         return Err(SqlError::corrupted("the cluster has no such host"));
     }
     Ok(coordinator.leader_here().await)

@@ -4,20 +4,20 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use imbl::Vector;
-use model::config::Shape;
+use model::config::ConfigDigest;
 use model::{CoordinatorId, Epoch, HostId, SegmentId, Slot, SqlError, Term};
-use protocol::{Directive, Layout, Place, Watermark};
+use protocol::{ClusterLayout, Heartbeat, Place, Watermark};
 
+use crate::cluster_status::Assignment;
+use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster};
 use crate::drain::{Drain, Undrain};
-use crate::handover::RelayDirectives;
+use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
-use crate::survey::Assignment;
-use crate::survey::{AwaitAssignment, CheckWatermark, CopyStatus, Roster, Survey, TakeSurvey};
 use crate::version::{PinFolder, RaiseVersion, SupportedVersions};
 use model::version::FormatVersion;
 
 model::formats! {
-    call RelayDirectives(0 => places: Vec<(Place, Directive)>)
+    call RelayHeartbeats(0 => places: Vec<(Place, Heartbeat)>)
     struct History { 0 => events: Vector<Event>, 1 => forgotten: u64, 2 => term: Term }
     struct Event { 0 => at: SystemTime, 1 => term: Term, 2 => change: Change }
 
@@ -37,24 +37,24 @@ model::formats! {
 
     call AwaitAssignment {
         0 => host: HostId,
-        1 => shape: Shape,
+        1 => config_digest: ConfigDigest,
         2 => known: Option<Assignment>,
     }
 
     call CheckWatermark {
-        0 => shape: Shape,
+        0 => config_digest: ConfigDigest,
         1 => segment: SegmentId,
         2 => host: HostId,
         3 => watermark: Watermark,
     }
 
-    call TakeSurvey {}
+    call GetClusterStatus {}
 
-    struct Survey {
+    struct ClusterStatus {
         0 => leader: CoordinatorId,
         1 => term: model::Term,
         2 => standbys: Vec<CoordinatorId>,
-        3 => layout: Arc<Layout>,
+        3 => layout: Arc<ClusterLayout>,
         4 => roster: Roster,
         5 => error: Option<SqlError>,
         6 => version: FormatVersion,
@@ -73,10 +73,10 @@ model::formats! {
         6 => is_in_sync: bool,
     }
 
-    call Drain { 0 => shape: Shape, 1 => host: HostId }
-    call Undrain { 0 => shape: Shape, 1 => host: HostId }
+    call Drain { 0 => config_digest: ConfigDigest, 1 => host: HostId }
+    call Undrain { 0 => config_digest: ConfigDigest, 1 => host: HostId }
     struct Assignment { 0 => copies: Vec<(SegmentId, Slot)>, 1 => version: FormatVersion }
-    call RaiseVersion { 0 => shape: Shape, 1 => to: FormatVersion }
+    call RaiseVersion { 0 => config_digest: ConfigDigest, 1 => to: FormatVersion }
     call SupportedVersions {}
-    call PinFolder { 0 => shape: Shape, 1 => version: FormatVersion }
+    call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }
 }

@@ -5,9 +5,9 @@
 //! several times in a row. So nothing moves when the copies are really down, and a cut that stays as it is cannot pass
 //! the leadership round in a circle.
 //!
-//! **Its host limps.** Its heartbeats are small enough to get through, and the other two are a majority without its
-//! disk. But every plan and every result passes through the leader. In case it is leading itself that slows a host, a
-//! coordinator waits twice as long before each of its next such handovers.
+//! **Its host is degraded.** Its heartbeats are small enough to get through, and the other two are a majority without
+//! its disk. But every plan and every result passes through the leader. In case it is leading itself that slows a host,
+//! a coordinator waits twice as long before each of its next such handovers.
 //!
 //! A handover costs the sessions as much as a failover.
 
@@ -19,7 +19,7 @@ use futures::future::join_all;
 use model::call::{Call, Lane};
 use model::{CoordinatorId, SqlError};
 use parking_lot::Mutex;
-use protocol::{Declined, Directive, Outage, Penalty, Place, Report};
+use protocol::{Declined, Heartbeat, Outage, Penalty, Place, Report};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Leader;
@@ -34,31 +34,31 @@ const COPY_PATIENCE: Duration = Duration::from_secs(1);
 /// How long the leader waits for a standby.
 const RELAY_PATIENCE: Duration = Duration::from_secs(3);
 
-/// Has a standby deliver these heartbeats. A directive does no harm late or twice, whoever brings it.
-pub(crate) struct RelayDirectives(pub(crate) Vec<(Place, Directive)>);
+/// Has a standby deliver these heartbeats. A heartbeat does no harm late or twice, whoever brings it.
+pub(crate) struct RelayHeartbeats(pub(crate) Vec<(Place, Heartbeat)>);
 
-impl Call for RelayDirectives {
+impl Call for RelayHeartbeats {
     /// In the same order, with `None` for a copy that did not answer.
     type Reply = Vec<Option<Result<Report, Declined>>>;
-    const NAME: &'static str = "relay_directives";
+    const NAME: &'static str = "relay_heartbeats";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
 }
 
 pub fn serve(peers: &Arc<Peers>) {
     let shared = peers.clone();
-    peers.network.handle(move |RelayDirectives(directives)| {
+    peers.network.handle(move |RelayHeartbeats(relayed)| {
         let peers = shared.clone();
         async move {
             let config = &peers.config;
-            if !directives.iter().all(|(place, _)| config.has_slot(place.host, place.slot)) {
-                return Err(SqlError::corrupted("a directive is addressed to a place that the cluster does not have"));
+            if !relayed.iter().all(|(place, _)| config.has_slot(place.host, place.slot)) {
+                return Err(SqlError::corrupted("a heartbeat is addressed to a place that the cluster does not have"));
             }
             let mut calls = Vec::new();
-            for (place, directive) in directives {
+            for (place, heartbeat) in relayed {
                 let address = config.slot_address(place.host, place.slot);
                 let network = &peers.network;
-                calls.push(async move { timeout(COPY_PATIENCE, network.call(&address, &directive)).await.ok()?.ok() });
+                calls.push(async move { timeout(COPY_PATIENCE, network.call(&address, &heartbeat)).await.ok()?.ok() });
             }
             Ok(join_all(calls).await)
         }
@@ -108,11 +108,11 @@ impl Leader {
         best.filter(|(outage, _)| *outage < self.outage())
     }
 
-    pub(crate) async fn hand_over_if_limping(&self, handovers: &Handovers) -> Infallible {
+    pub(crate) async fn hand_over_if_degraded(&self, handovers: &Handovers) -> Infallible {
         let peers = &self.log.peers;
         loop {
             sleep(LOOK_EVERY).await;
-            if self.heartbeats.limps(self.layout().coordinator_host(peers.me))
+            if self.heartbeats.is_degraded(self.layout().coordinator_host(peers.me))
                 && handovers.penalty.lock().is_over(handovers.started.elapsed())
                 && let Some(successor) = self.fit_standby().await
             {
@@ -123,11 +123,11 @@ impl Leader {
         }
     }
 
-    /// A standby that neither limps nor is draining, and that would not have to hand the leadership straight back.
+    /// A standby that is neither degraded nor draining, and that would not have to hand the leadership straight back.
     pub(crate) async fn fit_standby(&self) -> Option<CoordinatorId> {
         let peers = &self.log.peers;
         for standby in peers.others() {
-            if !self.heartbeats.limps(self.layout().coordinator_host(standby))
+            if !self.heartbeats.is_degraded(self.layout().coordinator_host(standby))
                 && !self.is_on_draining_host(standby)
                 && let Some(outage) = self.outage_under(standby).await
                 && outage.unreadable <= self.outage().unreadable
@@ -151,8 +151,8 @@ impl Leader {
     async fn outage_under(&self, standby: CoordinatorId) -> Option<Outage> {
         self.log.term_of(standby).await?;
         let applied = self.applied();
-        let directives = applied.state.copies().map(|(segment, place)| (place, self.directive_for(segment, place)));
-        let relay = RelayDirectives(directives.collect());
+        let relayed = applied.state.copies().map(|(segment, place)| (place, self.heartbeat_for(segment, place)));
+        let relay = RelayHeartbeats(relayed.collect());
         let answers = self.log.peers.call(standby, &relay, RELAY_PATIENCE).await.ok()?;
         let answers = applied.state.copies().zip(answers).filter_map(|(copy, answer)| Some((copy, answer?)));
         let latest = self.applied();

@@ -1,4 +1,5 @@
-//! Drives [`protocol::Watch`]: calls every copy of every segment, and proposes what the watch makes of the answers.
+//! Drives [`protocol::FailureDetector`]: calls every copy of every segment, and proposes what the failure detector
+//! makes of the answers.
 //!
 //! Each copy has a task of its own with one call in flight, so a paused copy delays no other and piles nothing up. The
 //! same call carries outcomes and memberships, and goes out at once when either changes, since reads wait for it.
@@ -10,8 +11,8 @@ use std::time::Duration;
 use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
 use protocol::{
-    ClusterState, Command, CopyAhead, Declined, Directive, HEARTBEAT, Member, Outage, Place, Report, Watch, Watermark,
-    WriteGate,
+    ClusterState, Command, CopyAhead, Declined, FailureDetector, HEARTBEAT, Heartbeat, Member, Outage, Place, Report,
+    Watermark, WriteGate,
 };
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Leader;
 
-/// Longer than any silence that the watch tolerates, so that a slow answer is never thrown away.
+/// Longer than any silence that the failure detector tolerates, so that a slow answer is never thrown away.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a copy that refuses connections, as one does that is about to start.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,9 +30,9 @@ const SETTLING_TIME: Duration = Duration::from_secs(4);
 
 type CopyId = (SegmentId, Place);
 
-pub struct Heartbeats {
-    took_office: Instant,
-    watch: Mutex<Watch>,
+pub struct HeartbeatDriver {
+    elected_at: Instant,
+    detector: Mutex<FailureDetector>,
     pub gate: Mutex<WriteGate>,
     contacts: Mutex<HashMap<CopyId, Contact>>,
 }
@@ -45,11 +46,11 @@ struct Contact {
     answered: bool,
 }
 
-impl Heartbeats {
-    pub fn new() -> Heartbeats {
-        Heartbeats {
-            took_office: Instant::now(),
-            watch: Mutex::default(),
+impl HeartbeatDriver {
+    pub fn new() -> HeartbeatDriver {
+        HeartbeatDriver {
+            elected_at: Instant::now(),
+            detector: Mutex::default(),
             gate: Mutex::default(),
             contacts: Mutex::default(),
         }
@@ -60,7 +61,8 @@ impl Heartbeats {
     }
 
     pub fn is_answering(&self, segment: SegmentId, member: Member) -> bool {
-        self.answered_last_call((segment, member.place)) && self.watch.lock().is_answering(self.now(), segment, member)
+        self.answered_last_call((segment, member.place))
+            && self.detector.lock().is_answering(self.now(), segment, member)
     }
 
     pub fn answered_last_call(&self, copy: CopyId) -> bool {
@@ -72,23 +74,23 @@ impl Heartbeats {
     }
 
     pub fn has_two_whole_copies(&self, state: &ClusterState, segment: SegmentId) -> bool {
-        self.watch.lock().has_two_whole_copies(self.now(), state, segment)
+        self.detector.lock().has_two_whole_copies(self.now(), state, segment)
     }
 
     pub fn check_watermark(&self, state: &ClusterState, segment: SegmentId, host: HostId, watermark: Watermark) {
-        self.watch.lock().check_watermark(state, segment, host, watermark);
+        self.detector.lock().check_watermark(state, segment, host, watermark);
     }
 
     pub fn copy_ahead(&self) -> Option<CopyAhead> {
-        self.watch.lock().copy_ahead()
+        self.detector.lock().copy_ahead()
     }
 
-    pub fn limps(&self, host: HostId) -> bool {
-        self.watch.lock().limps(host)
+    pub fn is_degraded(&self, host: HostId) -> bool {
+        self.detector.lock().is_degraded(host)
     }
 
     pub fn outage(&self, state: &ClusterState) -> Outage {
-        self.watch.lock().outage(self.now(), state)
+        self.detector.lock().outage(self.now(), state)
     }
 
     pub fn relayed_reports(
@@ -96,11 +98,11 @@ impl Heartbeats {
         state: &ClusterState,
         answers: impl Iterator<Item = (CopyId, Result<Report, Declined>)>,
     ) -> BTreeMap<CopyId, Report> {
-        self.watch.lock().relayed_reports(state, answers)
+        self.detector.lock().relayed_reports(state, answers)
     }
 
     pub fn untidy(&self, state: &ClusterState) -> BTreeMap<StorageId, BTreeSet<SegmentId>> {
-        self.watch.lock().untidy(state)
+        self.detector.lock().untidy(state)
     }
 
     /// Calls every copy now, and waits until each has answered or refused, or for `patience`. Returns when it began.
@@ -114,9 +116,9 @@ impl Heartbeats {
         began
     }
 
-    /// The time as the watch and the gate count it.
+    /// The time as the failure detector and the gate count it.
     pub fn now(&self) -> Duration {
-        self.took_office.elapsed()
+        self.elected_at.elapsed()
     }
 }
 
@@ -158,28 +160,28 @@ impl Leader {
         Caller { _task: AbortOnDropHandle::new(task), call_now, told }
     }
 
-    pub(crate) fn directive_for(&self, segment: SegmentId, place: Place) -> Directive {
+    pub(crate) fn heartbeat_for(&self, segment: SegmentId, place: Place) -> Heartbeat {
         // In this order, a transaction that commits in between is in both, never in neither.
         let open = self.open.note(self.term());
         let applied = self.applied();
-        self.heartbeats.watch.lock().directive(&applied.state, segment, place, open)
+        self.heartbeats.detector.lock().heartbeat(&applied.state, segment, place, open)
     }
 
     async fn keep_calling(self: Arc<Self>, (segment, place): CopyId, call_now: Arc<Notify>) {
         let (address, heartbeats) = (self.address_of(place), &self.heartbeats);
         loop {
             let asked_at = Instant::now();
-            let directive = self.directive_for(segment, place);
-            let report = timeout(CALL_TIMEOUT, self.log.peers.network.call(&address, &directive)).await;
+            let heartbeat = self.heartbeat_for(segment, place);
+            let report = timeout(CALL_TIMEOUT, self.log.peers.network.call(&address, &heartbeat)).await;
             let report = report.ok().and_then(Result::ok);
             let answered = matches!(report, Some(Ok(_)));
             match report {
-                Some(Ok(report)) => heartbeats.watch.lock().heard(heartbeats.now(), segment, place, report),
+                Some(Ok(report)) => heartbeats.detector.lock().heard(heartbeats.now(), segment, place, report),
                 Some(Err(declined)) => {
                     let applied = self.applied();
-                    heartbeats.watch.lock().declined(&applied.state, segment, place, declined);
+                    heartbeats.detector.lock().declined(&applied.state, segment, place, declined);
                     if applied.state.knows(declined.0) {
-                        // The next directive covers it. Each term's first call to a copy goes this way.
+                        // The next heartbeat covers it. Each term's first call to a copy goes this way.
                         continue;
                     }
                 }
@@ -198,13 +200,13 @@ impl Leader {
             sleep(DECISION_INTERVAL).await;
             let applied = self.applied();
             let oldest_snapshot = self.pins.oldest();
-            let Heartbeats { watch, gate, .. } = &self.heartbeats;
+            let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;
             if applied.state.draining().is_some() {
                 let tenures = self.routes_in_use.tenures();
-                watch.lock().note_tenures_in_use(tenures);
+                detector.lock().note_tenures_in_use(tenures);
             }
             let commands =
-                watch.lock().decide(self.heartbeats.now(), &applied.state, oldest_snapshot, &mut gate.lock());
+                detector.lock().decide(self.heartbeats.now(), &applied.state, oldest_snapshot, &mut gate.lock());
             if commands.is_empty() {
                 continue;
             }

@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use imbl::Vector;
 use model::{CommitNumber, CoordinatorId, HostId, SegmentId, Term};
-use protocol::{Layout, Member, Membership};
+use protocol::{ClusterLayout, Member, Membership};
 
 /// Losing a host of four segments, and having it back, takes about fifty.
 const MOST_EVENTS: usize = 2000;
@@ -62,7 +62,7 @@ impl fmt::Display for Fate {
 }
 
 impl Change {
-    pub fn host(self, layout: &Layout) -> HostId {
+    pub fn host(self, layout: &ClusterLayout) -> HostId {
         match self {
             Change::Elected(coordinator) => layout.coordinator_host(coordinator),
             Change::Copy { host, .. } => host,
@@ -73,7 +73,7 @@ impl Change {
         if let Change::Copy { fate, .. } = self { fate.to_string() } else { "elected".to_owned() }
     }
 
-    pub fn describe(self, layout: &Layout) -> String {
+    pub fn describe(self, layout: &ClusterLayout) -> String {
         let (host, kind) = (&layout.host(self.host(layout)).name, self.kind());
         match self {
             Change::Elected(coordinator) => format!("coordinator {coordinator} on {host}: {kind}"),

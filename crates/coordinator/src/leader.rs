@@ -1,4 +1,4 @@
-//! One term of office: what the leader keeps in memory, and the tasks that run while it lasts.
+//! One term of leadership: what the leader keeps in memory, and the tasks that run while it lasts.
 //!
 //! Invariant: nothing here outlives the term. Locks, pins and open transactions start empty with each leader, which is
 //! safe because the log voids a commit from another term, and the copies refuse that term's statements.
@@ -11,7 +11,7 @@ use futures::FutureExt;
 use model::catalog::Numbering;
 use model::version::SUPPORTED;
 use model::{CoordinatorId, Epoch, Site, SqlError, SqlState, Term, TxnId};
-use protocol::{Command, CopyAhead, Layout, LayoutChange};
+use protocol::{ClusterLayout, Command, CopyAhead, LayoutChange};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::History;
 use crate::clients::Clients;
 use crate::handover::Handovers;
-use crate::heartbeats::Heartbeats;
+use crate::heartbeats::HeartbeatDriver;
 use crate::locks::LockManager;
 use crate::raft::{Applied, ReplicatedLog, Verdict};
 use crate::routes::RoutesInUse;
@@ -35,12 +35,12 @@ const CONFIRMATION_RETRY: Duration = Duration::from_millis(50);
 /// By now the others, if they are up, have elected someone else.
 const MAJORITY_PATIENCE: Duration = Duration::from_secs(4);
 
-/// A coordinator's time in office. Once that ends, everything here fails with 40001, or for a commit 08007.
+/// A coordinator's time as leader. Once that ends, everything here fails with 40001, or for a commit 08007.
 pub struct Leader {
     term: Term,
     pub(crate) log: ReplicatedLog,
     pub(crate) runtime: Handle,
-    pub(crate) heartbeats: Heartbeats,
+    pub(crate) heartbeats: HeartbeatDriver,
     pub(crate) pins: Pins,
     pub(crate) routes_in_use: RoutesInUse,
     /// These belong to the coordinator, since a session can outlast a term.
@@ -87,7 +87,7 @@ impl Leader {
             term,
             log,
             runtime: Handle::current(),
-            heartbeats: Heartbeats::new(),
+            heartbeats: HeartbeatDriver::new(),
             pins: Pins::default(),
             routes_in_use: RoutesInUse::default(),
             clients,
@@ -108,7 +108,7 @@ impl Leader {
             () = leader.direct_copies() => {}
             () = leader.act_on_reports() => {}
             never = leader.hand_over_if_cut_off() => match never {},
-            never = leader.hand_over_if_limping(handovers) => match never {},
+            never = leader.hand_over_if_degraded(handovers) => match never {},
             never = leader.drain_coordinators() => match never {},
             () = leader.compact_untidy_tables() => {}
             () = leader.reclaim_dropped_columns() => {}
@@ -124,7 +124,7 @@ impl Leader {
         self.deposed.cancelled().await;
     }
 
-    pub fn layout(&self) -> Arc<Layout> {
+    pub fn layout(&self) -> Arc<ClusterLayout> {
         self.log.applied.borrow().state.layout().clone()
     }
 
@@ -167,7 +167,7 @@ impl Leader {
     }
 
     /// Does some work unless the term ends first, or the majority is lost for so long that it probably has.
-    pub(crate) async fn while_in_office<T>(&self, work: impl Future<Output = model::Result<T>>) -> model::Result<T> {
+    pub(crate) async fn while_leading<T>(&self, work: impl Future<Output = model::Result<T>>) -> model::Result<T> {
         let mut has_majority = self.has_majority.subscribe();
         tokio::select! {
             biased;
@@ -184,8 +184,7 @@ impl Leader {
         let (confirmed, confirmation) = oneshot::channel();
         // The receiver goes only with the term, which the wait below reports.
         let _ = self.confirmations.send(confirmed);
-        self.while_in_office(async { confirmation.await.map_err(|_| SqlError::interrupted("the term has ended")) })
-            .await
+        self.while_leading(async { confirmation.await.map_err(|_| SqlError::interrupted("the term has ended")) }).await
     }
 
     /// Does what [`Leader::confirm`] does, and returns an error to give clients if the log is known to have lost commits.

@@ -7,13 +7,13 @@
 //! |---|---|
 //! | `snapshot` | gives each statement a pinned, confirmed view of the state |
 //! | `locks`, `transaction` | order conflicting writers, and drive commits |
-//! | `heartbeats` | tells the copies what the log says, and proposes what [`protocol::Watch`] makes of their answers |
-//! | `handover` | gives up the leadership if its own host limps, or a standby reaches more segments |
+//! | `heartbeats` | tells the copies what the log says, and proposes what [`protocol::FailureDetector`] makes of their answers |
+//! | `handover` | gives up the leadership if its own host is degraded, or a standby reaches more segments |
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
 //! | `version` | raises the cluster version |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
-//! | `survey` | answers host processes and `ledgerline status` |
+//! | `cluster_status` | answers host processes and `ledgerline status` |
 //! | `history` | remembers elections and failovers, for operators |
 //!
 //! `raft` lies beneath all of these but `history`, and imports none of the others.
@@ -22,6 +22,7 @@
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
 mod clients;
+mod cluster_status;
 mod compaction;
 mod drain;
 mod format;
@@ -29,27 +30,28 @@ mod handover;
 mod heartbeats;
 mod history;
 mod leader;
+mod leadership;
 mod locks;
-mod office;
 mod raft;
 mod roster_file;
 mod routes;
 mod snapshot;
-mod survey;
 mod transaction;
 mod version;
 
 pub use clients::ClientLease;
+pub use cluster_status::{
+    Assignment, AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster,
+};
 pub use drain::{Drain, Undrain};
 pub use history::{Change, Event, Fate, History};
 pub use leader::Leader;
+pub use leadership::{Coordinator, Leadership};
 pub use locks::HeldLocks;
-pub use office::{Coordinator, Leadership};
 pub use raft::DeclareLost;
 #[doc(hidden)]
 pub use raft::fuzzing;
 pub use routes::Route;
 pub use snapshot::Snapshot;
-pub use survey::{Assignment, AwaitAssignment, CheckWatermark, CopyStatus, Roster, Survey, TakeSurvey};
 pub use transaction::{Changes, Transaction};
 pub use version::{PinFolder, RaiseVersion, SupportedVersions};

@@ -50,7 +50,7 @@ impl Leader {
             return Ok(route);
         }
         let deadline = Instant::now() + FAILOVER_PATIENCE;
-        self.while_in_office(async {
+        self.while_leading(async {
             while Instant::now() < deadline {
                 tokio::time::sleep(RECHECK_INTERVAL).await;
                 if let Some(route) = self.route_now(segment)? {
@@ -66,7 +66,7 @@ impl Leader {
     /// primary until the transaction has ended.
     pub async fn route_for(&self, txn: TxnId, segment: SegmentId) -> Result<Route> {
         while !self.try_enter_gate(txn, segment) {
-            self.while_in_office(tokio::time::sleep(RECHECK_INTERVAL).map(Ok)).await?;
+            self.while_leading(tokio::time::sleep(RECHECK_INTERVAL).map(Ok)).await?;
         }
         self.route(segment).await
     }
@@ -75,7 +75,7 @@ impl Leader {
     /// does not count. A statement races this, so that it never waits for ever on a paused or cut-off process.
     pub async fn route_lost(&self, segment: SegmentId, route: &Route) {
         let lost = self.membership_where(|state| !state.membership(segment).still_serves(route.epoch));
-        let _either_way = self.while_in_office(lost).await;
+        let _either_way = self.while_leading(lost).await;
     }
 
     /// The same for many routes at once. Returns the segment, or `None` if it is this leader that has been deposed.
@@ -84,7 +84,7 @@ impl Leader {
             let mut routes = segments.iter().zip(routes);
             routes.find(|(segment, route)| !state.membership(**segment).still_serves(route.epoch)).map(|(it, _)| *it)
         };
-        let _either_way = self.while_in_office(self.membership_where(|state| lost_in(state).is_some())).await;
+        let _either_way = self.while_leading(self.membership_where(|state| lost_in(state).is_some())).await;
         lost_in(&self.applied().state)
     }
 

@@ -132,7 +132,7 @@ impl Transaction {
 
     /// Waits its turn; fails with 40P01 if that would be a deadlock. Dropping the future leaves the queue.
     pub async fn lock(&self, object: ObjectId, mode: LockMode) -> Result<()> {
-        self.leader.while_in_office(self.leader.locks.acquire(self.id, object, mode)).await
+        self.leader.while_leading(self.leader.locks.acquire(self.id, object, mode)).await
     }
 
     pub fn locks(&self) -> HeldLocks {
@@ -170,7 +170,7 @@ impl Transaction {
         loop {
             let record = CommitRecord {
                 txn: self.id,
-                prepared_in: leader.while_in_office(self.prepare(changes)).await?,
+                prepared_in: leader.while_leading(self.prepare(changes)).await?,
                 segments: changes.writes.keys().map(|segment| u32::from(segment.0)).collect(),
                 storages: changes.storages.clone(),
                 catalog: changes.catalog.clone(),
@@ -182,7 +182,7 @@ impl Transaction {
             }
             self.is_in_doubt = true;
             let mut proposal = std::pin::pin!(leader.log.propose(self.id.term, vec![Command::Commit(record)]));
-            let outcomes = match leader.while_in_office(async { Ok(proposal.as_mut().await) }).await {
+            let outcomes = match leader.while_leading(async { Ok(proposal.as_mut().await) }).await {
                 Ok(outcomes) => outcomes,
                 Err(_) => {
                     answer.take();

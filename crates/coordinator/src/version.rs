@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
-use model::config::Shape;
+use model::config::ConfigDigest;
 use model::version::{FormatVersion, VersionRange};
 use model::{Result, SqlError, SqlState};
 use protocol::Command;
@@ -27,7 +27,7 @@ const HOST_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Asked of the leader. It may be repeated.
 pub struct RaiseVersion {
-    pub shape: Shape,
+    pub config_digest: ConfigDigest,
     pub to: FormatVersion,
 }
 
@@ -49,7 +49,7 @@ impl Call for SupportedVersions {
 
 /// Asked of a host process, which refuses if it does not support the version.
 pub struct PinFolder {
-    pub shape: Shape,
+    pub config_digest: ConfigDigest,
     pub version: FormatVersion,
 }
 
@@ -61,10 +61,10 @@ impl Call for PinFolder {
 
 pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     let asked = coordinator.clone();
-    network.handle(move |RaiseVersion { shape, to }| {
+    network.handle(move |RaiseVersion { config_digest, to }| {
         let coordinator = asked.clone();
         async move {
-            if shape != coordinator.config().shape() {
+            if config_digest != coordinator.config().digest() {
                 return Err(SqlError::corrupted("the request is for a cluster of another shape"));
             }
             coordinator.leader_here().await.raise_version(to).await
@@ -78,7 +78,7 @@ impl Leader {
         if version > self.applied().state.version() {
             let lack = |range: VersionRange| (!range.contains(version)).then(|| format!("it supports only {range}"));
             self.require_of_every_host(&SupportedVersions, lack).await?;
-            let pin = PinFolder { shape: self.log.peers.config.shape(), version };
+            let pin = PinFolder { config_digest: self.log.peers.config.digest(), version };
             self.require_of_every_host(&pin, |()| None).await?;
             self.decree(Command::RaiseVersion(version)).await?;
         }

@@ -177,10 +177,10 @@ impl Attempt<'_> {
         let grid = job.plan.grid;
         // A hub has no memory to spare for a row's worth of long messages.
         let by_hubs = grid.has_relays() && recipients.len() == usize::from(grid.segments()) && !has_long_plan(job);
-        let orders = if by_hubs { job.orders_for_hubs(recipients) } else { job.orders_for(recipients) }?;
+        let job_calls = if by_hubs { job.calls_for_hubs(recipients) } else { job.calls_for(recipients) }?;
         let record = self.record.clone();
         let query = job.query;
-        Ok(orders.give(&self.dispatcher.network).inspect_ok(move |reports| {
+        Ok(job_calls.send(&self.dispatcher.network).inspect_ok(move |reports| {
             reports.iter().for_each(|(site, report)| record.add_report(query, *site, report));
         }))
     }

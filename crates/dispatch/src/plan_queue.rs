@@ -32,7 +32,8 @@ impl PlanQueue {
 /// Counts every function call, since any may become constant as the query is rewritten.
 fn calls_in(query: &Query) -> usize {
     let mut calls = 0;
-    let mut count = |part: &Expr| calls += usize::from(matches!(part, Expr::Call { .. } | Expr::Inquiry { .. }));
+    let mut count =
+        |part: &Expr| calls += usize::from(matches!(part, Expr::Call { .. } | Expr::SystemFunctionCall { .. }));
     query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut count)));
     calls
 }

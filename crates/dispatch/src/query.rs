@@ -164,7 +164,7 @@ impl Dispatch {
         let Some(system) = &self.context.system else { return Ok(()) };
         let mut functions = HashSet::new();
         let mut note = |part: &Expr| {
-            if let Expr::Inquiry { function, .. } = part {
+            if let Expr::SystemFunctionCall { function, .. } = part {
                 functions.insert(function.id);
             }
         };

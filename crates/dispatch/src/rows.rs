@@ -165,27 +165,27 @@ pub struct Rows {
     /// What is left of the last piece.
     batch: Option<Batch>,
     file: Option<SpillReader>,
-    source: Source,
+    source: RowsState,
     /// Accounts for `batch`.
     held: Option<Reservation>,
     /// The session's account, which pays for rows that are read back from disk.
     account: Option<Account>,
 }
 
-enum Source {
+enum RowsState {
     Finished(Spool),
     Running { pieces: mpsc::Receiver<Piece>, query: AbortOnDropHandle<Result<()>>, _memory: Reservation },
     Ended(Result<()>),
 }
 
 impl Rows {
-    fn new(fields: Fields, source: Source, account: Option<Account>) -> Self {
+    fn new(fields: Fields, source: RowsState, account: Option<Account>) -> Self {
         Self { fields, batch: None, file: None, source, held: None, account }
     }
 
     pub fn finished(fields: Fields, spool: Spool) -> Self {
         let account = spool.account.clone();
-        Self::new(fields, Source::Finished(spool), Some(account))
+        Self::new(fields, RowsState::Finished(spool), Some(account))
     }
 
     pub(crate) fn running<F>(fields: Fields, account: &Account, query: impl FnOnce(Outlet) -> F) -> Result<Self>
@@ -197,7 +197,7 @@ impl Rows {
         let query = tokio::spawn(query(Outlet { pieces: sender, used: AtomicBool::new(false) }));
         Ok(Self::new(
             fields,
-            Source::Running { pieces, query: AbortOnDropHandle::new(query), _memory },
+            RowsState::Running { pieces, query: AbortOnDropHandle::new(query), _memory },
             Some(account.clone()),
         ))
     }
@@ -205,7 +205,7 @@ impl Rows {
     pub fn of_text(fields: Fields, rows: Vec<Vec<String>>) -> Self {
         let rows: Vec<Vec<_>> = rows.into_iter().map(|row| row.into_iter().map(Value::Text).collect()).collect();
         let batch = Batch::from_rows(&vec![Type::Text.layout(); fields.len()], &rows);
-        Self { batch: Some(batch), ..Self::new(fields, Source::Ended(Ok(())), None) }
+        Self { batch: Some(batch), ..Self::new(fields, RowsState::Ended(Ok(())), None) }
     }
 
     /// The next rows, at least one and at most `limit`, or `None` at the end.
@@ -245,16 +245,16 @@ impl Rows {
 
     async fn next_piece(&mut self) -> Result<Option<Piece>> {
         match &mut self.source {
-            Source::Finished(spool) => Ok(spool.pop()),
-            Source::Ended(outcome) => outcome.clone().map(|()| None),
-            Source::Running { pieces, query, .. } => {
+            RowsState::Finished(spool) => Ok(spool.pop()),
+            RowsState::Ended(outcome) => outcome.clone().map(|()| None),
+            RowsState::Running { pieces, query, .. } => {
                 if let Some(piece) = pieces.recv().await {
                     return Ok(Some(piece));
                 }
                 // Only the task's outcome ends a result, since the channel also closes when the task panics.
                 let outcome =
                     query.await.unwrap_or_else(|error| Err(SqlError::internal(format!("the query failed: {error}"))));
-                self.source = Source::Ended(outcome.clone());
+                self.source = RowsState::Ended(outcome.clone());
                 outcome.map(|()| None)
             }
         }

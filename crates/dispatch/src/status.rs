@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use executor::{JobProgress, JobReport, LoadTally};
+use executor::{JobProgress, JobReport, LoadCounters};
 use model::{QueryId, RoleId, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::physical::Operator;
@@ -95,7 +95,7 @@ pub struct Counters {
     /// The most that the query holds on any one site.
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
-    pub load: LoadTally,
+    pub load: LoadCounters,
 }
 
 impl QueryStatus {

@@ -8,7 +8,7 @@ use model::{QueryId, RuleSet, SegmentStamp, Site};
 use plan::physical::{NodeMetrics, Plan};
 
 use crate::Job;
-use crate::job::{JobReport, LoadTally, Tuning};
+use crate::job::{JobReport, LoadCounters, Tuning};
 use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::progress::{JobProgress, ListJobs};
 
@@ -34,7 +34,7 @@ model::formats! {
     struct JobReport {
         0 => metrics: Vec<NodeMetrics>,
         1 => wrote: bool,
-        2 => load: LoadTally,
+        2 => load: LoadCounters,
         3 => fired: RuleSet,
     }
 
@@ -46,9 +46,9 @@ model::formats! {
         1 => done: f64,
         2 => memory_bytes: u64,
         3 => spilled_bytes: u64,
-        4 => load: LoadTally,
+        4 => load: LoadCounters,
         5 => nodes: Vec<NodeMetrics>,
     }
 
-    struct LoadTally { 0 => file_bytes: u64, 1 => rows: u64, 2 => rejected: u64 }
+    struct LoadCounters { 0 => file_bytes: u64, 1 => rows: u64, 2 => rejected: u64 }
 }

@@ -44,14 +44,14 @@ pub struct JobReport {
     pub metrics: Vec<NodeMetrics>,
     /// Whether the statement added or deleted any row on this segment.
     pub wrote: bool,
-    pub load: LoadTally,
+    pub load: LoadCounters,
     /// The rules that fired while this site ran its share.
     pub fired: RuleSet,
 }
 
 /// What a COPY has got through on one site.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct LoadTally {
+pub struct LoadCounters {
     pub file_bytes: u64,
     pub rows: u64,
     /// The rows that it could not read, and left out.

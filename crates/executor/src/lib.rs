@@ -19,7 +19,7 @@ mod stream;
 mod tables;
 mod worker;
 
-pub use job::{Job, JobReport, LoadTally, Role, Tuning};
+pub use job::{Job, JobReport, LoadCounters, Role, Tuning};
 pub use operators::{aggregate, sort, window};
 pub use runtime::dispatch::RunJob;
 pub use runtime::executor::Executor;

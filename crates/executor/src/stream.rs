@@ -87,7 +87,7 @@ pub fn sharing_state(rows: Rows) -> Rows {
     struct Guarded(Option<Rows>);
     impl Drop for Guarded {
         fn drop(&mut self) {
-            memory::on_the_house(|| self.0 = None);
+            memory::charge_to_process(|| self.0 = None);
         }
     }
     let mut guarded = Guarded(Some(rows));

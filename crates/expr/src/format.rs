@@ -54,7 +54,7 @@ model::formats! {
         2 => Parameter(0 => number: u16, 1 => ty: Type),
         3 => Cast { 0 => input: Box<Expr>, 1 => to: Type, 2 => explicit: bool },
         4 => Call { 0 => name: String, 1 => args: Vec<Expr>, 2 => ty: Type },
-        5 => Inquiry { 0 => function: Box<SystemFunction>, 1 => args: Vec<Expr>, 2 => ty: Type },
+        5 => SystemFunctionCall { 0 => function: Box<SystemFunction>, 1 => args: Vec<Expr>, 2 => ty: Type },
         6 => Compare(0 => op: CompareOp, 1 => left: Box<Expr>, 2 => right: Box<Expr>),
         7 => And(0 => parts: Vec<Expr>),
         8 => Or(0 => parts: Vec<Expr>),

@@ -65,8 +65,8 @@ pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{is_lossless_cast, needs_key};
 pub use typing::{
-    Coercion, array_type, call, coerce, common_type, compare, compare_any, empty_array, fixed_scale, in_list, inquire,
-    key_of, number_literal, unify,
+    Coercion, array_type, call, call_system_function, coerce, common_type, compare, compare_any, empty_array,
+    fixed_scale, in_list, key_of, number_literal, unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

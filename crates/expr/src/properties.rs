@@ -53,18 +53,18 @@ impl Expr {
     pub fn is_volatile(&self) -> bool {
         self.any_node(|node| match node {
             Expr::Call { name, .. } => overloads(name).iter().any(|f| f.is_volatile),
-            Expr::Inquiry { function, .. } => function.is_volatile,
+            Expr::SystemFunctionCall { function, .. } => function.is_volatile,
             _ => false,
         })
     }
 
     /// Whether it does something, as `pg_cancel_backend` does, and so must be evaluated for exactly its own rows.
     pub fn has_effect(&self) -> bool {
-        self.any_node(|node| matches!(node, Expr::Inquiry { function, .. } if function.is_volatile))
+        self.any_node(|node| matches!(node, Expr::SystemFunctionCall { function, .. } if function.is_volatile))
     }
 
     pub fn needs_coordinator(&self) -> bool {
-        self.any_node(|node| matches!(node, Expr::Inquiry { .. } | Expr::Cast { to: Type::Reg(_), .. }))
+        self.any_node(|node| matches!(node, Expr::SystemFunctionCall { .. } | Expr::Cast { to: Type::Reg(_), .. }))
     }
 
     /// Whether some row could make it fail. If not, it may be run on rows that a filter or join would have removed.
@@ -79,7 +79,7 @@ impl Expr {
             Expr::Call { name, args, ty } => {
                 resolved(name, args).is_none_or(|overload| !(overload.is_infallible)(args, *ty))
             }
-            Expr::Inquiry { .. } => true,
+            Expr::SystemFunctionCall { .. } => true,
             _ => false,
         })
     }
@@ -91,7 +91,7 @@ impl Expr {
             Expr::Column(column) => is_null(column.id),
             Expr::Literal(value, _) => value.is_null(),
             Expr::Parameter(..)
-            | Expr::Inquiry { .. }
+            | Expr::SystemFunctionCall { .. }
             | Expr::IsNull(_)
             | Expr::Compare(CompareOp::NotDistinct, ..) => false,
             Expr::Cast { input, .. } | Expr::Not(input) => null(input),

@@ -73,7 +73,7 @@ pub struct Signature {
     pub is_strict: bool,
 }
 
-/// The function that an [`crate::Expr::Inquiry`] calls.
+/// The function that an [`crate::Expr::SystemFunctionCall`] calls.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SystemFunction {
     pub id: FunctionId,

@@ -47,7 +47,7 @@ pub enum Expr {
         ty: Type,
     },
     /// A call that only the coordinator can answer: see [`crate::system`].
-    Inquiry {
+    SystemFunctionCall {
         function: Box<SystemFunction>,
         args: Vec<Expr>,
         ty: Type,
@@ -79,8 +79,8 @@ impl Clone for Expr {
             Expr::Parameter(number, ty) => Expr::Parameter(*number, *ty),
             Expr::Cast { input, to, explicit } => Expr::Cast { input: input.clone(), to: *to, explicit: *explicit },
             Expr::Call { name, args, ty } => Expr::Call { name: name.clone(), args: args.clone(), ty: *ty },
-            Expr::Inquiry { function, args, ty } => {
-                Expr::Inquiry { function: function.clone(), args: args.clone(), ty: *ty }
+            Expr::SystemFunctionCall { function, args, ty } => {
+                Expr::SystemFunctionCall { function: function.clone(), args: args.clone(), ty: *ty }
             }
             Expr::Compare(op, left, right) => Expr::Compare(*op, left.clone(), right.clone()),
             Expr::And(parts) => Expr::And(parts.clone()),
@@ -134,7 +134,7 @@ impl Expr {
             | Expr::Parameter(_, ty)
             | Expr::Cast { to: ty, .. }
             | Expr::Call { ty, .. }
-            | Expr::Inquiry { ty, .. } => *ty,
+            | Expr::SystemFunctionCall { ty, .. } => *ty,
             Expr::Case { otherwise, .. } => otherwise.ty(),
             Expr::Coalesce(args) => args[0].ty(),
             Expr::Compare(..) | Expr::And(_) | Expr::Or(_) | Expr::Not(_) | Expr::IsNull(_) | Expr::InList(..) => {
@@ -152,7 +152,7 @@ impl Expr {
             Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..) => Vec::new(),
             Expr::Cast { input, .. } | Expr::Not(input) | Expr::IsNull(input) => vec![input],
             Expr::Call { args, .. }
-            | Expr::Inquiry { args, .. }
+            | Expr::SystemFunctionCall { args, .. }
             | Expr::And(args)
             | Expr::Or(args)
             | Expr::Coalesce(args) => args.iter().collect(),
@@ -169,7 +169,7 @@ impl Expr {
             Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..) => Vec::new(),
             Expr::Cast { input, .. } | Expr::Not(input) | Expr::IsNull(input) => vec![input],
             Expr::Call { args, .. }
-            | Expr::Inquiry { args, .. }
+            | Expr::SystemFunctionCall { args, .. }
             | Expr::And(args)
             | Expr::Or(args)
             | Expr::Coalesce(args) => args.iter_mut().collect(),

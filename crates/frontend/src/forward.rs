@@ -19,7 +19,7 @@ use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 
-use crate::Door;
+use crate::SqlPort;
 use crate::liveness::{keep_probing, peer_lost};
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -55,13 +55,18 @@ impl Forwarded {
 }
 
 /// Each proves itself to the other, so no client is handed to a stranger who has taken a dead leader's port.
-pub async fn dial_leader(address: &str, client: SocketAddr, door: &Door, me: &Coordinator) -> io::Result<TcpStream> {
+pub async fn dial_leader(
+    address: &str,
+    client: SocketAddr,
+    sql_port: &SqlPort,
+    me: &Coordinator,
+) -> io::Result<TcpStream> {
     let mut leader = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     leader.set_nodelay(true)?;
     keep_probing((&leader).into())?;
     leader.write_all(&Forwarded { standby: me.id(), client }.encode()).await?;
     tokio::select! {
-        answered = door.credentials.answer(&mut leader, address) => answered?,
+        answered = sql_port.credentials.answer(&mut leader, address) => answered?,
         () = succeeded(address, me) => return Err(io::Error::other("another coordinator took over")),
     }
     Ok(leader)

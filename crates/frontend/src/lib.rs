@@ -5,11 +5,11 @@
 
 mod authenticate;
 mod conversation;
-mod door;
 mod forward;
 mod liveness;
 mod oids;
 mod results;
+mod sql_port;
 mod startup;
 mod wire;
 
@@ -22,18 +22,18 @@ use model::{Site, SqlError};
 use session::Warehouse;
 use tokio::net::{TcpListener, TcpStream};
 
-pub use crate::door::Door;
 use crate::forward::Passage;
+pub use crate::sql_port::SqlPort;
 use crate::startup::Greeted;
 #[doc(hidden)]
 pub use crate::wire::is_client_message;
 
 /// Serves clients for ever: itself while this coordinator leads, and otherwise by passing them to the one that does.
-pub async fn serve(listener: TcpListener, door: Door, warehouse: Arc<Warehouse>) {
-    let door = Arc::new(door);
+pub async fn serve(listener: TcpListener, sql_port: SqlPort, warehouse: Arc<Warehouse>) {
+    let sql_port = Arc::new(sql_port);
     loop {
         match listener.accept().await {
-            Ok((client, _)) => drop(tokio::spawn(welcome(client, door.clone(), warehouse.clone()))),
+            Ok((client, _)) => drop(tokio::spawn(welcome(client, sql_port.clone(), warehouse.clone()))),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
                 tokio::time::sleep(Duration::from_millis(100)).await;
@@ -42,11 +42,11 @@ pub async fn serve(listener: TcpListener, door: Door, warehouse: Arc<Warehouse>)
     }
 }
 
-async fn welcome(client: TcpStream, door: Arc<Door>, warehouse: Arc<Warehouse>) -> io::Result<()> {
+async fn welcome(client: TcpStream, sql_port: Arc<SqlPort>, warehouse: Arc<Warehouse>) -> io::Result<()> {
     client.set_nodelay(true)?;
     liveness::keep_probing((&client).into())?;
-    match door.lobby.hold(let_in(client, &door, &warehouse)).await? {
-        // Boxed, so that a connection in the lobby does not pay for a conversation's state.
+    match sql_port.pre_auth.hold(let_in(client, &sql_port, &warehouse)).await? {
+        // Boxed, so that a connection in the pre-authentication queue does not pay for a conversation's state.
         Entered::Session(greeted) => Box::pin(greeted.converse(warehouse)).await,
         Entered::Passage(passage) => passage.run(warehouse.coordinator()).await?,
         Entered::Nothing => {}
@@ -56,22 +56,22 @@ async fn welcome(client: TcpStream, door: Arc<Door>, warehouse: Arc<Warehouse>) 
 
 enum Entered {
     Session(Box<Greeted>),
-    /// It waits in the leader's lobby now, which bounds what it costs here too.
+    /// It waits in the leader's pre-authentication queue now, which bounds what it costs here too.
     Passage(Passage),
     /// It was refused, or only came to cancel a query.
     Nothing,
 }
 
-async fn let_in(client: TcpStream, door: &Door, warehouse: &Arc<Warehouse>) -> io::Result<Entered> {
+async fn let_in(client: TcpStream, sql_port: &SqlPort, warehouse: &Arc<Warehouse>) -> io::Result<Entered> {
     let here = match warehouse.settled_leadership().await {
         Ok(Leadership::Elsewhere(address)) => {
-            match forward::dial_leader(&address, client.peer_addr()?, door, warehouse.coordinator()).await {
+            match forward::dial_leader(&address, client.peer_addr()?, sql_port, warehouse.coordinator()).await {
                 Ok(leader) => return Ok(Entered::Passage(Passage { client, leader, address })),
                 Err(_) => Err(SqlError::unavailable(Site::Coordinator)),
             }
         }
         leadership => leadership.map(|_| warehouse.clone()),
     };
-    let greeted = startup::greet(door.receive(client).await?, door, here).await?;
+    let greeted = startup::greet(sql_port.receive(client).await?, sql_port, here).await?;
     Ok(greeted.map_or(Entered::Nothing, |greeted| Entered::Session(Box::new(greeted))))
 }

@@ -16,9 +16,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::authenticate::authenticate;
 use crate::conversation::Conversation;
-use crate::door::{Arrival, Channel, Door, socket_of};
 use crate::forward::standby_silent;
 use crate::liveness::peer_lost;
+use crate::sql_port::{Arrival, Channel, SqlPort, socket_of};
 use crate::wire::{Incoming, Outgoing, Wire, protocol_violation};
 
 const CANCEL_REQUEST: u32 = 80877102;
@@ -34,7 +34,11 @@ pub struct Greeted {
 }
 
 /// Without a warehouse, the client is told why not.
-pub async fn greet(arrival: Arrival, door: &Door, warehouse: Result<Arc<Warehouse>>) -> io::Result<Option<Greeted>> {
+pub async fn greet(
+    arrival: Arrival,
+    sql_port: &SqlPort,
+    warehouse: Result<Arc<Warehouse>>,
+) -> io::Result<Option<Greeted>> {
     let Arrival { mut channel, code, mut packet, address, standby } = arrival;
     if code == CANCEL_REQUEST {
         let (pid, secret) = (packet.try_get_i32()?, packet.try_get_i32()?);
@@ -43,7 +47,7 @@ pub async fn greet(arrival: Arrival, door: &Door, warehouse: Result<Arc<Warehous
         channel.shutdown().await?;
         return Ok(None);
     }
-    let warehouse = door.check_encryption(&channel).and(warehouse);
+    let warehouse = sql_port.check_encryption(&channel).and(warehouse);
     let socket = socket_of(&channel)?;
     let (mut reader, writer) = tokio::io::split(channel);
     let mut outgoing = Outgoing::new(writer);

@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::door::Channel;
+use crate::sql_port::Channel;
 
 /// Longer messages are skipped and refused. COPY data has no such limit, because it is passed on in pieces.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;

@@ -61,7 +61,7 @@ pub enum Taken<T> {
     Ended,
 }
 
-struct Parcel<T> {
+struct Envelope<T> {
     from: Site,
     bytes: usize,
     granted: bool,
@@ -83,10 +83,10 @@ pub struct Inbox<T> {
     terms: Option<Terms>,
     streams: BTreeMap<Site, Stream>,
     ended_streams: usize,
-    parcels: VecDeque<Parcel<T>>,
+    envelopes: VecDeque<Envelope<T>>,
     wants: VecDeque<(Site, usize)>,
     pool_used: usize,
-    /// The bytes of the parcels that came within allowances.
+    /// The bytes of the envelopes that came within allowances.
     allowances_used: usize,
     hung_up: bool,
     is_read_by_sender: bool,
@@ -102,12 +102,12 @@ struct Terms {
 
 impl<T> Default for Inbox<T> {
     fn default() -> Self {
-        let (streams, parcels, wants, answers, hung_up, is_read_by_sender) = Default::default();
+        let (streams, envelopes, wants, answers, hung_up, is_read_by_sender) = Default::default();
         Self {
             terms: None,
             streams,
             ended_streams: 0,
-            parcels,
+            envelopes,
             wants,
             pool_used: 0,
             allowances_used: 0,
@@ -140,7 +140,7 @@ impl<T> Inbox<T> {
                 stream.rows += rows;
                 stream.on_the_way = stream.on_the_way.saturating_sub(if granted { bytes } else { 0 });
                 self.allowances_used += if granted { 0 } else { bytes };
-                self.parcels.push_back(Parcel { from, bytes, granted, contents });
+                self.envelopes.push_back(Envelope { from, bytes, granted, contents });
                 total.map_or(Ok(()), |total| self.end(from, total))?;
             }
             Notice::Want { bytes } => self.wants.push_back((from, bytes)),
@@ -173,13 +173,13 @@ impl<T> Inbox<T> {
         self.is_read_by_sender
     }
 
-    /// The oldest parcel from `sender`, or from anyone.
+    /// The oldest envelope from `sender`, or from anyone.
     pub fn take(&mut self, sender: Option<Site>) -> Taken<T> {
         self.is_read_by_sender |= sender.is_some();
-        let position = self.parcels.iter().position(|parcel| sender.is_none_or(|site| site == parcel.from));
-        if let Some(parcel) = position.and_then(|position| self.parcels.remove(position)) {
-            self.release(&parcel);
-            return Taken::Rows(parcel.contents);
+        let position = self.envelopes.iter().position(|envelope| sender.is_none_or(|site| site == envelope.from));
+        if let Some(envelope) = position.and_then(|position| self.envelopes.remove(position)) {
+            self.release(&envelope);
+            return Taken::Rows(envelope.contents);
         }
         let Some(site) = sender else {
             return if self.hung_up || self.is_complete() { Taken::Ended } else { Taken::NotYet };
@@ -201,7 +201,7 @@ impl<T> Inbox<T> {
         if !std::mem::replace(&mut self.hung_up, true) {
             let open = self.streams.iter().filter(|(_, stream)| !stream.ended);
             self.answers.extend(open.map(|(&site, _)| (site, Answer::HangUp)));
-            self.parcels.clear();
+            self.envelopes.clear();
             self.allowances_used = 0;
             self.wants.clear();
         }
@@ -218,17 +218,17 @@ impl<T> Inbox<T> {
         self.streams.iter().filter(move |(_, stream)| is_reading && !stream.ended).map(|(&site, _)| site)
     }
 
-    fn release(&mut self, parcel: &Parcel<T>) {
-        let stream = self.streams.entry(parcel.from).or_default();
-        if parcel.granted {
-            self.pool_used = self.pool_used.saturating_sub(parcel.bytes);
+    fn release(&mut self, envelope: &Envelope<T>) {
+        let stream = self.streams.entry(envelope.from).or_default();
+        if envelope.granted {
+            self.pool_used = self.pool_used.saturating_sub(envelope.bytes);
             return self.grant_in_turn();
         }
-        self.allowances_used -= parcel.bytes;
-        stream.to_refill += parcel.bytes;
+        self.allowances_used -= envelope.bytes;
+        stream.to_refill += envelope.bytes;
         // Nobody ever waits for a refill, so it can be put off until it is worth a message.
         if !stream.ended && self.terms.is_some_and(|terms| stream.to_refill * 2 >= terms.allowance) {
-            self.answers.push((parcel.from, Answer::Refill { bytes: std::mem::take(&mut stream.to_refill) }));
+            self.answers.push((envelope.from, Answer::Refill { bytes: std::mem::take(&mut stream.to_refill) }));
         }
     }
 

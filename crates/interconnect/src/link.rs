@@ -181,7 +181,7 @@ impl Link {
     /// is queued, and the receiver that is returned resolves when it has left or the link has closed.
     pub fn send(&self, mut frame: Bytes) -> Option<oneshot::Receiver<()>> {
         // Queries share the link, so the memory guard must not unwind one in the middle of a frame.
-        memory::on_the_house(|| {
+        memory::charge_to_process(|| {
             let mut backlog = self.backlog.lock();
             if self.is_closed() || backlog.is_empty() && self.write_some(&mut frame) {
                 return None;

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use trust::{Credentials, Lobby};
+use trust::{Credentials, PreAuthQueue};
 
 use crate::calls::{Handlers, Pending, Running};
 use crate::cipher::Cipher;
@@ -51,7 +51,7 @@ impl Dialled {
 
 pub struct Network {
     credentials: Credentials,
-    lobby: Lobby,
+    pre_auth: PreAuthQueue,
     arrivals: Arrivals,
     /// For dials from threads that belong to no runtime, as the executor's do.
     runtime: OnceLock<Handle>,
@@ -65,9 +65,9 @@ pub struct Network {
 impl Network {
     pub fn new(credentials: Credentials) -> Arc<Network> {
         let runtime = Handle::try_current().map_or_else(|_| OnceLock::new(), OnceLock::from);
-        let lobby = Lobby::new(MOST_ARRIVING, HANDSHAKE_TIMEOUT);
+        let pre_auth = PreAuthQueue::new(MOST_ARRIVING, HANDSHAKE_TIMEOUT);
         let (arrivals, dials, estranged, handlers, mailboxes) = Default::default();
-        Arc::new(Network { credentials, lobby, arrivals, runtime, dials, estranged, handlers, mailboxes })
+        Arc::new(Network { credentials, pre_auth, arrivals, runtime, dials, estranged, handlers, mailboxes })
     }
 
     /// Binds, and then serves in the background on the caller's runtime. Peers must spell `address` as it is given
@@ -97,7 +97,7 @@ impl Network {
     /// Membership comes before TLS, so a stranger cannot make this process sign anything or parse a certificate.
     async fn admit(&self, mut stream: TcpStream, address: &str) -> io::Result<(CloseOnDrop, FrameReader)> {
         stream.set_nodelay(true)?;
-        self.lobby.hold(self.credentials.challenge(&mut stream, address)).await?;
+        self.pre_auth.hold(self.credentials.challenge(&mut stream, address)).await?;
         let Some(tls) = self.credentials.tls() else { return self.open_link(stream, None) };
         let (stream, session) = timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(stream))).await??;
         self.open_link(stream, Some(Cipher::new(session)))

@@ -8,7 +8,7 @@ use coordinator::{History, Leader, Roster, Route, Snapshot, Transaction};
 use model::call::Address;
 use model::catalog::{Numbering, Table};
 use model::{QueryId, Result, SegmentId, Term, TxnId};
-use protocol::{Layout, Place, TxnStatus};
+use protocol::{ClusterLayout, Place, TxnStatus};
 
 /// The leader of one term. The methods that only pass a call on are documented at [`Leader`] and [`Admission`].
 #[derive(Clone)]
@@ -94,7 +94,7 @@ impl LeaderHandle {
         self.leader.segments()
     }
 
-    pub fn layout(&self) -> Arc<Layout> {
+    pub fn layout(&self) -> Arc<ClusterLayout> {
         self.leader.layout()
     }
 

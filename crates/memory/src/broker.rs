@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::guard;
 use crate::ledger::{Holding, Ledger, Purpose};
-use crate::owners::{Tab, on_the_house};
+use crate::owners::{QueryAllocations, charge_to_process};
 use crate::spill::{SpillArea, SpillPages, SpillWriter};
 
 /// The ledger hears of a query's blocks when they have changed by this much.
@@ -33,11 +33,11 @@ pub fn lendable_bytes(cap_bytes: usize) -> usize {
 pub struct Broker {
     /// How far into the guard's margin the process may go before a query is cancelled.
     tolerance: usize,
-    books: Mutex<Books>,
+    registry: Mutex<AccountRegistry>,
     spill_area: Arc<SpillArea>,
 }
 
-struct Books {
+struct AccountRegistry {
     ledger: Ledger,
     lines: HashMap<u64, Line>,
     next_id: u64,
@@ -47,17 +47,17 @@ struct Line {
     holding: Holding,
     /// Whoever awaits [`Account::cancelled`]. Without one, cancelling would free nothing.
     canceller: Option<Waker>,
-    tab: Arc<Tab>,
+    allocations: Arc<QueryAllocations>,
 }
 
-impl Books {
+impl AccountRegistry {
     fn line(&mut self, id: u64) -> &mut Line {
-        self.lines.get_mut(&id).expect("an account is in the books for as long as it lasts")
+        self.lines.get_mut(&id).expect("an account is in the registry for as long as it lasts")
     }
 
     fn set(&mut self, id: u64, after: Holding) {
         let line = self.line(id);
-        line.tab.allow(after.allowance());
+        line.allocations.allow(after.allowance());
         let before = std::mem::replace(&mut line.holding, after);
         self.ledger = self.ledger.with(before, after);
     }
@@ -66,12 +66,12 @@ impl Books {
     fn cancel(&mut self, bytes: usize) {
         // The query at fault may be in a long step, and not have reported what it took.
         for line in self.lines.values_mut() {
-            let after = Holding { seen: line.tab.bytes(), ..line.holding };
+            let after = Holding { seen: line.allocations.bytes(), ..line.holding };
             self.ledger = self.ledger.with(std::mem::replace(&mut line.holding, after), after);
         }
         let lines = self.lines.values().filter(|line| line.canceller.is_some());
-        let mut lines: Vec<_> = lines.map(|line| (line.tab.is_cancelled(), line)).collect();
-        lines.sort_by_key(|(is_cancelled, line)| (!is_cancelled, line.holding.innocence()));
+        let mut lines: Vec<_> = lines.map(|line| (line.allocations.is_cancelled(), line)).collect();
+        lines.sort_by_key(|(is_cancelled, line)| (!is_cancelled, line.holding.cancellation_rank()));
         let mut freed = 0;
         for (is_cancelled, line) in lines {
             if freed >= bytes || line.holding.held() <= line.holding.minimum && !is_cancelled {
@@ -79,7 +79,7 @@ impl Books {
             }
             freed += line.holding.held();
             if !is_cancelled {
-                line.tab.cancel(0);
+                line.allocations.cancel(0);
                 line.canceller.iter().for_each(Waker::wake_by_ref);
             }
         }
@@ -100,8 +100,8 @@ impl Broker {
     }
 
     fn with_pool(pool: usize, tolerance: usize, spill_dir: PathBuf) -> Arc<Broker> {
-        let books = Mutex::new(Books { ledger: Ledger::new(pool), lines: HashMap::new(), next_id: 0 });
-        Arc::new(Broker { tolerance, books, spill_area: SpillArea::new(spill_dir) })
+        let registry = Mutex::new(AccountRegistry { ledger: Ledger::new(pool), lines: HashMap::new(), next_id: 0 });
+        Arc::new(Broker { tolerance, registry, spill_area: SpillArea::new(spill_dir) })
     }
 
     /// Opens an account for a query or a background job, which is sure of the `minimum` that admission set aside.
@@ -116,17 +116,19 @@ impl Broker {
     }
 
     fn open(self: &Arc<Self>, holding: Holding, stingy: bool) -> Account {
-        let mut books = self.books.lock();
-        let id = books.next_id;
-        books.next_id += 1;
-        let tab = Arc::<Tab>::default();
-        books.lines.insert(id, Line { holding: Holding::default(), canceller: None, tab: tab.clone() });
-        books.set(id, holding);
+        let mut registry = self.registry.lock();
+        let id = registry.next_id;
+        registry.next_id += 1;
+        let allocations = Arc::<QueryAllocations>::default();
+        registry
+            .lines
+            .insert(id, Line { holding: Holding::default(), canceller: None, allocations: allocations.clone() });
+        registry.set(id, holding);
         let holder = Holder {
             broker: self.clone(),
             id,
             stingy,
-            tab: (!holding.is_client).then_some(tab),
+            allocations: (!holding.is_client).then_some(allocations),
             reported: AtomicUsize::new(0),
             caches: Arc::default(),
         };
@@ -135,7 +137,7 @@ impl Broker {
 
     /// The bytes that accounts hold or are sure of.
     pub fn claimed_bytes(&self) -> usize {
-        self.books.lock().ledger.claimed
+        self.registry.lock().ledger.claimed
     }
 
     /// The bytes that spill files take on disk.
@@ -144,14 +146,14 @@ impl Broker {
     }
 }
 
-/// An account's line in the books, which goes when the last of its clones and reservations does.
+/// An account's entry in the registry, which goes when the last of its clones and reservations does.
 struct Holder {
     broker: Arc<Broker>,
     id: u64,
     stingy: bool,
     /// A client has none: it may fall idle, and then nothing would report that its blocks had been freed.
-    tab: Option<Arc<Tab>>,
-    /// What the ledger last heard of the tab.
+    allocations: Option<Arc<QueryAllocations>>,
+    /// What the ledger last heard of the query's allocations.
     reported: AtomicUsize,
     /// Counts the reservations of [`crate::caching`].
     caches: Arc<Meter>,
@@ -159,36 +161,36 @@ struct Holder {
 
 impl Holder {
     fn seen(&self) -> usize {
-        self.tab.as_deref().map_or(0, Tab::bytes)
+        self.allocations.as_deref().map_or(0, QueryAllocations::bytes)
     }
 
     fn position(&self) -> (Holding, Ledger) {
-        let mut books = self.broker.books.lock();
-        (books.line(self.id).holding, books.ledger)
+        let mut registry = self.broker.registry.lock();
+        (registry.line(self.id).holding, registry.ledger)
     }
 
-    /// Makes a change, unless it is for some purpose that cannot be afforded. Either way the tab is reported.
+    /// Makes a change, unless it is for some purpose that cannot be afforded. Either way the allocations are reported.
     fn change(&self, purpose: Option<Purpose>, change: impl FnOnce(&mut Holding)) -> bool {
         let is_pressed = purpose == Some(Purpose::Borrow) && guard::excess() > 0;
-        let mut books = self.broker.books.lock();
-        let before = Holding { seen: self.seen(), ..books.line(self.id).holding };
+        let mut registry = self.broker.registry.lock();
+        let before = Holding { seen: self.seen(), ..registry.line(self.id).holding };
         self.reported.store(before.seen, Relaxed);
-        books.set(self.id, before);
+        registry.set(self.id, before);
         let mut after = before;
         change(&mut after);
         let is_promised = after.borrowed + after.required <= after.minimum && purpose != Some(Purpose::Scratch);
         let granted = purpose.is_none_or(|purpose| {
-            is_promised || !is_pressed && books.ledger.with(before, after).allows(after, purpose)
+            is_promised || !is_pressed && registry.ledger.with(before, after).allows(after, purpose)
         });
         if granted {
-            books.set(self.id, after);
+            registry.set(self.id, after);
         }
         granted
     }
 
     fn refusal(&self, more: usize) -> SqlError {
         let (holding, _) = self.position();
-        let wanted = self.tab.as_deref().map_or(0, Tab::wanted);
+        let wanted = self.allocations.as_deref().map_or(0, QueryAllocations::wanted);
         let mebibytes =
             holding.held().saturating_add(more).max(wanted).saturating_sub(holding.borrowed).div_ceil(1 << 20);
         let error = SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory");
@@ -206,11 +208,11 @@ impl Holder {
 
 impl Drop for Holder {
     fn drop(&mut self) {
-        let mut books = self.broker.books.lock();
-        books.set(self.id, Holding::default());
-        let line = books.lines.remove(&self.id);
+        let mut registry = self.broker.registry.lock();
+        registry.set(self.id, Holding::default());
+        let line = registry.lines.remove(&self.id);
         // A waker may be the last owner of a task, and so of another account.
-        drop(books);
+        drop(registry);
         drop(line);
     }
 }
@@ -224,7 +226,7 @@ pub(crate) struct Meter {
 
 /// How fast a query that was not cancelled should go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pace {
+pub enum QuerySpeed {
     Full,
     /// Cancelled queries need a thread in order to free what they hold, and the others must not outrun them.
     Slow,
@@ -270,31 +272,31 @@ impl Account {
 
     /// Tells the ledger what the query really holds. If the process is near its cap although every query has been
     /// asked to spill, cancels some, and fails if this is one of them. Cheap enough for every batch.
-    pub fn check(&self) -> Result<Pace> {
+    pub fn check(&self) -> Result<QuerySpeed> {
         let holder = &*self.holder;
         if holder.seen().abs_diff(holder.reported.load(Relaxed)) >= REPORT_STRIDE {
             holder.change(None, |_| ());
         }
         let excess = guard::excess();
         if excess <= holder.broker.tolerance {
-            return Ok(Pace::Full);
+            return Ok(QuerySpeed::Full);
         }
-        on_the_house(|| holder.broker.books.lock().cancel(excess));
-        self.cancellation().map_or(Ok(Pace::Slow), Err)
+        charge_to_process(|| holder.broker.registry.lock().cancel(excess));
+        self.cancellation().map_or(Ok(QuerySpeed::Slow), Err)
     }
 
     /// The query's error, if the broker has cancelled it or the guard has refused it a block.
     pub fn cancellation(&self) -> Option<SqlError> {
-        self.tab().is_some_and(|tab| tab.is_cancelled()).then(|| self.holder.refusal(0))
+        self.allocations().is_some_and(|allocations| allocations.is_cancelled()).then(|| self.holder.refusal(0))
     }
 
     /// Resolves if the query is cancelled, which may be while it waits for rows and so checks nothing.
     pub async fn cancelled(&self) -> SqlError {
         std::future::poll_fn(|context| {
-            let mut books = self.holder.broker.books.lock();
-            let line = books.line(self.holder.id);
+            let mut registry = self.holder.broker.registry.lock();
+            let line = registry.line(self.holder.id);
             line.canceller = Some(context.waker().clone());
-            if line.tab.is_cancelled() { Poll::Ready(()) } else { Poll::Pending }
+            if line.allocations.is_cancelled() { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
         self.holder.refusal(0)
@@ -318,8 +320,8 @@ impl Account {
         SpillPages::new(self.holder.broker.spill_area.clone(), &self.meter, pages)
     }
 
-    pub(crate) fn tab(&self) -> Option<&Arc<Tab>> {
-        self.holder.tab.as_ref()
+    pub(crate) fn allocations(&self) -> Option<&Arc<QueryAllocations>> {
+        self.holder.allocations.as_ref()
     }
 
     pub(crate) fn reserve_cache(&self, bytes: usize) -> Option<Reservation> {

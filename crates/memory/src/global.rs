@@ -6,7 +6,7 @@
 use std::ops::Deref;
 use std::sync::OnceLock;
 
-/// Its value is made [`crate::on_the_house`].
+/// Its value is made inside [`crate::charge_to_process`].
 pub struct Global<T> {
     value: OnceLock<T>,
     make: fn() -> T,
@@ -23,6 +23,6 @@ impl<T> Deref for Global<T> {
 
     #[inline]
     fn deref(&self) -> &T {
-        self.value.get_or_init(|| crate::on_the_house(self.make))
+        self.value.get_or_init(|| crate::charge_to_process(self.make))
     }
 }

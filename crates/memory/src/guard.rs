@@ -31,11 +31,11 @@ use std::time::Duration;
 
 use tikv_jemallocator::Jemalloc;
 
-use crate::owners::Tab;
+use crate::owners::QueryAllocations;
 use crate::{heap, owners, refusal};
 
 const STRIDE: usize = 256 << 10;
-/// Stacks and jemalloc's own books, as they usually are. When they are more, the resident size shows it.
+/// Stacks and jemalloc's own metadata, as they usually are. When they are more, the resident size shows it.
 const OVERHEAD_BYTES: usize = 10 << 20;
 const WORTH_A_PURGE_BYTES: usize = 4 << 20;
 /// However far off the cap is, the heap is purged each time that it has grown by this much.
@@ -51,7 +51,7 @@ const PAUSE: Duration = Duration::from_millis(2);
 #[global_allocator]
 static ALLOCATOR: Guarded = Guarded;
 
-struct Watch {
+struct ResidentLimits {
     statm: File,
     page_bytes: usize,
     cap_bytes: usize,
@@ -68,7 +68,7 @@ struct Watch {
     admitted: AtomicUsize,
 }
 
-static WATCH: OnceLock<Watch> = OnceLock::new();
+static LIMITS: OnceLock<ResidentLimits> = OnceLock::new();
 /// By how much the process was over `shed_above` at the last look, without its freed pages.
 static EXCESS: AtomicUsize = AtomicUsize::new(0);
 
@@ -91,7 +91,7 @@ pub(crate) fn watch(cap_bytes: usize) {
         heap::take_charge();
         refusal::set_hooks();
         let shed_above = cap_bytes - margin(cap_bytes);
-        let watch = WATCH.get_or_init(|| Watch {
+        let limits = LIMITS.get_or_init(|| ResidentLimits {
             statm,
             page_bytes: page_bytes as usize,
             cap_bytes,
@@ -104,21 +104,21 @@ pub(crate) fn watch(cap_bytes: usize) {
             admitted: AtomicUsize::new(0),
         });
         let thread = std::thread::Builder::new().name("guard".to_owned());
-        thread.spawn(|| watch.shrink_when_idle()).expect("a starting process can start threads");
+        thread.spawn(|| limits.shrink_when_idle()).expect("a starting process can start threads");
     });
 }
 
 /// Call it on each of a pool of so many busy threads, so that what they cache does not grow with their number.
 pub fn share_thread_caches(threads: usize) {
-    if let Some(watch) = WATCH.get() {
-        heap::limit_thread_cache(watch.cap_bytes / CAP_PER_THREAD_CACHES / threads);
+    if let Some(limits) = LIMITS.get() {
+        heap::limit_thread_cache(limits.cap_bytes / CAP_PER_THREAD_CACHES / threads);
     }
 }
 
 /// Gives every freed page back to the kernel, for a process that knows that its busy time is over.
 pub fn give_back_freed_pages() {
-    if let Some(watch) = WATCH.get() {
-        watch.purge(&watch.take_turn());
+    if let Some(limits) = LIMITS.get() {
+        limits.purge(&limits.take_turn());
     }
 }
 
@@ -132,33 +132,33 @@ pub(crate) fn excess() -> usize {
 
 /// How far into its margin the process would be if it took so much more.
 pub(crate) fn excess_after(about_to_take: usize) -> usize {
-    let near = WATCH.get().filter(|watch| watch.footprint() + about_to_take > watch.shed_above);
-    near.map_or(0, |watch| watch.shed(&watch.take_turn(), about_to_take))
+    let near = LIMITS.get().filter(|limits| limits.footprint() + about_to_take > limits.shed_above);
+    near.map_or(0, |limits| limits.shed(&limits.take_turn(), about_to_take))
 }
 
 /// For what no account covers: whether the process could take so much more, and still have a quarter of its margin.
 pub fn has_room_for(bytes: usize) -> bool {
-    WATCH.get().is_none_or(|watch| excess_after(bytes) <= margin(watch.cap_bytes) / 4 * 3)
+    LIMITS.get().is_none_or(|limits| excess_after(bytes) <= margin(limits.cap_bytes) / 4 * 3)
 }
 
 #[cold]
 fn look() {
     heap::FRESH_BYTES.set(0);
     MUST_ASK.set(refusal::is_seeking_a_safe_point());
-    let Some(watch) = WATCH.get() else { return };
-    let footprint = watch.footprint();
-    if footprint <= watch.shed_above && !watch.has_grown_much() {
+    let Some(limits) = LIMITS.get() else { return };
+    let footprint = limits.footprint();
+    if footprint <= limits.shed_above && !limits.has_grown_much() {
         return EXCESS.store(0, Relaxed);
     }
-    let turn = if footprint > watch.wait_above { Some(watch.take_turn()) } else { watch.turn.try_lock().ok() };
+    let turn = if footprint > limits.wait_above { Some(limits.take_turn()) } else { limits.turn.try_lock().ok() };
     if let Some(turn) = turn {
-        let excess = watch.shed(&turn, 0);
+        let excess = limits.shed(&turn, 0);
         EXCESS.store(excess, Relaxed);
-        MUST_ASK.set(MUST_ASK.get() || watch.shed_above + excess > watch.wait_above);
+        MUST_ASK.set(MUST_ASK.get() || limits.shed_above + excess > limits.wait_above);
     }
 }
 
-impl Watch {
+impl ResidentLimits {
     /// The most that the kernel could count against the cap without the heap growing.
     fn footprint(&self) -> usize {
         // This runs inside the allocator, so it must not allocate.
@@ -174,13 +174,13 @@ impl Watch {
     }
 
     /// Decides whether a query may have a block, and if so adds it to `admitted`.
-    fn admit(&self, tab: &Tab, bytes: usize) -> bool {
+    fn admit(&self, allocations: &QueryAllocations, bytes: usize) -> bool {
         let add_if_ample = |admitted: usize| {
             let footprint = self.beside_heap.load(Relaxed) + heap::committed_bytes() + admitted;
             (footprint + bytes <= self.wait_above).then_some(admitted + bytes)
         };
         for _ in 0..MOST_PAUSES {
-            if tab.is_cancelled() || bytes > self.cap_bytes {
+            if allocations.is_cancelled() || bytes > self.cap_bytes {
                 return false;
             }
             if self.admitted.try_update(Relaxed, Relaxed, add_if_ample).is_ok() {
@@ -188,7 +188,7 @@ impl Watch {
             }
             let turn = self.take_turn();
             let live = self.shed_above + self.shed(&turn, self.admitted.load(Relaxed) + bytes);
-            let overdraft = tab.overdraft(bytes);
+            let overdraft = allocations.overdraft(bytes);
             match self.refuse_above.checked_sub(live) {
                 Some(room) if live <= self.wait_above || overdraft <= OVERDRAFT_PER_ROOM * room => {
                     self.admitted.fetch_add(bytes, Relaxed);
@@ -248,15 +248,15 @@ fn if_admitted(layout: Layout, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
 #[cold]
 fn after_asking(layout: Layout, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
     let bytes = layout.size();
-    let Some((watch, tab)) = WATCH.get().zip(refusal::candidate()) else { return allocate() };
+    let Some((limits, allocations)) = LIMITS.get().zip(refusal::candidate()) else { return allocate() };
     MUST_ASK.set(false);
-    if watch.admit(&tab, bytes) {
+    if limits.admit(&allocations, bytes) {
         refusal::stop_seeking();
         let block = allocate();
-        watch.admitted.fetch_sub(bytes, Relaxed);
+        limits.admitted.fetch_sub(bytes, Relaxed);
         return block;
     }
-    tab.cancel(bytes);
+    allocations.cancel(bytes);
     // Even after a refusal, since the caller may go on without the block.
     MUST_ASK.set(true);
     if refusal::is_safe_point(layout) { null_mut() } else { allocate() }

@@ -60,7 +60,7 @@ impl Holding {
     }
 
     /// The least is cancelled first. A borrower has done nothing wrong, so it goes only when no culprit is left.
-    pub fn innocence(self) -> impl Ord {
+    pub fn cancellation_rank(self) -> impl Ord {
         Reverse((self.blame(), self.held().saturating_sub(self.minimum)))
     }
 }
@@ -152,7 +152,7 @@ mod tests {
     fn a_query_that_holds_what_it_never_reserved_is_cancelled_before_a_larger_borrower() {
         let borrower = Holding { borrowed: 100 << 20, seen: 100 << 20, ..Holding::default() };
         let culprit = Holding { seen: 30 << 20, ..Holding::default() };
-        assert!(culprit.innocence() < borrower.innocence());
-        assert!(borrower.innocence() < Holding::default().innocence());
+        assert!(culprit.cancellation_rank() < borrower.cancellation_rank());
+        assert!(borrower.cancellation_rank() < Holding::default().cancellation_rank());
     }
 }

@@ -39,12 +39,12 @@ mod spill;
 mod step;
 mod weighing;
 
-pub use broker::{Account, Broker, Pace, Reservation, lendable_bytes};
+pub use broker::{Account, Broker, QuerySpeed, Reservation, lendable_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
 pub use global::Global;
 pub use guard::{give_back_freed_pages, has_room_for, share_thread_caches};
 pub use heap::flush_thread_cache;
-pub use owners::on_the_house;
+pub use owners::charge_to_process;
 pub use paging::{PageFile, Pageable};
 pub use refusal::{refusable, sharing_state};
 pub use spill::{SpillFile, SpillPages, SpillReader, SpillWriter};

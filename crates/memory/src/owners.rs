@@ -20,11 +20,11 @@ const SAMPLE_BYTES: usize = 64 << 10;
 /// The owner of each block, at the first sampling point that it covers.
 /// Blocks that are 64 GiB apart share an entry, and then one may be credited to the other's owner.
 /// Only the pages of this table that are touched take memory.
-static OWNERS: [AtomicPtr<Tab>; 1 << 20] = [const { AtomicPtr::new(null_mut()) }; 1 << 20];
+static OWNERS: [AtomicPtr<QueryAllocations>; 1 << 20] = [const { AtomicPtr::new(null_mut()) }; 1 << 20];
 
 thread_local! {
     /// Null, or from an `Arc` that outlives its time here.
-    static PAYER: Cell<*const Tab> = const { Cell::new(null()) };
+    static PAYER: Cell<*const QueryAllocations> = const { Cell::new(null()) };
     static ROOM: Cell<Room> = const { Cell::new(Room::NONE) };
 }
 
@@ -43,20 +43,21 @@ pub(crate) fn prepay(bytes: usize) {
     ROOM.set(Room { made: ROOM.get().made + bytes, ..ROOM.get() });
 }
 
-/// Moves bytes from the payer's tab to its room, or back, so that as nearly as possible `filled` of them are there.
+/// Moves bytes from the payer's allocations to its room, or back, so that as nearly as possible `filled` of them are
+/// there.
 fn fill_room(filled: impl FnOnce(usize) -> usize) {
     let before = ROOM.get();
     // SAFETY: `charging` borrows the `Arc` that this came from.
-    if let Some(tab) = unsafe { PAYER.get().as_ref() }.filter(|_| before.made > 0) {
+    if let Some(allocations) = unsafe { PAYER.get().as_ref() }.filter(|_| before.made > 0) {
         let filled = filled(before.filled).min(before.made);
         ROOM.set(Room { filled, ..before });
-        tab.bytes.fetch_add(before.filled as isize - filled as isize, Relaxed);
+        allocations.bytes.fetch_add(before.filled as isize - filled as isize, Relaxed);
     }
 }
 
 /// What the allocator knows of one query. It needs no lock, since the allocator may be called under any.
 #[derive(Default)]
-pub(crate) struct Tab {
+pub(crate) struct QueryAllocations {
     bytes: AtomicIsize,
     /// What the broker has promised or lent to the query.
     allowance: AtomicUsize,
@@ -65,7 +66,7 @@ pub(crate) struct Tab {
     wanted: AtomicUsize,
 }
 
-impl Tab {
+impl QueryAllocations {
     pub(crate) fn bytes(&self) -> usize {
         self.bytes.load(Relaxed).max(0) as usize
     }
@@ -94,8 +95,8 @@ impl Tab {
     }
 }
 
-pub(crate) fn charging<T>(tab: Option<&Arc<Tab>>, work: impl FnOnce() -> T) -> T {
-    struct Restore(*const Tab, Room);
+pub(crate) fn charging<T>(allocations: Option<&Arc<QueryAllocations>>, work: impl FnOnce() -> T) -> T {
+    struct Restore(*const QueryAllocations, Room);
     impl Drop for Restore {
         fn drop(&mut self) {
             fill_room(|_| 0);
@@ -103,17 +104,17 @@ pub(crate) fn charging<T>(tab: Option<&Arc<Tab>>, work: impl FnOnce() -> T) -> T
             ROOM.set(self.1);
         }
     }
-    let _restore = Restore(PAYER.replace(tab.map_or(null(), Arc::as_ptr)), ROOM.replace(Room::NONE));
+    let _restore = Restore(PAYER.replace(allocations.map_or(null(), Arc::as_ptr)), ROOM.replace(Room::NONE));
     work()
 }
 
 /// For changing what belongs to the process, such as a cache, and not to the query that happened to miss it.
 /// Nothing is charged to that query, and no allocation is refused.
-pub fn on_the_house<T>(work: impl FnOnce() -> T) -> T {
+pub fn charge_to_process<T>(work: impl FnOnce() -> T) -> T {
     charging(None, work)
 }
 
-pub(crate) fn payer() -> Option<Arc<Tab>> {
+pub(crate) fn payer() -> Option<Arc<QueryAllocations>> {
     let payer = PAYER.get();
     // SAFETY: `charging` borrows the `Arc` that this came from.
     (!payer.is_null()).then(|| unsafe {
@@ -125,7 +126,7 @@ pub(crate) fn payer() -> Option<Arc<Tab>> {
 #[inline]
 pub(crate) fn is_payer_cancelled() -> bool {
     // SAFETY: `charging` borrows the `Arc` that this came from.
-    unsafe { PAYER.get().as_ref() }.is_some_and(Tab::is_cancelled)
+    unsafe { PAYER.get().as_ref() }.is_some_and(QueryAllocations::is_cancelled)
 }
 
 #[inline]
@@ -133,7 +134,7 @@ fn covers_a_point(block: *mut u8, bytes: usize) -> bool {
     block.addr().wrapping_neg() % SAMPLE_BYTES < bytes
 }
 
-fn entry(block: *mut u8) -> &'static AtomicPtr<Tab> {
+fn entry(block: *mut u8) -> &'static AtomicPtr<QueryAllocations> {
     &OWNERS[block.addr().div_ceil(SAMPLE_BYTES) % OWNERS.len()]
 }
 
@@ -154,10 +155,10 @@ pub(crate) fn freeing(block: *mut u8, bytes: usize) {
 
 #[inline(never)]
 fn charge(block: *mut u8, bytes: usize) {
-    let Some(tab) = payer().filter(|_| !block.is_null()) else { return };
-    tab.bytes.fetch_add(bytes as isize, Relaxed);
+    let Some(allocations) = payer().filter(|_| !block.is_null()) else { return };
+    allocations.bytes.fetch_add(bytes as isize, Relaxed);
     fill_room(|filled| filled + bytes);
-    credit(entry(block).swap(Arc::into_raw(tab).cast_mut(), AcqRel), bytes);
+    credit(entry(block).swap(Arc::into_raw(allocations).cast_mut(), AcqRel), bytes);
 }
 
 #[inline(never)]
@@ -166,7 +167,7 @@ fn discharge(block: *mut u8, bytes: usize) {
     credit(entry(block).swap(null_mut(), AcqRel), bytes);
 }
 
-fn credit(owner: *mut Tab, bytes: usize) {
+fn credit(owner: *mut QueryAllocations, bytes: usize) {
     if !owner.is_null() {
         // SAFETY: an entry holds one count of its `Arc`, and the swap that emptied it gave that to this thread alone.
         unsafe { Arc::from_raw(owner) }.bytes.fetch_sub(bytes as isize, Relaxed);
@@ -179,24 +180,29 @@ mod tests {
 
     #[test]
     fn a_block_is_charged_as_it_grows_and_credited_by_whichever_thread_frees_it() {
-        let tab = Arc::default();
-        let (mut block, _cached) =
-            charging(Some(&tab), || (Vec::<u8>::with_capacity(1 << 20), on_the_house(|| vec![1u8; 1 << 20])));
-        charging(Some(&tab), || block.reserve_exact(3 << 20));
-        assert_eq!(tab.bytes(), 3 << 20);
+        let allocations = Arc::default();
+        let (mut block, _cached) = charging(Some(&allocations), || {
+            (Vec::<u8>::with_capacity(1 << 20), charge_to_process(|| vec![1u8; 1 << 20]))
+        });
+        charging(Some(&allocations), || block.reserve_exact(3 << 20));
+        assert_eq!(allocations.bytes(), 3 << 20);
         std::thread::spawn(move || drop(block)).join().unwrap();
-        assert_eq!((tab.bytes(), Arc::strong_count(&tab)), (0, 1));
+        assert_eq!((allocations.bytes(), Arc::strong_count(&allocations)), (0, 1));
     }
 
     #[test]
     fn small_blocks_of_any_size_are_charged_about_what_they_take() {
         for bytes in [24, 100, 1000, 4096, 20_000, 65_536] {
-            let tab = Arc::default();
+            let allocations = Arc::default();
             let mut blocks = Vec::with_capacity((64 << 20) / bytes);
-            charging(Some(&tab), || blocks.resize_with((64 << 20) / bytes, || Vec::<u8>::with_capacity(bytes)));
-            assert!((52 << 20..96 << 20).contains(&tab.bytes()), "{} for blocks of {bytes}", tab.bytes());
+            charging(Some(&allocations), || blocks.resize_with((64 << 20) / bytes, || Vec::<u8>::with_capacity(bytes)));
+            assert!(
+                (52 << 20..96 << 20).contains(&allocations.bytes()),
+                "{} for blocks of {bytes}",
+                allocations.bytes()
+            );
             std::thread::spawn(move || drop(blocks)).join().unwrap();
-            assert_eq!((tab.bytes(), Arc::strong_count(&tab)), (0, 1));
+            assert_eq!((allocations.bytes(), Arc::strong_count(&allocations)), (0, 1));
         }
     }
 }

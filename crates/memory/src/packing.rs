@@ -78,7 +78,7 @@ fn pack_columns(batch: &Batch, compression: Compression, out: &mut Vec<u8>) -> R
                 compress(column.as_primitive::<IntervalMonthDayNanoType>().values().inner(), compression, out)
             }
             Layout::Text => pack_strings(column.as_string::<i32>(), compression, out),
-            // These are mostly the pieces of a COPY, and LZ4 would hold up the one thread that deals them out.
+            // These are mostly the pieces of a COPY, and LZ4 would hold up the one thread that distributes them.
             Layout::Bytes => pack_strings(column.as_binary::<i32>(), Compression::None, out),
         }
     }

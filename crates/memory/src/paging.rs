@@ -110,7 +110,7 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        crate::on_the_house(|| self.owner.space.lock().free[size_class(self.length)].push(self.offset));
+        crate::charge_to_process(|| self.owner.space.lock().free[size_class(self.length)].push(self.offset));
     }
 }
 

@@ -6,7 +6,7 @@
 //! Unwinding may leave whatever was being changed half done. That is harmless if it belongs to the query alone, and
 //! not if it is a link's queue or a table's list of files. So a block is refused only in work that has been marked as
 //! [`refusable`], such as an expression, a sort or the packing of a message. Even there, none is refused in a part
-//! that is [`sharing_state`] or [`crate::on_the_house`], or while the thread is unwinding.
+//! inside [`sharing_state`] or [`crate::charge_to_process`], or while the thread is unwinding.
 //!
 //! The standard library's collections survive a refusal, with one exception, for which see [`is_safe_point`].
 //!
@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::owners::{self, Tab};
+use crate::owners::{self, QueryAllocations};
 
 /// The sizes that an inner node of a `BTreeMap` may have, with entries of up to 1.4 kB.
 const INNER_NODE_BYTES: RangeInclusive<usize> = 112..=16 << 10;
@@ -41,7 +41,7 @@ thread_local! {
 struct Refused;
 
 /// Does work that may be unwound at any allocation. It must change nothing that outlives the query, except
-/// [`crate::on_the_house`].
+/// [`crate::charge_to_process`].
 #[inline]
 pub fn refusable<T>(work: impl FnOnce() -> T) -> T {
     if !HAS_PARKED.get() {
@@ -79,8 +79,8 @@ fn with_flag<T>(is_refusable: bool, work: impl FnOnce() -> T) -> T {
     work()
 }
 
-/// The tab of the query that the next block would be for, if the block may be refused.
-pub(crate) fn candidate() -> Option<Arc<Tab>> {
+/// The allocations of the query that the next block would be for, if the block may be refused.
+pub(crate) fn candidate() -> Option<Arc<QueryAllocations>> {
     let may_unwind = IS_REFUSABLE.get() && !std::thread::panicking();
     may_unwind.then(owners::payer).flatten()
 }

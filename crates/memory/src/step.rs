@@ -46,7 +46,7 @@ impl Account {
             }
         }
         let _restore = Restore(STEP.replace(Some(Step { account: self.clone(), scratch: 0 })));
-        owners::charging(self.tab(), work)
+        owners::charging(self.allocations(), work)
     }
 }
 

@@ -20,10 +20,10 @@ use crate::{Reservation, heap, owners, refusable};
 const STRIDE: i64 = 1 << 20;
 const LEAP: i64 = 16 * STRIDE;
 
-struct Scales {
+struct Measurement {
     reservation: Reservation,
     /// What [`net_bytes`] would be if the reservation were for nothing.
-    tare: i64,
+    baseline: i64,
 }
 
 thread_local! {
@@ -31,7 +31,7 @@ thread_local! {
         // SAFETY: both controls are pointers to a `uint64_t`.
         unsafe { heap::read(name) }
     });
-    static SCALES: RefCell<Option<Scales>> = const { RefCell::new(None) };
+    static MEASUREMENT: RefCell<Option<Measurement>> = const { RefCell::new(None) };
     /// The [`net_bytes`] at which to reserve more, while something is being weighed.
     static NEXT_LOOK: Cell<Option<i64>> = const { Cell::new(None) };
 }
@@ -46,22 +46,22 @@ impl Reservation {
     /// Becomes a reservation for the memory that `work` leaves allocated. It keeps its size until then, so
     /// work without checkpoints can start from an estimate. Calls do not nest.
     pub fn weigh<T>(self, work: impl FnOnce() -> Result<T>) -> Result<(T, Reservation)> {
-        let tab = Arc::default();
-        let tare = net_bytes();
-        NEXT_LOOK.set(Some(tare + STRIDE.max(self.size() as i64)));
-        SCALES.set(Some(Scales { reservation: self, tare }));
-        let outcome = catch_unwind(AssertUnwindSafe(|| owners::charging(Some(&tab), || refusable(work))));
+        let allocations = Arc::default();
+        let baseline = net_bytes();
+        NEXT_LOOK.set(Some(baseline + STRIDE.max(self.size() as i64)));
+        MEASUREMENT.set(Some(Measurement { reservation: self, baseline }));
+        let outcome = catch_unwind(AssertUnwindSafe(|| owners::charging(Some(&allocations), || refusable(work))));
         NEXT_LOOK.set(None);
-        let mut reservation = SCALES.take().expect("weighing does not nest").reservation;
-        if tab.is_cancelled() {
-            return Err(reservation.refusal(tab.wanted().saturating_sub(reservation.size())));
+        let mut reservation = MEASUREMENT.take().expect("weighing does not nest").reservation;
+        if allocations.is_cancelled() {
+            return Err(reservation.refusal(allocations.wanted().saturating_sub(reservation.size())));
         }
         let made = match outcome.map_err(|unwound| unwound.downcast::<SqlError>()) {
             Ok(made) => made?,
             Err(Ok(refusal)) => return Err(*refusal),
             Err(Err(panic)) => resume_unwind(panic),
         };
-        reservation.require((net_bytes() - tare).max(0) as usize)?;
+        reservation.require((net_bytes() - baseline).max(0) as usize)?;
         Ok((made, reservation))
     }
 }
@@ -80,9 +80,9 @@ pub fn reserve_ahead(bytes: usize) -> Result<()> {
     if NEXT_LOOK.get().is_none_or(|next| needed <= next) {
         return Ok(());
     }
-    SCALES.with_borrow_mut(|scales| {
-        let Scales { reservation, tare } = scales.as_mut().expect("something is being weighed");
-        reservation.require(needed.saturating_sub(*tare) as usize)?;
+    MEASUREMENT.with_borrow_mut(|measurement| {
+        let Measurement { reservation, baseline } = measurement.as_mut().expect("something is being weighed");
+        reservation.require(needed.saturating_sub(*baseline) as usize)?;
         reservation.check_headroom(bytes)
     })?;
     NEXT_LOOK.set(Some(needed));
@@ -91,15 +91,15 @@ pub fn reserve_ahead(bytes: usize) -> Result<()> {
 
 #[cold]
 fn catch_up() {
-    let reserved = SCALES.with_borrow_mut(|scales| {
-        let Scales { reservation, tare } = scales.as_mut().expect("something is being weighed");
+    let reserved = MEASUREMENT.with_borrow_mut(|measurement| {
+        let Measurement { reservation, baseline } = measurement.as_mut().expect("something is being weighed");
         let next = net_bytes() + STRIDE;
         // A leap is a vector that has doubled. Before the next look it may fill up, and be copied in doubling again.
         let leap = net_bytes() - NEXT_LOOK.get().unwrap_or(next);
         if leap > LEAP {
             reservation.check_headroom(3 * leap as usize)?;
         }
-        reservation.require((next - *tare) as usize).map(|()| next)
+        reservation.require((next - *baseline) as usize).map(|()| next)
     });
     NEXT_LOOK.set(reserved.as_ref().ok().copied());
     if let Err(refusal) = reserved {

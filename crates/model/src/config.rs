@@ -100,7 +100,7 @@ pub struct HostConfig {
 /// or a coordinator is its position in the file, and `segments_per_host` gives its slots. Addresses, ports and memory
 /// may differ between machines and between starts, but this may not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shape(pub(crate) u64);
+pub struct ConfigDigest(pub(crate) u64);
 
 impl ClusterConfig {
     /// Many hosts played by one machine, on consecutive ports from `port`.
@@ -235,10 +235,10 @@ impl ClusterConfig {
         Ok(())
     }
 
-    pub fn shape(&self) -> Shape {
+    pub fn digest(&self) -> ConfigDigest {
         let hosts: Vec<_> = self.hosts.iter().map(|host| host.name.as_str()).collect();
         let text = format!("{} {} {}", self.segments_per_host, self.coordinators.join(","), hosts.join(","));
-        Shape(xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
+        ConfigDigest(xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
     }
 
     /// Whether only this machine can connect. A DNS name may come to mean anything, so it does not count.

@@ -4,7 +4,7 @@ use arrow::array::{Array, StringArray};
 use roaring::RoaringBitmap;
 
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write, array_length};
-use crate::config::Shape;
+use crate::config::ConfigDigest;
 use crate::dictionary::DictionaryValues;
 use crate::error::{Fields, Retry, SqlError, SqlState};
 use crate::ids::{QueryId, Site};
@@ -18,7 +18,7 @@ use crate::{ByteSize, CommitNumber, Element, Epoch, SegmentId, StatementNumber, 
 
 crate::formats! {
     newtype ByteSize(u64)
-    newtype Shape(u64)
+    newtype ConfigDigest(u64)
     newtype SqlState([u8; 5])
     newtype SqlError(Box<Fields>)
 

@@ -93,7 +93,7 @@ pub enum Rule {
     SemiJoinDeduplication,
     /// Sends all of one input of a hash join to every segment, so that the other need not move.
     BroadcastJoin,
-    /// Deals a replicated input out to the segments, so that they share a join with a large result.
+    /// Sends a replicated input to the segments round robin, so that they share a join with a large result.
     RoundRobinJoin,
     /// Leaves the rows of a common key where they are, and broadcasts their matches.
     SkewJoin,

@@ -3,7 +3,7 @@
 use leader::{CopyStatus, Event};
 use model::call::Address;
 use model::{ByteSize, CoordinatorId, HostId};
-use segment_api::Vitals;
+use segment_api::ProcessHealth;
 
 use crate::metrics::{Process, ProcessKind};
 use crate::status::{GetLiveStatus, LiveStatus};
@@ -14,7 +14,7 @@ model::formats! {
         1 => host: HostId,
         2 => address: Address,
         3 => memory_cap: ByteSize,
-        4 => vitals: Option<Vitals>,
+        4 => health: Option<ProcessHealth>,
     }
 
     enum ProcessKind {

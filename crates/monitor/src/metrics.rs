@@ -19,7 +19,7 @@ use leader::{CopyStatus, LeaderHandle};
 use model::call::{Address, Call};
 use model::config::ClusterConfig;
 use model::{ByteSize, CoordinatorId, HostId, ObjectId, Result, SegmentId, Site, SqlError, StorageId};
-use segment_api::{Measure, SliceSize, TakeVitals, Vitals};
+use segment_api::{GetProcessHealth, Measure, ProcessHealth, SliceSize};
 
 use crate::sessions::SessionRegistry;
 
@@ -38,7 +38,7 @@ pub struct Process {
     pub address: Address,
     pub memory_cap: ByteSize,
     /// `None` if it did not answer.
-    pub vitals: Option<Vitals>,
+    pub health: Option<ProcessHealth>,
 }
 
 #[derive(Clone, Debug)]
@@ -100,13 +100,13 @@ impl Monitor {
                 host: leader.layout().coordinator_host(id),
                 address: config.sql_address(id),
                 memory_cap: config.coordinator_memory,
-                vitals: self.ask(&config.motion_address(id), &TakeVitals).await,
+                health: self.ask(&config.motion_address(id), &GetProcessHealth).await,
             }
         });
         let copies = leader.roster().copies.into_iter().map(|copy| async move {
             let (host, address) = (copy.place.host, leader.address_of(copy.place));
-            let vitals = if copy.is_up { self.ask(&address, &TakeVitals).await } else { None };
-            Process { kind: ProcessKind::Copy(copy), host, address, memory_cap: config.segment_memory, vitals }
+            let health = if copy.is_up { self.ask(&address, &GetProcessHealth).await } else { None };
+            Process { kind: ProcessKind::Copy(copy), host, address, memory_cap: config.segment_memory, health }
         });
         <[_; 2]>::from(tokio::join!(join_all(coordinators), join_all(copies))).concat()
     }

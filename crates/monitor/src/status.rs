@@ -7,7 +7,7 @@ use leader::{Event, Locator};
 use memory::Broker;
 use model::Result;
 use model::call::{Call, Lane};
-use segment_api::{TakeVitals, Vitals};
+use segment_api::{GetProcessHealth, ProcessHealth};
 
 use crate::metrics::{Monitor, Process};
 
@@ -18,7 +18,7 @@ pub struct GetLiveStatus;
 
 impl Call for GetLiveStatus {
     type Reply = LiveStatus;
-    const NAME: &'static str = "glance";
+    const NAME: &'static str = "live_status";
     const LANE: Lane = Lane::Queries;
     const CANCELLABLE: bool = true;
 }
@@ -32,9 +32,9 @@ pub struct LiveStatus {
     pub events: Vec<Event>,
 }
 
-/// Answers [`GetLiveStatus`] and [`TakeVitals`] from now on.
+/// Answers [`GetLiveStatus`] and [`GetProcessHealth`] from now on.
 pub fn serve_status(monitor: &Arc<Monitor>, locator: Arc<Locator>, broker: Arc<Broker>) {
-    monitor.network.handle(move |TakeVitals| std::future::ready(Ok(Vitals::of_this_process(&broker))));
+    monitor.network.handle(move |GetProcessHealth| std::future::ready(Ok(ProcessHealth::of_this_process(&broker))));
     let shared = monitor.clone();
     monitor.network.handle(move |GetLiveStatus| live_status(shared.clone(), locator.clone()));
 }

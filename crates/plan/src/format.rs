@@ -10,8 +10,8 @@ use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, SqlError, Stora
 use crate::copy::{CopyFormat, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, ScanColumn, Series, SystemScan};
 use crate::physical::{
-    FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, Plan, Routing,
-    RuntimeFilter, RuntimeFilterId, Scan, Shortlist, TableRef,
+    FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId, NodeMetrics, Operator, PartitionTopN,
+    Plan, Routing, RuntimeFilter, RuntimeFilterId, Scan, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
 use crate::{CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Window};
@@ -107,7 +107,7 @@ model::formats! {
             2 => partial: bool,
         },
         12 => Window(0 => window: Window),
-        13 => Shortlist(0 => shortlist: Shortlist),
+        13 => PartitionTopN(0 => partition_top_n: PartitionTopN),
         14 => Sort { 0 => keys: Vec<SortKey>, 1 => limit: Option<u64> },
         15 => Limit { 0 => offset: u64, 1 => limit: Option<u64> },
         16 => UnionAll { 0 => columns: Vec<Column> },
@@ -140,7 +140,7 @@ model::formats! {
         4 => runtime_filters: Vec<(RuntimeFilterId, Vec<ColumnId>)>,
     }
 
-    struct Shortlist {
+    struct PartitionTopN {
         0 => partition_by: Vec<Expr>,
         1 => sort_key: SortKey,
         2 => last_rank: u8,
@@ -190,7 +190,7 @@ model::formats! {
         0 => Gather { 0 => merge: Vec<SortKey> },
         1 => Broadcast,
         2 => Redistribute { 0 => keys: Vec<Expr>, 1 => hot: HotKeys },
-        3 => Deal,
+        3 => RoundRobin,
         4 => Explicit(0 => column: Column),
         5 => Narrow { 0 => keys: Vec<Expr>, 1 => segments: u16 },
     }

@@ -32,7 +32,7 @@ pub struct Grid {
 
 /// One site's part in a motion.
 #[derive(Debug, Default)]
-pub struct Course {
+pub struct MotionPeers {
     /// Where it sends its own rows: the receivers, or a relay in each of their columns.
     pub sends_to: Vec<Site>,
     /// Whose rows it passes on, if anyone's, and to whom.
@@ -107,13 +107,13 @@ impl Grid {
         self.has_relays() && receivers != Gang::Hubs && (senders == Gang::All || receivers == Gang::All)
     }
 
-    pub fn course(self, senders: Gang, receivers: Gang, here: Site) -> Course {
-        let mut course = Course::default();
+    pub fn peers(self, senders: Gang, receivers: Gang, here: Site) -> MotionPeers {
+        let mut peers = MotionPeers::default();
         let (is_sender, is_receiver) = (self.contains(senders, here), self.contains(receivers, here));
         if !self.is_relayed(senders, receivers) && receivers != Gang::Hubs {
-            course.sends_to.extend(is_sender.then(|| self.sites(receivers)).into_iter().flatten());
-            course.hears_from.extend(is_receiver.then(|| self.sites(senders)).into_iter().flatten());
-            return course;
+            peers.sends_to.extend(is_sender.then(|| self.sites(receivers)).into_iter().flatten());
+            peers.hears_from.extend(is_receiver.then(|| self.sites(senders)).into_iter().flatten());
+            return peers;
         }
         let own_column = self.column(self.place(here));
         let columns = match receivers {
@@ -122,29 +122,29 @@ impl Grid {
             Gang::Coordinator | Gang::Hubs => self.column(self.head)..self.column(self.head) + 1,
         };
         if is_sender {
-            course.sends_to =
+            peers.sends_to =
                 columns.clone().map(|column| Site::Segment(self.relay(self.place(here), column))).collect();
         }
         if !columns.contains(&own_column) {
-            return course;
+            return peers;
         }
         let relay_of = |sender: &Site| Site::Segment(self.relay(self.place(*sender), own_column));
         let mut in_row = self.sites(senders);
         let mut relays: Vec<_> = in_row.iter().map(relay_of).collect();
         in_row.retain(|sender| relay_of(sender) == here);
         if receivers == Gang::Hubs {
-            return Course { hears_from: in_row, ..course };
+            return MotionPeers { hears_from: in_row, ..peers };
         }
         if !in_row.is_empty() {
-            (course.relays_from, course.relays_to) = (in_row, self.sites(receivers));
-            course.relays_to.retain(|receiver| self.column(self.place(*receiver)) == own_column);
+            (peers.relays_from, peers.relays_to) = (in_row, self.sites(receivers));
+            peers.relays_to.retain(|receiver| self.column(self.place(*receiver)) == own_column);
         }
         if is_receiver {
             relays.sort_unstable();
             relays.dedup();
-            course.hears_from = relays;
+            peers.hears_from = relays;
         }
-        course
+        peers
     }
 
     /// The hub that speaks for a segment.
@@ -215,17 +215,17 @@ mod tests {
 
     /// Follows a sender's streams, and checks that both ends of each know of it.
     fn reached(grid: Grid, senders: Gang, receivers: Gang, sender: Site) -> Vec<Site> {
-        let course = |site| grid.course(senders, receivers, site);
+        let peers = |site| grid.peers(senders, receivers, site);
         let mut ends = Vec::new();
-        for next in course(sender).sends_to {
+        for next in peers(sender).sends_to {
             if grid.is_relayed(senders, receivers) {
-                assert!(course(next).relays_from.contains(&sender));
-                ends.extend(course(next).relays_to.into_iter().map(|receiver| (next, receiver)));
+                assert!(peers(next).relays_from.contains(&sender));
+                ends.extend(peers(next).relays_to.into_iter().map(|receiver| (next, receiver)));
             } else {
                 ends.push((sender, next));
             }
         }
-        assert!(ends.iter().all(|(from, receiver)| course(*receiver).hears_from.contains(from)));
+        assert!(ends.iter().all(|(from, receiver)| peers(*receiver).hears_from.contains(from)));
         let mut reached: Vec<_> = ends.into_iter().map(|(_, receiver)| receiver).collect();
         reached.sort();
         reached
@@ -240,10 +240,12 @@ mod tests {
                     assert_eq!(reached(grid, senders, receivers, sender), grid.sites(receivers), "{grid:?}");
                 }
                 let sites = grid.sites(Gang::All).into_iter().chain([Site::Coordinator]);
-                let courses: Vec<_> = sites.map(|site| grid.course(senders, receivers, site)).collect();
-                let sent: usize = courses.iter().map(|it| it.sends_to.len() + it.relays_to.len()).sum();
-                assert_eq!(sent, courses.iter().map(|it| it.relays_from.len() + it.hears_from.len()).sum::<usize>());
-                assert!(courses.iter().all(|it| it.relays_from.len().max(it.hears_from.len()) <= grid.most_senders()));
+                let all_peers: Vec<_> = sites.map(|site| grid.peers(senders, receivers, site)).collect();
+                let sent: usize = all_peers.iter().map(|it| it.sends_to.len() + it.relays_to.len()).sum();
+                assert_eq!(sent, all_peers.iter().map(|it| it.relays_from.len() + it.hears_from.len()).sum::<usize>());
+                assert!(
+                    all_peers.iter().all(|it| it.relays_from.len().max(it.hears_from.len()) <= grid.most_senders())
+                );
             }
         }
     }

@@ -15,6 +15,6 @@ mod window;
 
 pub use columns::Columns;
 pub use copy::{CopyFormat, CopyOptions, CopyOrigin, FileVersion, LoadFile, RejectLimit, RejectLog, RejectPolicy};
-pub use grid::{Course, Grid};
+pub use grid::{Grid, MotionPeers};
 pub use properties::{BreakerKind, Flow, Properties};
 pub use window::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};

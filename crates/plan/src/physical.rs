@@ -85,7 +85,7 @@ pub enum Operator {
     },
     /// Needs each partition whole on one site, in any order.
     Window(Window),
-    Shortlist(Shortlist),
+    PartitionTopN(PartitionTopN),
     /// Outputs in order. With a `limit`, only that many rows are wanted.
     Sort {
         keys: Vec<SortKey>,
@@ -167,7 +167,7 @@ pub struct Scan {
 
 /// Drops some of the rows that cannot be among the first of their partition. It may let any row through.
 #[derive(Clone, Debug)]
-pub struct Shortlist {
+pub struct PartitionTopN {
     pub partition_by: Vec<Expr>,
     /// The first of the keys that rows are ranked by.
     pub sort_key: SortKey,
@@ -284,7 +284,7 @@ pub enum Routing {
         hot: HotKeys,
     },
     /// To any receiver, evenly.
-    Deal,
+    RoundRobin,
     /// To the segment that this `Int4` column names.
     Explicit(Column),
     /// To the first `segments` alone, for a table that lies on only those: by the hash of the keys, or evenly if there
@@ -325,7 +325,7 @@ impl Operator {
             | Operator::Join(_)
             | Operator::Aggregate { .. }
             | Operator::Window(_)
-            | Operator::Shortlist(_)
+            | Operator::PartitionTopN(_)
             | Operator::Sort { .. }
             | Operator::Limit { .. }
             | Operator::UnionAll { .. }

@@ -57,7 +57,7 @@ impl Operator {
             | Operator::SplitFiles { .. }
             | Operator::Series { .. }
             | Operator::Aggregate { partial: true, .. }
-            | Operator::Shortlist(_)
+            | Operator::PartitionTopN(_)
             | Operator::UnionAll { .. }
             | Operator::CteScan { .. }
             | Operator::OnlyOn(_) => plain,

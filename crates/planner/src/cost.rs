@@ -8,7 +8,7 @@ use model::Layout;
 
 /// The rows that one site handles.
 #[derive(Clone, Copy, Debug)]
-pub struct Flow {
+pub struct Volume {
     pub rows: f64,
     /// Bytes a row.
     pub width: f64,
@@ -33,7 +33,7 @@ const CROSSING_PER_BYTE: f64 = 2.5;
 const MOTION_START: f64 = 200e3;
 const STREAM_START: f64 = 15e3;
 
-impl Flow {
+impl Volume {
     fn bytes(self) -> f64 {
         self.rows * self.width
     }
@@ -43,8 +43,8 @@ impl Flow {
     }
 
     #[must_use]
-    pub fn times(self, factor: f64) -> Flow {
-        Flow { rows: self.rows * factor, ..self }
+    pub fn times(self, factor: f64) -> Volume {
+        Volume { rows: self.rows * factor, ..self }
     }
 }
 
@@ -62,7 +62,7 @@ fn hold(bytes: f64) -> f64 {
     HOLD_PER_BYTE * bytes * (1.0 + bytes.min(MEMORY_BYTES) / CROWDING_BYTES)
 }
 
-pub fn scan(read: Flow) -> f64 {
+pub fn scan(read: Volume) -> f64 {
     20e3 + read.rows * (0.2 + 0.15 * read.width)
 }
 
@@ -83,32 +83,32 @@ pub fn evaluate(rows: f64, steps: usize) -> f64 {
 }
 
 /// Copying the chosen rows of a batch.
-pub fn copy(rows: Flow) -> f64 {
+pub fn copy(rows: Volume) -> f64 {
     0.2 * rows.bytes()
 }
 
 /// `streams` is the number of peers that the busiest site talks to.
-pub fn motion(sent: Flow, received: Flow, streams: f64) -> f64 {
+pub fn motion(sent: Volume, received: Volume, streams: f64) -> f64 {
     MOTION_START + STREAM_START * streams + sent.rows * 0.5 * sent.width + received.rows * (1.0 + 0.5 * received.width)
 }
 
 /// What rows cost besides, if they change machines.
-pub fn crossing(rows: Flow) -> f64 {
+pub fn crossing(rows: Volume) -> f64 {
     CROSSING_PER_BYTE * rows.bytes()
 }
 
 /// Sorting rows, which already say where they are going, into a batch for each receiver.
-pub fn relay(rows: Flow) -> f64 {
+pub fn relay(rows: Volume) -> f64 {
     rows.rows * (4.0 + 0.3 * rows.width)
 }
 
 /// Hashing rows, and sorting them into a batch for each receiver.
-pub fn scatter(sent: Flow) -> f64 {
+pub fn scatter(sent: Volume) -> f64 {
     sent.rows * (18.0 + 0.6 * sent.width)
 }
 
 /// Building a hash table and looking rows up in it.
-pub fn hash_join(build: Flow, probe: Flow) -> f64 {
+pub fn hash_join(build: Volume, probe: Volume) -> f64 {
     let bytes = build.table_bytes();
     let miss = cache_miss(bytes);
     let spill = spilled(bytes) * (SPILL_PER_BYTE * (build.bytes() + probe.bytes()) + 8.0 * (build.rows + probe.rows));
@@ -116,12 +116,12 @@ pub fn hash_join(build: Flow, probe: Flow) -> f64 {
 }
 
 /// What a join adds if its build side has several rows for each key: they are listed, and a probe finds the list first.
-pub fn lists_of_matches(build: Flow, probe: Flow) -> f64 {
+pub fn lists_of_matches(build: Volume, probe: Volume) -> f64 {
     (build.rows + probe.rows) * (6.0 + 2.0 * cache_miss(build.table_bytes()))
 }
 
 /// Fetching the build side's columns for so many matches.
-pub fn matches(rows: f64, build: Flow) -> f64 {
+pub fn matches(rows: f64, build: Volume) -> f64 {
     rows * (0.2 * build.width + 0.5 * cache_miss(build.bytes()))
 }
 
@@ -130,7 +130,7 @@ pub fn runtime_filter(rows: f64) -> f64 {
     1.5 * rows
 }
 
-pub fn aggregate(input: Flow, groups: Flow) -> f64 {
+pub fn aggregate(input: Volume, groups: Volume) -> f64 {
     let bytes = groups.table_bytes();
     let spill = spilled(bytes) * SPILL_PER_BYTE * input.table_bytes();
     // Each aggregate's states are an array of their own, so a wider group is more misses.
@@ -138,24 +138,24 @@ pub fn aggregate(input: Flow, groups: Flow) -> f64 {
     input.rows * (2.0 + 0.15 * input.width + misses * cache_miss(bytes)) + groups.rows * 10.0 + hold(bytes) + spill
 }
 
-pub fn fits_partial_aggregate(groups: Flow) -> bool {
+pub fn fits_partial_aggregate(groups: Volume) -> bool {
     groups.table_bytes() <= PARTIAL_BYTES
 }
 
-pub fn is_safe_partial_aggregate(groups: Flow) -> bool {
+pub fn is_safe_partial_aggregate(groups: Volume) -> bool {
     groups.table_bytes() <= PARTIAL_BYTES / 3.0
 }
 
-pub fn sort(input: Flow) -> f64 {
+pub fn sort(input: Volume) -> f64 {
     input.rows * (2.0 * input.rows.max(2.0).log2() + 0.5 * input.width) + keep(input)
 }
 
 /// Holding rows until they are read again.
-pub fn keep(rows: Flow) -> f64 {
+pub fn keep(rows: Volume) -> f64 {
     hold(rows.bytes()) + SPILL_PER_BYTE * spilled(rows.bytes()) * rows.bytes()
 }
 
-pub fn write(rows: Flow) -> f64 {
+pub fn write(rows: Volume) -> f64 {
     rows.rows * (10.0 + 3.0 * rows.width)
 }
 

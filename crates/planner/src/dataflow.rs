@@ -32,7 +32,7 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
         },
         Operator::With { .. } => inputs[1].to_vec(),
         Operator::Filter(_)
-        | Operator::Shortlist(_)
+        | Operator::PartitionTopN(_)
         | Operator::Sort { .. }
         | Operator::Limit { .. }
         | Operator::Motion(_)
@@ -56,13 +56,13 @@ pub fn read(operator: &Operator) -> ColumnSet {
             keys.iter().map(|key| key.id).chain(arguments).collect()
         }
         Operator::Window(window) => columns_of(window.exprs()),
-        Operator::Shortlist(list) => columns_of(list.partition_by.iter().chain([&list.sort_key.expr])),
+        Operator::PartitionTopN(list) => columns_of(list.partition_by.iter().chain([&list.sort_key.expr])),
         Operator::Sort { keys, .. } => columns_of(keys.iter().map(|key| &key.expr)),
         Operator::Motion(motion) => match &motion.routing {
             Routing::Gather { merge } => columns_of(merge.iter().map(|key| &key.expr)),
             Routing::Redistribute { keys, .. } | Routing::Narrow { keys, .. } => columns_of(keys),
             Routing::Explicit(column) => [column.id].into(),
-            Routing::Broadcast | Routing::Deal => ColumnSet::new(),
+            Routing::Broadcast | Routing::RoundRobin => ColumnSet::new(),
         },
         Operator::Delete { row_id, .. } => [row_id.id].into(),
         Operator::Insert { values, checks, .. } => {

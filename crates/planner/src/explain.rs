@@ -77,7 +77,7 @@ impl Writer<'_> {
                 vec![("Group Key", self.names(keys)), ("Computes", calls)]
             }
             Operator::Window(window) => self.window(window),
-            Operator::Shortlist(list) => vec![
+            Operator::PartitionTopN(list) => vec![
                 ("Partition By", self.list(&list.partition_by)),
                 ("Order By", self.order(std::slice::from_ref(&list.sort_key))),
                 ("Top", list.last_rank.to_string()),
@@ -155,12 +155,12 @@ impl Writer<'_> {
             }
             Routing::Narrow { keys, segments } => {
                 let key = match keys.is_empty() {
-                    true => "none, dealt evenly".to_owned(),
+                    true => "none, round robin".to_owned(),
                     false => keys.iter().map(|key| self.sql(key)).join(", "),
                 };
                 vec![("Hash Key", key), ("Segments", format!("the first {segments}"))]
             }
-            Routing::Deal => vec![("Hash Key", "none, dealt evenly".to_owned())],
+            Routing::RoundRobin => vec![("Hash Key", "none, round robin".to_owned())],
             Routing::Broadcast | Routing::Explicit(_) => Vec::new(),
         }
     }
@@ -237,7 +237,7 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
             format!("{}{} Join", if join.keys.is_empty() { "Nested Loop" } else { "Hash" }, join_kind(&join.kind))
         }
         Operator::Aggregate { partial, .. } => if *partial { "Partial Aggregate" } else { "Aggregate" }.to_owned(),
-        Operator::Shortlist(_) => "Shortlist".to_owned(),
+        Operator::PartitionTopN(_) => "Partition Top-N".to_owned(),
         Operator::Window(_) => "Window".to_owned(),
         Operator::Sort { .. } => "Sort".to_owned(),
         Operator::Limit { .. } => "Limit".to_owned(),
@@ -251,7 +251,7 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
             let name = match motion.routing {
                 Routing::Gather { .. } => "Gather",
                 Routing::Broadcast => "Broadcast",
-                Routing::Redistribute { .. } | Routing::Deal | Routing::Narrow { .. } => "Redistribute",
+                Routing::Redistribute { .. } | Routing::RoundRobin | Routing::Narrow { .. } => "Redistribute",
                 Routing::Explicit(_) => "Explicit Redistribute",
             };
             let [senders, receivers] = [motion.senders, gang].map(|gang| grid.size(gang));

@@ -136,7 +136,7 @@ fn sources(node: &Node, column: Column, parts: usize) -> Vec<(usize, Column)> {
         }
         Operator::Aggregate { keys, .. } if keys.contains(&column) => passed_on(),
         Operator::Window(window) if window.partition_by.contains(&column.into()) => passed_on(),
-        Operator::Shortlist(list) if list.partition_by.contains(&column.into()) => passed_on(),
+        Operator::PartitionTopN(list) if list.partition_by.contains(&column.into()) => passed_on(),
         Operator::UnionAll { columns } => {
             let Some(index) = columns.iter().position(|united| *united == column) else { return Vec::new() };
             node.inputs.iter().map(|input| input.columns[index]).enumerate().collect()

@@ -104,7 +104,7 @@ impl Validator {
             | Operator::Project(_)
             | Operator::Aggregate { .. }
             | Operator::Window(_)
-            | Operator::Shortlist(_)
+            | Operator::PartitionTopN(_)
             | Operator::Sort { .. }
             | Operator::Limit { .. }
             | Operator::UnionAll { .. } => Ok(()),

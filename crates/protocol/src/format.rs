@@ -13,15 +13,15 @@ use model::{
 use roaring::RoaringBitmap;
 
 use crate::lineage::Lineage;
-use crate::messages::{Compact, Declined, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
+use crate::messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
 use crate::outcomes::Outcomes;
 use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
-use crate::{Host, Incarnation, Layout, Member, Membership, Place, ProbePlan, TermRecord, Watermark};
+use crate::{ClusterLayout, Host, Incarnation, Member, Membership, Place, ProbePlan, TermRecord, Watermark};
 
 model::formats! {
-    struct Layout {
+    struct ClusterLayout {
         0 => hosts: Vec<Host>,
         1 => homes: Vec<[Place; 2]>,
         2 => coordinators: Vec<HostId>,
@@ -51,7 +51,7 @@ model::formats! {
         6 => copies: Vec<Place>,
     }
 
-    call Directive {
+    call Heartbeat {
         0 => segment: SegmentId,
         1 => membership: Membership,
         2 => after: CommitNumber,
@@ -84,12 +84,12 @@ model::formats! {
         11 => mirror_stall: Duration,
         12 => layout_version: u64,
         13 => unreachable: Vec<HostId>,
-        14 => links: Vec<(HostId, Pace)>,
+        14 => links: Vec<(HostId, LinkSpeed)>,
         15 => is_network_busy: bool,
         16 => untidy: Vec<StorageId>,
     }
 
-    enum Pace { 0 => Quick, 1 => Middling, 2 => Slow }
+    enum LinkSpeed { 0 => Quick, 1 => Middling, 2 => Slow }
 
     call Prepare {
         0 => segment: SegmentId,
@@ -114,11 +114,11 @@ model::formats! {
     struct ProbeTarget {
         0 => place: Place,
         1 => interval: Duration,
-        2 => parcel_interval: Option<Duration>,
+        2 => bandwidth_probe_interval: Option<Duration>,
     }
 
     enum LayoutChange {
-        0 => Found(0 => layout: Layout),
+        0 => Found(0 => layout: ClusterLayout),
         1 => AddHost { 0 => host: Host, 1 => mirrors: Vec<HostId> },
         2 => MoveHome { 0 => segment: SegmentId, 1 => from: HostId, 2 => to: HostId },
         3 => RetireHost(0 => host_id: HostId),
@@ -167,7 +167,7 @@ model::formats! {
     }
 
     struct ClusterState {
-        0 => layout: Arc<Layout>,
+        0 => layout: Arc<ClusterLayout>,
         1 => layout_version: u64,
         2 => commit: CommitNumber,
         3 => epoch: Epoch,

@@ -3,7 +3,7 @@
 //! The first leader puts a layout in the log, worked out from the configuration file. After that only commands change
 //! it. Hosts and segments are named by their positions, so neither is ever removed from the list.
 //!
-//! Invariant: every layout in the log passes [`Layout::validate`].
+//! Invariant: every layout in the log passes [`ClusterLayout::validate`].
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ use crate::Place;
 
 /// It is empty until the cluster is founded.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Layout {
+pub struct ClusterLayout {
     pub(crate) hosts: Vec<Host>,
     /// For each segment, the primary's home and then the mirror's.
     pub(crate) homes: Vec<[Place; 2]>,
@@ -35,9 +35,10 @@ pub struct Host {
     pub is_retired: bool,
 }
 
-impl From<&ClusterConfig> for Layout {
-    fn from(config: &ClusterConfig) -> Layout {
-        let mut layout = Layout::regular(config.hosts.len() as u16, config.segments_per_host, config.slots_per_host());
+impl From<&ClusterConfig> for ClusterLayout {
+    fn from(config: &ClusterConfig) -> ClusterLayout {
+        let mut layout =
+            ClusterLayout::regular(config.hosts.len() as u16, config.segments_per_host, config.slots_per_host());
         for (host, configured) in layout.hosts.iter_mut().zip(&config.hosts) {
             host.name.clone_from(&configured.name);
             host.address.clone_from(&configured.address);
@@ -48,10 +49,10 @@ impl From<&ClusterConfig> for Layout {
     }
 }
 
-impl Layout {
+impl ClusterLayout {
     /// Two or more like hosts, named `h0` and so on, without addresses. A host's mirrors are spread over as many other
     /// hosts as there are, so that its death adds a little work to several instead of doubling one.
-    pub fn regular(hosts: u16, segments_per_host: u16, slots: u16) -> Layout {
+    pub fn regular(hosts: u16, segments_per_host: u16, slots: u16) -> ClusterLayout {
         let homes = |segment: u16| {
             let host = segment / segments_per_host;
             let index = segment % segments_per_host;
@@ -64,7 +65,7 @@ impl Layout {
             ]
         };
         let host = |id| Host { name: format!("h{id}"), address: String::new(), port: 0, slots, is_retired: false };
-        Layout {
+        ClusterLayout {
             hosts: (0..hosts).map(host).collect(),
             homes: (0..hosts * segments_per_host).map(homes).collect(),
             coordinators: (0..COORDINATORS as u16).map(|id| HostId(id % hosts)).collect(),
@@ -181,7 +182,7 @@ mod tests {
     #[test]
     fn homes_never_collide_and_a_hosts_mirrors_are_spread() {
         for (hosts, segments_per_host) in [(2, 3), (3, 1), (4, 2), (48, 4)] {
-            let layout = Layout::regular(hosts, segments_per_host, 4 * segments_per_host);
+            let layout = ClusterLayout::regular(hosts, segments_per_host, 4 * segments_per_host);
             layout.validate().unwrap();
             let homes: Vec<_> = layout.segment_ids().map(|segment| layout.homes(segment)).collect();
             assert_eq!(homes.iter().flatten().collect::<BTreeSet<_>>().len(), 2 * homes.len());
@@ -196,7 +197,7 @@ mod tests {
     #[test]
     fn the_file_overrides_the_address_of_a_host_that_it_names() {
         let mut config = ClusterConfig::loopback(model::ClusterId(1), 3, 1, 5000).unwrap();
-        let layout = Layout::from(&config);
+        let layout = ClusterLayout::from(&config);
         let place = Place { host: HostId(2), slot: Slot(1) };
         let founded_at = config.slot_address(place.host, place.slot);
         config.hosts[2].address = "10.0.0.9".to_owned();

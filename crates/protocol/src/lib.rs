@@ -7,15 +7,16 @@
 //! | Module | Runs on | Decides |
 //! |---|---|---|
 //! | [`ClusterState`] | every coordinator | what each entry of the replicated log does |
-//! | [`Watch`] | the leader | which entries to propose, given who has answered and when |
+//! | [`FailureDetector`] | the leader | which entries to propose, given who has answered and when |
 //! | [`WriteGate`] | the leader | when a healthy primary may give its role back, so that no write is lost |
 //! | [`Outage`] | the leader | whether a standby could serve more segments |
 //! | [`Replica`] | every copy of a segment | what to apply, refuse and acknowledge |
 //!
-//! `watch` is the top layer: it reads the state and the messages, and no other module imports it.
+//! `failure_detector` is the top layer: it reads the state and the messages, and no other module imports it.
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod failure_detector;
 mod format;
 mod layout;
 mod lineage;
@@ -27,18 +28,17 @@ mod probes;
 mod replica;
 mod state;
 mod timing;
-mod watch;
 mod write_gate;
 
-pub use layout::{Host, Layout};
+pub use failure_detector::{FailureDetector, PROBE_SILENCE, Penalty};
+pub use layout::{ClusterLayout, Host};
 pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place};
-pub use messages::{Compact, Declined, Directive, LiveStorages, OpenTransactions, Pace, Prepare, Report, Vote};
+pub use messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
 pub use outage::Outage;
 pub use outcomes::TxnStatus;
 pub use probes::{ProbePlan, ProbeTarget};
-pub use replica::{Ledger, Preparation, Readiness, Replica};
+pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
 pub use timing::HEARTBEAT;
-pub use watch::{PROBE_SILENCE, Penalty, Watch};
 pub use write_gate::WriteGate;

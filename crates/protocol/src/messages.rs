@@ -16,7 +16,7 @@ use crate::{Incarnation, Membership, ProbePlan, TermRecord, Watermark};
 /// It states only facts that stay true, so it does no harm late, twice, or from a deposed leader. One from a log
 /// that has gone back in time would, and is [`Declined`].
 #[derive(Clone, Debug, PartialEq)]
-pub struct Directive {
+pub struct Heartbeat {
     pub segment: SegmentId,
     pub membership: Membership,
     /// The link of the segment's chain that comes just before `commits`.
@@ -34,25 +34,25 @@ pub struct Directive {
     /// The cluster version.
     pub version: FormatVersion,
     /// Whether this copy stands in for one that will soon be back, and so should not fetch old files yet. This alone
-    /// is advice and not a fact, and the next directive replaces it.
+    /// is advice and not a fact, and the next heartbeat replaces it.
     pub defers_backfill: bool,
     /// Sent only to a copy whose last report was of another layout.
     pub probes: Option<ProbePlan>,
 }
 
-impl Directive {
+impl Heartbeat {
     pub fn last_commit(&self) -> CommitNumber {
         self.commits.last().map_or(self.after, |(commit, _)| *commit)
     }
 }
 
-impl Call for Directive {
+impl Call for Heartbeat {
     type Reply = Result<Report, Declined>;
-    const NAME: &'static str = "directive";
+    const NAME: &'static str = "heartbeat";
     const LANE: Lane = Lane::Control;
 }
 
-/// The copy changed nothing, because the [`Directive`] did not show that its log knows all that the copy holds.
+/// The copy changed nothing, because the [`Heartbeat`] did not show that its log knows all that the copy holds.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Declined(pub Watermark);
 
@@ -83,7 +83,7 @@ pub struct LiveStorages {
     pub storages: Vec<StorageId>,
 }
 
-/// A copy's state, just after it followed a [`Directive`].
+/// A copy's state, just after it followed a [`Heartbeat`].
 #[derive(Clone, Debug, PartialEq)]
 pub struct Report {
     pub incarnation: Incarnation,
@@ -112,8 +112,9 @@ pub struct Report {
     pub layout_version: u64,
     /// The hosts that it probes, and that have not answered for [`PROBE_SILENCE`](crate::PROBE_SILENCE).
     pub unreachable: Vec<HostId>,
-    /// How well it can send to those of them that are its host's [neighbours](crate::ProbeTarget::parcel_interval).
-    pub links: Vec<(HostId, Pace)>,
+    /// How well it can send to those of them that are its host's
+    /// [neighbours](crate::ProbeTarget::bandwidth_probe_interval).
+    pub links: Vec<(HostId, LinkSpeed)>,
     /// Whether its host is sending and receiving more than a slow network could.
     pub is_network_busy: bool,
     /// Some of the tables that compaction would improve.
@@ -122,7 +123,7 @@ pub struct Report {
 
 /// How a link carries bulk data. The gap between quick and slow is wide, so that no mere unevenness spans it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Pace {
+pub enum LinkSpeed {
     Quick,
     Middling,
     Slow,

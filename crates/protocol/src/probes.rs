@@ -1,5 +1,5 @@
 //! Shares out the probing of links between hosts. The leader works out each copy's share from the layout, and sends it
-//! in a directive.
+//! in a heartbeat.
 //!
 //! Invariant: each pair of hosts falls to one home on each, which probe each other. So the work is shared, and its
 //! processes are always meant to be running.
@@ -9,17 +9,17 @@ use std::time::Duration;
 
 use model::HostId;
 
-use crate::{HEARTBEAT, Layout, Place};
+use crate::{ClusterLayout, HEARTBEAT, Place};
 
 /// In a larger cluster only neighbours probe each other: a connection for every pair would keep it from starting.
 const MOST_HOSTS_ALL_PROBED: u16 = 256;
 const PROBES_A_HEARTBEAT: u16 = 8;
 /// Leaves most of the minute within which service must resume.
 const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(15);
-const PARCEL_EVERY: Duration = Duration::from_secs(2);
-/// Larger clusters send parcels less often, by up to the second factor, so that they stay cheap when idle.
+const BANDWIDTH_PROBE_EVERY: Duration = Duration::from_secs(2);
+/// Larger clusters send bandwidth probes less often, by up to the second factor, so that they stay cheap when idle.
 const HOSTS_AT_FULL_RATE: u16 = 8;
-const MOST_PARCEL_SLOWDOWN: u16 = 5;
+const MOST_BANDWIDTH_PROBE_SLOWDOWN: u16 = 5;
 
 /// The copies that one copy probes.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -34,10 +34,10 @@ pub struct ProbeTarget {
     pub place: Place,
     pub interval: Duration,
     /// How often to measure the link's speed. Only *neighbours* do: hosts that are the two homes of some segment.
-    pub parcel_interval: Option<Duration>,
+    pub bandwidth_probe_interval: Option<Duration>,
 }
 
-impl Layout {
+impl ClusterLayout {
     /// The copies that the one at `here` probes, and that probe it. Neighbours do so at every heartbeat, since a commit
     /// waits on that link. Other pairs take turns, so that a host's work does not grow with the cluster.
     pub fn probed_by(&self, here: Place) -> Vec<ProbeTarget> {
@@ -50,7 +50,8 @@ impl Layout {
 
         let hosts = self.host_count();
         let turn = (HEARTBEAT * hosts.div_ceil(PROBES_A_HEARTBEAT).into()).min(LONGEST_PROBE_INTERVAL);
-        let parcel_interval = PARCEL_EVERY * hosts.div_ceil(HOSTS_AT_FULL_RATE).min(MOST_PARCEL_SLOWDOWN).into();
+        let bandwidth_probe_interval =
+            BANDWIDTH_PROBE_EVERY * hosts.div_ceil(HOSTS_AT_FULL_RATE).min(MOST_BANDWIDTH_PROBE_SLOWDOWN).into();
         let target = |their_homes: &[Place]| {
             let other = their_homes[0].host;
             let prober = |homes: &[Place]| homes[(usize::from(here.host.0) + usize::from(other.0)) % homes.len()];
@@ -59,7 +60,7 @@ impl Layout {
             (is_tried && prober(own_homes) == here).then(|| ProbeTarget {
                 place: prober(their_homes),
                 interval: if is_neighbour { HEARTBEAT } else { turn },
-                parcel_interval: is_neighbour.then_some(parcel_interval),
+                bandwidth_probe_interval: is_neighbour.then_some(bandwidth_probe_interval),
             })
         };
         by_host().filter_map(target).collect()
@@ -74,14 +75,14 @@ mod tests {
 
     #[test]
     fn among_a_thousand_hosts_a_host_probes_only_those_that_it_shares_segments_with() {
-        let layout = Layout::regular(1000, 1, 4);
+        let layout = ClusterLayout::regular(1000, 1, 4);
         let probed = (0..2).flat_map(|slot| layout.probed_by(Place { host: HostId(0), slot: Slot(slot) }));
         assert_eq!(probed.map(|target| target.place.host.0).collect::<BTreeSet<_>>(), BTreeSet::from([1, 999]));
     }
 
     #[test]
     fn each_pair_of_hosts_is_probed_once_each_way_however_unevenly_the_homes_lie() {
-        let mut layout = Layout::regular(5, 2, 8);
+        let mut layout = ClusterLayout::regular(5, 2, 8);
         layout.homes[0][1] = Place { host: HostId(3), slot: Slot(7) };
         let homes = layout.homes.iter().flatten();
         let probes: Vec<_> =

@@ -1,17 +1,17 @@
 //! What one copy of a segment applies, refuses and acknowledges.
 //!
 //! A copy decides nothing about its own standing. It starts as nobody, however complete its folder looks, and is a
-//! member only once a [`Directive`] names this very process.
+//! member only once a [`Heartbeat`] names this very process.
 //!
 //! Invariant: a copy applies the segment's chain in order and without gaps, and lets go of a prepared transaction only
 //! after learning that it has ended and applying every commit that it could have been.
 
 use model::{CommitNumber, Epoch, SegmentStamp, Term, TxnId};
 
-use crate::{Declined, Directive, Member, Membership, OpenTransactions, Place, Prepare, Vote, Watermark};
+use crate::{Declined, Heartbeat, Member, Membership, OpenTransactions, Place, Prepare, Vote, Watermark};
 
 /// A copy's data, as far as the protocol cares.
-pub trait Ledger {
+pub trait CommitStore {
     /// The last link of the chain that it holds.
     fn applied(&self) -> CommitNumber;
     /// `None` if it has applied nothing and has nothing prepared.
@@ -26,12 +26,12 @@ pub trait Ledger {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Readiness {
     Ready,
-    /// The caller knows something that this copy has yet to hear. Look again after the next directive.
+    /// The caller knows something that this copy has yet to hear. Look again after the next heartbeat.
     Behind,
     Refused,
 }
 
-/// A deposed leader's directives come between its successor's. So many in a row, over five seconds or more, mean that
+/// A deposed leader's heartbeats come between its successor's. So many in a row, over five seconds or more, mean that
 /// there is no successor to be heard from.
 const MOST_OUTDATED_IN_A_ROW: u32 = 50;
 
@@ -65,7 +65,7 @@ impl Replica {
         (self.membership.primary == Some(self.me)).then_some(self.membership.tenure)
     }
 
-    /// Whether the last directive was of an earlier term or epoch than this copy knows. It would refuse that leader's
+    /// Whether the last heartbeat was of an earlier term or epoch than this copy knows. It would refuse that leader's
     /// work, so it must not report to it as if all were well.
     pub fn is_ahead_of_its_leader(&self) -> bool {
         self.outdated_in_a_row > 0
@@ -77,34 +77,34 @@ impl Replica {
         self.outdated_in_a_row >= MOST_OUTDATED_IN_A_ROW
     }
 
-    /// Follows a directive as far as it can. Returns whether the ledger now stands exactly at the directive's end.
+    /// Follows a heartbeat as far as it can. Returns whether the store now stands exactly at the heartbeat's end.
     ///
-    /// It declines one that does not cover the ledger's watermark. That is usually just late, but it may come from a log
+    /// It declines one that does not cover the store's watermark. That is usually just late, but it may come from a log
     /// that has gone back in time, and only a leader can tell which.
-    pub fn follow(&mut self, directive: &Directive, ledger: &mut impl Ledger) -> Result<bool, Declined> {
-        if let Some(watermark) = ledger.watermark()
-            && !directive.terms.iter().any(|term| term.covers(watermark))
+    pub fn follow(&mut self, heartbeat: &Heartbeat, store: &mut impl CommitStore) -> Result<bool, Declined> {
+        if let Some(watermark) = store.watermark()
+            && !heartbeat.terms.iter().any(|term| term.covers(watermark))
         {
             return Err(Declined(watermark));
         }
-        let is_outdated = directive.open.term < self.term || directive.membership.epoch < self.membership.epoch;
+        let is_outdated = heartbeat.open.term < self.term || heartbeat.membership.epoch < self.membership.epoch;
         self.outdated_in_a_row = if is_outdated { self.outdated_in_a_row.saturating_add(1) } else { 0 };
-        self.term = self.term.max(directive.open.term);
-        if directive.membership.epoch >= self.membership.epoch {
-            self.membership.clone_from(&directive.membership);
+        self.term = self.term.max(heartbeat.open.term);
+        if heartbeat.membership.epoch >= self.membership.epoch {
+            self.membership.clone_from(&heartbeat.membership);
         }
-        let mut previous = directive.after;
-        for &(commit, txn) in &directive.commits {
-            if ledger.applied() == previous && !ledger.commit(commit, txn) {
+        let mut previous = heartbeat.after;
+        for &(commit, txn) in &heartbeat.commits {
+            if store.applied() == previous && !store.commit(commit, txn) {
                 break;
             }
             previous = commit;
         }
         // Short of the end, an ended transaction may be one whose commit this copy has yet to apply.
-        if ledger.applied() >= directive.last_commit() {
-            ledger.discard_ended(&directive.open);
+        if store.applied() >= heartbeat.last_commit() {
+            store.discard_ended(&heartbeat.open);
         }
-        Ok(ledger.applied() == directive.last_commit())
+        Ok(store.applied() == heartbeat.last_commit())
     }
 
     /// Whether the copy has missed commits and must take its manifest from another. Any that is at the epoch's base or

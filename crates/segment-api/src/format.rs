@@ -7,7 +7,7 @@ use model::call::Address;
 use model::{SegmentStamp, StorageId};
 
 use crate::calls::{Describe, Description, ListFiles, Measure, SliceSize};
-use crate::vitals::{Backfill, Integrity, TakeVitals, Vitals};
+use crate::health::{Backfill, GetProcessHealth, Integrity, ProcessHealth};
 
 model::formats! {
     call Describe {
@@ -20,9 +20,9 @@ model::formats! {
     call ListFiles { 0 => pattern: String }
     call Measure { 0 => storages: Vec<StorageId>, 1 => stamp: SegmentStamp }
     struct SliceSize { 0 => rows: u64, 1 => deleted_rows: u64, 2 => bytes: u64, 3 => files: u64 }
-    call TakeVitals {}
+    call GetProcessHealth {}
 
-    struct Vitals {
+    struct ProcessHealth {
         0 => resident_bytes: u64,
         1 => peak_resident_bytes: u64,
         2 => spill_bytes: u64,

@@ -5,7 +5,7 @@
 
 mod calls;
 mod format;
-mod vitals;
+mod health;
 
 pub use calls::{Describe, Description, ListFiles, Measure, SliceSize};
-pub use vitals::{Backfill, Integrity, TakeVitals, Vitals};
+pub use health::{Backfill, GetProcessHealth, Integrity, ProcessHealth};

@@ -9,7 +9,7 @@ use storage::{FileId, FileRecord, WriteSet};
 
 use crate::mirroring::{Mirror, Mirrored, Offer};
 use crate::peers::{ReadFile, ReadLog};
-use crate::probes::{Parcel, Probe};
+use crate::probes::{BandwidthProbe, Probe};
 
 model::formats! {
     call Mirror { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => writes: Arc<WriteSet> }
@@ -24,5 +24,5 @@ model::formats! {
     call ReadFile { 0 => file: FileId, 1 => offset: u64, 2 => length: usize }
     call ReadLog { 0 => segment: SegmentId, 1 => offset: u64 }
     call Probe {}
-    call Parcel(0 => bytes: Bytes)
+    call BandwidthProbe(0 => bytes: Bytes)
 }

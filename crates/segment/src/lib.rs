@@ -6,18 +6,19 @@
 //!
 //! | Module | Does |
 //! |---|---|
-//! | `server` | follows the leader's directives, and makes requests wait for those that they depend on |
+//! | `server` | follows the leader's heartbeats, and makes requests wait for those that they depend on |
 //! | `statements` | runs jobs, and describes tables |
 //! | `compaction` | rewrites small and hollow files |
 //! | `mirroring` | prepares a transaction on both members |
 //! | `peers`, `fetch` | moves files between copies |
 //! | `probes`, `traffic` | checks that this host can reach the others, and how fast |
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
-//! | `vitals` | tells an operator of its memory, backfill and damage |
+//! | `health` | tells an operator of its memory, backfill and damage |
 
 mod compaction;
 mod fetch;
 mod format;
+mod health;
 mod mirroring;
 #[cfg(feature = "next-format")]
 mod next_format;
@@ -27,7 +28,6 @@ mod server;
 mod statements;
 mod traffic;
 mod upkeep;
-mod vitals;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -40,14 +40,14 @@ use memory::Broker;
 use model::call::Call;
 use model::config::ClusterConfig;
 use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
-use protocol::{Compact, Directive, Place, Prepare};
-use segment_api::{Describe, ListFiles, Measure, TakeVitals};
+use protocol::{Compact, Heartbeat, Place, Prepare};
+use segment_api::{Describe, GetProcessHealth, ListFiles, Measure};
 
 pub use storage::{Identity, last_scrub, watermark_in};
 
 use crate::mirroring::{Mirror, Offer};
 use crate::peers::{ReadFile, ReadLog};
-use crate::probes::{Parcel, Probe};
+use crate::probes::{BandwidthProbe, Probe};
 use crate::server::Server;
 
 pub struct Settings {
@@ -69,7 +69,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let executor = Executor::new(config.worker_threads(host, cores), broker.clone(), network.clone());
 
-    answer(&network, &server, |server, call: Directive| async move { server.follow(&call) });
+    answer(&network, &server, |server, call: Heartbeat| async move { server.follow(&call) });
     answer(&network, &server, |server, call: Prepare| mirroring::prepare(server, call));
     answer(&network, &server, |server, call: Mirror| mirroring::mirror(server, call));
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
@@ -78,13 +78,13 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: Describe| statements::describe(server, call));
     answer(&network, &server, |server, call: Measure| statements::measure(server, call));
     let (watched, store) = (broker.clone(), server.store.clone());
-    network.handle(move |TakeVitals| std::future::ready(Ok(vitals::of_copy(&watched, &store))));
+    network.handle(move |GetProcessHealth| std::future::ready(Ok(health::of_copy(&watched, &store))));
     let watched = executor.clone();
     network.handle(move |call: ListJobs| std::future::ready(Ok(watched.jobs(call))));
     #[cfg(feature = "next-format")]
     next_format::serve(&network);
     network.handle(|Probe| std::future::ready(Ok(())));
-    network.handle(|_: Parcel| std::future::ready(Ok(())));
+    network.handle(|_: BandwidthProbe| std::future::ready(Ok(())));
     answer(&network, &server, |server, call: ListFiles| blocking(move || server.load_folder.list(&call.pattern)));
     let lender = broker.clone();
     answer(&network, &server, move |server, call: RunJob| {

@@ -4,10 +4,10 @@
 //! copies, which the leader names in a [`ProbePlan`], and each copy reports the hosts that have stopped answering it.
 //!
 //! A probe is so small that it gets through a link that is of no use for rows. So neighbours also send each other a
-//! [`Parcel`] now and then, on another connection.
+//! [`BandwidthProbe`] now and then, on another connection.
 //!
-//! Invariant: a link is called slow only when probes keep overtaking its parcels. A process that is paused or starved
-//! holds up both alike.
+//! Invariant: a link is called slow only when small probes keep overtaking its bandwidth probes. A process that is
+//! paused or starved holds up both alike.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -18,17 +18,17 @@ use futures::future::join_all;
 use model::HostId;
 use model::call::{Call, Lane};
 use parking_lot::Mutex;
-use protocol::{HEARTBEAT, PROBE_SILENCE, Pace, ProbePlan, ProbeTarget};
+use protocol::{HEARTBEAT, LinkSpeed, PROBE_SILENCE, ProbePlan, ProbeTarget};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::peers::Peers;
 
-const PARCEL_BYTES: usize = 256 << 10;
+const BANDWIDTH_PROBE_BYTES: usize = 256 << 10;
 /// Above 14 Mbit/s.
-const QUICK_PARCEL: Duration = Duration::from_millis(150);
+const QUICK_TRANSFER: Duration = Duration::from_millis(150);
 /// Below 3 Mbit/s.
-const SLOW_PARCEL: Duration = Duration::from_millis(750);
+const SLOW_TRANSFER: Duration = Duration::from_millis(750);
 const OVERTAKES_THAT_ARE_SLOW: u32 = 3;
 
 pub struct Probe;
@@ -39,11 +39,11 @@ impl Call for Probe {
     const LANE: Lane = Lane::Control;
 }
 
-pub struct Parcel(pub(crate) Bytes);
+pub struct BandwidthProbe(pub(crate) Bytes);
 
-impl Call for Parcel {
+impl Call for BandwidthProbe {
     type Reply = ();
-    const NAME: &'static str = "parcel";
+    const NAME: &'static str = "bandwidth_probe";
     const LANE: Lane = Lane::Files;
 }
 
@@ -60,26 +60,26 @@ struct Links {
 struct Probed {
     target: ProbeTarget,
     answered: Mutex<Instant>,
-    parcels: Mutex<Parcels>,
+    bandwidth_probes: Mutex<BandwidthProbes>,
 }
 
-/// What has become of the parcels on one link.
+/// What has become of the bandwidth probes on one link.
 #[derive(Default)]
-struct Parcels {
+struct BandwidthProbes {
     /// Of the last that arrived.
     took: Option<Duration>,
-    /// The probes that have been answered since a run of slow parcels began. `None` between runs.
+    /// The small probes that have been answered since a run of slow bandwidth probes began. `None` between runs.
     overtakes: Option<u32>,
 }
 
-impl Parcels {
-    fn pace(&self) -> Option<Pace> {
+impl BandwidthProbes {
+    fn speed(&self) -> Option<LinkSpeed> {
         if self.overtakes >= Some(OVERTAKES_THAT_ARE_SLOW) {
-            return Some(Pace::Slow);
+            return Some(LinkSpeed::Slow);
         }
-        // Whatever has held up this parcel so far has put the last one's time in doubt.
+        // Whatever has held up this bandwidth probe so far has put the last one's time in doubt.
         let is_held_up = self.overtakes > Some(1);
-        self.took.map(|took| if took < QUICK_PARCEL && !is_held_up { Pace::Quick } else { Pace::Middling })
+        self.took.map(|took| if took < QUICK_TRANSFER && !is_held_up { LinkSpeed::Quick } else { LinkSpeed::Middling })
     }
 }
 
@@ -92,7 +92,9 @@ impl Probes {
             }
             let probed = |&target: &ProbeTarget| match links.probed.iter().find(|known| known.target == target) {
                 Some(known) => known.clone(),
-                None => Arc::new(Probed { target, answered: Instant::now().into(), parcels: Mutex::default() }),
+                None => {
+                    Arc::new(Probed { target, answered: Instant::now().into(), bandwidth_probes: Mutex::default() })
+                }
             };
             *links = Links { layout_version: plan.layout_version, probed: plan.targets.iter().map(probed).collect() };
             true
@@ -110,9 +112,9 @@ impl Probes {
         self.0.borrow().probed.iter().filter(is_silent).map(|probed| probed.target.place.host).collect()
     }
 
-    pub fn paces(&self) -> Vec<(HostId, Pace)> {
-        let pace = |probed: &Arc<Probed>| Some((probed.target.place.host, probed.parcels.lock().pace()?));
-        self.0.borrow().probed.iter().filter_map(pace).collect()
+    pub fn speeds(&self) -> Vec<(HostId, LinkSpeed)> {
+        let speed = |probed: &Arc<Probed>| Some((probed.target.place.host, probed.bandwidth_probes.lock().speed()?));
+        self.0.borrow().probed.iter().filter_map(speed).collect()
     }
 
     /// Neither call needs a time limit: a connection ends by itself when nothing gets through.
@@ -121,8 +123,10 @@ impl Probes {
         loop {
             let links = plans.borrow_and_update().clone();
             let probes: Vec<_> = links.probed.iter().map(|probed| probed.keep_probing(peers)).collect();
-            let parcels: Vec<_> = links.probed.iter().map(|probed| probed.keep_sending_parcels(peers)).collect();
-            let work = async { tokio::join!(join_all(probes), join_all(parcels), std::future::pending::<()>()) };
+            let bandwidth_probes: Vec<_> =
+                links.probed.iter().map(|probed| probed.keep_probing_bandwidth(peers)).collect();
+            let work =
+                async { tokio::join!(join_all(probes), join_all(bandwidth_probes), std::future::pending::<()>()) };
             tokio::select! {
                 _ = work => {}
                 _ = plans.changed() => {}
@@ -140,26 +144,33 @@ impl Probed {
             let has_answered = peers.call(place, &Probe).await.is_ok();
             if has_answered {
                 *self.answered.lock() = Instant::now();
-                self.parcels.lock().overtakes.iter_mut().for_each(|overtakes| *overtakes += 1);
+                self.bandwidth_probes.lock().overtakes.iter_mut().for_each(|overtakes| *overtakes += 1);
             }
             // Hosts that are too busy to answer must not be dialled all the more for it.
             sleep(if has_answered { interval } else { HEARTBEAT.max(interval / 2) }).await;
         }
     }
 
-    async fn keep_sending_parcels(&self, peers: &Peers) {
-        let ProbeTarget { place, parcel_interval: Some(interval), .. } = self.target else { return };
-        // A new plan abandons any parcel on its way, and probes must not be counted as overtaking that one.
-        self.parcels.lock().overtakes = None;
+    async fn keep_probing_bandwidth(&self, peers: &Peers) {
+        let ProbeTarget { place, bandwidth_probe_interval: Some(interval), .. } = self.target else { return };
+        // A new plan abandons any bandwidth probe on its way, and probes must not be counted as overtaking that one.
+        self.bandwidth_probes.lock().overtakes = None;
         sleep(interval.mul_f64(rand::random())).await;
         loop {
-            self.parcels.lock().overtakes.get_or_insert(0);
+            self.bandwidth_probes.lock().overtakes.get_or_insert(0);
             let sent = Instant::now();
-            let took = peers.call(place, &Parcel(vec![0; PARCEL_BYTES].into())).await.ok().map(|()| sent.elapsed());
+            let took = peers
+                .call(place, &BandwidthProbe(vec![0; BANDWIDTH_PROBE_BYTES].into()))
+                .await
+                .ok()
+                .map(|()| sent.elapsed());
             let is_in_doubt = {
-                let mut parcels = self.parcels.lock();
-                *parcels = Parcels { took, overtakes: parcels.overtakes.filter(|_| took > Some(SLOW_PARCEL)) };
-                parcels.overtakes.is_some_and(|overtakes| overtakes < OVERTAKES_THAT_ARE_SLOW)
+                let mut bandwidth_probes = self.bandwidth_probes.lock();
+                *bandwidth_probes = BandwidthProbes {
+                    took,
+                    overtakes: bandwidth_probes.overtakes.filter(|_| took > Some(SLOW_TRANSFER)),
+                };
+                bandwidth_probes.overtakes.is_some_and(|overtakes| overtakes < OVERTAKES_THAT_ARE_SLOW)
             };
             if !is_in_doubt {
                 sleep(interval).await;

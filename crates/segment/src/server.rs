@@ -1,6 +1,6 @@
 //! What all of a copy's tasks share, and the heartbeat that moves it on.
 //!
-//! Invariant: answering a directive touches only memory, so neither a slow disk nor a busy executor looks like a death.
+//! Invariant: answering a heartbeat touches only memory, so neither a slow disk nor a busy executor looks like a death.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{ByteSize, Result, SegmentId, SqlError, StorageId};
 use parking_lot::Mutex;
-use protocol::{Declined, Directive, Incarnation, Member, Place, Readiness, Replica, Report};
+use protocol::{Declined, Heartbeat, Incarnation, Member, Place, Readiness, Replica, Report};
 use storage::{Identity, Recovered, Store};
 use tokio::sync::watch;
 
@@ -23,7 +23,7 @@ use crate::traffic::Traffic;
 pub struct Server {
     pub segment: SegmentId,
     pub store: Arc<Store>,
-    /// Its lock also orders changes to the store's chain. Its watchers wake at each directive and adopted manifest.
+    /// Its lock also orders changes to the store's chain. Its watchers wake at each heartbeat and adopted manifest.
     pub replica: watch::Sender<Replica>,
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
@@ -40,7 +40,7 @@ pub struct Server {
     pub scrub_rate: ByteSize,
     /// Whether so many files have been verified, without a fault, that the rest need not be waited for.
     pub sample_is_sound: AtomicBool,
-    /// As the last directive said.
+    /// As the last heartbeat said.
     pub defers_backfill: AtomicBool,
     /// Kept up to date in the background.
     pub untidy: Mutex<Vec<StorageId>>,
@@ -80,21 +80,21 @@ impl Server {
         }))
     }
 
-    pub fn follow(&self, directive: &Directive) -> Result<std::result::Result<Report, Declined>> {
-        check_segment(self.segment, directive.segment)?;
-        model::version::activate(directive.version)?;
+    pub fn follow(&self, heartbeat: &Heartbeat) -> Result<std::result::Result<Report, Declined>> {
+        check_segment(self.segment, heartbeat.segment)?;
+        model::version::activate(heartbeat.version)?;
         let mut followed = Ok(false);
         self.replica.send_if_modified(|replica| {
             let before = replica.membership().epoch;
-            followed = replica.follow(directive, &mut &*self.store);
+            followed = replica.follow(heartbeat, &mut &*self.store);
             let Ok(is_at_end) = followed else { return false };
-            self.defers_backfill.store(directive.defers_backfill, Ordering::Relaxed);
+            self.defers_backfill.store(heartbeat.defers_backfill, Ordering::Relaxed);
             if replica.is_astray() {
                 tracing::warn!(epoch = %before, "starting over, since no leader knows of this copy's term or epoch");
                 *replica = nobody_at(replica.me().place);
             }
             self.store.set_tenure(replica.tenure());
-            self.store.reclaim(directive.horizon, directive.live_storages.as_ref().filter(|_| is_at_end));
+            self.store.reclaim(heartbeat.horizon, heartbeat.live_storages.as_ref().filter(|_| is_at_end));
             if replica.membership().epoch != before {
                 tracing::info!(epoch = %replica.membership().epoch, role = role_of(replica), "a new epoch");
             }
@@ -103,7 +103,7 @@ impl Server {
         if let Err(declined) = followed {
             return Ok(Err(declined));
         }
-        if let Some(plan) = &directive.probes {
+        if let Some(plan) = &heartbeat.probes {
             self.probes.follow(plan);
         }
         // Held so that no manifest is adopted between reading how far it goes and what it lacks.
@@ -131,7 +131,7 @@ impl Server {
             mirror_stall: self.stalls.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             layout_version: self.probes.layout_version(),
             unreachable: self.probes.unreachable(),
-            links: self.probes.paces(),
+            links: self.probes.speeds(),
             is_network_busy: self.traffic.is_heavy(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
         }))

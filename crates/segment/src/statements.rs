@@ -10,7 +10,7 @@ use std::time::Duration;
 use columnar::{FileSummary, Sketch, VisibleFile};
 use executor::{Executor, Job, JobReport, NewFile, Role, RunJob, Tables};
 use futures::{StreamExt, TryStreamExt};
-use memory::{Broker, on_the_house};
+use memory::{Broker, charge_to_process};
 use model::call::Address;
 use model::{Result, SegmentStamp, Site, SqlError, StorageId};
 use roaring::RoaringBitmap;
@@ -34,7 +34,7 @@ pub async fn run_job(
 ) -> Result<Vec<(Site, JobReport)>> {
     let (RunJob { job, stamp, onward }, network) = (call, server.peers.network());
     let own = run_share(&server, &executor, broker, job.clone(), stamp);
-    let (mut reports, own) = futures::future::try_join(job.orders_for(onward)?.give(network).try_concat(), own).await?;
+    let (mut reports, own) = futures::future::try_join(job.calls_for(onward)?.send(network).try_concat(), own).await?;
     reports.push((Site::Segment(server.segment), own));
     Ok(reports)
 }
@@ -109,16 +109,16 @@ impl SegmentTables {
 /// The store outlives the query, so the memory guard must not unwind a change to it.
 impl Tables for SegmentTables {
     fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
-        on_the_house(|| self.statement.files(storage))
+        charge_to_process(|| self.statement.files(storage))
     }
 
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>> {
-        let builder = on_the_house(|| self.statement.create_file(storage))?;
+        let builder = charge_to_process(|| self.statement.create_file(storage))?;
         Ok(Box::new(MirroredFile { builder, server: self.server.clone(), runtime: self.runtime.clone() }))
     }
 
     fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
-        on_the_house(|| self.statement.delete(storage, rows))
+        charge_to_process(|| self.statement.delete(storage, rows))
     }
 }
 
@@ -130,17 +130,17 @@ struct MirroredFile {
 
 impl Write for MirroredFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        on_the_house(|| self.builder.write(bytes))
+        charge_to_process(|| self.builder.write(bytes))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        on_the_house(|| self.builder.flush())
+        charge_to_process(|| self.builder.flush())
     }
 }
 
 impl NewFile for MirroredFile {
     fn finish(self: Box<Self>, summary: FileSummary) -> Result<()> {
-        on_the_house(|| {
+        charge_to_process(|| {
             if let Some(file) = self.builder.finish(summary)?.filter(|file| file.inline.is_none()) {
                 self.runtime.spawn(mirroring::offer(self.server, file));
             }

@@ -303,7 +303,7 @@ impl FileBytes for Reader {
         }
         if let Some(bytes) = &self.record.inline {
             buffer.copy_from_slice(&bytes[offset as usize..][..buffer.len()]);
-        } else if memory::on_the_house(|| self.files.read_at(self.record.id, offset, buffer)).is_err() {
+        } else if memory::charge_to_process(|| self.files.read_at(self.record.id, offset, buffer)).is_err() {
             buffer.copy_from_slice(&self.read_other_copy(offset, buffer.len())?);
         }
         Ok(())
@@ -311,7 +311,7 @@ impl FileBytes for Reader {
 
     fn prefetch(&self, offset: u64, length: u64) {
         if self.record.inline.is_none()
-            && let Ok(file) = memory::on_the_house(|| self.files.descriptor(self.record.id))
+            && let Ok(file) = memory::charge_to_process(|| self.files.descriptor(self.record.id))
         {
             let _ = posix_fadvise(&*file, offset as i64, length as i64, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
         }
@@ -319,7 +319,7 @@ impl FileBytes for Reader {
 
     fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes> {
         let id = self.record.id;
-        let fetched = memory::on_the_house(|| {
+        let fetched = memory::charge_to_process(|| {
             self.files.note(id, Condition::Damaged);
             (self.files.other_copy)(id, offset, length)
         });

@@ -20,7 +20,7 @@ use memory::PageFile;
 use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
-use protocol::{Ledger, LiveStorages, OpenTransactions, Watermark};
+use protocol::{CommitStore, LiveStorages, OpenTransactions, Watermark};
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
@@ -454,7 +454,7 @@ impl Store {
     }
 }
 
-impl Ledger for &Store {
+impl CommitStore for &Store {
     fn applied(&self) -> CommitNumber {
         Store::applied(self)
     }

@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::sync::OnceLock;
 
-use model::catalog::{Catalog, CheckConstraint, Membership, Privileges, QualifiedName, Relation, Role, TableColumn};
+use model::catalog::{
+    Catalog, CheckConstraint, Privileges, QualifiedName, Relation, Role, RoleMembership, TableColumn,
+};
 use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 
 use crate::listing::SCHEMAS;
@@ -77,7 +79,7 @@ impl Snapshot {
     }
 
     /// Each has its member.
-    pub(crate) fn memberships(&self) -> impl Iterator<Item = (&Role, &Membership)> {
+    pub(crate) fn memberships(&self) -> impl Iterator<Item = (&Role, &RoleMembership)> {
         self.catalog.roles().iter().flat_map(|role| role.member_of.iter().map(|membership| (&**role, membership)))
     }
 

@@ -5,23 +5,23 @@
 //! | `secrets` | the one private file that every host has |
 //! | `mint` | makes that file, and what the operator and the clients need beside it |
 //! | `handshake` | two processes prove to each other that they are members of the cluster |
-//! | `lobby` | bounds what connections can cost before they have proved anything |
+//! | `pre_auth` | bounds what connections can cost before they have proved anything |
 //! | `tls` | certificates, between members and towards clients |
 //! | `pinning` | the console knows its own cluster's SQL port by its certificate |
 //!
 //! Invariant: no type that holds a secret can be printed, and no error quotes one.
 
 mod handshake;
-mod lobby;
 mod mint;
 mod pinning;
+mod pre_auth;
 mod secrets;
 mod tls;
 
 pub use handshake::Credentials;
-pub use lobby::Lobby;
 pub use mint::SecretsFolder;
 pub use pinning::CoordinatorTls;
+pub use pre_auth::PreAuthQueue;
 pub use secrets::Secrets;
 pub use tls::MemberTls;
 

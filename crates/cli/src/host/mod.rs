@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::{AwaitAssignment, CheckWatermark, PinFolder, SupportedVersions, TakeSurvey};
+use coordinator::{AwaitAssignment, CheckWatermark, GetClusterStatus, PinFolder, SupportedVersions};
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
@@ -118,10 +118,10 @@ pub async fn run(options: Options) -> Result<()> {
 
 fn answer_about_versions(network: &Network, config: &ClusterConfig, folder: &HostFolder) {
     network.handle(|SupportedVersions| std::future::ready(Ok(version::SUPPORTED)));
-    let own_shape = config.shape();
+    let own_shape = config.digest();
     let dir = folder.0.clone();
-    network.handle(move |PinFolder { shape, version }| {
-        std::future::ready(if shape == own_shape {
+    network.handle(move |PinFolder { config_digest, version }| {
+        std::future::ready(if config_digest == own_shape {
             folder_version::pin(&dir, version)
         } else {
             Err(SqlError::corrupted("the request is for a cluster of another shape"))
@@ -155,7 +155,7 @@ struct Copies {
 
 impl Copies {
     async fn follow_the_leader(&mut self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) -> Result<()> {
-        let mut question = AwaitAssignment { host, shape: config.shape(), known: None };
+        let mut question = AwaitAssignment { host, config_digest: config.digest(), known: None };
         loop {
             // Only an answer interrupts a deletion, which may first have a long log to read.
             let next_answer = async {
@@ -205,8 +205,8 @@ impl Copies {
                 if !is_known {
                     continue;
                 }
-                let survey = leader::ask(network, config, &TakeSurvey, ASSIGNMENT_PATIENCE).await;
-                let copies = survey.map(|survey| survey.roster.copies).unwrap_or_default();
+                let cluster_status = leader::ask(network, config, &GetClusterStatus, ASSIGNMENT_PATIENCE).await;
+                let copies = cluster_status.map(|cluster_status| cluster_status.roster.copies).unwrap_or_default();
                 let elsewhere = copies.iter().filter(|copy| copy.segment == segment && copy.place.host != host);
                 if elsewhere.filter(|copy| copy.is_up && copy.is_in_sync).count() == 2 {
                     tracing::info!("deleting segment {segment}, which has two whole copies elsewhere");
@@ -232,7 +232,7 @@ impl Copies {
         let identity = segment::Identity { cluster: config.cluster_id, segment };
         let watermark = tokio::task::spawn_blocking(move || segment::watermark_in(&dir, identity)).await??;
         let Some(watermark) = watermark else { return Ok(true) };
-        let question = CheckWatermark { shape: config.shape(), segment, host, watermark };
+        let question = CheckWatermark { config_digest: config.digest(), segment, host, watermark };
         Ok(leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await == Some(true))
     }
 

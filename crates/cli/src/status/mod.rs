@@ -10,15 +10,15 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use coordinator::{CopyStatus, Roster, Survey, TakeSurvey};
+use coordinator::{ClusterStatus, CopyStatus, GetClusterStatus, Roster};
 use futures::future::join_all;
 use interconnect::Network;
 use model::config::ClusterConfig;
 use model::version::FormatVersion;
 use model::{CoordinatorId, HostId, SegmentId};
 use monitor::{GetLiveStatus, LiveStatus, ProcessKind};
-use protocol::Layout;
-use segment_api::{Backfill, Vitals};
+use protocol::ClusterLayout;
+use segment_api::{Backfill, ProcessHealth};
 use serde::{Serialize, Serializer};
 
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
@@ -54,7 +54,7 @@ pub struct Status {
     pub leader: Option<CoordinatorId>,
     /// The leader's, or without one what the file would found.
     #[serde(skip)]
-    layout: Arc<Layout>,
+    layout: Arc<ClusterLayout>,
 }
 
 #[derive(Serialize)]
@@ -79,7 +79,7 @@ pub struct ProcessStatus {
     #[serde(skip_serializing_if = "Option::is_none")]
     backfill: Option<Backfill>,
     #[serde(skip)]
-    vitals: Option<Vitals>,
+    health: Option<ProcessHealth>,
     #[serde(skip)]
     process: Process,
 }
@@ -117,7 +117,7 @@ struct Census {
 }
 
 impl Census {
-    async fn take(cluster: &ClusterFolder, network: &Arc<Network>, layout: &Layout, host: HostId) -> Census {
+    async fn take(cluster: &ClusterFolder, network: &Arc<Network>, layout: &ClusterLayout, host: HostId) -> Census {
         if let Some(folder) = cluster.host(host) {
             return Census { folder: Some(folder.clone()), running: folder.running(), notes: folder.notes() };
         }
@@ -137,19 +137,26 @@ impl Status {
                 .host(config.coordinator_host(id))
                 .is_none_or(|folder| folder.pid_of(Process::Coordinator(id)).is_some())
         });
-        let survey =
-            if could_have_leader { leader::ask(network, config, &TakeSurvey, LEADER_PATIENCE).await } else { None };
-        let roster = survey.as_ref().map_or_else(|| last_known_roster(cluster), |survey| survey.roster.clone());
-        let layout = survey.as_ref().map_or_else(|| Arc::new(config.into()), |survey| survey.layout.clone());
+        let cluster_status = if could_have_leader {
+            leader::ask(network, config, &GetClusterStatus, LEADER_PATIENCE).await
+        } else {
+            None
+        };
+        let roster = cluster_status
+            .as_ref()
+            .map_or_else(|| last_known_roster(cluster), |cluster_status| cluster_status.roster.clone());
+        let layout = cluster_status
+            .as_ref()
+            .map_or_else(|| Arc::new(config.into()), |cluster_status| cluster_status.layout.clone());
         let hosts = layout.host_ids().map(async |host| {
             let census = Census::take(cluster, network, &layout, host).await;
-            processes_of(config, &layout, host, &census, survey.as_ref(), &roster)
+            processes_of(config, &layout, host, &census, cluster_status.as_ref(), &roster)
         });
         let processes: Vec<_> = join_all(hosts).await.into_iter().flatten().collect();
         let is_running =
             |id: &_| processes.iter().any(|it| it.process == Process::Coordinator(*id) && it.pid.is_some());
-        let leader = survey.as_ref().map(|survey| survey.leader);
-        let error = survey.as_ref().and_then(|survey| survey.error.as_ref());
+        let leader = cluster_status.as_ref().map(|cluster_status| cluster_status.leader);
+        let error = cluster_status.as_ref().and_then(|cluster_status| cluster_status.error.as_ref());
         let error = error.map(|error| format!("{}. {}", error.message, error.hint.as_deref().unwrap_or_default()));
         Status {
             dsn: config.dsn(),
@@ -158,9 +165,12 @@ impl Status {
             healthy: error.is_none() && processes.iter().all(|process| process.state == State::Up),
             takes_writes: error.is_none() && roster.takes_writes(),
             error,
-            version: survey.as_ref().map(|survey| survey.version),
-            draining: survey.as_ref().and_then(|survey| survey.draining).map(|host| config.host(host).name.clone()),
-            term: survey.map(|survey| survey.term.0),
+            version: cluster_status.as_ref().map(|cluster_status| cluster_status.version),
+            draining: cluster_status
+                .as_ref()
+                .and_then(|cluster_status| cluster_status.draining)
+                .map(|host| config.host(host).name.clone()),
+            term: cluster_status.map(|cluster_status| cluster_status.term.0),
             epoch: roster.epoch.0,
             processes,
             leader,
@@ -180,8 +190,8 @@ impl Status {
         self.processes.iter().filter(|process| process.error.is_some()).find(has_no_substitute)?.error.as_deref()
     }
 
-    fn add_vitals(&mut self, glance: &LiveStatus) {
-        for seen in &glance.processes {
+    fn add_health(&mut self, live_status: &LiveStatus) {
+        for seen in &live_status.processes {
             let process = match &seen.kind {
                 ProcessKind::Coordinator { id, .. } => Process::Coordinator(*id),
                 ProcessKind::Copy(copy) => Process::Segment(copy.segment),
@@ -190,8 +200,8 @@ impl Status {
                 status.process == process && status.host == self.layout.host(seen.host).name
             };
             if let Some(status) = self.processes.iter_mut().find(is_it) {
-                (status.vitals, status.backfill) = (seen.vitals, seen.vitals.and_then(|vitals| vitals.backfill));
-                let damaged_files = seen.vitals.and_then(|vitals| Some(vitals.integrity?.damaged_files));
+                (status.health, status.backfill) = (seen.health, seen.health.and_then(|health| health.backfill));
+                let damaged_files = seen.health.and_then(|health| Some(health.integrity?.damaged_files));
                 status.damaged_files = damaged_files.filter(|count| *count > 0);
             }
         }
@@ -206,10 +216,10 @@ fn last_known_roster(cluster: &ClusterFolder) -> Roster {
 
 fn processes_of(
     config: &ClusterConfig,
-    layout: &Layout,
+    layout: &ClusterLayout,
     host: HostId,
     census: &Census,
-    survey: Option<&Survey>,
+    cluster_status: Option<&ClusterStatus>,
     roster: &Roster,
 ) -> Vec<ProcessStatus> {
     let describe = |process: Process, role: &'static str, state_if_running: State| {
@@ -230,14 +240,18 @@ fn processes_of(
             last_scrub,
             damaged_files: None,
             backfill: None,
-            vitals: None,
+            health: None,
             process,
         }
     };
     let coordinators =
-        config.coordinator_ids().filter(|id| layout.coordinator_host(*id) == host).map(|id| match survey {
-            Some(survey) if survey.leader == id => describe(Process::Coordinator(id), "coordinator", State::Up),
-            Some(survey) if survey.standbys.contains(&id) => describe(Process::Coordinator(id), "standby", State::Up),
+        config.coordinator_ids().filter(|id| layout.coordinator_host(*id) == host).map(|id| match cluster_status {
+            Some(cluster_status) if cluster_status.leader == id => {
+                describe(Process::Coordinator(id), "coordinator", State::Up)
+            }
+            Some(cluster_status) if cluster_status.standbys.contains(&id) => {
+                describe(Process::Coordinator(id), "standby", State::Up)
+            }
             _ => describe(Process::Coordinator(id), "standby", State::Silent),
         });
     let copies = roster.copies.iter().filter(|copy| copy.place.host == host).map(|copy| {
@@ -260,7 +274,7 @@ pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
     let mut status = Status::of(&cluster, &network).await;
     // Programs poll the JSON, so for them the segments are asked only if there may be a backfill or damage to tell of.
     let is_wanted = !as_json || status.processes.iter().any(|process| process.state == State::Syncing);
-    let glance = match status.leader.filter(|_| is_wanted) {
+    let live_status = match status.leader.filter(|_| is_wanted) {
         Some(leader) => {
             let address = config.motion_address(leader);
             tokio::time::timeout(LEADER_PATIENCE, network.call(&address, &GetLiveStatus))
@@ -270,10 +284,10 @@ pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
         }
         None => None,
     };
-    glance.iter().for_each(|glance| status.add_vitals(glance));
+    live_status.iter().for_each(|live_status| status.add_health(live_status));
     let text = match as_json {
         true => serde_json::to_string_pretty(&status)? + "\n",
-        false => table::describe(&status, glance.as_ref()),
+        false => table::describe(&status, live_status.as_ref()),
     };
     Ok(std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes())?)
 }

@@ -11,7 +11,7 @@ const HEADINGS: [&str; 7] = ["HOST", "STATE", "COORDINATOR", "PRIMARIES", "MIRRO
 /// The table marks every one of them.
 const MOST_TROUBLES: usize = 12;
 
-pub(super) fn describe(status: &Status, glance: Option<&LiveStatus>) -> String {
+pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> String {
     let hosts: Vec<_> = status.processes.chunk_by(|a, b| a.host == b.host).collect();
     let mut rows = vec![HEADINGS.map(str::to_owned)];
     rows.extend(hosts.iter().map(|processes| host_row(processes)));
@@ -21,13 +21,13 @@ pub(super) fn describe(status: &Status, glance: Option<&LiveStatus>) -> String {
 
     let live_hosts = hosts.iter().filter(|processes| processes[0].state == State::Up);
     // Without a leader every process is silent, and only those that gave a reason are worth a line.
-    let is_notable = |process: &&ProcessStatus| glance.is_some() || process.error.is_some();
+    let is_notable = |process: &&ProcessStatus| live_status.is_some() || process.error.is_some();
     let troubles: Vec<_> = live_hosts.copied().flatten().filter(is_notable).filter_map(trouble).collect();
     if !troubles.is_empty() {
         let more = (troubles.len() > MOST_TROUBLES).then(|| format!("and {} more", troubles.len() - MOST_TROUBLES));
         paragraphs.push(list("Not yet in order:", troubles.into_iter().take(MOST_TROUBLES).chain(more)));
     }
-    if let Some(LiveStatus { sessions, running, queued, events, .. }) = glance {
+    if let Some(LiveStatus { sessions, running, queued, events, .. }) = live_status {
         let when = |at| jiff::Timestamp::try_from(at).unwrap_or_default().strftime("%F %T UTC");
         let events =
             events.iter().map(|event| format!("{}  {}", when(event.at), event.change.describe(&status.layout)));
@@ -77,9 +77,9 @@ fn host_row(processes: &[ProcessStatus]) -> [String; 7] {
         "standby" => Some(format!("standby{}", mark(process))),
         _ => None,
     };
-    let vitals = processes.iter().filter_map(|copy| Some((copy.segment.and(copy.vitals)?, copy.memory_cap_bytes)));
-    let memory = vitals.max_by_key(|(vitals, _)| vitals.resident_bytes).map(|(vitals, cap)| {
-        format!("{} of {} MiB, peak {}", vitals.resident_bytes >> 20, cap >> 20, vitals.peak_resident_bytes >> 20)
+    let health = processes.iter().filter_map(|copy| Some((copy.segment.and(copy.health)?, copy.memory_cap_bytes)));
+    let memory = health.max_by_key(|(health, _)| health.resident_bytes).map(|(health, cap)| {
+        format!("{} of {} MiB, peak {}", health.resident_bytes >> 20, cap >> 20, health.peak_resident_bytes >> 20)
     });
     [
         host.host.clone(),
@@ -100,7 +100,7 @@ fn last_scrub(copy: &ProcessStatus) -> Option<String> {
 }
 
 fn trouble(process: &ProcessStatus) -> Option<String> {
-    let has_quarantine = process.vitals.and_then(|vitals| vitals.integrity).is_some_and(|it| it.has_quarantine);
+    let has_quarantine = process.health.and_then(|health| health.integrity).is_some_and(|it| it.has_quarantine);
     let what = match (process.backfill, process.state) {
         (_, State::Up) => return None,
         _ if let Some(error) = &process.error => format!("stopped: {error}"),

@@ -10,7 +10,7 @@ use model::call::{Address, Call, Lane};
 use model::config::ClusterConfig;
 use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, Slot, Term, TxnId};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use protocol::{Declined, Directive, Membership, OpenTransactions, TermRecord, Watermark};
+use protocol::{Declined, Heartbeat, Membership, OpenTransactions, TermRecord, Watermark};
 use testbed::{Cluster, Role, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -58,8 +58,8 @@ fn internal_ports(config: &ClusterConfig) -> impl Iterator<Item = Address> {
 }
 
 /// An order to the primary of segment 0 to be nobody, from a leader or an epoch that is yet to come.
-fn order_from_the_future(term: u64, epoch: u64) -> Directive {
-    Directive {
+fn order_from_the_future(term: u64, epoch: u64) -> Heartbeat {
+    Heartbeat {
         segment: SegmentId(0),
         membership: Membership { epoch: Epoch(epoch), ..Membership::default() },
         after: CommitNumber(0),
@@ -227,7 +227,7 @@ impl Call for Garbled {
 /// Claims that a host holds a commit of a term which is yet to come.
 fn unknown_watermark(config: &ClusterConfig, host: HostId) -> CheckWatermark {
     let watermark = Watermark { applied: CommitNumber(1), txn: TxnId::new(Term(1 << 20), 0, 0) };
-    CheckWatermark { shape: config.shape(), segment: SegmentId(0), host, watermark }
+    CheckWatermark { config_digest: config.digest(), segment: SegmentId(0), host, watermark }
 }
 
 async fn leaders_address(cluster: &Cluster, config: &ClusterConfig) -> Address {
@@ -240,7 +240,7 @@ async fn a_garbled_watermark_does_not_stop_the_cluster() {
     let (leader, member) = (leaders_address(&cluster, &config).await, Network::new(credentials));
     assert!(member.call(&leader, &Garbled(vec![0u8; 5])).await.is_err());
     let other_shape = model::codec::from_bytes(&[0]).unwrap();
-    let of_other_shape = CheckWatermark { shape: other_shape, ..unknown_watermark(&config, HostId(0)) };
+    let of_other_shape = CheckWatermark { config_digest: other_shape, ..unknown_watermark(&config, HostId(0)) };
     assert!(member.call(&leader, &of_other_shape).await.is_err());
     assert!(member.call(&leader, &unknown_watermark(&config, HostId(3))).await.is_err());
     cluster.connect().await.run("CREATE TABLE t AS SELECT 1 AS n").await;
@@ -259,15 +259,15 @@ async fn a_transaction_that_is_open_when_lost_commits_come_to_light_does_not_com
 }
 
 /// One of Raft's heartbeats, as it is on the wire.
-struct Heartbeat {
+struct EmptyAppend {
     /// The term, the leader, and whether it has been elected.
     vote: (u64, CoordinatorId, bool),
     entries: Vec<()>,
 }
 
-model::declare_format!(call Heartbeat { 0 => vote: (u64, CoordinatorId, bool), 1 => entries: Vec<()> });
+model::declare_format!(call EmptyAppend { 0 => vote: (u64, CoordinatorId, bool), 1 => entries: Vec<()> });
 
-impl Call for Heartbeat {
+impl Call for EmptyAppend {
     type Reply = Result<Option<()>, ()>;
     const NAME: &'static str = "raft.append";
     const LANE: Lane = Lane::Control;
@@ -282,7 +282,7 @@ async fn a_raft_message_that_no_coordinator_could_have_sent_is_refused() {
     for (sender, is_elected, is_possible) in
         [(standby, true, false), (CoordinatorId(3), true, false), (leader, false, false), (leader, true, true)]
     {
-        let heartbeat = Heartbeat { vote: (term, sender, is_elected), entries: Vec::new() };
+        let heartbeat = EmptyAppend { vote: (term, sender, is_elected), entries: Vec::new() };
         assert_eq!(member.call(&config.coordinator_address(standby), &heartbeat).await.is_ok(), is_possible);
     }
     cluster.await_status("that term has a leader", |status| status.healthy && status.term >= Some(term)).await;

@@ -53,8 +53,8 @@ async fn so_they_do_when_a_relay_fails_with_rows_in_hand() {
 }
 
 #[tokio::test]
-async fn a_leader_whose_network_or_disk_limps_gives_up_its_office_and_its_roles() {
-    assert_promises_kept(2, &["--only", "limping_host leader (outgoing|disk)"]).await;
+async fn a_leader_whose_network_or_disk_is_degraded_gives_up_the_leadership_and_its_roles() {
+    assert_promises_kept(2, &["--only", "degraded_host leader (outgoing|disk)"]).await;
 }
 
 #[tokio::test]

@@ -53,7 +53,7 @@ pub struct ScanRequest<'a> {
 /// Shared by the workers of a pipeline.
 pub struct Scan {
     files: Arc<[VisibleFile]>,
-    columns: Vec<(Type, Source)>,
+    columns: Vec<(Type, ColumnOrigin)>,
     /// Positions in `columns`.
     output: Vec<usize>,
     filters: Vec<Filter>,
@@ -72,7 +72,7 @@ struct LoadedDeletes {
     _held: Reservation,
 }
 
-enum Source {
+enum ColumnOrigin {
     /// With the value that it has in files that lack it.
     Stored(ColumnNumber, Value),
     Constant(Value),
@@ -116,9 +116,9 @@ impl Scan {
     pub fn new(request: ScanRequest<'_>) -> Result<Arc<Scan>> {
         let columns: Vec<Column> = request.plan.columns.iter().map(|(column, _)| *column).collect();
         let source = |(column, source): &(Column, ScanColumn)| match source {
-            ScanColumn::Stored(stored) => (column.ty, Source::Stored(stored.number, stored.missing.clone())),
-            ScanColumn::SegmentId => (column.ty, Source::Constant(Value::Int(request.segment.0.into()))),
-            ScanColumn::RowId => (column.ty, Source::RowId),
+            ScanColumn::Stored(stored) => (column.ty, ColumnOrigin::Stored(stored.number, stored.missing.clone())),
+            ScanColumn::SegmentId => (column.ty, ColumnOrigin::Constant(Value::Int(request.segment.0.into()))),
+            ScanColumn::RowId => (column.ty, ColumnOrigin::RowId),
         };
         let scan = Scan {
             files: request.files,
@@ -134,7 +134,11 @@ impl Scan {
         scan.start()
     }
 
-    fn unfiltered(files: Arc<[VisibleFile]>, columns: Vec<(Type, Source)>, memory: &Account) -> Result<Arc<Scan>> {
+    fn unfiltered(
+        files: Arc<[VisibleFile]>,
+        columns: Vec<(Type, ColumnOrigin)>,
+        memory: &Account,
+    ) -> Result<Arc<Scan>> {
         let output = (0..columns.len()).collect();
         let (filters, rules, queue, rows_unread, last_deletes) = Default::default();
         Scan { files, columns, output, filters, rules, memory: memory.clone(), queue, rows_unread, last_deletes }
@@ -253,8 +257,8 @@ impl Scan {
 
     /// Where each of the scan's columns is among a file's, unless it was added to the table later.
     fn positions_among(&self, stored: &[ColumnSummary]) -> Result<Vec<Option<usize>>> {
-        let position = |(ty, source): &(Type, Source)| {
-            let Source::Stored(number, _) = source else { return Ok(None) };
+        let position = |(ty, source): &(Type, ColumnOrigin)| {
+            let ColumnOrigin::Stored(number, _) = source else { return Ok(None) };
             let position = stored.iter().position(|column| column.number == *number);
             if position.is_some_and(|position| stored[position].ty.layout() != ty.layout()) {
                 return Err(SqlError::internal(format!("a file does not hold column {number} as {ty}")));
@@ -267,8 +271,8 @@ impl Scan {
     fn origin(&self, stored: &[Option<usize>], column: usize) -> Origin<'_> {
         match (stored[column], &self.columns[column].1) {
             (Some(position), _) => Origin::File(position),
-            (None, Source::Stored(_, value) | Source::Constant(value)) => Origin::Constant(value),
-            (None, Source::RowId) => Origin::RowId,
+            (None, ColumnOrigin::Stored(_, value) | ColumnOrigin::Constant(value)) => Origin::Constant(value),
+            (None, ColumnOrigin::RowId) => Origin::RowId,
         }
     }
 
@@ -304,7 +308,7 @@ fn rows_of(footer: &Footer, blocks: &[u32]) -> u64 {
 
 /// Reads the live rows of some files in order, as batches of `columns`, for a [`crate::FileWriter`] to write anew.
 pub fn live_rows(files: Arc<[VisibleFile]>, columns: &[TableColumn], memory: &Account) -> Result<ScanCursor> {
-    let columns = columns.iter().map(|column| (column.ty, Source::Stored(column.number, column.missing.clone())));
+    let columns = columns.iter().map(|column| (column.ty, ColumnOrigin::Stored(column.number, column.missing.clone())));
     Ok(Scan::unfiltered(files, columns.collect(), memory)?.cursor())
 }
 
@@ -317,6 +321,6 @@ pub fn live_rows_as_written(files: Arc<[VisibleFile]>, memory: &Account) -> Resu
             return Err(SqlError::internal("files with different columns cannot be read as they were written"));
         }
     }
-    let columns = columns.into_iter().map(|(number, ty)| (ty, Source::Stored(number, Value::Null)));
+    let columns = columns.into_iter().map(|(number, ty)| (ty, ColumnOrigin::Stored(number, Value::Null)));
     Ok(Scan::unfiltered(files, columns.collect(), memory)?.cursor())
 }

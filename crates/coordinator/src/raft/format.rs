@@ -6,7 +6,7 @@
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use model::config::Shape;
+use model::config::ConfigDigest;
 use model::{CoordinatorId, codec};
 use openraft::raft::{
     AppendEntriesRequest, StreamAppendError, TransferLeaderError, TransferLeaderRequest, VoteRequest, VoteResponse,
@@ -61,7 +61,7 @@ model::formats! {
 
     call InstallSnapshot { 0 => vote: VoteRecord, 1 => snapshot: SnapshotRecord }
     call WhichTerm {}
-    call Inspect { 0 => from: CoordinatorId, 1 => shape: Shape }
+    call Inspect { 0 => from: CoordinatorId, 1 => config_digest: ConfigDigest }
     struct InspectReply { 0 => vote: Option<VoteRecord>, 1 => last: Option<EntryId>, 2 => has_lost_log: bool }
     call CopyImage {}
 

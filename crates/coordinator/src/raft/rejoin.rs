@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use model::call::{Call, Lane};
-use model::config::Shape;
+use model::config::ConfigDigest;
 use model::{CoordinatorId, SqlError, SqlState};
 
 use super::format::{ImageReply, InspectReply};
@@ -38,7 +38,7 @@ const COMPLAINT_INTERVAL: u32 = 400;
 
 pub(super) struct Inspect {
     pub(super) from: CoordinatorId,
-    pub(super) shape: Shape,
+    pub(super) config_digest: ConfigDigest,
 }
 
 #[derive(Clone, Copy)]
@@ -92,11 +92,11 @@ impl Call for DeclareLost {
 
 /// Answers other coordinators' questions, from now on.
 pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool) {
-    let (inspected, my_shape) = (store.clone(), peers.config.shape());
-    peers.network.handle(move |Inspect { from, shape }| {
+    let (inspected, my_digest) = (store.clone(), peers.config.digest());
+    peers.network.handle(move |Inspect { from, config_digest }| {
         let store = inspected.clone();
         async move {
-            if shape != my_shape {
+            if config_digest != my_digest {
                 // The two would disagree on who each host and coordinator is.
                 return Err(SqlError::new(SqlState::CONFIG_FILE_ERROR, "the configuration files differ"));
             }
@@ -144,7 +144,7 @@ pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool) -> io
 
 /// Returns what to remember.
 async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result<Change, Obstacle> {
-    let inspect = Inspect { from: peers.me, shape: peers.config.shape() };
+    let inspect = Inspect { from: peers.me, config_digest: peers.config.digest() };
     let inspect = &inspect;
     let answers = join_all(peers.others().map(async |peer| (peer, peers.call(peer, inspect, INSPECT_TIMEOUT).await)));
     let mut heard = Vec::new();

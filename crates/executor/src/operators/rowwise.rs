@@ -11,7 +11,7 @@ use model::{Batch, Result, Value};
 use plan::physical::Node;
 
 use crate::rowset::columns::{ids, position, positions};
-use crate::rowset::oversize::{self, Tally};
+use crate::rowset::oversize::{self, BatchSizeCheck};
 use crate::stream::{self, Rows};
 
 /// Keeps the columns at these positions.
@@ -100,11 +100,11 @@ pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: 
     };
     let columns = node.columns.iter().map(compile).collect::<Result<Vec<_>>>()?;
     Ok(evaluate_all(input, move |batch| {
-        let mut tally = Tally::default();
+        let mut size_check = BatchSizeCheck::default();
         let make = |made: &Made| match made {
             Made::Passed(position) => Ok(batch.column(*position).clone()),
-            Made::Repeated(position) => tally.add(batch.column(*position).clone()),
-            Made::Computed(evaluator) => tally.add(evaluator.evaluate(batch)?),
+            Made::Repeated(position) => size_check.add(batch.column(*position).clone()),
+            Made::Computed(evaluator) => size_check.add(evaluator.evaluate(batch)?),
         };
         Ok(Batch::new(columns.iter().map(make).collect::<Result<_>>()?, batch.rows()))
     }))

@@ -31,9 +31,9 @@ pub fn series(
     let compile = |expr| Evaluator::new(expr, &available, context);
     let wanted: Vec<_> = series.elements.iter().filter(|(column, _)| node.columns.contains(column)).collect();
     let source = |column: &Column| match wanted.iter().position(|(element, _)| element == column) {
-        Some(array) => Ok(Source::Elements(array)),
-        None if column.id == series.column.id => Ok(Source::Series),
-        None => position(column.id, &available).map(Source::Input),
+        Some(array) => Ok(SeriesOutput::Elements(array)),
+        None if column.id == series.column.id => Ok(SeriesOutput::Series),
+        None => position(column.id, &available).map(SeriesOutput::Input),
     };
     let ty = series.column.ty;
     let generator = Arc::new(Generator {
@@ -72,12 +72,12 @@ struct Generator {
     /// Each with its type, and whether all rows share it.
     arrays: Vec<(Evaluator, Type, bool)>,
     /// For each output.
-    sources: Vec<Source>,
+    sources: Vec<SeriesOutput>,
     /// This site makes every `.1`th block, from block `.0`.
     share: (u64, u64),
 }
 
-enum Source {
+enum SeriesOutput {
     Input(usize),
     Series,
     /// Of one of the generator's arrays.
@@ -110,7 +110,8 @@ impl Generator {
             Ok(Unnester::new(&array.evaluate(&batch.slice(0, if is_shared { 1 } else { batch.rows() }))?, ty))
         };
         let arrays = &mut self.arrays.iter().map(unnester).collect::<Result<Vec<_>>>()?;
-        let repeated = |source: &Source| if let Source::Input(i) = source { Some(batch.column(*i)) } else { None };
+        let repeated =
+            |source: &SeriesOutput| if let SeriesOutput::Input(i) = source { Some(batch.column(*i)) } else { None };
         let widest: usize = self.sources.iter().filter_map(repeated).map(|column| widest_value(column)).sum();
         let batch_rows = (BATCH_BYTES / widest.max(1)).clamp(1, BATCH_ROWS);
         let mut pending = Pending::default();
@@ -191,10 +192,10 @@ impl Generator {
             }
         };
         let rows = UInt32Array::from(pending.rows);
-        let column = |source: &Source| match *source {
-            Source::Input(position) => model::copying::take(input.column(position), &rows),
-            Source::Series => Ok(series.clone()),
-            Source::Elements(array) => {
+        let column = |source: &SeriesOutput| match *source {
+            SeriesOutput::Input(position) => model::copying::take(input.column(position), &rows),
+            SeriesOutput::Series => Ok(series.clone()),
+            SeriesOutput::Elements(array) => {
                 let places = rows.values().iter().zip(&pending.values);
                 arrays[array].take(places.map(|(&row, &place)| (row as usize, place as usize - 1)))
             }

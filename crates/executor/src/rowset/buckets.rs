@@ -1,7 +1,7 @@
 //! Divides rows among buckets by the hash of their keys, so that each bucket can be finished by itself.
 //!
-//! Every worker has a [`Dealer`], which gathers about a megabyte and deals it out. A bucket keeps what it is
-//! dealt in memory while that is plentiful, and otherwise in a file. Input too small to be worth dividing stays
+//! Every worker has a [`Distributor`], which gathers about a megabyte and distributes it. A bucket keeps what it is
+//! given in memory while that is plentiful, and otherwise in a file. Input too small to be worth dividing stays
 //! one bucket. The hash is unrelated to the one that chose the segment, and differs at each level of recursion.
 //!
 //! Invariant: rows with equal keys are in one bucket, and one worker's rows are there in the order they came.
@@ -25,7 +25,7 @@ use crate::rowset::spool::compact;
 
 const FAN_OUT_BITS: u32 = 6;
 const FAN_OUT: usize = 1 << FAN_OUT_BITS;
-/// What a [`Dealer`] gathers when it is lent nothing, and when it is lent all that it asks for.
+/// What a [`Distributor`] gathers when it is lent nothing, and when it is lent all that it asks for.
 pub const LEAST_GATHERED: usize = 256 << 10;
 const MOST_GATHERED: usize = 1 << 20;
 
@@ -34,7 +34,7 @@ pub struct Buckets {
     level: u32,
     memory: Account,
     buckets: Vec<Mutex<Bucket>>,
-    /// What workers had gathered when they finished, if nothing had been dealt by then.
+    /// What workers had gathered when they finished, if nothing had been distributed by then.
     undivided: Mutex<Bucket>,
 }
 
@@ -55,8 +55,8 @@ impl Buckets {
         self.level
     }
 
-    pub fn dealer(self: &Arc<Self>) -> Dealer {
-        Dealer {
+    pub fn distributor(self: &Arc<Self>) -> Distributor {
+        Distributor {
             buckets: self.clone(),
             whole: (self.level == 0).then(Vec::new),
             scatter: Scatter::keeping_dictionaries(FAN_OUT),
@@ -64,7 +64,7 @@ impl Buckets {
         }
     }
 
-    /// Takes a bucket that nobody has taken. Every [`Dealer`] must have finished.
+    /// Takes a bucket that nobody has taken. Every [`Distributor`] must have finished.
     pub fn claim(self: &Arc<Self>) -> Result<Option<BucketRows>> {
         let mut undivided = self.undivided.lock();
         if !undivided.is_empty() {
@@ -72,9 +72,9 @@ impl Buckets {
             if !self.is_divided() {
                 return Ok(Some(rows));
             }
-            let mut dealer = Dealer { whole: None, ..self.dealer() };
-            rows.into_iter().try_for_each(|batch| dealer.push(&batch?))?;
-            dealer.deal()?;
+            let mut distributor = Distributor { whole: None, ..self.distributor() };
+            rows.into_iter().try_for_each(|batch| distributor.push(&batch?))?;
+            distributor.distribute()?;
         }
         let unclaimed = self.buckets.iter().map(Mutex::lock).find(|bucket| !bucket.is_empty());
         let claimed = unclaimed.map(|mut bucket| bucket.take(&self.memory));
@@ -174,8 +174,8 @@ impl Iterator for BucketRows {
     }
 }
 
-/// One worker's way into the buckets.
-pub struct Dealer {
+/// Writes one worker's rows into the buckets.
+pub struct Distributor {
     buckets: Arc<Buckets>,
     /// The first rows, as they came, until it is clear that they must be divided. Below the first level that is
     /// clear from the start: they are here because they were too many for one bucket.
@@ -184,7 +184,7 @@ pub struct Dealer {
     reservation: Reservation,
 }
 
-impl Dealer {
+impl Distributor {
     pub fn push(&mut self, batch: &Batch) -> Result<()> {
         for piece in block::pieces(batch, MOST_GATHERED / 4) {
             let bytes = match &mut self.whole {
@@ -198,20 +198,20 @@ impl Dealer {
                 }
             };
             if bytes >= MOST_GATHERED || !may_hold(&mut self.reservation, bytes, LEAST_GATHERED)? {
-                self.deal()?;
+                self.distribute()?;
             }
         }
         Ok(())
     }
 
     pub fn finish(mut self) -> Result<()> {
-        let Some(whole) = self.whole.take_if(|_| !self.buckets.is_divided()) else { return self.deal() };
+        let Some(whole) = self.whole.take_if(|_| !self.buckets.is_divided()) else { return self.distribute() };
         self.reservation.require(0)?;
         let mut undivided = self.buckets.undivided.lock();
         whole.into_iter().try_for_each(|batch| undivided.add(batch, usize::MAX, &self.buckets.memory))
     }
 
-    fn deal(&mut self) -> Result<()> {
+    fn distribute(&mut self) -> Result<()> {
         let Buckets { buckets, memory, .. } = &*self.buckets;
         for batch in self.whole.take().unwrap_or_default() {
             self.scatter.push(&batch, &self.buckets.destinations(&batch)?)?;

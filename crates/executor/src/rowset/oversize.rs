@@ -54,9 +54,9 @@ fn check(bytes: usize, rows: usize) -> Result<()> {
 
 /// Adds up the columns of a batch as they are made, so as to give up before it has grown too large.
 #[derive(Default)]
-pub struct Tally(usize);
+pub struct BatchSizeCheck(usize);
 
-impl Tally {
+impl BatchSizeCheck {
     pub fn add(&mut self, column: ArrayRef) -> Result<ArrayRef> {
         let bound = TextDictionary::of(&column).map(|_| (widest_value(&column) + 4) * column.len());
         self.0 += bound.filter(|bound| self.0 + bound <= OVERSIZE_BYTES / 2).unwrap_or_else(|| flat_bytes(&column));

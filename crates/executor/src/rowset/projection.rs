@@ -3,16 +3,16 @@
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
 use model::{Batch, Result, Type};
 
-use crate::rowset::oversize::{self, Tally};
+use crate::rowset::oversize::{self, BatchSizeCheck};
 
 /// Computes each distinct expression once.
 pub struct Projection {
     input: Vec<ColumnId>,
     context: Context,
-    outputs: Vec<(Expr, Source)>,
+    outputs: Vec<(Expr, ProjectedColumn)>,
 }
 
-enum Source {
+enum ProjectedColumn {
     Input(usize),
     Computed(Evaluator),
 }
@@ -41,8 +41,8 @@ impl Projection {
 
     fn append(&mut self, expr: &Expr) -> Result<usize> {
         let source = match expr.as_column().and_then(|column| self.input.iter().position(|&id| id == column.id)) {
-            Some(position) => Source::Input(position),
-            None => Source::Computed(Evaluator::new(expr, &self.input, &self.context)?),
+            Some(position) => ProjectedColumn::Input(position),
+            None => ProjectedColumn::Computed(Evaluator::new(expr, &self.input, &self.context)?),
         };
         self.outputs.push((expr.clone(), source));
         Ok(self.outputs.len() - 1)
@@ -50,7 +50,7 @@ impl Projection {
 
     /// Applies it to as many of the first rows that are `pending`, a stack, as make a batch.
     pub fn apply_to_next(&self, pending: &mut Vec<Batch>) -> Result<Option<Batch>> {
-        oversize::apply_to_next(pending, |batch| self.apply_within(batch, Tally::default()))
+        oversize::apply_to_next(pending, |batch| self.apply_within(batch, BatchSizeCheck::default()))
     }
 
     pub fn apply_in_pieces(&self, batch: Batch, mut take: impl FnMut(Batch) -> Result<()>) -> Result<()> {
@@ -65,12 +65,12 @@ impl Projection {
         self.apply_within(batch, None)
     }
 
-    fn apply_within(&self, batch: &Batch, tally: impl Into<Option<Tally>>) -> Result<Batch> {
-        let mut tally = tally.into();
+    fn apply_within(&self, batch: &Batch, size_check: impl Into<Option<BatchSizeCheck>>) -> Result<Batch> {
+        let mut size_check = size_check.into();
         let columns = self.outputs.iter().map(|(_, source)| match source {
-            Source::Input(position) => Ok(batch.column(*position).clone()),
-            Source::Computed(evaluator) => match (evaluator.evaluate(batch)?, &mut tally) {
-                (column, Some(tally)) => tally.add(column),
+            ProjectedColumn::Input(position) => Ok(batch.column(*position).clone()),
+            ProjectedColumn::Computed(evaluator) => match (evaluator.evaluate(batch)?, &mut size_check) {
+                (column, Some(size_check)) => size_check.add(column),
                 (column, None) => Ok(column),
             },
         });

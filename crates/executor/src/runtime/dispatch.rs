@@ -34,33 +34,34 @@ impl Call for RunJob {
 }
 
 /// Calls that have yet to be made, and where to.
-pub struct Orders(Vec<(Address, RunJob)>);
+pub struct JobCalls(Vec<(Address, RunJob)>);
 
 /// For these, a job must have the routes of all the sites that take part, in order.
 impl Job {
     /// A call to each of these segments.
-    pub fn orders_for(&self, recipients: Vec<Recipient>) -> Result<Orders> {
+    pub fn calls_for(&self, recipients: Vec<Recipient>) -> Result<JobCalls> {
         if recipients.is_empty() {
-            return Ok(Orders(Vec::new()));
+            return Ok(JobCalls(Vec::new()));
         }
         let are_in_contact = self.plan.contacts();
-        let order = |(segment, stamp): Recipient| {
+        let job_call = |(segment, stamp): Recipient| {
             let routes = self.routes.iter().filter(|(site, _)| are_in_contact(segment, *site)).cloned().collect();
             Ok((self.address_of(segment)?, RunJob { job: Job { routes, ..self.clone() }, stamp, onward: Vec::new() }))
         };
-        recipients.into_iter().map(order).collect::<Result<_>>().map(Orders)
+        recipients.into_iter().map(job_call).collect::<Result<_>>().map(JobCalls)
     }
 
     /// A call to each hub, for `all` the segments of the cluster.
-    pub fn orders_for_hubs(&self, all: Vec<Recipient>) -> Result<Orders> {
+    pub fn calls_for_hubs(&self, all: Vec<Recipient>) -> Result<JobCalls> {
         let grid = self.plan.grid;
         let (hubs, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|(it, _)| grid.hub_of(*it) == *it);
-        let order = |(hub, stamp)| Ok((self.address_of(hub)?, RunJob { job: self.clone(), stamp, onward: Vec::new() }));
-        let mut by_row = hubs.into_iter().map(order).collect::<Result<Vec<_>>>()?;
+        let job_call =
+            |(hub, stamp)| Ok((self.address_of(hub)?, RunJob { job: self.clone(), stamp, onward: Vec::new() }));
+        let mut by_row = hubs.into_iter().map(job_call).collect::<Result<Vec<_>>>()?;
         for recipient in others {
             by_row[usize::from(grid.hub_of(recipient.0).0 / grid.width())].1.onward.push(recipient);
         }
-        Ok(Orders(by_row))
+        Ok(JobCalls(by_row))
     }
 
     fn address_of(&self, segment: SegmentId) -> Result<Address> {
@@ -71,13 +72,13 @@ impl Job {
     }
 }
 
-impl Orders {
+impl JobCalls {
     /// Makes the calls, and yields their replies as they come.
-    pub fn give(self, network: &Arc<Network>) -> FuturesUnordered<impl Future<Output = Result<Reports>> + use<>> {
-        let give = |(address, order): (Address, RunJob)| {
+    pub fn send(self, network: &Arc<Network>) -> FuturesUnordered<impl Future<Output = Result<Reports>> + use<>> {
+        let send = |(address, job_call): (Address, RunJob)| {
             let network = network.clone();
-            async move { Ok(network.call(&address, &order).await?) }
+            async move { Ok(network.call(&address, &job_call).await?) }
         };
-        self.0.into_iter().map(give).collect()
+        self.0.into_iter().map(send).collect()
     }
 }

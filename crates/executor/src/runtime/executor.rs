@@ -86,6 +86,6 @@ impl Executor {
         outcome?;
         let metrics = run.local.metrics();
         let fired = run.local.context.rules.fired();
-        Ok(JobReport { load: run.load_tally(&plan, &metrics), metrics, wrote: run.local.wrote.load(Relaxed), fired })
+        Ok(JobReport { load: run.load_counters(&plan, &metrics), metrics, wrote: run.local.wrote.load(Relaxed), fired })
     }
 }

@@ -8,7 +8,7 @@ use plan::physical::{Gang, Node, Operator, Plan};
 use plan::{BreakerKind, Flow, Grid};
 
 use crate::Tuning;
-use crate::operators::{aggregate, join, shortlist, sort, window};
+use crate::operators::{aggregate, join, partition_top_n, sort, window};
 use crate::runtime::phases::{self, Sink};
 
 /// What a query needs on a segment in order to finish by spilling, and what it would use if it could.
@@ -127,7 +127,7 @@ impl Sizer {
                 let pages = copy.columns.len() * PARQUET_COLUMN_BYTES;
                 own = MemoryNeed { minimum: pages.min(PARQUET_MINIMUM_BYTES), wanted: pages };
             }
-            Operator::Shortlist(_) => own = at_most(shortlist::MINIMUM_BYTES),
+            Operator::PartitionTopN(_) => own = at_most(partition_top_n::MINIMUM_BYTES),
             Operator::Aggregate { partial: true, .. } => own = at_most(aggregate::minimum_memory(node)),
             Operator::Join(_)
             | Operator::Aggregate { partial: false, .. }

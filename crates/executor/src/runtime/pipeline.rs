@@ -15,7 +15,7 @@ use plan::logical::SystemScan;
 use plan::physical::{Gang, Node, Operator, Scan};
 
 use crate::operators::rowwise;
-use crate::operators::{aggregate, join, limit, load, motion, series, shortlist, write};
+use crate::operators::{aggregate, join, limit, load, motion, partition_top_n, series, write};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::{ids, positions};
 use crate::runtime::recursive;
@@ -87,9 +87,9 @@ impl Run {
                 let partial = |rows| Ok(stream::transform(coalesce(rows), aggregate::partial(node, &setup)?));
                 workers.into_iter().map(partial).collect()
             }
-            Operator::Shortlist(plan) => {
+            Operator::PartitionTopN(plan) => {
                 let workers = input(0)?;
-                let lists = shortlist::shortlist(node, plan, &self.local.setup(node, workers.len()))?;
+                let lists = partition_top_n::partition_top_n(node, plan, &self.local.setup(node, workers.len()))?;
                 Ok(workers.into_iter().zip(lists).map(|(rows, list)| stream::transform(coalesce(rows), list)).collect())
             }
             Operator::Aggregate { .. } | Operator::Sort { .. } | Operator::Window(_) => {

@@ -16,7 +16,7 @@ use model::{QueryId, SqlError};
 use parking_lot::Mutex;
 use plan::physical::{Gang, Node, NodeId, NodeMetrics, Operator, Plan};
 
-use crate::job::LoadTally;
+use crate::job::LoadCounters;
 use crate::runtime::phases;
 use crate::runtime::run::Run;
 
@@ -44,7 +44,7 @@ pub struct JobProgress {
     pub done: f64,
     pub memory_bytes: u64,
     pub spilled_bytes: u64,
-    pub load: LoadTally,
+    pub load: LoadCounters,
     /// Empty unless they were asked for.
     pub nodes: Vec<NodeMetrics>,
 }
@@ -79,7 +79,7 @@ impl Jobs {
                 done: run.done(&plan, &nodes),
                 memory_bytes: run.local.memory.held_bytes() as u64,
                 spilled_bytes: spilled_bytes(&nodes),
-                load: run.load_tally(&plan, &nodes),
+                load: run.load_counters(&plan, &nodes),
                 nodes: if with_nodes { nodes } else { Vec::new() },
             }
         };
@@ -113,14 +113,18 @@ fn rows_of(node: &Node, nodes: &[NodeMetrics]) -> u64 {
 }
 
 impl Run {
-    pub fn load_tally(&self, plan: &Plan, nodes: &[NodeMetrics]) -> LoadTally {
+    pub fn load_counters(&self, plan: &Plan, nodes: &[NodeMetrics]) -> LoadCounters {
         let mut rows = 0;
         plan.root.visit(&mut |node| {
             if matches!(node.operator, Operator::ParseCopy(_) | Operator::ReadParquet { .. }) {
                 rows += rows_of(node, nodes);
             }
         });
-        LoadTally { file_bytes: self.local.file_bytes.load(Relaxed), rows, rejected: self.local.rejected.load(Relaxed) }
+        LoadCounters {
+            file_bytes: self.local.file_bytes.load(Relaxed),
+            rows,
+            rejected: self.local.rejected.load(Relaxed),
+        }
     }
 
     fn done(&self, plan: &Plan, nodes: &[NodeMetrics]) -> f64 {

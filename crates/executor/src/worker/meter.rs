@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use expr::Sleep;
 use futures::{FutureExt, StreamExt};
-use memory::{Account, Pace};
+use memory::{Account, QuerySpeed};
 use plan::physical::{NodeId, NodeMetrics};
 
 use crate::rowset::oversize;
@@ -65,7 +65,7 @@ impl Meter {
                     context.waker().wake_by_ref();
                     return Poll::Pending;
                 }
-                if meter.memory.check()? == Pace::Slow {
+                if meter.memory.check()? == QuerySpeed::Slow {
                     ready!(pause.get_or_insert_with(|| Box::pin(tokio::time::sleep(PAUSE))).poll_unpin(context));
                 }
                 while let Some(end) = meter.sleep.end() {

@@ -163,7 +163,7 @@ impl Spawner {
             outcome.map_err(|error| memory.cancellation().unwrap_or(error))
         });
         let pool = self.pool.clone();
-        let schedule = WithInfo(move |task, info| memory::on_the_house(|| pool.enqueue(task, info)));
+        let schedule = WithInfo(move |task, info| memory::charge_to_process(|| pool.enqueue(task, info)));
         let builder = async_task::Builder::new().metadata(self.usage.clone());
         // `async_task` ends the process if it is refused a block.
         let (runnable, task) = memory::sharing_state(|| builder.spawn(|_| guarded, schedule));

@@ -116,7 +116,7 @@ impl Case {
         let input = |rows: &[Row]| {
             let columns: Vec<Column> = types().map(column).collect();
             let pieces = rows.chunks(64).chain([&[][..]]).map(|rows| values(&columns, rows)).collect();
-            motion(union_all(&columns, pieces), Gang::Coordinator, Routing::Deal)
+            motion(union_all(&columns, pieces), Gang::Coordinator, Routing::RoundRobin)
         };
         let (probe, build) = (input(&self.probe), input(&self.build));
         let (left, right) = (&probe.columns, &build.columns);

@@ -45,13 +45,13 @@ async fn a_redistribution_follows_the_distribution_hash_except_for_hot_keys() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_broadcast_reaches_everyone_and_a_deal_is_even() {
+async fn a_broadcast_reaches_everyone_and_round_robin_is_even() {
     let cluster = Cluster::start().await;
     let all: Vec<i128> = (1..=100_000).collect();
     assert!(received(&cluster, 100_000, |_| Routing::Broadcast).await.iter().all(|rows| *rows == all));
-    let dealt = received(&cluster, 100_000, |_| Routing::Deal).await;
-    assert!(dealt.iter().all(|rows| rows.len() > 30_000));
-    let mut together = dealt.concat();
+    let distributed = received(&cluster, 100_000, |_| Routing::RoundRobin).await;
+    assert!(distributed.iter().all(|rows| rows.len() > 30_000));
+    let mut together = distributed.concat();
     together.sort_unstable();
     assert_eq!(together, all);
 }

@@ -9,8 +9,8 @@
 mod branch;
 mod days;
 mod dictionary;
-mod inquiry;
 mod membership;
+mod system_function;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,14 +23,14 @@ use model::{Batch, Layout, Result, Rule, Rules, SqlError, Type, Value};
 
 use self::days::PerDay;
 use self::dictionary::PerValue;
-use self::inquiry::Inquiry;
 use self::membership::Set;
+use self::system_function::SystemFunctionCall;
 use crate::context::Clock;
 use crate::functions::call::Call;
 use crate::functions::{self, cast};
 use crate::vector::cell::check_size;
 use crate::vector::{Datum, all_or_none, comparison};
-use crate::{Coercion, ColumnId, CompareOp, Context, Expr, coerce, inquire};
+use crate::{Coercion, ColumnId, CompareOp, Context, Expr, call_system_function, coerce};
 
 /// An expression made ready for batches. It is `Send + Sync`, so workers share one.
 pub struct Evaluator {
@@ -127,7 +127,7 @@ enum Kind {
     Column(usize),
     Literal(ArrayRef),
     Call(Box<Call>, Vec<Node>),
-    Inquiry(Inquiry, Vec<Node>),
+    SystemFunctionCall(SystemFunctionCall, Vec<Node>),
     Compare(CompareOp, Box<[Node; 2]>),
     And(Vec<Node>),
     Or(Vec<Node>),
@@ -153,10 +153,10 @@ impl Node {
                 let args = args.iter().map(|arg| input.operand(arg)).collect::<Result<Vec<_>>>()?;
                 call.apply(&args, input.rows)
             }
-            Kind::Inquiry(inquiry, args) => {
+            Kind::SystemFunctionCall(system_function, args) => {
                 let mut input = *input;
                 let args = args.iter().map(|arg| input.operand(arg)).collect::<Result<Vec<_>>>()?;
-                inquiry.apply(&args, input.rows, self.ty)
+                system_function.apply(&args, input.rows, self.ty)
             }
             Kind::Compare(op, sides) => {
                 let mut input = *input;
@@ -198,7 +198,7 @@ impl Kind {
         match self {
             Kind::Column(_) | Kind::Literal(_) => Vec::new(),
             Kind::Call(_, nodes)
-            | Kind::Inquiry(_, nodes)
+            | Kind::SystemFunctionCall(_, nodes)
             | Kind::And(nodes)
             | Kind::Or(nodes)
             | Kind::Coalesce(nodes) => nodes.iter().collect(),
@@ -219,7 +219,7 @@ impl Kind {
             Kind::Column(position) => columns.insert(*position),
             Kind::Call(call, _) if call.overload.kernel.is_none() => false,
             Kind::IsNull(operand) => operand.is_cheap,
-            Kind::InList(_, Some(_), _) | Kind::Inquiry(..) => false,
+            Kind::InList(_, Some(_), _) | Kind::SystemFunctionCall(..) => false,
             _ => children.iter().all(is_plain),
         };
         Node { kind: self, ty, columns, is_cheap }
@@ -260,7 +260,7 @@ impl Compiler<'_> {
                 let (name, by) =
                     (to.to_string(), if input.ty().layout() == Layout::Text { Type::Text } else { Type::Oid });
                 let input = coerce(Expr::clone(input), by, Coercion::Explicit)?;
-                return self.compile(&inquire(&name, &system.overloads(&name), vec![input])?);
+                return self.compile(&call_system_function(&name, &system.overloads(&name), vec![input])?);
             }
             Expr::Cast { input, to, explicit } => {
                 let overload = if *explicit { &cast::EXPLICIT } else { &cast::ASSIGNMENT };
@@ -272,10 +272,13 @@ impl Compiler<'_> {
                     .ok_or_else(|| SqlError::internal(format!("no overload of {name} takes its arguments")))?;
                 Kind::Call(Call::new(overload, args, *ty, self.clock).into(), self.compile_all(args)?)
             }
-            Expr::Inquiry { function, args, .. } => {
+            Expr::SystemFunctionCall { function, args, .. } => {
                 let elsewhere = || SqlError::unsupported(format_args!("calling {} on a segment", function.name));
                 let system = self.clock.system.clone().ok_or_else(elsewhere)?;
-                Kind::Inquiry(Inquiry { system, function: (**function).clone() }, self.compile_all(args)?)
+                Kind::SystemFunctionCall(
+                    SystemFunctionCall { system, function: (**function).clone() },
+                    self.compile_all(args)?,
+                )
             }
             Expr::Compare(op, left, right) => {
                 check_alike([&**left, right])?;

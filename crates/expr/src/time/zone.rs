@@ -79,7 +79,7 @@ impl Zone {
         if name.eq_ignore_ascii_case("utc") {
             return Ok(Zone::Utc);
         }
-        let rules = memory::on_the_house(|| DATABASE.get(name)).or_else(|_| TimeZone::posix(name));
+        let rules = memory::charge_to_process(|| DATABASE.get(name)).or_else(|_| TimeZone::posix(name));
         match rules.or_else(|_| TimeZone::posix(&[name, DEFAULT_SUMMER].concat())) {
             Ok(rules) if !rules.is_unknown() => Ok(Zone::Ruled(rules)),
             _ => match posix_offset(name) {
@@ -95,7 +95,7 @@ impl Zone {
             return Some(Zone::Fixed(minutes * MINUTE));
         }
         let (abbreviation, zone) = CHANGING_ABBREVIATIONS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name))?;
-        Some(Zone::Abbreviation(abbreviation, memory::on_the_house(|| DATABASE.get(zone)).ok()?))
+        Some(Zone::Abbreviation(abbreviation, memory::charge_to_process(|| DATABASE.get(zone)).ok()?))
     }
 
     pub fn named_or_abbreviated(name: &str) -> Result<Self> {

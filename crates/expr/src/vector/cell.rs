@@ -134,14 +134,14 @@ fn narrow_float(value: f64) -> Result<f32> {
 
 /// Reads the rows of an array. Asking for a kind of value that the array does not hold is a bug, and panics.
 pub struct View {
-    source: Source,
+    source: CellValues,
     nulls: Option<NullBuffer>,
     /// Zero for a scalar, whose one value then stands for every row; otherwise all ones.
     row_mask: usize,
     pub ty: Type,
 }
 
-enum Source {
+enum CellValues {
     Bool(BooleanBuffer),
     I16(ScalarBuffer<i16>),
     I32(ScalarBuffer<i32>),
@@ -159,20 +159,20 @@ enum Source {
 impl View {
     pub fn new(array: &dyn Array, ty: Type, scalar: bool) -> Self {
         let source = match Layout::of(array) {
-            Layout::Bool => Source::Bool(array.as_boolean().values().clone()),
-            Layout::I16 => Source::I16(array.as_primitive::<Int16Type>().values().clone()),
-            Layout::I32 => Source::I32(array.as_primitive::<Int32Type>().values().clone()),
-            Layout::I64 => Source::I64(array.as_primitive::<Int64Type>().values().clone()),
-            Layout::I128 => Source::I128(array.as_primitive::<Decimal128Type>().values().clone()),
-            Layout::F32 => Source::F32(array.as_primitive::<Float32Type>().values().clone()),
-            Layout::F64 => Source::F64(array.as_primitive::<Float64Type>().values().clone()),
-            Layout::Numeric => Source::Numeric(array.as_primitive::<Decimal256Type>().values().clone()),
-            Layout::Interval => Source::Interval(array.as_primitive::<IntervalMonthDayNanoType>().values().clone()),
+            Layout::Bool => CellValues::Bool(array.as_boolean().values().clone()),
+            Layout::I16 => CellValues::I16(array.as_primitive::<Int16Type>().values().clone()),
+            Layout::I32 => CellValues::I32(array.as_primitive::<Int32Type>().values().clone()),
+            Layout::I64 => CellValues::I64(array.as_primitive::<Int64Type>().values().clone()),
+            Layout::I128 => CellValues::I128(array.as_primitive::<Decimal128Type>().values().clone()),
+            Layout::F32 => CellValues::F32(array.as_primitive::<Float32Type>().values().clone()),
+            Layout::F64 => CellValues::F64(array.as_primitive::<Float64Type>().values().clone()),
+            Layout::Numeric => CellValues::Numeric(array.as_primitive::<Decimal256Type>().values().clone()),
+            Layout::Interval => CellValues::Interval(array.as_primitive::<IntervalMonthDayNanoType>().values().clone()),
             Layout::Text => match TextDictionary::of(array) {
-                Some(text) => Source::Dictionary(text.keys().values().clone(), text.values().as_string().clone()),
-                None => Source::Text(array.as_string().clone()),
+                Some(text) => CellValues::Dictionary(text.keys().values().clone(), text.values().as_string().clone()),
+                None => CellValues::Text(array.as_string().clone()),
             },
-            Layout::Bytes => Source::Bytes(array.as_binary().clone()),
+            Layout::Bytes => CellValues::Bytes(array.as_binary().clone()),
         };
         Self { source, nulls: array.nulls().cloned(), row_mask: if scalar { 0 } else { usize::MAX }, ty }
     }
@@ -185,18 +185,18 @@ impl View {
     pub fn int(&self, row: usize) -> i64 {
         let row = row & self.row_mask;
         match &self.source {
-            Source::I16(values) => values[row].into(),
-            Source::I32(values) => values[row].into(),
-            Source::I64(values) => values[row],
-            Source::Bool(values) => values.value(row).into(),
+            CellValues::I16(values) => values[row].into(),
+            CellValues::I32(values) => values[row].into(),
+            CellValues::I64(values) => values[row],
+            CellValues::Bool(values) => values.value(row).into(),
             _ => self.mismatch(),
         }
     }
 
     pub fn float(&self, row: usize) -> f64 {
         match &self.source {
-            Source::F32(values) => values[row & self.row_mask].into(),
-            Source::F64(values) => values[row & self.row_mask],
+            CellValues::F32(values) => values[row & self.row_mask].into(),
+            CellValues::F64(values) => values[row & self.row_mask],
             _ => self.mismatch(),
         }
     }
@@ -206,23 +206,23 @@ impl View {
     pub fn numeric(&self, row: usize) -> Numeric {
         let scale = if let Type::Decimal { scale, .. } = self.ty { scale } else { 0 };
         match &self.source {
-            Source::I64(values) => Numeric::new(values[row & self.row_mask].into(), scale),
-            Source::I128(values) => Numeric::new(values[row & self.row_mask], scale),
-            Source::Numeric(values) => Numeric::unpack(values[row & self.row_mask]),
+            CellValues::I64(values) => Numeric::new(values[row & self.row_mask].into(), scale),
+            CellValues::I128(values) => Numeric::new(values[row & self.row_mask], scale),
+            CellValues::Numeric(values) => Numeric::unpack(values[row & self.row_mask]),
             _ => numeric::from_int(self.int(row)),
         }
     }
 
     pub fn interval(&self, row: usize) -> Interval {
-        let Source::Interval(values) = &self.source else { self.mismatch() };
+        let CellValues::Interval(values) = &self.source else { self.mismatch() };
         Interval::unpack(values[row & self.row_mask])
     }
 
     #[inline]
     pub fn text(&self, row: usize) -> &str {
         match &self.source {
-            Source::Text(values) => values.value(row & self.row_mask),
-            Source::Dictionary(keys, values) => values.value(keys[row & self.row_mask] as usize),
+            CellValues::Text(values) => values.value(row & self.row_mask),
+            CellValues::Dictionary(keys, values) => values.value(keys[row & self.row_mask] as usize),
             _ => self.mismatch(),
         }
     }
@@ -231,7 +231,7 @@ impl View {
     #[inline]
     pub fn bytes(&self, row: usize) -> &[u8] {
         match &self.source {
-            Source::Bytes(values) => values.value(row & self.row_mask),
+            CellValues::Bytes(values) => values.value(row & self.row_mask),
             _ => self.text(row).as_bytes(),
         }
     }
@@ -244,8 +244,8 @@ impl View {
             Type::Float4 | Type::Float8 => self.float(row).into(),
             Type::Interval => self.interval(row).into(),
             _ => match self.source {
-                Source::Text(_) | Source::Dictionary(..) => self.text(row).into(),
-                Source::Bytes(_) => self.bytes(row).into(),
+                CellValues::Text(_) | CellValues::Dictionary(..) => self.text(row).into(),
+                CellValues::Bytes(_) => self.bytes(row).into(),
                 _ => self.int(row).into(),
             },
         }

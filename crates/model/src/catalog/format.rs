@@ -9,7 +9,7 @@ use crate::catalog::comments::{Part, Subject};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
 use crate::catalog::numbering::Newest;
 use crate::catalog::partitions::{Bounds, Partition, Partitioning, RangeBound};
-use crate::catalog::roles::{Membership, Role, Roles};
+use crate::catalog::roles::{Role, RoleMembership, Roles};
 use crate::catalog::{
     Catalog, CatalogChange, CheckConstraint, Distribution, QualifiedName, Relation, Table, TableColumn, View,
 };
@@ -139,11 +139,11 @@ crate::formats! {
         7 => connection_limit: Option<u32>,
         8 => password: Option<Verifier>,
         9 => valid_until: Option<i64>,
-        10 => member_of: Vec<Membership>,
+        10 => member_of: Vec<RoleMembership>,
         11 => settings: Vec<(String, String)>,
     }
 
-    struct Membership { 0 => role: RoleId, 1 => grantor: RoleId, 2 => is_admin: bool }
+    struct RoleMembership { 0 => role: RoleId, 1 => grantor: RoleId, 2 => is_admin: bool }
     struct Roles { 0 => by_id: OrdMap<RoleId, Arc<Role>>, 1 => names: OrdMap<String, RoleId> }
 
     struct Partitioning { 0 => key: Vec<ColumnNumber>, 1 => partitions: Vec<Partition> }

@@ -21,7 +21,7 @@ pub use comments::{Part, Subject};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
 pub use numbering::{LAST_ID, Numbering};
 pub use partitions::{Bounds, Partition, PartitionIndex, Partitioning, RangeBound};
-pub use roles::{BOOTSTRAP_ROLE, Membership, Role, Roles, no_such_role};
+pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 
 use imbl::OrdMap;
 

@@ -52,13 +52,13 @@ pub struct Role {
     pub password: Option<Verifier>,
     /// When the password stops working, in microseconds since 1970.
     pub valid_until: Option<i64>,
-    pub member_of: Vec<Membership>,
+    pub member_of: Vec<RoleMembership>,
     /// What its sessions start with, by lower-case name.
     pub settings: Vec<(String, String)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Membership {
+pub struct RoleMembership {
     pub role: RoleId,
     pub grantor: RoleId,
     /// Whether the member may add and remove others.
@@ -105,7 +105,7 @@ impl Default for Roles {
             can_log_in: true,
             ..Role::new(RoleId::BOOTSTRAP, BOOTSTRAP_ROLE)
         };
-        let membership = |role| Membership { role, grantor: RoleId::BOOTSTRAP, is_admin: false };
+        let membership = |role| RoleMembership { role, grantor: RoleId::BOOTSTRAP, is_admin: false };
         let predefined = PREDEFINED.map(|(id, name, group)| Role {
             member_of: group.into_iter().map(membership).collect(),
             ..Role::new(id, name)
@@ -228,7 +228,7 @@ impl Roles {
     }
 
     pub(super) fn remove_members_of(&mut self, group: RoleId) {
-        let is_of_group = |membership: &Membership| membership.role == group;
+        let is_of_group = |membership: &RoleMembership| membership.role == group;
         for member in self.by_id.clone().values().filter(|role| role.member_of.iter().any(is_of_group)) {
             let mut member = Role::clone(member);
             member.member_of.retain(|membership| !is_of_group(membership));

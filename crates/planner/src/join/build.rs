@@ -1,4 +1,4 @@
-//! Turns the search's winning ways into paths, and describes their result.
+//! Turns the search's winning candidates into paths, and describes their result.
 
 use std::rc::Rc;
 
@@ -12,7 +12,7 @@ use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, Runtim
 use super::graph::{Condition, Operand};
 use super::is_within;
 use super::placement::{Placement, build_sides};
-use super::search::{Search, Step, Way, WayId};
+use super::search::{Candidate, CandidateId, Search, Step};
 use super::split::{LEFT, RIGHT, Split};
 use crate::estimate::Profile;
 use crate::locus::Sites;
@@ -28,38 +28,38 @@ const CHEAP_SIDE_COST: f64 = 0.05;
 
 pub fn winners(planner: &mut Planner, search: &Search, wanted: &ColumnSet) -> Result<Joined> {
     let graph = search.graph;
-    let ways = &search.entry(graph.all()).ways;
-    let (mut plain, mut summarised) = (Vec::new(), Vec::new());
-    for way in ways.iter().map(|id| search.way(*id)) {
-        let path = path(planner, search, way)?;
-        match search.summary.filter(|_| way.is_summarised) {
-            Some(summary) => summarised.push(planner.extend(path, &summary.final_keys())),
+    let candidates = &search.entry(graph.all()).candidates;
+    let (mut plain, mut aggregated) = (Vec::new(), Vec::new());
+    for candidate in candidates.iter().map(|id| search.candidate(*id)) {
+        let path = path(planner, search, candidate)?;
+        match search.early_aggregation.filter(|_| candidate.is_aggregated) {
+            Some(early_aggregation) => aggregated.push(planner.extend(path, &early_aggregation.final_keys())),
             None => plain.push(graph.projections.0.iter().fold(path, |path, exprs| planner.extend(path, exprs))),
         }
     }
-    let mut profile = profile(search, search.way(ways[0]));
+    let mut profile = profile(search, search.candidate(candidates[0]));
     for exprs in &graph.projections.0 {
         let mut computed = profile.project(exprs);
         profile.columns.append(&mut computed.columns);
     }
     profile.columns.retain(|id, _| wanted.contains(id));
-    Ok(Joined { plain: Choices::new(profile, plain), summarised })
+    Ok(Joined { plain: Choices::new(profile, plain), aggregated })
 }
 
-fn split_of<'a>(search: &Search<'a>, inputs: [WayId; 2]) -> Split<'a> {
-    let [left, right] = inputs.map(|input| search.way(input).set);
+fn split_of<'a>(search: &Search<'a>, inputs: [CandidateId; 2]) -> Split<'a> {
+    let [left, right] = inputs.map(|input| search.candidate(input).set);
     Split::new(search.graph, left, right).expect("the search made this split before")
 }
 
-fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
-    Ok(match way.step {
-        Step::Leaf(position) => search.graph.relations[way.set.trailing_zeros() as usize].paths[position].clone(),
-        Step::Summarise { input, point, groups, completed_by } => {
-            let summary = search.summary.expect("only a summary makes this step");
-            let (keys, computed) = summary.keys_at(search.graph, point);
-            let input = path(planner, search, search.way(input))?;
+fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result<Path> {
+    Ok(match candidate.step {
+        Step::Leaf(position) => search.graph.relations[candidate.set.trailing_zeros() as usize].paths[position].clone(),
+        Step::EarlyAggregate { input, point, groups, completed_by } => {
+            let early_aggregation = search.early_aggregation.expect("only an early aggregation makes this step");
+            let (keys, computed) = early_aggregation.keys_at(search.graph, point);
+            let input = path(planner, search, search.candidate(input))?;
             let input = planner.extend(input, &computed);
-            let (aggregates, width) = (summary.aggregates.clone(), search.entry(way.set).width);
+            let (aggregates, width) = (early_aggregation.aggregates.clone(), search.entry(candidate.set).width);
             let grouped = match completed_by {
                 None => planner.partial_groups(
                     input,
@@ -69,8 +69,8 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
                     LocalGroups { output: groups, table: groups },
                 ),
                 Some(key) => Path {
-                    cost: way.cost,
-                    ..planner.completed_groups(input, keys, &aggregates, key, groups).at(way.locus)
+                    cost: candidate.cost,
+                    ..planner.completed_groups(input, keys, &aggregates, key, groups).at(candidate.locus)
                 },
             };
             grouped.made_by(Rule::EagerAggregation)
@@ -81,7 +81,7 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
             let build = if swaps { 1 - build } else { build };
             let mut sides = Vec::new();
             for side in [build, 1 - build] {
-                let input = path(planner, search, search.way(inputs[side]))?;
+                let input = path(planner, search, search.candidate(inputs[side]))?;
                 sides.push(Rc::new(moved(
                     planner,
                     input,
@@ -102,7 +102,7 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
             });
             let operator = Operator::Join(join(&split, build, filters.collect()));
             let size = split.size(input_rows);
-            let joined = Path::new(operator, sides, way.locus, way.rows * size.joined / size.rows, 0.0);
+            let joined = Path::new(operator, sides, candidate.locus, candidate.rows * size.joined / size.rows, 0.0);
             let joined = search.placer.rule_of(&split, &placement).into_iter().fold(joined, Path::made_by);
             let joined = if swaps { joined.made_by(Rule::CheapSideBuild) } else { joined };
             let path = match conjunction(&split.filters) {
@@ -110,7 +110,7 @@ fn path(planner: &mut Planner, search: &Search, way: &Way) -> Result<Path> {
                 None => joined,
             };
             // The search's figure also knows of skew, and of what run-time filters save.
-            Path { cost: way.cost, ..path }
+            Path { cost: candidate.cost, ..path }
         }
     })
 }
@@ -121,16 +121,16 @@ fn should_build_on_probe_side(
     planner: &Planner,
     search: &Search,
     split: &Split,
-    inputs: [WayId; 2],
+    inputs: [CandidateId; 2],
     build: usize,
 ) -> bool {
     let probe = 1 - build;
-    let ways = inputs.map(|input| search.way(input));
-    let probe_rows = ways[probe].rows.max(search.graph.cautious_rows(ways[probe].set));
+    let candidates = inputs.map(|input| search.candidate(input));
+    let probe_rows = candidates[probe].rows.max(search.graph.cautious_rows(candidates[probe].set));
     needs_a_match(split, build)
         && build_sides(split).contains(&probe)
         && probe_rows <= CHEAP_SIDE_ROWS
-        && ways[probe].cost <= CHEAP_SIDE_COST * ways[build].cost
+        && candidates[probe].cost <= CHEAP_SIDE_COST * candidates[build].cost
         && !planner.is_in_recursion()
         && planner.rules().is_enabled(Rule::CheapSideBuild)
 }
@@ -200,7 +200,7 @@ fn moved(
     Ok(match placement.moves[side] {
         Move::Stay => path,
         Move::Gather => planner.gather(path, placement.sites, width),
-        Move::Deal => planner.deal(path, width),
+        Move::RoundRobin => planner.round_robin(path, width),
         Move::Broadcast => planner.broadcast(path, width),
         Move::Redistribute => {
             let hot = match placement.hot.and_then(|hot| Some((hot, operands(hot).next()?))) {
@@ -217,20 +217,20 @@ fn moved(
     })
 }
 
-/// Follows one way from its leaves up, since what a join does to a column depends on the joins before it.
-fn profile(search: &Search, way: &Way) -> Profile {
-    let (graph, rows) = (search.graph, search.entry(way.set).rows);
-    let inputs = match way.step {
+/// Follows one candidate from its leaves up, since what a join does to a column depends on the joins before it.
+fn profile(search: &Search, candidate: &Candidate) -> Profile {
+    let (graph, rows) = (search.graph, search.entry(candidate.set).rows);
+    let inputs = match candidate.step {
         Step::Leaf(_) => {
-            let own = graph.columns.iter().filter(|column| is_within(column.relation, way.set));
+            let own = graph.columns.iter().filter(|column| is_within(column.relation, candidate.set));
             let columns = own.filter_map(|it| Some((it.column.id, graph.profile.columns.get(&it.column.id)?.clone())));
             return Profile { rows, columns: columns.collect() };
         }
-        Step::Summarise { input, .. } => return profile(search, search.way(input)),
+        Step::EarlyAggregate { input, .. } => return profile(search, search.candidate(input)),
         Step::Join { inputs, .. } => inputs,
     };
     let split = split_of(search, inputs);
-    let mut sides = inputs.map(|input| profile(search, search.way(input)));
+    let mut sides = inputs.map(|input| profile(search, search.candidate(input)));
     let input_rows = [sides[LEFT].rows, sides[RIGHT].rows];
     if matches!(split.kind, JoinKind::Inner | JoinKind::Semi) {
         for key in split.keys() {

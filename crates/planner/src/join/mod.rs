@@ -1,24 +1,25 @@
 //! Chooses the order of a tree of joins, together with its motions, its build sides and any early aggregation.
 //!
 //! These cannot be chosen one after another: the best order is often the one that needs no motion. So the tree is
-//! flattened into a [`graph`], and the [`search`] keeps, for each connected set of its relations, the cheapest way
-//! to each useful locus. A [`split`] says what joining two sets involves, a [`placement`] how their rows meet, and
-//! [`summary`] what a set can be grouped by before it is joined further. Only the winners become paths, in [`build`].
+//! flattened into a [`graph`], and the [`search`] keeps, for each connected set of its relations, the cheapest way to
+//! each useful locus. A [`split`] says what joining two sets involves, a [`placement`] how their rows meet, and
+//! [`early_aggregation`] what a set can be grouped by before it is joined further. Only the winners become paths, in
+//! [`build`].
 
 mod alternatives;
 mod build;
+mod early_aggregation;
 mod enumerate;
 mod flatten;
 mod graph;
 mod placement;
 mod search;
 mod split;
-mod summary;
 
 use model::Result;
 use plan::logical::Logical;
 
-use crate::place::{Joined, Planner, Summary};
+use crate::place::{Joined, PendingAggregate, Planner};
 use crate::scalar::ColumnSet;
 
 /// Some of a graph's relations, one bit for each.
@@ -36,17 +37,23 @@ fn is_within(part: Set, whole: Set) -> bool {
     part & !whole == 0
 }
 
-/// `summary` is the grouping that will be applied to the result, if part of it may be done early.
+/// `early_aggregation` is the grouping that will be applied to the result, if part of it may be done early.
 /// A tree without any join is a graph of one relation, for which only that choice is left.
-pub fn plan(planner: &mut Planner, tree: Logical, wanted: &ColumnSet, summary: Option<Summary>) -> Result<Joined> {
+pub fn plan(
+    planner: &mut Planner,
+    tree: Logical,
+    wanted: &ColumnSet,
+    early_aggregation: Option<PendingAggregate>,
+) -> Result<Joined> {
     let rules = planner.rules();
     let mut flat = flatten::flatten(tree);
     flat.take_means_early(planner.columns, rules);
     alternatives::give_keys(&mut flat, planner.columns, rules);
     let graph = graph::Graph::new(planner, flat, wanted)?;
-    let summary = summary.map(|summary| summary::EarlyAggregation::new(&graph, summary));
+    let early_aggregation =
+        early_aggregation.map(|early_aggregation| early_aggregation::EarlyAggregation::new(&graph, early_aggregation));
     let placer = placement::Placer::new(planner, &graph);
-    let mut search = search::Search::new(&graph, placer, summary.as_ref());
+    let mut search = search::Search::new(&graph, placer, early_aggregation.as_ref());
     enumerate::explore(&graph, &mut search, rules);
     search.seal(graph.all());
     build::winners(planner, &search, wanted)

@@ -14,7 +14,7 @@ use super::graph::{Condition, Graph};
 use super::is_within;
 use super::split::{Key, LEFT, RIGHT, Split};
 use crate::Options;
-use crate::cost::{self, Flow};
+use crate::cost::{self, Volume};
 use crate::locus::{Locus, MAX_KEYS, Sites};
 use crate::place::{Cluster, Move, Planner};
 use crate::scalar::{filtered_column, widened_column};
@@ -67,7 +67,7 @@ impl Placement {
 #[derive(Clone, Copy)]
 pub struct Input<'a> {
     pub locus: &'a Locus,
-    pub flow: Flow,
+    pub volume: Volume,
     /// See [`Graph::cautious_rows`].
     pub cautious_rows: f64,
     pub cost: f64,
@@ -124,7 +124,7 @@ impl Placer {
     pub fn rule_of(&self, split: &Split, placement: &Placement) -> Option<Rule> {
         match placement.moves {
             _ if placement.hot.is_some() => Some(Rule::SkewJoin),
-            [Move::Deal, _] => Some(Rule::RoundRobinJoin),
+            [Move::RoundRobin, _] => Some(Rule::RoundRobinJoin),
             [Move::Broadcast, _] | [_, Move::Broadcast] if !self.stays_replicated && !split.keys().is_empty() => {
                 Some(Rule::BroadcastJoin)
             }
@@ -152,7 +152,7 @@ impl Placer {
                 && may_be_copied(split.kind, RIGHT)
                 && self.is_enabled(Rule::RoundRobinJoin)
             {
-                found.push(Placement::new([Move::Deal, Move::Stay], Sites::Spread));
+                found.push(Placement::new([Move::RoundRobin, Move::Stay], Sites::Spread));
             }
             return;
         }
@@ -296,23 +296,23 @@ impl Placer {
     /// The cost of the motions and the join.
     pub fn cost(&self, split: &Split, placement: &Placement, mut inputs: [Input; 2], build: usize, work: &Work) -> f64 {
         let (probe, mut total) = (1 - build, 0.0);
-        inputs[build].flow.rows = inputs[build].flow.rows.max(inputs[build].cautious_rows);
+        inputs[build].volume.rows = inputs[build].volume.rows.max(inputs[build].cautious_rows);
         let reaches_the_scan = placement.sites == Sites::Spread || placement.moves[probe] == Move::Stay;
         let Filtering { kept, saved } = work.filtering[build];
         if kept < 1.0 && reaches_the_scan {
             total -= saved * inputs[probe].cost;
-            total += cost::runtime_filter(inputs[probe].flow.rows * self.cluster.share(inputs[probe].locus.sites));
+            total += cost::runtime_filter(inputs[probe].volume.rows * self.cluster.share(inputs[probe].locus.sites));
             // If the filter disappoints, every one of very many segments pays for the whole of a broadcast.
             let is_gamble = placement.moves[probe] == Move::Broadcast && self.cluster.grid.has_relays();
-            inputs[probe].flow.rows *= if is_gamble { kept.sqrt() } else { kept };
+            inputs[probe].volume.rows *= if is_gamble { kept.sqrt() } else { kept };
         }
         let local = [LEFT, RIGHT].map(|side| {
-            let Input { locus, flow, .. } = inputs[side];
+            let Input { locus, volume, .. } = inputs[side];
             let share = self.share_after(split, placement, side, locus.sites);
             let staying = placement.keys.first().filter(|_| placement.hot == Some(side));
             let staying = staying.map_or(0.0, |key| split.keys()[*key].operands[side].hot.1);
-            total += self.cluster.motion_cost(locus.sites, placement.moves[side], flow, share, staying);
-            flow.times(share)
+            total += self.cluster.motion_cost(locus.sites, placement.moves[side], volume, share, staying);
+            volume.times(share)
         });
         let share = self.cluster.share(placement.sites);
         let asks_only_whether = matches!(split.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark { .. });
@@ -321,8 +321,8 @@ impl Placer {
             pairs = pairs.min(local[LEFT].rows + local[RIGHT].rows);
         }
         // Where each probe row gives exactly one row, its columns are passed on without a copy.
-        let passes_through = (work.rows / inputs[probe].flow.rows - 1.0).abs() < 0.01;
-        let copied = Flow { rows: if passes_through { 0.0 } else { work.rows * share }, width: local[probe].width };
+        let passes_through = (work.rows / inputs[probe].volume.rows - 1.0).abs() < 0.01;
+        let copied = Volume { rows: if passes_through { 0.0 } else { work.rows * share }, width: local[probe].width };
         if pairs > 1.5 * local[probe].rows {
             total += cost::lists_of_matches(local[build], local[probe]);
         }
@@ -339,7 +339,7 @@ impl Placer {
         match placement.moves[side] {
             Move::Stay => self.cluster.share(from),
             Move::Gather | Move::Broadcast => 1.0,
-            Move::Deal => even,
+            Move::RoundRobin => even,
             Move::Redistribute => {
                 let operands = |side: usize| placement.keys.iter().map(move |key| split.keys()[*key].operands[side]);
                 let extra: f64 = match placement.hot {

@@ -1,36 +1,36 @@
-//! Remembers, for each set of relations, the ways of joining it that might be part of the best plan.
+//! Remembers, for each set of relations, the candidate joins that might be part of the best plan.
 //!
-//! A way is dropped when another is cheaper and lies as well, or is so much cheaper that it could pay for a motion.
-//! Ways are small records that point at their inputs, so that trying one allocates nothing.
+//! A candidate is dropped when another is cheaper and its rows are as well placed, or is so much cheaper that it could
+//! pay for a motion. Candidates are small records that point at their inputs, so that trying one allocates nothing.
 
 use expr::Column;
 use foldhash::HashMap;
 use plan::logical::JoinKind;
 
+use super::early_aggregation::{EarlyAggregation, Point, local_reduction};
 use super::graph::Graph;
 use super::placement::{Input, Placement, Placer, Work, build_sides};
 use super::split::{LEFT, RIGHT, Split};
-use super::summary::{EarlyAggregation, Point, local_reduction};
 use super::{Set, is_within};
-use crate::cost::{self, Flow};
+use crate::cost::{self, Volume};
 use crate::locus::{Locus, Sites, Term};
 use crate::place::Move;
 
-/// How many ways are kept for a set; and as many again that have aggregated early.
+/// How many candidates are kept for a set; and as many again that have aggregated early.
 const KEPT: usize = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct WayId(u32);
+pub struct CandidateId(u32);
 
 #[derive(Clone, Copy)]
-pub struct Way {
+pub struct Candidate {
     pub set: Set,
     pub step: Step,
     pub locus: Locus,
     /// Fewer than the set has, if it was aggregated or rid of duplicates.
     pub rows: f64,
     pub cost: f64,
-    pub is_summarised: bool,
+    pub is_aggregated: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -38,15 +38,15 @@ pub enum Step {
     /// The relation's path with this position.
     Leaf(usize),
     Join {
-        inputs: [WayId; 2],
+        inputs: [CandidateId; 2],
         placement: Placement,
         build: usize,
     },
-    Summarise {
-        input: WayId,
+    EarlyAggregate {
+        input: CandidateId,
         point: Point,
         /// On each segment.
-        groups: Flow,
+        groups: Volume,
         /// The column on which the groups are then brought together and completed, if they are.
         completed_by: Option<Column>,
     },
@@ -59,8 +59,8 @@ pub struct Entry {
     /// The values that a later join, or the operator above, could want the rows hashed on.
     interesting: Vec<Term>,
     /// The best first.
-    pub ways: Vec<WayId>,
-    /// Whether early aggregation has been tried on the ways as they now are.
+    pub candidates: Vec<CandidateId>,
+    /// Whether early aggregation has been tried on the candidates as they now are.
     is_sealed: bool,
 }
 
@@ -71,7 +71,7 @@ impl Entry {
             width: graph.width(set),
             cautious_rows: graph.cautious_rows(set),
             interesting: graph.interesting_terms(set),
-            ways: Vec::new(),
+            candidates: Vec::new(),
             is_sealed: false,
         }
     }
@@ -80,31 +80,44 @@ impl Entry {
 pub struct Search<'a> {
     pub graph: &'a Graph,
     pub placer: Placer,
-    pub summary: Option<&'a EarlyAggregation>,
+    pub early_aggregation: Option<&'a EarlyAggregation>,
     entries: HashMap<Set, Entry>,
-    ways: Vec<Way>,
+    candidates: Vec<Candidate>,
     placements: Vec<Placement>,
 }
 
 impl<'a> Search<'a> {
-    pub fn new(graph: &'a Graph, placer: Placer, summary: Option<&'a EarlyAggregation>) -> Self {
-        let mut search =
-            Self { graph, placer, summary, entries: HashMap::default(), ways: Vec::new(), placements: Vec::new() };
+    pub fn new(graph: &'a Graph, placer: Placer, early_aggregation: Option<&'a EarlyAggregation>) -> Self {
+        let mut search = Self {
+            graph,
+            placer,
+            early_aggregation,
+            entries: HashMap::default(),
+            candidates: Vec::new(),
+            placements: Vec::new(),
+        };
         for (index, relation) in graph.relations.iter().enumerate() {
             let set = 1 << index;
             let mut entry = Entry::new(graph, set, relation.rows);
             for (position, path) in relation.paths.iter().enumerate() {
                 let (locus, rows, cost) = (path.locus, path.rows, path.cost);
-                entry.ways.push(WayId(search.ways.len() as u32));
-                search.ways.push(Way { set, step: Step::Leaf(position), locus, rows, cost, is_summarised: false });
+                entry.candidates.push(CandidateId(search.candidates.len() as u32));
+                search.candidates.push(Candidate {
+                    set,
+                    step: Step::Leaf(position),
+                    locus,
+                    rows,
+                    cost,
+                    is_aggregated: false,
+                });
             }
             search.entries.insert(set, entry);
         }
         search
     }
 
-    pub fn way(&self, id: WayId) -> &Way {
-        &self.ways[id.0 as usize]
+    pub fn candidate(&self, id: CandidateId) -> &Candidate {
+        &self.candidates[id.0 as usize]
     }
 
     pub fn entry(&self, set: Set) -> &Entry {
@@ -112,7 +125,7 @@ impl<'a> Search<'a> {
     }
 
     pub fn is_planned(&self, set: Set) -> bool {
-        self.entries.get(&set).is_some_and(|entry| !entry.ways.is_empty())
+        self.entries.get(&set).is_some_and(|entry| !entry.candidates.is_empty())
     }
 
     /// The rows that a split yields. The first estimate for a set stands for all the splits that make it.
@@ -126,7 +139,7 @@ impl<'a> Search<'a> {
         rows
     }
 
-    /// Tries all the ways of joining two sets, if both have been planned and they may be joined.
+    /// Tries every method of joining two sets, if both have been planned and they may be joined.
     pub fn join(&mut self, a: Set, b: Set) {
         if !self.is_planned(a) || !self.is_planned(b) {
             return;
@@ -145,9 +158,9 @@ impl<'a> Search<'a> {
         let Some(mut entry) = self.entries.remove(&(a | b)) else { return };
         let mut placements = std::mem::take(&mut self.placements);
         let inputs = split.sets.map(|set| &self.entries[&set]);
-        let mut memo = Memo { placer: &self.placer, ways: &mut self.ways, entry: &mut entry };
-        for left in &inputs[LEFT].ways {
-            for right in &inputs[RIGHT].ways {
+        let mut memo = Memo { placer: &self.placer, candidates: &mut self.candidates, entry: &mut entry };
+        for left in &inputs[LEFT].candidates {
+            for right in &inputs[RIGHT].candidates {
                 memo.join(self.graph, &split, inputs, [*left, *right], work, &mut placements);
             }
         }
@@ -155,51 +168,55 @@ impl<'a> Search<'a> {
         self.entries.insert(a | b, entry);
     }
 
-    /// Adds the ways that aggregate a set's rows before they are joined further.
+    /// Adds the candidates that aggregate a set's rows before they are joined further.
     pub fn seal(&mut self, set: Set) {
-        let (Some(summary), Some(entry)) = (self.summary, self.entries.get_mut(&set)) else { return };
+        let (Some(early_aggregation), Some(entry)) = (self.early_aggregation, self.entries.get_mut(&set)) else {
+            return;
+        };
         if std::mem::replace(&mut entry.is_sealed, true) {
             return;
         }
         let (share, rows, width) = (self.placer.cluster.share(Sites::Spread), entry.rows, entry.width);
-        let mut inputs = entry.ways.clone();
-        let mut memo = Memo { placer: &self.placer, ways: &mut self.ways, entry };
-        inputs.retain(|id| memo.way(*id).locus.sites == Sites::Spread && !memo.way(*id).is_summarised);
-        for point in summary.points(self.graph, set) {
-            let Some(all_groups) = summary.groups(self.graph, point, rows) else { continue };
+        let mut inputs = entry.candidates.clone();
+        let mut memo = Memo { placer: &self.placer, candidates: &mut self.candidates, entry };
+        inputs.retain(|id| memo.candidate(*id).locus.sites == Sites::Spread && !memo.candidate(*id).is_aggregated);
+        for point in early_aggregation.points(self.graph, set) {
+            let Some(all_groups) = early_aggregation.groups(self.graph, point, rows) else { continue };
             let (local, key) = (
                 local_reduction(all_groups, rows * share),
-                summary.completing_key(self.graph, point, all_groups, rows),
+                early_aggregation.completing_key(self.graph, point, all_groups, rows),
             );
             for input in inputs.iter().copied() {
-                let way = Way { is_summarised: true, ..*memo.way(input) };
-                let flow = Flow { rows: way.rows * share, width };
-                let before = way.cost + flow.rows * summary.key_cost(point);
-                let key = key.filter(|key| !way.locus.keeps_together(&[key.id.into()]));
+                let candidate = Candidate { is_aggregated: true, ..*memo.candidate(input) };
+                let volume = Volume { rows: candidate.rows * share, width };
+                let before = candidate.cost + volume.rows * early_aggregation.key_cost(point);
+                let key = key.filter(|key| !candidate.locus.keeps_together(&[key.id.into()]));
                 // Among other queries a large table is emptied too often to reduce much, and completing insures against that.
                 let local = local.filter(|groups| key.is_none() || cost::is_safe_partial_aggregate(*groups));
                 if let Some(groups) = local {
-                    let (step, cost) =
-                        (Step::Summarise { input, point, groups, completed_by: None }, cost::aggregate(flow, groups));
-                    memo.offer(Way { step, rows: groups.rows / share, cost: before + cost, ..way });
+                    let (step, cost) = (
+                        Step::EarlyAggregate { input, point, groups, completed_by: None },
+                        cost::aggregate(volume, groups),
+                    );
+                    memo.offer(Candidate { step, rows: groups.rows / share, cost: before + cost, ..candidate });
                 } else if let Some(key) = key {
-                    let (groups, moved) = (all_groups.times(share), Flow { rows: way.rows, ..all_groups });
+                    let (groups, moved) = (all_groups.times(share), Volume { rows: candidate.rows, ..all_groups });
                     let cost = self.placer.cluster.motion_cost(Sites::Spread, Move::Redistribute, moved, share, 0.0)
-                        + cost::aggregate(flow, groups);
+                        + cost::aggregate(volume, groups);
                     let locus =
                         with_equalities(Locus::hashed(Sites::Spread, [key.id.into()].into_iter()), self.graph, set);
-                    let step = Step::Summarise { input, point, groups, completed_by: Some(key) };
-                    memo.offer(Way { step, locus, rows: all_groups.rows, cost: before + cost, ..way });
+                    let step = Step::EarlyAggregate { input, point, groups, completed_by: Some(key) };
+                    memo.offer(Candidate { step, locus, rows: all_groups.rows, cost: before + cost, ..candidate });
                 }
             }
         }
     }
 }
 
-/// One entry, while ways are being added to it.
+/// One entry, while candidates are being added to it.
 struct Memo<'a> {
     placer: &'a Placer,
-    ways: &'a mut Vec<Way>,
+    candidates: &'a mut Vec<Candidate>,
     entry: &'a mut Entry,
 }
 
@@ -209,27 +226,27 @@ impl Memo<'_> {
         graph: &Graph,
         split: &Split,
         entries: [&Entry; 2],
-        ids: [WayId; 2],
+        ids: [CandidateId; 2],
         mut work: Work,
         placements: &mut Vec<Placement>,
     ) {
-        let ways = ids.map(|id| self.ways[id.0 as usize]);
+        let candidates = ids.map(|id| self.candidates[id.0 as usize]);
         // Each side may stand for many rows only if the other does not.
-        if ways[LEFT].is_summarised && ways[RIGHT].is_summarised {
+        if candidates[LEFT].is_aggregated && candidates[RIGHT].is_aggregated {
             return;
         }
-        let is_summarised = ways[LEFT].is_summarised || ways[RIGHT].is_summarised;
-        let thinned = [LEFT, RIGHT].map(|side| (ways[side].rows / entries[side].rows).min(1.0));
+        let is_aggregated = candidates[LEFT].is_aggregated || candidates[RIGHT].is_aggregated;
+        let thinned = [LEFT, RIGHT].map(|side| (candidates[side].rows / entries[side].rows).min(1.0));
         work.pairs *= thinned[LEFT] * thinned[RIGHT];
         work.rows *= if *split.kind == JoinKind::Inner { thinned[LEFT] * thinned[RIGHT] } else { thinned[LEFT] };
 
-        let (set, input_cost) = (split.sets[LEFT] | split.sets[RIGHT], ways[LEFT].cost + ways[RIGHT].cost);
-        let loci = [&ways[LEFT].locus, &ways[RIGHT].locus];
+        let (set, input_cost) = (split.sets[LEFT] | split.sets[RIGHT], candidates[LEFT].cost + candidates[RIGHT].cost);
+        let loci = [&candidates[LEFT].locus, &candidates[RIGHT].locus];
         let inputs = [LEFT, RIGHT].map(|side| Input {
             locus: loci[side],
-            flow: Flow { rows: ways[side].rows, width: entries[side].width },
+            volume: Volume { rows: candidates[side].rows, width: entries[side].width },
             cautious_rows: entries[side].cautious_rows * thinned[side],
-            cost: ways[side].cost,
+            cost: candidates[side].cost,
         });
         self.placer.placements(split, loci, placements);
         for placement in placements.iter() {
@@ -239,57 +256,61 @@ impl Memo<'_> {
             let Some((build, cost)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) else { continue };
             let step = Step::Join { inputs: ids, placement: *placement, build };
             let locus = placement.sites.into();
-            let mut way = Way { set, step, locus, rows: work.rows.max(1.0), cost: input_cost + cost, is_summarised };
-            if !self.is_hopeless(&way) {
-                way.locus = with_equalities(placement.locus(split, loci), graph, set).known_by(&self.entry.interesting);
-                self.offer(way);
+            let mut candidate =
+                Candidate { set, step, locus, rows: work.rows.max(1.0), cost: input_cost + cost, is_aggregated };
+            if !self.is_hopeless(&candidate) {
+                candidate.locus =
+                    with_equalities(placement.locus(split, loci), graph, set).known_by(&self.entry.interesting);
+                self.offer(candidate);
             }
         }
     }
 
-    fn score(&self, way: &Way) -> f64 {
-        way.cost + cost::ROW_AHEAD * way.rows * self.placer.cluster.share(Sites::Spread)
+    fn score(&self, candidate: &Candidate) -> f64 {
+        candidate.cost + cost::ROW_AHEAD * candidate.rows * self.placer.cluster.share(Sites::Spread)
     }
 
-    fn rivals(&self, way: &Way) -> impl Iterator<Item = &Way> {
-        let kept = self.entry.ways.iter().map(|id| &self.ways[id.0 as usize]);
-        kept.filter(move |other| other.is_summarised == way.is_summarised)
+    fn rivals(&self, candidate: &Candidate) -> impl Iterator<Item = &Candidate> {
+        let kept = self.entry.candidates.iter().map(|id| &self.candidates[id.0 as usize]);
+        kept.filter(move |other| other.is_aggregated == candidate.is_aggregated)
     }
 
-    /// Whether no locus could make up for what the way costs.
-    fn is_hopeless(&self, way: &Way) -> bool {
-        let Some(best) = self.rivals(way).next().map(|best| self.score(best)) else { return false };
+    /// Whether no locus could make up for what the candidate costs.
+    fn is_hopeless(&self, candidate: &Candidate) -> bool {
+        let Some(best) = self.rivals(candidate).next().map(|best| self.score(best)) else { return false };
         let cluster = self.placer.cluster;
-        let how = if way.locus.sites.has_copies() { Move::Broadcast } else { Move::Redistribute };
-        let flow = Flow { rows: way.rows, width: self.entry.width };
-        best + cluster.motion_cost(Sites::Spread, how, flow, cluster.share(Sites::Spread), 0.0) < self.score(way)
+        let how = if candidate.locus.sites.has_copies() { Move::Broadcast } else { Move::Redistribute };
+        let volume = Volume { rows: candidate.rows, width: self.entry.width };
+        best + cluster.motion_cost(Sites::Spread, how, volume, cluster.share(Sites::Spread), 0.0)
+            < self.score(candidate)
     }
 
-    fn offer(&mut self, way: Way) {
-        let beats = |a: &Way, b: &Way| {
+    fn offer(&mut self, candidate: Candidate) {
+        let beats = |a: &Candidate, b: &Candidate| {
             let lies_as_well = a.locus == b.locus || a.locus.sites == Sites::Spread && b.locus.is_strewn();
-            a.is_summarised == b.is_summarised && lies_as_well && self.score(a) <= self.score(b)
+            a.is_aggregated == b.is_aggregated && lies_as_well && self.score(a) <= self.score(b)
         };
-        if self.rivals(&way).any(|other| beats(other, &way)) {
+        if self.rivals(&candidate).any(|other| beats(other, &candidate)) {
             return;
         }
-        let mut kept: Vec<WayId> = self.entry.ways.iter().copied().filter(|id| !beats(&way, self.way(*id))).collect();
-        let place = kept.partition_point(|id| self.score(self.way(*id)) <= self.score(&way));
-        kept.insert(place, WayId(self.ways.len() as u32));
-        self.ways.push(way);
-        self.entry.ways.clone_from(&kept);
+        let mut kept: Vec<CandidateId> =
+            self.entry.candidates.iter().copied().filter(|id| !beats(&candidate, self.candidate(*id))).collect();
+        let place = kept.partition_point(|id| self.score(self.candidate(*id)) <= self.score(&candidate));
+        kept.insert(place, CandidateId(self.candidates.len() as u32));
+        self.candidates.push(candidate);
+        self.entry.candidates.clone_from(&kept);
 
         let mut counts = [0; 2];
         kept.retain(|id| {
-            let count = &mut counts[usize::from(self.way(*id).is_summarised)];
+            let count = &mut counts[usize::from(self.candidate(*id).is_aggregated)];
             *count += 1;
-            *count == 1 || *count <= KEPT && !self.is_hopeless(self.way(*id))
+            *count == 1 || *count <= KEPT && !self.is_hopeless(self.candidate(*id))
         });
-        self.entry.ways = kept;
+        self.entry.candidates = kept;
     }
 
-    fn way(&self, id: WayId) -> &Way {
-        &self.ways[id.0 as usize]
+    fn candidate(&self, id: CandidateId) -> &Candidate {
+        &self.candidates[id.0 as usize]
     }
 }
 

@@ -10,8 +10,8 @@ use model::{Result, Rule};
 use plan::logical::Logical;
 use plan::physical::{Gang, HotKeys, Operator};
 
-use super::{Joined, Planner, Summary};
-use crate::cost::{self, Flow};
+use super::{Joined, PendingAggregate, Planner};
+use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, Profile, drawn};
 use crate::locus::{MAX_KEYS, Sites, Term};
 use crate::path::{Choices, Path};
@@ -24,9 +24,9 @@ const ALWAYS_PARTIAL_ROWS: f64 = 10_000.0;
 /// A partial aggregate on one site.
 #[derive(Clone, Copy)]
 pub struct LocalGroups {
-    pub output: Flow,
+    pub output: Volume,
     /// The groups that it holds at one time.
-    pub table: Flow,
+    pub table: Volume,
 }
 
 struct Grouping<'a> {
@@ -51,9 +51,10 @@ impl Planner<'_> {
         let may_be_early = self.rules().is_enabled(Rule::EagerAggregation)
             && aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable() && !needs_coordinator(aggregate));
         let early = may_be_early.then(|| combine(&aggregates, keys.is_empty(), self.columns));
-        let summary = early.as_ref().map(|early| Summary { keys: &keys, aggregates: &early.partial });
-        let Joined { plain: Choices { profile: input, paths }, summarised } =
-            (self.search_joins)(self, input, &wanted, summary)?;
+        let early_aggregation =
+            early.as_ref().map(|early| PendingAggregate { keys: &keys, aggregates: &early.partial });
+        let Joined { plain: Choices { profile: input, paths }, aggregated } =
+            (self.search_joins)(self, input, &wanted, early_aggregation)?;
 
         let mut output = input.group(&keys);
         aggregates.iter().for_each(|(column, aggregate)| output.add_aggregate(*column, aggregate, &input));
@@ -63,7 +64,7 @@ impl Planner<'_> {
         let mut candidates = paths.into_iter().flat_map(|path| self.group(path, &grouping)).collect_vec();
         if let Some(Combination { combining, repairs, .. }) = &early {
             let grouping = Grouping { aggregates: combining, input_width: output.width(), ..grouping };
-            let grouped = summarised.into_iter().flat_map(|path| self.group(path, &grouping)).collect_vec();
+            let grouped = aggregated.into_iter().flat_map(|path| self.group(path, &grouping)).collect_vec();
             candidates.extend(grouped.into_iter().map(|path| self.extend(path, repairs)));
         }
         Ok(Choices::new(output, candidates))
@@ -124,8 +125,8 @@ impl Planner<'_> {
         let (hubs, width) = (f64::from(self.cluster.grid.size(Gang::Hubs)), grouping.output.width());
         let Combination { partial: aggregates, combining, .. } = combine(aggregates, false, self.columns);
         let gathered = self.gather_by_hubs(partial, grouping.home, width, |path| {
-            let input = Flow { rows: path.rows / hubs, width };
-            let groups = Flow { rows: drawn(grouping.output.rows, input.rows).max(1.0), width };
+            let input = Volume { rows: path.rows / hubs, width };
+            let groups = Volume { rows: drawn(grouping.output.rows, input.rows).max(1.0), width };
             let operator = Operator::Aggregate { keys: grouping.keys.to_vec(), aggregates, partial: true };
             path.then(operator, groups.rows * hubs, cost::aggregate(input, groups))
         });
@@ -164,10 +165,10 @@ impl Planner<'_> {
         let Grouping { keys, output, .. } = *grouping;
         let terms = || keys.iter().map(|key| key.id.into()).chain(self.terms.find(&self.salt())).collect_vec();
         debug_assert!(input.locus.keeps_together(&terms()));
-        let groups = Flow { rows: output.rows * self.cluster.share(input.locus.sites), width: output.width() };
-        let mut cost = cost::aggregate(self.flow(&input, width), groups);
+        let groups = Volume { rows: output.rows * self.cluster.share(input.locus.sites), width: output.width() };
+        let mut cost = cost::aggregate(self.volume(&input, width), groups);
         if aggregates.iter().any(|(_, aggregate)| !aggregate.is_decomposable()) {
-            cost += cost::sort(self.flow(&input, width));
+            cost += cost::sort(self.volume(&input, width));
         }
         let operator = Operator::Aggregate { keys: keys.to_vec(), aggregates: aggregates.to_vec(), partial: false };
         // Without keys there is a row even for no input, and nothing says which segment that one belongs on.
@@ -178,15 +179,15 @@ impl Planner<'_> {
     /// What a partial aggregate would make of each site's rows. `grouped` describes the complete groups.
     pub fn local_groups(&self, input: &Path, keys: &[Column], grouped: &Profile) -> LocalGroups {
         let (rows, width) = (self.rows_per_site(input), grouped.width());
-        let scattered = Flow { rows: drawn(grouped.rows, rows).max(1.0), width };
+        let scattered = Volume { rows: drawn(grouped.rows, rows).max(1.0), width };
         let clustering = widest(keys, grouped).map_or(0.0, |key| key.clustering);
         let fits = cost::fits_partial_aggregate(scattered);
         // Clustered keys were loaded together. Whether they went to one segment is not known, so split the difference.
         let together = (grouped.rows * self.cluster.share(input.locus.sites)).min(scattered.rows);
         let apart = if fits { scattered.rows } else { rows };
-        let output = Flow { rows: apart + (together - apart) * clustering / 2.0, width };
+        let output = Volume { rows: apart + (together - apart) * clustering / 2.0, width };
         let held = if fits && clustering < 0.5 { output.rows } else { output.rows.min(cost::CACHED_GROUPS) };
-        LocalGroups { output, table: Flow { rows: held, width } }
+        LocalGroups { output, table: Volume { rows: held, width } }
     }
 
     /// Makes whole groups, so many on each segment, of rows that are spread. The motion hashes `key`, one of the `keys`.
@@ -196,16 +197,16 @@ impl Planner<'_> {
         keys: Vec<Column>,
         aggregates: &[(Column, Aggregate)],
         key: Column,
-        groups: Flow,
+        groups: Volume,
     ) -> Path {
         let Combination { partial, combining, .. } = combine(aggregates, false, self.columns);
         let local = LocalGroups {
-            output: self.flow(&input, groups.width),
-            table: Flow { rows: cost::CACHED_GROUPS, ..groups },
+            output: self.volume(&input, groups.width),
+            table: Volume { rows: cost::CACHED_GROUPS, ..groups },
         };
         let partial = self.partial_groups(input, keys.clone(), partial, groups.width, local);
         let moved = self.redistribute(partial, vec![key.into()], HotKeys::None, groups.width);
-        let cost = cost::aggregate(self.flow(&moved, groups.width), groups);
+        let cost = cost::aggregate(self.volume(&moved, groups.width), groups);
         moved.then(
             Operator::Aggregate { keys, aggregates: combining, partial: false },
             groups.rows * self.cluster.segments,
@@ -222,7 +223,7 @@ impl Planner<'_> {
         input_width: f64,
         groups: LocalGroups,
     ) -> Path {
-        let cost = cost::aggregate(self.flow(&input, input_width), groups.table);
+        let cost = cost::aggregate(self.volume(&input, input_width), groups.table);
         let rows = groups.output.rows / self.cluster.share(input.locus.sites);
         input.then(Operator::Aggregate { keys, aggregates, partial: true }, rows, cost)
     }

@@ -13,7 +13,7 @@ use plan::logical::{CteId, Logical};
 use plan::physical::{Gang, Operator};
 
 use super::Planner;
-use crate::cost::{self, Flow};
+use crate::cost::{self, Volume};
 use crate::estimate::Profile;
 use crate::locus::{Locus, Sites};
 use crate::path::{Choices, Path};
@@ -76,7 +76,7 @@ impl Planner<'_> {
             Sites::Replicated => Gang::All,
             sites => sites.gang(self.environment.any_segment),
         };
-        path.cost += cost::keep(self.flow(&path, profile.width()));
+        path.cost += cost::keep(self.volume(&path, profile.width()));
         self.spools.insert(cte, Spool { profile, locus: path.locus, resident_row_ids: path.resident_row_ids.clone() });
         Definition { cte, sites, columns, path }
     }
@@ -104,7 +104,7 @@ impl Planner<'_> {
         let needs_sound_copy =
             self.has_partial_copies && locus.sites == Sites::Replicated && resident_row_ids.is_empty();
         let locus = if needs_sound_copy { self.cluster.worker.into() } else { locus };
-        let cost = cost::copy(Flow { rows: profile.rows * self.cluster.share(locus.sites), width: profile.width() });
+        let cost = cost::copy(Volume { rows: profile.rows * self.cluster.share(locus.sites), width: profile.width() });
         let path = Path::new(Operator::CteScan { cte, columns }, Vec::new(), locus, profile.rows, cost);
         Choices::only(profile, Path { resident_row_ids, ..path })
     }

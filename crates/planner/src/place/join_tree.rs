@@ -13,19 +13,19 @@ use crate::scalar::ColumnSet;
 use crate::subquery_joins::is_gate;
 
 /// Plans a tree of joins that must output these columns.
-pub type JoinSearch = fn(&mut Planner, Logical, &ColumnSet, Option<Summary>) -> Result<Joined>;
+pub type JoinSearch = fn(&mut Planner, Logical, &ColumnSet, Option<PendingAggregate>) -> Result<Joined>;
 
 /// The grouping that will be applied to the result of a tree of joins.
 #[derive(Clone, Copy)]
-pub struct Summary<'a> {
+pub struct PendingAggregate<'a> {
     pub keys: &'a [Column],
     pub aggregates: &'a [(Column, Aggregate)],
 }
 
 pub struct Joined {
     pub plain: Choices,
-    /// Paths that output the summary's keys and partial aggregates instead of the joined rows.
-    pub summarised: Vec<Path>,
+    /// Paths that output the pending aggregate's keys and partial aggregates instead of the joined rows.
+    pub aggregated: Vec<Path>,
 }
 
 pub fn is_join_tree(node: &Logical) -> bool {

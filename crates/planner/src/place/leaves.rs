@@ -14,7 +14,7 @@ use plan::logical::{CopyIn, Logical, Scan, ScanColumn, Series, SystemScan};
 use plan::physical::{self, Operator, TableRef};
 
 use super::Planner;
-use crate::cost::{self, Flow};
+use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, Origin, Profile, position};
 use crate::locus::{Locus, Sites};
 use crate::path::{Choices, Path};
@@ -56,7 +56,7 @@ impl Planner<'_> {
             filters.sort_by_cached_key(rank);
         }
         let stored_share = if locus.sites == Sites::Replicated { 1.0 } else { self.cluster.share(Sites::Spread) };
-        let mut read = Flow { rows: profile.rows * stored_share, width: profile.width() };
+        let mut read = Volume { rows: profile.rows * stored_share, width: profile.width() };
         for filter in &filters {
             let bounded = as_bound(filter).and_then(|(subject, ..)| widened_column(subject));
             let clustering = bounded.map_or(0.0, |column| profile.columns[&column.id].clustering);
@@ -203,14 +203,14 @@ impl Planner<'_> {
             }
         };
         let profile = Profile::unknown(&outputs, rows);
-        let cost = cost::write(Flow { rows: rows * self.cluster.share(Sites::Spread), width: profile.width() });
+        let cost = cost::write(Volume { rows: rows * self.cluster.share(Sites::Spread), width: profile.width() });
         if matches!(source, Operator::ReadParquet { .. }) {
             return Choices::only(profile, Path::new(source, Vec::new(), sites.into(), rows, cost));
         }
         let columns = [("first line", Type::Int8), ("data", Type::Bytea), ("file", Type::Text)];
         let columns = columns.map(|(name, ty)| self.columns.add(name, ty)).to_vec();
         let data = Path::new(source, Vec::new(), sites.into(), rows, 0.0);
-        let pieces = self.deal(Path { columns: columns.clone(), ..data }, profile.width());
+        let pieces = self.round_robin(Path { columns: columns.clone(), ..data }, profile.width());
         let path = Path { input_columns: vec![columns], ..pieces.then(Operator::ParseCopy(copy), rows, cost) };
         Choices::only(profile, path)
     }

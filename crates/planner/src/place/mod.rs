@@ -29,7 +29,7 @@ use plan::logical::{CteId, Logical};
 use plan::physical::Operator;
 
 pub use aggregate::LocalGroups;
-pub use join_tree::{JoinSearch, Joined, Summary, is_join_tree, is_movable};
+pub use join_tree::{JoinSearch, Joined, PendingAggregate, is_join_tree, is_movable};
 pub use motion::{Cluster, Move};
 
 use crate::estimate::Profile;
@@ -199,8 +199,8 @@ impl<'a> Planner<'a> {
         path.rows * self.cluster.share(path.locus.sites)
     }
 
-    fn flow(&self, path: &Path, width: f64) -> cost::Flow {
-        cost::Flow { rows: self.rows_per_site(path), width }
+    fn volume(&self, path: &Path, width: f64) -> cost::Volume {
+        cost::Volume { rows: self.rows_per_site(path), width }
     }
 
     /// Of values that must come together, those to hash on. One that spreads the rows well by itself is preferred:

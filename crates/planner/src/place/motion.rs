@@ -8,7 +8,7 @@ use plan::Grid;
 use plan::physical::{Gang, HotKeys, Motion, Operator, Routing};
 
 use super::Planner;
-use crate::cost::{self, Flow};
+use crate::cost::{self, Volume};
 use crate::estimate::ColumnProfile;
 use crate::locus::{Locus, Sites};
 use crate::path::Path;
@@ -20,7 +20,7 @@ pub enum Move {
     Gather,
     Broadcast,
     Redistribute,
-    Deal,
+    RoundRobin,
 }
 
 #[derive(Clone, Copy)]
@@ -48,7 +48,7 @@ impl Cluster {
 
     /// The cost of moving all of `rows`, of which the busiest receiver gets the fraction `received`.
     /// The fraction `staying` is routed like the rest, but to the segment that has it.
-    pub fn motion_cost(self, from: Sites, how: Move, rows: Flow, received: f64, staying: f64) -> f64 {
+    pub fn motion_cost(self, from: Sites, how: Move, rows: Volume, received: f64, staying: f64) -> f64 {
         let (sent, received) = (rows.times(self.share(from)), rows.times(received));
         let peers = f64::from(self.grid.width() + self.grid.height() - 1);
         let scatter = if how == Move::Redistribute { cost::scatter(sent) } else { 0.0 };
@@ -57,7 +57,7 @@ impl Cluster {
             Move::Gather => return cost::motion(sent, rows, if from == Sites::Spread { peers } else { 1.0 }),
             // A batch is encoded once, and sent many times.
             Move::Broadcast => cost::motion(sent, rows, 2.0 * peers) + cost::copy(sent) * self.segments,
-            Move::Deal | Move::Redistribute => scatter + cost::motion(sent, received, 2.0 * peers),
+            Move::RoundRobin | Move::Redistribute => scatter + cost::motion(sent, received, 2.0 * peers),
         };
         // A cluster with relays is on many machines. Nearly all of a broadcast's bytes are in its second leg.
         match how {
@@ -86,7 +86,7 @@ impl Planner<'_> {
     pub fn gather_by_hubs(&self, path: Path, to: Sites, width: f64, reduce: impl FnOnce(Path) -> Path) -> Path {
         let (grid, hubs) = (self.cluster.grid, f64::from(self.cluster.grid.size(Gang::Hubs)));
         let gather = |path: Path, senders: Gang, locus: Sites, received: f64, streams: f64| {
-            let rows = Flow { rows: path.rows, width };
+            let rows = Volume { rows: path.rows, width };
             let cost = cost::motion(rows.times(1.0 / f64::from(grid.size(senders))), rows.times(received), streams);
             let motion = Motion { id: MotionId::default(), senders, routing: Routing::Gather { merge: Vec::new() } };
             Path::new(Operator::Motion(motion), vec![Rc::new(path)], locus.into(), rows.rows, cost)
@@ -114,8 +114,8 @@ impl Planner<'_> {
         self.motion(path, Routing::Narrow { keys, segments }, Move::Redistribute, locus, width)
     }
 
-    pub fn deal(&self, path: Path, width: f64) -> Path {
-        self.motion(path, Routing::Deal, Move::Deal, Sites::Spread.into(), width)
+    pub fn round_robin(&self, path: Path, width: f64) -> Path {
+        self.motion(path, Routing::RoundRobin, Move::RoundRobin, Sites::Spread.into(), width)
     }
 
     pub fn send_to_named_segment(&self, path: Path, segment_id: Column, width: f64) -> Path {
@@ -130,7 +130,7 @@ impl Planner<'_> {
 
     fn motion(&self, path: Path, routing: Routing, how: Move, locus: Locus, width: f64) -> Path {
         let (from, rows) = (path.locus.sites, path.rows);
-        let cost = self.cluster.motion_cost(from, how, Flow { rows, width }, self.cluster.share(locus.sites), 0.0);
+        let cost = self.cluster.motion_cost(from, how, Volume { rows, width }, self.cluster.share(locus.sites), 0.0);
         let motion = Motion { id: MotionId::default(), senders: from.gang(self.environment.any_segment), routing };
         Path::new(Operator::Motion(motion), vec![Rc::new(path)], locus, rows, cost)
     }

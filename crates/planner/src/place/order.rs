@@ -30,9 +30,9 @@ impl Planner<'_> {
         }
         let sorted = paths.into_iter().map(|path| {
             let path = self.extend(path, &computed);
-            let flow = self.flow(&path, profile.width());
-            let kept = limit.map_or(1.0, |limit| (limit as f64 / flow.rows).min(1.0));
-            let (rows, cost) = (path.rows * kept, cost::sort(flow.times(kept)) + cost::evaluate(flow.rows, 8));
+            let volume = self.volume(&path, profile.width());
+            let kept = limit.map_or(1.0, |limit| (limit as f64 / volume.rows).min(1.0));
+            let (rows, cost) = (path.rows * kept, cost::sort(volume.times(kept)) + cost::evaluate(volume.rows, 8));
             path.then(Operator::Sort { keys: keys.clone(), limit }, rows, cost)
         });
         let sorted = sorted.collect();

@@ -28,7 +28,7 @@ impl Planner<'_> {
         };
         let sites = paths.iter().map(|path| path.locus.sites).min_by_key(rank).unwrap_or(Sites::Anywhere);
         let mut candidates = vec![self.united_at(sites, paths.clone(), &columns, &input_columns, &profile)];
-        // A few rows on one site are not worth dealing out, if the other inputs are as few.
+        // A few rows on one site are not worth distributing, if the other inputs are as few.
         if sites == Sites::Spread && paths.iter().any(|path| path.locus.sites.is_single()) {
             candidates.push(self.united_at(self.cluster.worker, paths, &columns, &input_columns, &profile));
         }
@@ -46,7 +46,7 @@ impl Planner<'_> {
         let place = |path: Path| match (sites, path.locus.sites) {
             (Sites::Spread, Sites::Spread) => path,
             (Sites::Spread, Sites::Anywhere | Sites::Replicated) => self.one_copy(path),
-            (Sites::Spread, _) => self.deal(path, profile.width()),
+            (Sites::Spread, _) => self.round_robin(path, profile.width()),
             _ => self.gather(path, sites, profile.width()),
         };
         let paths = paths.into_iter().map(place).map(Rc::new).collect_vec();

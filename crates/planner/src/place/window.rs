@@ -3,17 +3,17 @@
 //!
 //! When only the first few ranks of each partition are wanted, each segment can first drop the rows that are not
 //! even among the first few of its own share: a row's rank in the whole partition is never better than that.
-//! And wherever they are ranked, a [`Shortlist`] first drops most of them without sorting.
+//! And wherever they are ranked, a [`PartitionTopN`] first drops most of them without sorting.
 
 use expr::{CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, Rule, Value};
 use plan::logical::Logical;
-use plan::physical::{HotKeys, Operator, Shortlist};
+use plan::physical::{HotKeys, Operator, PartitionTopN};
 use plan::{Window, WindowFunction};
 
 use super::Planner;
-use crate::cost::{self, Flow};
+use crate::cost::{self, Volume};
 use crate::estimate::combinations;
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
@@ -21,7 +21,7 @@ use crate::rewrite::is_cheap_to_repeat;
 use crate::scalar::{as_bound, widened_column};
 
 /// So few rows on a site are sorted in the cache.
-const LEAST_SHORTLISTED_ROWS: f64 = 10_000.0;
+const LEAST_TOP_N_ROWS: f64 = 10_000.0;
 
 impl Planner<'_> {
     /// `filter` is what will be applied to the result.
@@ -56,9 +56,9 @@ impl Planner<'_> {
         let wanted = partitions * last_rank.unwrap_or(i64::MAX) as f64;
         // A scan in the order of the partitions is ranked a range at a time, if the window reads it directly.
         let is_clustered = key_profiles.iter().any(|key| key.clustering > 0.5);
-        let shortlist = |planner: &Self, path: Path, rows: f64| match shortlist_for(&window, last_rank) {
+        let partition_top_n = |planner: &Self, path: Path, rows: f64| match partition_top_n_for(&window, last_rank) {
             Some(list) if !(is_clustered && matches!(path.operator, Operator::Scan(_))) => {
-                planner.shortlist(path, list, rows, width)
+                planner.partition_top_n(path, list, rows, width)
             }
             _ => path,
         };
@@ -66,7 +66,13 @@ impl Planner<'_> {
             && self.rules().is_enabled(Rule::PartialRanking)
         {
             let rows = (wanted * self.cluster.segments).min(cheapest.rows);
-            apart.push(self.first_ranks(shortlist(self, cheapest.clone(), rows), &window, last_rank, rows, width));
+            apart.push(self.first_ranks(
+                partition_top_n(self, cheapest.clone(), rows),
+                &window,
+                last_rank,
+                rows,
+                width,
+            ));
         }
         for path in apart {
             if hash_keys.is_empty() || !is_forced {
@@ -78,8 +84,8 @@ impl Planner<'_> {
         }
         let computed = placed.into_iter().map(|path| {
             let (rows, share) = (path.rows, self.cluster.share(path.locus.sites).max(largest_share));
-            let path = shortlist(self, path, wanted);
-            let cost = cost::sort(Flow { rows: path.rows * share, width });
+            let path = partition_top_n(self, path, wanted);
+            let cost = cost::sort(Volume { rows: path.rows * share, width });
             path.then(Operator::Window(window.clone()), rows, cost)
         });
         let computed = computed.collect();
@@ -93,17 +99,17 @@ impl Planner<'_> {
         Ok(Choices::new(profile, computed))
     }
 
-    /// Puts a shortlist on top, if there are enough rows to be worth it and more than the `wanted` that it will leave.
-    fn shortlist(&self, input: Path, list: Shortlist, wanted: f64, width: f64) -> Path {
-        let (flow, kept) = (self.flow(&input, width), wanted / input.rows);
-        let is_worth_it =
-            flow.rows >= LEAST_SHORTLISTED_ROWS && kept <= 0.75 || self.environment.options.exaggeration != 0;
+    /// Puts a partition top-N on top, if there are enough rows to be worth it and more than the `wanted` that it will
+    /// leave.
+    fn partition_top_n(&self, input: Path, list: PartitionTopN, wanted: f64, width: f64) -> Path {
+        let (volume, kept) = (self.volume(&input, width), wanted / input.rows);
+        let is_worth_it = volume.rows >= LEAST_TOP_N_ROWS && kept <= 0.75 || self.environment.options.exaggeration != 0;
         if !is_worth_it || !self.rules().is_enabled(Rule::PartitionTopN) {
             return input;
         }
-        let (rows, standings) = (wanted.min(input.rows), Flow { rows: flow.rows * kept.min(1.0), width: 16.0 });
+        let (rows, top_n_table) = (wanted.min(input.rows), Volume { rows: volume.rows * kept.min(1.0), width: 16.0 });
         input
-            .then(Operator::Shortlist(list), rows, cost::aggregate(flow, standings) + cost::copy(flow))
+            .then(Operator::PartitionTopN(list), rows, cost::aggregate(volume, top_n_table) + cost::copy(volume))
             .made_by(Rule::PartitionTopN)
     }
 
@@ -112,7 +118,7 @@ impl Planner<'_> {
         let mut local = window.clone();
         let rank = self.columns.add_like(window.calls[0].0);
         local.calls[0].0 = rank;
-        let (input_rows, cost) = (input.rows, cost::sort(self.flow(&input, width)));
+        let (input_rows, cost) = (input.rows, cost::sort(self.volume(&input, width)));
         let last_rank = Expr::Literal(Value::Int(last_rank.into()), rank.ty);
         let is_wanted = Expr::Compare(CompareOp::LtEq, Box::new(rank.into()), Box::new(last_rank));
         self.filter(input.then(Operator::Window(local), input_rows, cost), &is_wanted, rows / input_rows)
@@ -120,8 +126,8 @@ impl Planner<'_> {
     }
 }
 
-fn shortlist_for(window: &Window, last_rank: Option<i64>) -> Option<Shortlist> {
-    Some(Shortlist {
+fn partition_top_n_for(window: &Window, last_rank: Option<i64>) -> Option<PartitionTopN> {
+    Some(PartitionTopN {
         last_rank: u8::try_from(last_rank?).ok().filter(|&rank| rank > 0)?,
         sort_key: window.order_by.first()?.clone(),
         partition_by: window.partition_by.clone(),

@@ -45,11 +45,11 @@ impl Planner<'_> {
                 Distribution::Random => match self.environment.narrow_segments(table) {
                     Some(segments) => self.send_to_first(path, &[], segments, width),
                     None if path.locus.sites == Sites::Spread && !is_lumpy(&path) => path,
-                    None => self.deal(path, width),
+                    None => self.round_robin(path, width),
                 },
                 Distribution::Replicated => self.broadcast(path, width),
             };
-            let (rows, cost) = (path.rows, cost::write(self.flow(&path, width)));
+            let (rows, cost) = (path.rows, cost::write(self.volume(&path, width)));
             let insert = Operator::Insert { table: table_ref(table), values: values.clone(), checks: checks.clone() };
             let path = path.then(insert, rows, cost);
             candidates.push(if table.distribution == Distribution::Replicated { self.one_copy(path) } else { path });

@@ -111,7 +111,7 @@ fn grouping_sets_are_computed_from_the_finest() {
                               ->  Project
                                     ->  CTE Scan on cte0
                         ->  Redistribute Motion 1:8  (stage 3 on segment 2)
-                              Hash Key: none, dealt evenly
+                              Hash Key: none, round robin
                               ->  Project
                                     ->  Aggregate
                                           Group Key: shipment.service_id
@@ -120,7 +120,7 @@ fn grouping_sets_are_computed_from_the_finest() {
                                                       Group Key: shipment.service_id
                                                       ->  CTE Scan on cte0
                         ->  Redistribute Motion 1:8  (stage 5 on segment 2)
-                              Hash Key: none, dealt evenly
+                              Hash Key: none, round robin
                               ->  Project
                                     ->  Aggregate
                                           ->  Gather Motion 8:1  (stage 6 on all segments)

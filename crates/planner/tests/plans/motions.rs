@@ -270,7 +270,7 @@ fn each_segment_ranks_its_own_rows_before_the_first_few_are_sent() {
                               ->  Window
                                     Partition By: shipment.service_id
                                     Order By: shipment.weight_kg
-                                    ->  Shortlist
+                                    ->  Partition Top-N
                                           Partition By: shipment.service_id
                                           Order By: shipment.weight_kg
                                           Top: 3

@@ -27,7 +27,7 @@ fn copied_data_is_parsed_by_the_segments() {
                               Hash Key: lane_id
                               ->  Parse Copy
                                     ->  Redistribute Motion 1:8  (stage 3 on the coordinator)
-                                          Hash Key: none, dealt evenly
+                                          Hash Key: none, round robin
                                           ->  Client Data
     ");
 }
@@ -154,7 +154,7 @@ fn a_large_product_of_small_series_is_made_by_all_segments() {
                                                 Range: 1, 9000, 1
                                                 ->  Values (1 row)
                                           ->  Redistribute Motion 1:8  (stage 2 on the coordinator)
-                                                Hash Key: none, dealt evenly
+                                                Hash Key: none, round robin
                                                 ->  Series
                                                       Range: 1, 9000, 1
                                                       ->  Values (1 row)

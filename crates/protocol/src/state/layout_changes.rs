@@ -1,8 +1,8 @@
-//! Applies the commands that change the [`Layout`].
+//! Applies the commands that change the [`ClusterLayout`].
 //!
 //! None of them changes a member or deletes a copy, so none can lose a commit. They only say where copies should be.
-//! The watch then fills a new home by backfill, moves the role there and drops the old copy, as it does when a host
-//! returns.
+//! The failure detector then fills a new home by backfill, moves the role there and drops the old copy, as it does when
+//! a host returns.
 //!
 //! Invariant: a segment's first two copies are its homes, and no two copies share a slot.
 
@@ -14,12 +14,12 @@ use model::{CommitNumber, CoordinatorId, HostId, Result, SegmentId, Slot};
 
 use super::{ClusterState, Segment};
 use crate::layout::{refusal, require};
-use crate::{Host, Layout, Membership, Place};
+use crate::{ClusterLayout, Host, Membership, Place};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum LayoutChange {
     /// Gives a new cluster its layout, in the first entry of its first leader.
-    Found(Layout),
+    Found(ClusterLayout),
     /// Adds a host, and a new, empty segment for each of `mirrors`. The new host is home to their primaries, and those
     /// hosts to their mirrors. Existing tables stay on the segments that they have.
     AddHost { host: Host, mirrors: Vec<HostId> },
@@ -56,8 +56,8 @@ impl ClusterState {
         Ok(())
     }
 
-    fn layout_after(&self, change: &LayoutChange) -> Result<Layout> {
-        let mut layout = Layout::clone(&self.layout);
+    fn layout_after(&self, change: &LayoutChange) -> Result<ClusterLayout> {
+        let mut layout = ClusterLayout::clone(&self.layout);
         match *change {
             LayoutChange::Found(ref first) => {
                 require(!layout.is_founded(), "the cluster has been founded already")?;
@@ -145,7 +145,7 @@ mod tests {
 
     #[test]
     fn a_new_hosts_segments_take_free_slots() {
-        let mut state = ClusterState::new(Layout::regular(3, 1, 5));
+        let mut state = ClusterState::new(ClusterLayout::regular(3, 1, 5));
         state.apply(Term(1), &Command::AddCopy { segment: SegmentId(1), host: HostId(0) }).unwrap();
         apply(&mut state, add_host("new", &[0, 0])).unwrap();
         assert_eq!([copies(&state, 3), copies(&state, 4)], [[(3, 0), (0, 3)], [(3, 1), (0, 4)]]);
@@ -153,7 +153,7 @@ mod tests {
 
     #[test]
     fn a_moved_home_keeps_the_old_copy_and_reuses_one_that_is_there() {
-        let mut state = ClusterState::new(Layout::regular(3, 1, 4));
+        let mut state = ClusterState::new(ClusterLayout::regular(3, 1, 4));
         apply(&mut state, move_home(0, 0, 2)).unwrap();
         assert_eq!(copies(&state, 0), [(2, 2), (1, 1), (0, 0)]);
         apply(&mut state, move_home(0, 1, 0)).unwrap();
@@ -164,7 +164,7 @@ mod tests {
 
     #[test]
     fn a_host_retires_only_without_a_coordinator_and_is_then_given_nothing() {
-        let mut state = ClusterState::new(Layout::regular(3, 1, 4));
+        let mut state = ClusterState::new(ClusterLayout::regular(3, 1, 4));
         apply(&mut state, add_host("new", &[])).unwrap();
         apply(&mut state, move_coordinator(0, 0, 3)).unwrap();
         assert_eq!(state.layout().coordinator_host(CoordinatorId(0)), HostId(3));
@@ -180,10 +180,10 @@ mod tests {
 
     #[test]
     fn a_refused_change_changes_nothing() {
-        let mut state = ClusterState::new(Layout::regular(4, 1, 3));
+        let mut state = ClusterState::new(ClusterLayout::regular(4, 1, 3));
         let before = state.clone();
         for change in [
-            Found(Layout::regular(5, 1, 4)),
+            Found(ClusterLayout::regular(5, 1, 4)),
             add_host("h1", &[]),
             add_host("new", &[0, 0]),
             add_host("new", &[4]),

@@ -21,7 +21,7 @@ pub use self::layout_changes::LayoutChange;
 use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
 use crate::{
-    Directive, Layout, LiveStorages, Member, Membership, OpenTransactions, Place, Prepare, Report, TermRecord,
+    ClusterLayout, Heartbeat, LiveStorages, Member, Membership, OpenTransactions, Place, Prepare, Report, TermRecord,
     TxnStatus, Watermark,
 };
 
@@ -98,7 +98,7 @@ pub(crate) struct Segment {
 /// Cloning is cheap, so a snapshot is simply a clone. The default is the state of an empty log.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ClusterState {
-    pub(crate) layout: Arc<Layout>,
+    pub(crate) layout: Arc<ClusterLayout>,
     pub(crate) layout_version: u64,
     pub(crate) commit: CommitNumber,
     pub(crate) epoch: Epoch,
@@ -116,13 +116,13 @@ pub struct ClusterState {
 
 impl ClusterState {
     /// A cluster that has just been founded: no tables, and no members until the copies at home answer.
-    pub fn new(layout: Layout) -> ClusterState {
+    pub fn new(layout: ClusterLayout) -> ClusterState {
         let mut state = ClusterState::default();
         state.change_layout(&LayoutChange::Found(layout)).expect("a cluster is founded on a valid layout");
         state
     }
 
-    pub fn layout(&self) -> &Arc<Layout> {
+    pub fn layout(&self) -> &Arc<ClusterLayout> {
         &self.layout
     }
 
@@ -206,14 +206,14 @@ impl ClusterState {
     }
 
     /// `open` must have been noted before this state was read. `last` is the copy's last report, to save repeating.
-    /// `declined` is the watermark with which it last declined a directive.
-    pub fn directive(
+    /// `declined` is the watermark with which it last declined a heartbeat.
+    pub fn heartbeat(
         &self,
         segment: SegmentId,
         open: OpenTransactions,
         last: Option<&Report>,
         declined: Option<Watermark>,
-    ) -> Directive {
+    ) -> Heartbeat {
         let terms = declined.map(|watermark| watermark.txn.term).into_iter().chain([open.term]);
         let terms = terms.filter_map(|term| self.term_record(term)).collect();
         let Segment { membership, chain, .. } = self.segment(segment);
@@ -227,7 +227,7 @@ impl ClusterState {
                 storages: storages_of(&self.catalog).into_iter().chain(dropped).collect(),
             }
         });
-        Directive {
+        Heartbeat {
             segment,
             membership: membership.clone(),
             after,
@@ -456,7 +456,7 @@ mod tests {
 
     #[test]
     fn a_storage_lasts_as_long_as_its_partition() {
-        let mut state = ClusterState::new(Layout::regular(3, 1, 3));
+        let mut state = ClusterState::new(ClusterLayout::regular(3, 1, 3));
         let create = |table| vec![CatalogChange::Create(table, Access::new(ObjectClass::Relation, RoleId::BOOTSTRAP))];
         let dropped = |state: &ClusterState| state.dropped.iter().map(|(_, storage)| storage.0).collect::<Vec<_>>();
         assert!(!commit(&mut state, &[], create(table(4, &[1]))), "the cluster has only three segments");
@@ -474,7 +474,7 @@ mod tests {
 
     #[test]
     fn a_record_that_is_repeated_in_a_later_term_is_still_a_commit() {
-        let mut state = ClusterState::new(Layout::regular(3, 1, 3));
+        let mut state = ClusterState::new(ClusterLayout::regular(3, 1, 3));
         let record = |sequence| {
             let (segments, storages, catalog) = Default::default();
             let txn = TxnId { term: Term(1), sequence };

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Declined, Directive, Ledger, Member, OpenTransactions, PROBE_SILENCE, Preparation, Prepare, Readiness, Replica,
-    Report, Vote, Watermark,
+    CommitStore, Declined, Heartbeat, Member, OpenTransactions, PROBE_SILENCE, Preparation, Prepare, Readiness,
+    Replica, Report, Vote, Watermark,
 };
 use model::{CommitNumber, HostId, SegmentId, SegmentStamp, TxnId};
 use rand::Rng;
@@ -49,7 +49,7 @@ pub struct Store {
     discarded: BTreeSet<TxnId>,
 }
 
-impl Ledger for Store {
+impl CommitStore for Store {
     fn applied(&self) -> CommitNumber {
         self.image.applied()
     }
@@ -123,8 +123,8 @@ impl Process {
 
     pub fn receive(&mut self, context: &mut Context, disk: &mut Disk, envelope: Envelope) {
         match envelope.message {
-            Message::Directive(call, ref directive) => {
-                let report = self.follow(context, disk, directive);
+            Message::Heartbeat(call, ref heartbeat) => {
+                let report = self.follow(context, disk, heartbeat);
                 context.send(self.node(), envelope.from, Message::Report(call, report));
             }
             Message::Manifest(other) if other.applied() > self.store.applied() => {
@@ -184,14 +184,14 @@ impl Process {
         self.store.image.chain.iter().map(|link| link.1).filter(|txn| !disk.files.contains(txn))
     }
 
-    fn follow(&mut self, context: &mut Context, disk: &mut Disk, directive: &Directive) -> Result<Report, Declined> {
+    fn follow(&mut self, context: &mut Context, disk: &mut Disk, heartbeat: &Heartbeat) -> Result<Report, Declined> {
         let tenure = self.replica.tenure();
-        self.replica.follow(directive, &mut self.store)?;
-        self.defers_backfill = directive.defers_backfill;
+        self.replica.follow(heartbeat, &mut self.store)?;
+        self.defers_backfill = heartbeat.defers_backfill;
         if self.replica.tenure() != tenure {
             self.store.work.clear();
         }
-        self.store.horizon = self.store.horizon.max(directive.horizon);
+        self.store.horizon = self.store.horizon.max(heartbeat.horizon);
         for txn in std::mem::take(&mut self.store.discarded) {
             if self.store.image.chain.iter().all(|link| link.1 != txn) {
                 context.checker.discarded(self.segment, txn);
@@ -203,7 +203,7 @@ impl Process {
             self.preparing.iter().filter(|preparing| preparing.call.epoch == epoch && self.stuck_since.is_none());
         let missing_files = self.missing(disk).count() as u64;
         self.has_gaps = missing_files > 0;
-        if let Some(plan) = directive.probes.as_ref().filter(|plan| plan.layout_version != self.layout_version) {
+        if let Some(plan) = heartbeat.probes.as_ref().filter(|plan| plan.layout_version != self.layout_version) {
             self.layout_version = plan.layout_version;
             self.probed = plan.targets.iter().map(|target| (target.place.host, context.now)).collect();
         }
@@ -226,7 +226,7 @@ impl Process {
             mirror_lag: longest_wait,
             mirror_stall: longest_wait.saturating_sub(context.mirroring_delay()),
             unreachable: out_of_reach.map(|(host, _)| *host).collect(),
-            links: within_reach.map(|host| (*host, context.pace(here, *host))).collect(),
+            links: within_reach.map(|host| (*host, context.speed(here, *host))).collect(),
             is_network_busy: context.busy_networks.contains(&here),
             untidy: Vec::new(),
         })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::{Command, Host, Layout, LayoutChange};
+use ledgerline_protocol::{ClusterLayout, Command, Host, LayoutChange};
 use model::{CoordinatorId, HostId, SegmentId};
 use rand::Rng;
 
@@ -12,7 +12,7 @@ use crate::world::World;
 const SEEDS: std::ops::Range<u64> = 0..20;
 
 fn busy_cluster(seed: u64) -> World {
-    let mut world = World::new(seed, Layout::regular(4, 1, 4), None);
+    let mut world = World::new(seed, ClusterLayout::regular(4, 1, 4), None);
     world.run_until(Duration::from_secs(20), |_| false).unwrap();
     assert!(world.is_balanced());
     world

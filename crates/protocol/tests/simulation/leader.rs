@@ -1,11 +1,12 @@
-//! A leader: the real [`Watch`], driven as the coordinator drives it, and clients that read and write without pause.
+//! A leader: the real [`FailureDetector`], driven as the coordinator drives it, and clients that read and write without
+//! pause.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    ClusterState, Command, CommitRecord, CopyAhead, HEARTBEAT, OpenTransactions, Place, Rejection, Report, Vote, Watch,
-    WriteGate,
+    ClusterState, Command, CommitRecord, CopyAhead, FailureDetector, HEARTBEAT, OpenTransactions, Place, Rejection,
+    Report, Vote, WriteGate,
 };
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, StatementNumber, Term, TxnId};
 use rand::Rng;
@@ -38,7 +39,7 @@ struct Transaction {
 }
 
 #[derive(Default)]
-struct Heartbeat {
+struct HeartbeatCall {
     sent_at: Duration,
     is_outstanding: bool,
     told: (Epoch, CommitNumber),
@@ -50,7 +51,7 @@ pub struct Leader {
     /// A deposed leader's state stands still, and it does not know.
     pub state: ClusterState,
     pub elected_at: Duration,
-    watch: Watch,
+    detector: FailureDetector,
     gate: WriteGate,
     /// The real leader waits for the log's answer. Here a proposal may be lost, so it waits for a time instead.
     reopen_gate_at: Duration,
@@ -58,7 +59,7 @@ pub struct Leader {
     pub writes_lost: u64,
     /// Besides the random clients, one that writes to this segment again as soon as nobody else is.
     pub steady_writer: Option<SegmentId>,
-    heartbeats: BTreeMap<(SegmentId, Place), Heartbeat>,
+    heartbeats: BTreeMap<(SegmentId, Place), HeartbeatCall>,
     transactions: BTreeMap<u64, Transaction>,
     next_sequence: u64,
     next_decision: Duration,
@@ -71,14 +72,14 @@ impl Leader {
         let nonce = now.as_millis() as u32;
         log.apply(term, &Command::BeginTerm { term, nonce }).unwrap();
         let state = log.clone();
-        let (watch, heartbeats, transactions) = Default::default();
+        let (detector, heartbeats, transactions) = Default::default();
         let (elected_at, next_decision) = (now, now);
         Leader {
             term,
             host,
             state,
             elected_at,
-            watch,
+            detector,
             gate: WriteGate::default(),
             reopen_gate_at: now,
             writes_lost: 0,
@@ -101,15 +102,15 @@ impl Leader {
     }
 
     pub fn has_two_whole_copies(&self, now: Duration, segment: SegmentId) -> bool {
-        self.watch.has_two_whole_copies(now - self.elected_at, &self.state, segment)
+        self.detector.has_two_whole_copies(now - self.elected_at, &self.state, segment)
     }
 
     pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {
-        self.watch.last_report(segment, place)
+        self.detector.last_report(segment, place)
     }
 
     pub fn copy_ahead(&self) -> Option<CopyAhead> {
-        self.watch.copy_ahead()
+        self.detector.copy_ahead()
     }
 
     /// How long its oldest open transaction has been running.
@@ -117,8 +118,8 @@ impl Leader {
         self.transactions.values().map(|transaction| now - transaction.began).max().unwrap_or_default()
     }
 
-    pub fn finds_limping(&self, host: HostId) -> bool {
-        self.watch.limps(host)
+    pub fn finds_degraded(&self, host: HostId) -> bool {
+        self.detector.is_degraded(host)
     }
 
     pub fn tick(&mut self, context: &mut Context) {
@@ -128,7 +129,7 @@ impl Leader {
             if context.now >= self.reopen_gate_at {
                 self.gate.reopen();
             }
-            for command in self.watch.decide(context.now - self.elected_at, &self.state, None, &mut self.gate) {
+            for command in self.detector.decide(context.now - self.elected_at, &self.state, None, &mut self.gate) {
                 self.reopen_gate_at = context.now + PROPOSAL_TIME;
                 context.send(self.node(), Node::Log, Message::Propose(command));
             }
@@ -156,20 +157,20 @@ impl Leader {
         let Node::Copy(segment, place) = envelope.from else { unreachable!("only copies answer") };
         match envelope.message {
             Message::Report(call, Err(declined)) => {
-                let heartbeat = self.heartbeats.entry((segment, place)).or_default();
-                if heartbeat.sent_at == call && std::mem::take(&mut heartbeat.is_outstanding) {
-                    heartbeat.told = Default::default();
+                let heartbeat_call = self.heartbeats.entry((segment, place)).or_default();
+                if heartbeat_call.sent_at == call && std::mem::take(&mut heartbeat_call.is_outstanding) {
+                    heartbeat_call.told = Default::default();
                 }
                 // Even a late or repeated answer is believed, to show that none raises a false alarm.
-                self.watch.declined(&self.state, segment, place, declined);
+                self.detector.declined(&self.state, segment, place, declined);
             }
             Message::Report(call, Ok(mut report)) => {
-                let heartbeat = self.heartbeats.entry((segment, place)).or_default();
-                if heartbeat.sent_at == call && std::mem::take(&mut heartbeat.is_outstanding) {
+                let heartbeat_call = self.heartbeats.entry((segment, place)).or_default();
+                if heartbeat_call.sent_at == call && std::mem::take(&mut heartbeat_call.is_outstanding) {
                     if context.bug == Some(Bug::PromoteAStaleCopy) {
                         (report.applied, report.missing_files) = (self.state.last_commit(segment), 0);
                     }
-                    self.watch.heard(context.now - self.elected_at, segment, place, report);
+                    self.detector.heard(context.now - self.elected_at, segment, place, report);
                 }
             }
             Message::Wrote(txn, has_written) => match self.phase_of(txn) {
@@ -218,21 +219,21 @@ impl Leader {
         let node = self.node();
         for (segment, place) in self.state.copies() {
             let news = (self.state.membership(segment).epoch, self.state.last_commit(segment));
-            let heartbeat = self.heartbeats.entry((segment, place)).or_default();
-            let waited = context.now - heartbeat.sent_at;
-            let is_new = self.watch.last_report(segment, place).is_none();
-            let is_due = if heartbeat.is_outstanding {
+            let heartbeat_call = self.heartbeats.entry((segment, place)).or_default();
+            let waited = context.now - heartbeat_call.sent_at;
+            let is_new = self.detector.last_report(segment, place).is_none();
+            let is_due = if heartbeat_call.is_outstanding {
                 // A process that has not started yet refuses the connection at once.
                 waited >= if is_new { HEARTBEAT / 5 } else { CALL_TIMEOUT }
             } else {
-                waited >= HEARTBEAT || heartbeat.told != news
+                waited >= HEARTBEAT || heartbeat_call.told != news
             };
             if is_due {
-                *heartbeat = Heartbeat { sent_at: context.now, is_outstanding: true, told: news };
+                *heartbeat_call = HeartbeatCall { sent_at: context.now, is_outstanding: true, told: news };
                 let sequences = self.transactions.keys().copied().collect();
                 let open = OpenTransactions { term: self.term, next: self.next_sequence, sequences };
-                let directive = self.watch.directive(&self.state, segment, place, open);
-                context.send(node, Node::Copy(segment, place), Message::Directive(context.now, directive));
+                let heartbeat = self.detector.heartbeat(&self.state, segment, place, open);
+                context.send(node, Node::Copy(segment, place), Message::Heartbeat(context.now, heartbeat));
             }
         }
     }

@@ -1,9 +1,10 @@
-//! A seeded, deterministic simulation of the real protocol code: [`protocol::ClusterState`], [`protocol::Watch`],
-//! [`protocol::Replica`] and [`protocol::Preparation`].
+//! A seeded, deterministic simulation of the real protocol code: [`protocol::ClusterState`],
+//! [`protocol::FailureDetector`], [`protocol::Replica`] and [`protocol::Preparation`].
 //!
-//! Around them it models a network that delays, reorders, repeats and drops; hosts that lose power, pause, limp and are
-//! cut off; disks that forget unflushed writes, go back in time and are emptied; and leaders that carry on after they
-//! are deposed. Raft is modelled as one log with terms, and a transaction's writes as one file on each segment.
+//! Around them it models a network that delays, reorders, repeats and drops; hosts that lose power, pause, slow down
+//! and are cut off; disks that forget unflushed writes, go back in time and are emptied; and leaders that carry on
+//! after they are deposed. Raft is modelled as one log with terms, and a transaction's writes as one file on each
+//! segment.
 //!
 //! `LEDGERLINE_SEEDS=10000 cargo test --release -p ledgerline-protocol` runs the long version.
 
@@ -20,7 +21,7 @@ mod world;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use ledgerline_protocol::{Command, Layout};
+use ledgerline_protocol::{ClusterLayout, Command};
 use model::HostId;
 
 use crate::checker::Violation;
@@ -30,7 +31,7 @@ use crate::world::{Bug, World};
 /// A minute of faults, and then calm until the cluster has put itself right.
 fn simulate(seed: u64, bug: Option<Bug>) -> Result<World, Violation> {
     let (hosts, segments_per_host) = [(4, 1), (3, 1), (4, 2), (5, 1), (2, 1)][seed as usize % 5];
-    let mut world = World::new(seed, Layout::regular(hosts, segments_per_host, 4 * segments_per_host), bug);
+    let mut world = World::new(seed, ClusterLayout::regular(hosts, segments_per_host, 4 * segments_per_host), bug);
     // A reckless run may destroy a segment's last copy. The cluster must then refuse, but never be wrong.
     let mut chaos = Chaos::new(seed % 4 == 3);
     while world.now < Duration::from_secs(60) {
@@ -69,7 +70,7 @@ fn the_promises_hold_under_random_faults() {
 fn the_promises_hold_when_hosts_are_drained_amid_random_faults() {
     for seed in 0..60 {
         let hosts = 3 + seed as u16 % 2;
-        let mut world = World::new(seed, Layout::regular(hosts, 1, 4), None);
+        let mut world = World::new(seed, ClusterLayout::regular(hosts, 1, 4), None);
         let mut chaos = Chaos::new(false);
         for host in (0..hosts).map(HostId) {
             for command in [Command::Drain(host), Command::Undrain(host)] {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{Command, Declined, Directive, Member, Place, Prepare, Report, Vote};
+use ledgerline_protocol::{Command, Declined, Heartbeat, Member, Place, Prepare, Report, Vote};
 use model::{Epoch, HostId, SegmentId, SegmentStamp, Term, TxnId};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -30,7 +30,7 @@ impl Node {
 #[derive(Clone, Debug)]
 pub enum Message {
     /// With the time of the call, by which the caller knows its reply.
-    Directive(Duration, Directive),
+    Heartbeat(Duration, Heartbeat),
     Report(Duration, Result<Report, Declined>),
     /// A read, or with `own` a write.
     Run(SegmentStamp),

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::{ClusterState, Declined, Layout, OpenTransactions, Watch, Watermark, WriteGate};
+use ledgerline_protocol::{
+    ClusterLayout, ClusterState, Declined, FailureDetector, OpenTransactions, Watermark, WriteGate,
+};
 use model::HostId;
 
 use crate::world::{Backup, World};
@@ -17,7 +19,7 @@ fn run(world: &mut World, seconds: u64) {
 
 /// A cluster that has committed in the term of a backup, and in the one that a restored log will use again.
 fn cluster_with_backup(seed: u64) -> (World, Backup) {
-    let mut world = World::new(seed, Layout::regular(4, 1, 4), None);
+    let mut world = World::new(seed, ClusterLayout::regular(4, 1, 4), None);
     run(&mut world, 10);
     let backup = world.back_up();
     run(&mut world, 10 * (seed % 2));
@@ -101,7 +103,7 @@ fn a_cluster_that_is_restored_whole_starts() {
 }
 
 #[test]
-fn a_copy_that_declines_a_relayed_directive_is_not_taken_for_silent() {
+fn a_copy_that_declines_a_relayed_heartbeat_is_not_taken_for_silent() {
     let (mut world, _) = cluster_with_backup(0);
     let (segment, place) = world.state.copies().next().unwrap();
     let report = world.leader().last_report(segment, place).unwrap().clone();
@@ -111,12 +113,12 @@ fn a_copy_that_declines_a_relayed_directive_is_not_taken_for_silent() {
     world.elect();
     let open = OpenTransactions { term: world.leader().term, ..OpenTransactions::default() };
 
-    let mut watch = Watch::default();
-    assert!(watch.relayed_reports(&world.state, answers()).is_empty());
-    assert!(watch.directive(&world.state, segment, place, open).terms.iter().any(|term| term.covers(watermark)));
+    let mut detector = FailureDetector::default();
+    assert!(detector.relayed_reports(&world.state, answers()).is_empty());
+    assert!(detector.heartbeat(&world.state, segment, place, open).terms.iter().any(|term| term.covers(watermark)));
 
-    watch.decide(Duration::ZERO, &world.state, None, &mut WriteGate::default());
-    watch.heard(Duration::ZERO, segment, place, report.clone());
-    assert_eq!(watch.relayed_reports(&world.state, answers())[&(segment, place)], report);
-    assert_eq!(watch.copy_ahead(), None);
+    detector.decide(Duration::ZERO, &world.state, None, &mut WriteGate::default());
+    detector.heard(Duration::ZERO, segment, place, report.clone());
+    assert_eq!(detector.relayed_reports(&world.state, answers())[&(segment, place)], report);
+    assert_eq!(detector.copy_ahead(), None);
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ledgerline_protocol::{Command, CommitRecord, Layout, Place};
+use ledgerline_protocol::{ClusterLayout, Command, CommitRecord, Place};
 use model::{Epoch, HostId, SegmentId, StorageId, Term, TxnId, codec};
 
 use crate::copy::Disk;
@@ -18,7 +18,7 @@ fn seconds(seconds: u64) -> Duration {
 
 /// A cluster that has been committing for a while, and the homes of [`SEGMENT`].
 fn busy_cluster(seed: u64, hosts: u16, segments_per_host: u16) -> (World, [Place; 2]) {
-    let layout = Layout::regular(hosts, segments_per_host, 4 * segments_per_host);
+    let layout = ClusterLayout::regular(hosts, segments_per_host, 4 * segments_per_host);
     let mut world = World::new(seed, layout.clone(), None);
     wait(&mut world, 20);
     assert!(world.is_balanced());
@@ -66,7 +66,7 @@ fn any_one_host_is_replaced_within_ten_seconds_and_takes_its_roles_back() {
 
 /// The transactions that are lost between a dead host's return and the cluster's being balanced again.
 fn writes_lost_as_roles_go_home(seed: u64, bug: Option<Bug>) -> u64 {
-    let mut world = World::new(seed, Layout::regular(4, 2, 8), bug);
+    let mut world = World::new(seed, ClusterLayout::regular(4, 2, 8), bug);
     wait(&mut world, 20);
     world.cut_power(HostId(1 + seed as u16 % 3));
     wait(&mut world, 20);
@@ -194,7 +194,7 @@ fn a_host_whose_disk_is_slow_but_never_stuck_loses_its_roles_until_it_is_quick()
 }
 
 #[test]
-fn a_host_that_limps_gives_up_its_roles_and_its_office_until_it_is_better() {
+fn a_degraded_host_gives_up_its_roles_and_the_leadership_until_it_is_better() {
     for seed in SEEDS {
         let (mut world, _) = busy_cluster(seed, 3 + seed as u16 % 5, 2);
         // The first leader is on host 0.
@@ -214,7 +214,7 @@ fn a_host_that_limps_gives_up_its_roles_and_its_office_until_it_is_better() {
 }
 
 #[test]
-fn a_mirror_that_was_blamed_for_its_primarys_limp_may_take_over_at_once() {
+fn a_mirror_that_was_blamed_for_its_degraded_primary_may_take_over_at_once() {
     let mut staged = 0;
     for seed in SEEDS {
         let (mut world, [primary, mirror]) = busy_cluster(seed, 4, 1);
@@ -236,7 +236,7 @@ fn a_mirror_that_was_blamed_for_its_primarys_limp_may_take_over_at_once() {
 }
 
 #[test]
-fn nobody_limps_when_all_are_slow_or_a_link_is_merely_full() {
+fn no_host_is_degraded_when_all_are_slow_or_a_link_is_merely_full() {
     let afflictions: [fn(&mut World); 3] = [
         |world| world.network.slow_hosts.extend((0..4).map(HostId)),
         |world| world.slow_disks.extend((0..4).map(HostId)),
@@ -245,19 +245,19 @@ fn nobody_limps_when_all_are_slow_or_a_link_is_merely_full() {
     for afflict in afflictions {
         let (mut world, _) = busy_cluster(0, 4, 2);
         afflict(&mut world);
-        let limps = |world: &World| (0..4).any(|host| world.leader().finds_limping(HostId(host)));
-        assert_eq!(world.run_until(seconds(60), limps).unwrap(), None);
+        let degraded = |world: &World| (0..4).any(|host| world.leader().finds_degraded(HostId(host)));
+        assert_eq!(world.run_until(seconds(60), degraded).unwrap(), None);
         assert_eq!(world.leader().term, Term(1));
     }
 }
 
 #[test]
-fn a_mirror_that_limps_is_kept_while_there_is_no_room_for_another() {
-    let mut world = World::new(0, Layout::regular(4, 1, 2), None);
+fn a_degraded_mirror_is_kept_while_there_is_no_room_for_another() {
+    let mut world = World::new(0, ClusterLayout::regular(4, 1, 2), None);
     wait(&mut world, 20);
     world.network.slow_hosts.insert(HostId(3));
     wait(&mut world, 30);
-    assert!(world.leader().finds_limping(HostId(3)) && has_members(&world, |_, _| true));
+    assert!(world.leader().finds_degraded(HostId(3)) && has_members(&world, |_, _| true));
     commits_again(&mut world, 10);
 }
 

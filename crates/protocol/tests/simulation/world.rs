@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{ClusterState, Command, Incarnation, Layout, Member, Pace, Place};
+use ledgerline_protocol::{ClusterLayout, ClusterState, Command, Incarnation, LinkSpeed, Member, Place};
 use model::{HostId, SegmentId, Term};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
@@ -44,8 +44,8 @@ impl Context<'_> {
         !self.network.cuts.contains(&(a, b)) && !self.network.cuts.contains(&(b, a))
     }
 
-    pub fn pace(&self, a: HostId, b: HostId) -> Pace {
-        if self.network.is_slow(a, b) || !self.mirroring_delay().is_zero() { Pace::Slow } else { Pace::Quick }
+    pub fn speed(&self, a: HostId, b: HostId) -> LinkSpeed {
+        if self.network.is_slow(a, b) || !self.mirroring_delay().is_zero() { LinkSpeed::Slow } else { LinkSpeed::Quick }
     }
 
     /// How long a write to a mirror spends arriving, bit by bit.
@@ -111,7 +111,7 @@ pub struct Backup {
 }
 
 impl World {
-    pub fn new(seed: u64, layout: Layout, bug: Option<Bug>) -> World {
+    pub fn new(seed: u64, layout: ClusterLayout, bug: Option<Bug>) -> World {
         let (mut state, now) = (ClusterState::new(layout), Duration::ZERO);
         World {
             now,
@@ -240,9 +240,9 @@ impl World {
     fn hold_elections(&mut self) {
         if self.has_majority(self.leader().host) {
             self.leader_heard_at = self.now;
-            if self.leader().finds_limping(self.leader().host) {
+            if self.leader().finds_degraded(self.leader().host) {
                 let hosts = (0..self.state.layout().host_count()).map(HostId);
-                self.elect_among(hosts.filter(|host| !self.leader().finds_limping(*host)).collect());
+                self.elect_among(hosts.filter(|host| !self.leader().finds_degraded(*host)).collect());
             }
         } else if self.now > self.leader_heard_at + ELECTION_TIMEOUT {
             self.elect();

@@ -6,7 +6,7 @@ use leader::{Change, Event};
 use model::HostId;
 use model::config::COORDINATORS;
 use monitor::{Process, ProcessKind};
-use protocol::Layout;
+use protocol::ClusterLayout;
 use system::{Module, NULL, relation};
 
 use super::{Live, Watcher, timestamp, two_places};
@@ -40,14 +40,14 @@ pub(crate) const CLUSTER: Module<Live> = Module {
                 hostname: Text = live.watcher.layout().host(process.host).name.clone(),
                 address: Text = process.address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']'])),
                 datadir: Text = NULL,
-                memory_bytes: Int8 = process.vitals.map(|vitals| vitals.resident_bytes),
-                peak_memory_bytes: Int8 = process.vitals.map(|vitals| vitals.peak_resident_bytes),
+                memory_bytes: Int8 = process.health.map(|health| health.resident_bytes),
+                peak_memory_bytes: Int8 = process.health.map(|health| health.peak_resident_bytes),
                 memory_cap_bytes: Int8 = process.memory_cap.0,
-                spill_bytes: Int8 = process.vitals.map(|vitals| vitals.spill_bytes),
-                backfill_progress: Float8 = process.vitals.and_then(|vitals| Some(two_places(vitals.backfill?.done()))),
-                backfill_bytes_left: Int8 = process.vitals.map(|vitals| vitals.backfill.map_or(0, |it| it.missing_bytes)),
-                last_scrub: TimestampTz = process.vitals.and_then(|vitals| vitals.integrity?.last_scrub).map(timestamp),
-                damaged_files: Int8 = process.vitals.and_then(|vitals| Some(vitals.integrity?.damaged_files)),
+                spill_bytes: Int8 = process.health.map(|health| health.spill_bytes),
+                backfill_progress: Float8 = process.health.and_then(|health| Some(two_places(health.backfill?.done()))),
+                backfill_bytes_left: Int8 = process.health.map(|health| health.backfill.map_or(0, |it| it.missing_bytes)),
+                last_scrub: TimestampTz = process.health.and_then(|health| health.integrity?.last_scrub).map(timestamp),
+                damaged_files: Int8 = process.health.and_then(|health| Some(health.integrity?.damaged_files)),
             }
         ),
         relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event) in live.watcher.events() => {
@@ -67,7 +67,7 @@ pub(crate) const CLUSTER: Module<Live> = Module {
 };
 
 impl Watcher {
-    fn layout(&self) -> Arc<Layout> {
+    fn layout(&self) -> Arc<ClusterLayout> {
         self.view.leader.layout()
     }
 
@@ -77,7 +77,7 @@ impl Watcher {
 }
 
 /// From 1: the coordinators, and then every host's slots.
-fn dbid(process: &Process, layout: &Layout) -> u32 {
+fn dbid(process: &Process, layout: &ClusterLayout) -> u32 {
     1 + match &process.kind {
         ProcessKind::Coordinator { id, .. } => id.0.into(),
         ProcessKind::Copy(copy) => {
@@ -95,7 +95,7 @@ fn role(is_primary: bool) -> char {
 /// A copy is what the heartbeats say, since those decide a failover.
 fn is_up(process: &Process) -> bool {
     match &process.kind {
-        ProcessKind::Coordinator { .. } => process.vitals.is_some(),
+        ProcessKind::Coordinator { .. } => process.health.is_some(),
         ProcessKind::Copy(copy) => copy.is_up,
     }
 }

@@ -185,10 +185,12 @@ fn merge_projection(outputs: &mut [(Column, Expr)], input: &mut Logical) -> bool
 fn names_passed_to(function_name: &str, root: &Logical) -> Vec<Option<String>> {
     let mut names = Vec::new();
     let mut note = |part: &Expr| match part {
-        Expr::Inquiry { function, args, .. } if function.name == function_name => names.push(match &args[0] {
-            Expr::Literal(Value::Text(name), _) => Some(name.to_lowercase()),
-            _ => None,
-        }),
+        Expr::SystemFunctionCall { function, args, .. } if function.name == function_name => {
+            names.push(match &args[0] {
+                Expr::Literal(Value::Text(name), _) => Some(name.to_lowercase()),
+                _ => None,
+            })
+        }
         _ => {}
     };
     root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
@@ -196,7 +198,7 @@ fn names_passed_to(function_name: &str, root: &Logical) -> Vec<Option<String>> {
 }
 
 fn keep_from_folding(expr: &mut Expr) {
-    if let Expr::Inquiry { function, .. } = expr {
+    if let Expr::SystemFunctionCall { function, .. } = expr {
         function.is_volatile |= function.name == "current_setting";
     }
     expr.children_mut().into_iter().for_each(keep_from_folding);

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use expr::{Coercion, Expr};
-use model::catalog::{CatalogChange, Membership, Role, no_such_role};
+use model::catalog::{CatalogChange, Role, RoleMembership, no_such_role};
 use model::scram::{self, Verifier};
 use model::{Result, RoleId, SqlError, SqlState, Type, Value};
 
@@ -123,7 +123,7 @@ impl Binder<'_> {
             return Ok(());
         }
         member.member_of.retain(|old| old.role != group);
-        member.member_of.push(Membership { role: group, grantor: self.user(), is_admin });
+        member.member_of.push(RoleMembership { role: group, grantor: self.user(), is_admin });
         self.replace_role(member)
     }
 

@@ -117,7 +117,7 @@ impl Binder<'_> {
         let system = self.environment.context().system.as_ref().filter(|_| !expr::has_function(name));
         match system.map(|system| system.overloads(name)).unwrap_or_default().as_slice() {
             [] => expr::call(name, args),
-            overloads => expr::inquire(name, overloads, args),
+            overloads => expr::call_system_function(name, overloads, args),
         }
     }
 

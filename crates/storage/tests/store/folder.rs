@@ -12,7 +12,7 @@ use model::{
     Batch, ClusterId, ColumnNumber, CommitNumber, Epoch, OwnWrites, Result, SegmentId, SegmentStamp, SqlError,
 };
 use model::{StatementNumber, StorageId, Term, TxnId, Type, Value};
-use protocol::{Ledger, OpenTransactions};
+use protocol::{CommitStore, OpenTransactions};
 use roaring::RoaringBitmap;
 use tempfile::TempDir;
 

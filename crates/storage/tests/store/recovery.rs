@@ -4,7 +4,7 @@ use std::fs;
 
 use ledgerline_storage::{Census, Condition, Identity, Recovered, Store};
 use model::{ClusterId, CommitNumber, SegmentId, SqlState};
-use protocol::Ledger;
+use protocol::CommitStore;
 
 use crate::folder::{Folder, IDENTITY, compact, delete, insert, many_rows, rows_of};
 

@@ -9,7 +9,7 @@ use crate::rowset::key::nulls_of;
 
 /// Which group each row of a batch belongs to.
 #[derive(Clone, Copy)]
-pub struct Membership<'a> {
+pub struct GroupIds<'a> {
     /// `None` if there is just one group.
     pub ids: Option<&'a [u32]>,
     /// At least one.
@@ -20,7 +20,7 @@ pub struct Membership<'a> {
 
 pub trait Accumulator: Send {
     /// Adds the rows that `filter` admits and whose value is not NULL.
-    fn update(&mut self, membership: Membership, values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>);
+    fn update(&mut self, group_ids: GroupIds, values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>);
 
     /// Returns each group's result, and forgets them all.
     fn finish(&mut self, groups: usize) -> Result<ArrayRef>;
@@ -124,18 +124,18 @@ impl<F: Fold> States<F> {
 }
 
 impl<F: Fold> Accumulator for States<F> {
-    fn update(&mut self, membership: Membership, values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>) {
+    fn update(&mut self, group_ids: GroupIds, values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>) {
         let counted = counted_rows(values, filter);
         if counted.is_some() {
             self.track_values();
         }
-        self.grow(membership.groups);
+        self.grow(group_ids.groups);
         let values = &self.fold.values(values);
-        match (membership.ids, counted) {
+        match (group_ids.ids, counted) {
             (Some(ids), None) if self.has_value.is_none() => self.add_every_row(values, ids),
             (Some(ids), None) => self.add_to_groups(values, ids.iter().copied().enumerate()),
             (Some(ids), Some(counted)) => self.add_to_groups(values, counted.set_indices().map(|row| (row, ids[row]))),
-            (None, None) => self.add_to_only_group(values, 0..membership.rows),
+            (None, None) => self.add_to_only_group(values, 0..group_ids.rows),
             (None, Some(counted)) => self.add_to_only_group(values, counted.set_indices()),
         }
     }

@@ -13,7 +13,7 @@ use super::sorted::SortedAggregation;
 use crate::operator::{Breaker, Reader, Setup, Writer};
 use crate::operators::sort::external::Sorter;
 use crate::rowset::block::no_rows;
-use crate::rowset::buckets::{BucketRows, Buckets, Dealer};
+use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 use crate::rowset::columns::positions;
 
 /// With fewer on a site, the buckets are no smaller than the input, and one more copy of it.
@@ -36,7 +36,7 @@ impl ByBuckets {
 
 impl Breaker for ByBuckets {
     fn writer(self: Arc<Self>) -> Result<Box<dyn Writer>> {
-        Ok(Box::new(BucketWriter(self.buckets.dealer())))
+        Ok(Box::new(BucketWriter(self.buckets.distributor())))
     }
 
     fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>> {
@@ -44,7 +44,7 @@ impl Breaker for ByBuckets {
     }
 }
 
-struct BucketWriter(Dealer);
+struct BucketWriter(Distributor);
 
 impl Writer for BucketWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {

@@ -16,7 +16,7 @@ use super::partial::Partial;
 use super::table::Table;
 use crate::operator::{Breaker, InParts, Reader, Setup, Transform, Writer};
 use crate::rowset::block::no_rows;
-use crate::rowset::buckets::{BucketRows, Buckets, Dealer};
+use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 
 /// Groups that are still together after this many divisions have the same hash, and will never be parted.
 const DEEPEST_LEVEL: u32 = 8;
@@ -32,10 +32,10 @@ pub struct Hashed {
 
 impl Hashed {
     pub fn new(aggregation: Aggregation, setup: &Setup) -> Result<Self> {
-        let buckets = Buckets::new((0..aggregation.shape.keys.len()).collect(), 0, &setup.memory);
+        let buckets = Buckets::new((0..aggregation.spec.keys.len()).collect(), 0, &setup.memory);
         let hashed = Self { aggregation: Arc::new(aggregation), buckets, setup: setup.clone() };
         // Without keys there is a row even if no writer ever comes: this one's.
-        if hashed.aggregation.shape.keys.is_empty() {
+        if hashed.aggregation.spec.keys.is_empty() {
             Box::new(hashed.new_writer()?).finish()?;
         }
         Ok(hashed)
@@ -44,7 +44,7 @@ impl Hashed {
     fn new_writer(&self) -> Result<HashedWriter> {
         Ok(HashedWriter {
             partial: Partial::new(self.aggregation.clone(), &self.setup)?,
-            dealer: self.buckets.dealer(),
+            distributor: self.buckets.distributor(),
         })
     }
 }
@@ -61,13 +61,13 @@ impl Breaker for Hashed {
 
 struct HashedWriter {
     partial: Partial,
-    dealer: Dealer,
+    distributor: Distributor,
 }
 
 impl HashedWriter {
-    fn deal_output(&mut self) -> Result<()> {
+    fn distribute_output(&mut self) -> Result<()> {
         while let Some(batch) = self.partial.pull()? {
-            self.dealer.push(&batch)?;
+            self.distributor.push(&batch)?;
         }
         Ok(())
     }
@@ -76,14 +76,14 @@ impl HashedWriter {
 impl Writer for HashedWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
         self.partial.push(batch)?;
-        self.deal_output()
+        self.distribute_output()
     }
 
     fn finish(mut self: Box<Self>) -> Result<()> {
         self.partial.finish()?;
-        self.deal_output()?;
+        self.distribute_output()?;
         drop(self.partial);
-        self.dealer.finish()
+        self.distributor.finish()
     }
 }
 
@@ -102,7 +102,7 @@ struct Combining {
     level: u32,
     table: Table,
     /// Where groups go once they have outgrown the table.
-    overflow: Option<(Arc<Buckets>, Dealer)>,
+    overflow: Option<(Arc<Buckets>, Distributor)>,
 }
 
 impl Combining {
@@ -111,12 +111,12 @@ impl Combining {
             if self.level == DEEPEST_LEVEL {
                 self.table.must_keep()?;
             } else if !self.table.may_keep(hashed.setup.workers + 1)? {
-                let (_, dealer) = self.overflow.get_or_insert_with(|| {
-                    let keys = (0..hashed.aggregation.shape.keys.len()).collect();
+                let (_, distributor) = self.overflow.get_or_insert_with(|| {
+                    let keys = (0..hashed.aggregation.spec.keys.len()).collect();
                     let buckets = Buckets::new(keys, self.level + 1, &hashed.setup.memory);
-                    (buckets.clone(), buckets.dealer())
+                    (buckets.clone(), buckets.distributor())
                 });
-                self.table.drain()?.iter().try_for_each(|groups| dealer.push(groups))?;
+                self.table.drain()?.iter().try_for_each(|groups| distributor.push(groups))?;
             }
             self.table.update(&piece)?;
         }
@@ -126,10 +126,10 @@ impl Combining {
     /// Empties the table. Returns the finished groups, or none if they overflowed: then there is one more level.
     fn conclude(&mut self, levels: &mut Vec<Arc<Buckets>>) -> Result<VecDeque<Batch>> {
         let groups = self.table.drain()?;
-        let Some((buckets, mut dealer)) = self.overflow.take() else { return Ok(groups) };
-        groups.into_iter().try_for_each(|groups| dealer.push(&groups))?;
+        let Some((buckets, mut distributor)) = self.overflow.take() else { return Ok(groups) };
+        groups.into_iter().try_for_each(|groups| distributor.push(&groups))?;
         levels.push(buckets);
-        dealer.finish()?;
+        distributor.finish()?;
         self.table.must_keep().map(|()| VecDeque::new())
     }
 }
@@ -142,7 +142,7 @@ impl HashedReader {
     fn claim(&mut self) -> Result<Option<(BucketRows, Combining)>> {
         while let Some(buckets) = self.levels.last() {
             if let Some(rows) = buckets.claim()? {
-                let new = || Table::new(&self.hashed.aggregation.shape.combining(), &self.hashed.setup.memory);
+                let new = || Table::new(&self.hashed.aggregation.spec.combining(), &self.hashed.setup.memory);
                 let table = self.drained.take().map_or_else(new, Ok)?;
                 return Ok(Some((rows, Combining { level: buckets.level(), table, overflow: None })));
             }
@@ -185,7 +185,7 @@ pub struct HashedParts {
 
 impl HashedParts {
     pub fn new(hashed: Hashed) -> Result<Self> {
-        let table = Table::new(&hashed.aggregation.shape, &hashed.setup.memory)?.sure_of(LEAST_PART_BYTES);
+        let table = Table::new(&hashed.aggregation.spec, &hashed.setup.memory)?.sure_of(LEAST_PART_BYTES);
         let part = Combining { level: 0, table, overflow: None };
         Ok(Self { part, reader: HashedReader::new(Vec::new(), Arc::new(hashed)) })
     }

@@ -12,7 +12,7 @@ use arrow::datatypes::{Float64Type, IntervalMonthDayNanoType};
 use memory::{Account, Reservation};
 use model::{Batch, Interval, Layout, Result, SqlError, SqlState};
 
-use super::accumulator::{Accumulator, Membership, accumulator};
+use super::accumulator::{Accumulator, GroupIds, accumulator};
 use super::fold::{out_of_range, strings_as};
 use super::sum::interval_out_of_range;
 use super::table::{Call, true_rows};
@@ -46,14 +46,14 @@ pub enum Summary {
     },
 }
 
-pub trait Summarise: Send {
+pub trait HolisticAggregate: Send {
     /// Takes the next block, whose first row is at `start` on the tape, and each row's group.
     fn add(&mut self, block: &Batch, start: usize, ids: &[u32]) -> Result<()>;
     fn finish(&mut self, tape: &Tape) -> Result<ArrayRef>;
 }
 
 impl Summary {
-    pub fn start(self, groups: usize, memory: &Account) -> Result<Box<dyn Summarise>> {
+    pub fn start(self, groups: usize, memory: &Account) -> Result<Box<dyn HolisticAggregate>> {
         Ok(match self {
             Self::Fold { call, distinct } => Box::new(Folding { call, distinct, states: accumulator(call.signature)? }),
             Self::Concatenation { value, delimiter, distinct, layout } => {
@@ -73,12 +73,12 @@ struct Folding {
     states: Box<dyn Accumulator>,
 }
 
-impl Summarise for Folding {
+impl HolisticAggregate for Folding {
     fn add(&mut self, block: &Batch, _: usize, ids: &[u32]) -> Result<()> {
-        let membership = Membership { ids: Some(ids), rows: ids.len(), groups: ids[ids.len() - 1] as usize + 1 };
+        let group_ids = GroupIds { ids: Some(ids), rows: ids.len(), groups: ids[ids.len() - 1] as usize + 1 };
         let filter = self.call.filter.map(|filter| true_rows(block.column(filter)));
         let filter = if self.distinct { Some(starts_peers(block)) } else { filter.as_ref() };
-        self.states.update(membership, self.call.argument.map(|argument| block.column(argument)), filter);
+        self.states.update(group_ids, self.call.argument.map(|argument| block.column(argument)), filter);
         Ok(())
     }
 
@@ -157,7 +157,7 @@ struct Concatenating {
     results: Concatenation,
 }
 
-impl Summarise for Concatenating {
+impl HolisticAggregate for Concatenating {
     fn add(&mut self, block: &Batch, _: usize, ids: &[u32]) -> Result<()> {
         let (values, delimiters) = (as_bytes(block.column(self.value)), as_bytes(block.column(self.delimiter)));
         for (row, (&group, is_new)) in ids.iter().zip(starts_peers(block)).enumerate() {
@@ -184,7 +184,7 @@ struct Mode {
     longest: Vec<(usize, usize)>,
 }
 
-impl Summarise for Mode {
+impl HolisticAggregate for Mode {
     fn add(&mut self, block: &Batch, start: usize, ids: &[u32]) -> Result<()> {
         let values = block.column(self.value);
         for (row, (&group, is_new)) in ids.iter().zip(starts_peers(block)).enumerate() {
@@ -210,7 +210,7 @@ struct Percentile {
     counts: Vec<usize>,
 }
 
-impl Summarise for Percentile {
+impl HolisticAggregate for Percentile {
     fn add(&mut self, block: &Batch, _: usize, ids: &[u32]) -> Result<()> {
         let (nulls, mut start) = (block.column(self.value).nulls(), 0);
         for group in ids.chunk_by(|a, b| a == b) {

@@ -42,7 +42,7 @@ use self::partial::Partial;
 use self::percentiles::Percentiles;
 use self::sorted::SortedAggregation;
 pub(crate) use self::table::true_rows;
-use self::table::{Call, LEAST_TABLE_BYTES, Shape};
+use self::table::{AggregateSpec, Call, LEAST_TABLE_BYTES};
 use crate::operator::{Breaker, InParts, Setup, Transform};
 use crate::rowset::buckets::LEAST_GATHERED;
 use crate::rowset::projection::Projection;
@@ -141,7 +141,7 @@ impl Call {
 struct Aggregation {
     /// Makes the keys, and then the arguments and filters.
     projection: Projection,
-    shape: Shape,
+    spec: AggregateSpec,
     outputs: Vec<usize>,
     /// How many rows the planner expects each worker to be given.
     expected_rows: usize,
@@ -152,10 +152,12 @@ impl Aggregation {
         let (keys, aggregates) = parts(node)?;
         let mut projection = Projection::of_columns(keys, node.inputs[0].column_ids(), &setup.context)?;
         let calls = aggregates.iter().map(|(_, aggregate)| Call::new(aggregate, &mut projection));
-        let shape =
-            Shape { keys: keys.iter().map(|key| key.ty.layout()).collect(), calls: calls.collect::<Result<_>>()? };
+        let spec = AggregateSpec {
+            keys: keys.iter().map(|key| key.ty.layout()).collect(),
+            calls: calls.collect::<Result<_>>()?,
+        };
         let expected_rows = node.inputs[0].estimated_rows as usize / (setup.sites * setup.workers);
-        Ok(Self { projection, shape, outputs: output_positions(node)?, expected_rows })
+        Ok(Self { projection, spec, outputs: output_positions(node)?, expected_rows })
     }
 }
 

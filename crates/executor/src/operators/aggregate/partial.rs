@@ -38,7 +38,7 @@ pub struct Partial {
 
 impl Partial {
     pub fn new(aggregation: Arc<Aggregation>, setup: &Setup) -> Result<Self> {
-        let table = Table::new(&aggregation.shape, &setup.memory)?;
+        let table = Table::new(&aggregation.spec, &setup.memory)?;
         let (input, output, sharers) = (VecDeque::new(), VecDeque::new(), setup.workers + 1);
         Ok(Self {
             aggregation,
@@ -69,7 +69,7 @@ impl Partial {
         if is_stale || !self.table.may_keep(self.sharers)? {
             let rows = std::mem::take(&mut self.rows_in_table);
             // A table that left the cache, or that copies strings, costs about as much as moving a row does.
-            let least_saving = if is_stale && !self.aggregation.shape.keys.contains(&Layout::Text) { 4 } else { 2 };
+            let least_saving = if is_stale && !self.aggregation.spec.keys.contains(&Layout::Text) { 4 } else { 2 };
             if self.table.groups() > rows - rows / least_saving {
                 self.rows_to_bypass = BYPASS_FACTOR * rows;
             }

@@ -19,7 +19,7 @@ use plan::physical::{Node, Operator};
 use super::holistic::{interpolate, percentile_place};
 use super::narrowing::{Narrowing, Wanted};
 use super::sorted::SortedAggregation;
-use super::table::{Call, Shape, Table};
+use super::table::{AggregateSpec, Call, Table};
 use super::{filtered, output_positions, parts};
 use crate::operator::{Breaker, Reader, Setup, Writer};
 use crate::rowset::block::{self, Widths, no_rows};
@@ -76,10 +76,10 @@ impl Percentiles {
             return Ok(None);
         }
         let fold_calls = folds.iter().map(|(_, fold)| Call::new(fold, &mut projection)).collect::<Result<_>>()?;
-        let shape = Shape { keys: keys.iter().map(|key| key.ty.layout()).collect(), calls: fold_calls };
-        let projected = over_projection(node, keys, &projection, [&folds[..], &others].concat(), &shape.calls);
+        let spec = AggregateSpec { keys: keys.iter().map(|key| key.ty.layout()).collect(), calls: fold_calls };
+        let projected = over_projection(node, keys, &projection, [&folds[..], &others].concat(), &spec.calls);
         let gathered = Gathered {
-            table: Table::new(&shape, &setup.memory)?,
+            table: Table::new(&spec, &setup.memory)?,
             has_overflowed: false,
             rows: SpoolWriter::new(Vec::new(), &setup.memory),
             counts: vec![0; usize::from(keys.is_empty())],

@@ -16,7 +16,7 @@ use plan::physical::Node;
 
 use super::accumulator::accumulator;
 use super::fold::Signature;
-use super::holistic::{Summarise, Summary};
+use super::holistic::{HolisticAggregate, Summary};
 use super::table::Call;
 use super::{filtered, output_positions, parts};
 use crate::operator::{Breaker, Reader, Setup, Writer};
@@ -208,14 +208,14 @@ struct Reading {
     /// The keys and summaries of groups that have not been output yet.
     results: Batch,
     /// What made `results`, whose reservations pay for them.
-    _summaries: Vec<Box<dyn Summarise>>,
+    _summaries: Vec<Box<dyn HolisticAggregate>>,
 }
 
 /// The reading of one tape, from its first block to its last.
 struct Pass {
     tape: Tape,
     next_block: usize,
-    summaries: Vec<Box<dyn Summarise>>,
+    summaries: Vec<Box<dyn HolisticAggregate>>,
 }
 
 impl Reading {

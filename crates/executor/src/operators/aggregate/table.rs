@@ -12,7 +12,7 @@ use memory::{Account, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Layout, Result};
 
-use super::accumulator::{Accumulator, Membership, accumulator};
+use super::accumulator::{Accumulator, GroupIds, accumulator};
 use super::coder::is_reversible;
 use super::fold::Signature;
 use super::groups::Groups;
@@ -33,20 +33,20 @@ pub struct Call {
 
 /// What a table computes. Its input's first columns are the keys.
 #[derive(Clone)]
-pub struct Shape {
+pub struct AggregateSpec {
     pub keys: Vec<Layout>,
     pub calls: Vec<Call>,
 }
 
-impl Shape {
+impl AggregateSpec {
     /// The shape that takes this one's output, and combines the rows of each group.
-    pub fn combining(&self) -> Shape {
+    pub fn combining(&self) -> AggregateSpec {
         let call = |(call, position): (&Call, usize)| Call {
             signature: call.signature.combining(),
             argument: Some(position),
             filter: None,
         };
-        Shape { keys: self.keys.clone(), calls: self.calls.iter().zip(self.keys.len()..).map(call).collect() }
+        AggregateSpec { keys: self.keys.clone(), calls: self.calls.iter().zip(self.keys.len()..).map(call).collect() }
     }
 }
 
@@ -66,13 +66,13 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn new(shape: &Shape, memory: &Account) -> Result<Self> {
-        let aggregates = shape.calls.iter().map(|&call| Ok((call, accumulator(call.signature)?)));
-        let originals = shape.keys.iter().enumerate().filter(|&(_, &layout)| !is_reversible(layout));
+    pub fn new(spec: &AggregateSpec, memory: &Account) -> Result<Self> {
+        let aggregates = spec.calls.iter().map(|&call| Ok((call, accumulator(call.signature)?)));
+        let originals = spec.keys.iter().enumerate().filter(|&(_, &layout)| !is_reversible(layout));
         let originals = originals.map(|(key, &layout)| Ok((key, accumulator(Signature::any_value(layout))?)));
         Ok(Self {
-            keys: shape.keys.len(),
-            groups: Groups::new(&shape.keys, memory),
+            keys: spec.keys.len(),
+            groups: Groups::new(&spec.keys, memory),
             aggregates: aggregates.collect::<Result<_>>()?,
             originals: originals.collect::<Result<_>>()?,
             ids: Vec::new(),
@@ -120,11 +120,11 @@ impl Table {
             self.groups.assign(&batch.columns()[..self.keys], &mut self.ids)?;
         }
         let groups = self.groups();
-        let membership = Membership { ids: (groups > 1).then_some(&self.ids), rows: batch.rows(), groups };
+        let group_ids = GroupIds { ids: (groups > 1).then_some(&self.ids), rows: batch.rows(), groups };
         for (key, original) in &mut self.originals {
-            original.update(membership, Some(batch.column(*key)), None);
+            original.update(group_ids, Some(batch.column(*key)), None);
         }
-        update_all(&mut self.aggregates, membership, batch);
+        update_all(&mut self.aggregates, group_ids, batch);
         Ok(())
     }
 
@@ -167,7 +167,7 @@ impl Table {
         let rows = batch.rows();
         self.ids.clear();
         self.ids.extend(0..rows as u32);
-        update_all(&mut self.aggregates, Membership { ids: Some(&self.ids), rows, groups: rows }, batch);
+        update_all(&mut self.aggregates, GroupIds { ids: Some(&self.ids), rows, groups: rows }, batch);
         let keys = batch.columns()[..self.keys].iter().cloned().map(Ok);
         let results = self.aggregates.iter_mut().map(|(_, accumulator)| accumulator.finish(rows));
         Ok(Batch::new(keys.chain(results).collect::<Result<_>>()?, rows))
@@ -189,10 +189,10 @@ impl Table {
     }
 }
 
-fn update_all(aggregates: &mut [(Call, Box<dyn Accumulator>)], membership: Membership, batch: &Batch) {
+fn update_all(aggregates: &mut [(Call, Box<dyn Accumulator>)], group_ids: GroupIds, batch: &Batch) {
     for (call, accumulator) in aggregates {
         let filter = call.filter.map(|filter| true_rows(batch.column(filter)));
-        accumulator.update(membership, call.argument.map(|argument| batch.column(argument)), filter.as_ref());
+        accumulator.update(group_ids, call.argument.map(|argument| batch.column(argument)), filter.as_ref());
     }
 }
 

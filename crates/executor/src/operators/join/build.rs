@@ -15,7 +15,7 @@ use plan::physical::{Node, Operator, RuntimeFilter};
 use super::filters::LocalFilter;
 use super::gatherer::Gatherer;
 use super::key_set::KeySet;
-use super::shape::Shape;
+use super::spec::JoinSpec;
 use super::spill::{CHUNK_BYTES, PARTITIONS, PartitionFiles, Splitter};
 use super::table::{BuildRows, Table};
 use super::{Built, Spilled, keys};
@@ -25,7 +25,7 @@ use crate::rowset::spool::compact;
 const FIRST_THINNING: usize = 1 << 16;
 
 pub struct Builder {
-    shape: Arc<Shape>,
+    spec: Arc<JoinSpec>,
     memory: Account,
     filters: Vec<RuntimeFilter>,
     gatherers: Arc<[Gatherer]>,
@@ -52,30 +52,30 @@ impl Builder {
     /// `sites` is how many run the join.
     pub fn new(node: &Node, setup: &Setup, sites: usize) -> Result<Self> {
         let Operator::Join(join) = &node.operator else { unreachable!("only a join has a build side") };
-        let shape = Shape::new(node, join, &setup.context)?;
-        let is_key_set = shape.needs_only_keys()
-            && shape.nulls_equal == [false]
-            && shape.build.key_layouts().all(keys::is_integer)
-            && shape.rules.try_fire(Rule::BitmapSemiJoin);
+        let spec = JoinSpec::new(node, join, &setup.context)?;
+        let is_key_set = spec.needs_only_keys()
+            && spec.nulls_equal == [false]
+            && spec.build.key_layouts().all(keys::is_integer)
+            && spec.rules.try_fire(Rule::BitmapSemiJoin);
         let collected = Collected {
             key_set: is_key_set.then(|| KeySet::new(node.inputs[1].estimated_rows as usize / sites)),
-            rows: BuildRows::new(&shape),
-            thin_at: if shape.needs_only_keys() { FIRST_THINNING } else { usize::MAX },
+            rows: BuildRows::new(&spec),
+            thin_at: if spec.needs_only_keys() { FIRST_THINNING } else { usize::MAX },
             held: setup.memory.reservation(),
             resident: PARTITIONS,
             splitter: None,
             filters: None,
         };
         let filters = join.runtime_filters.clone();
-        let gatherer = |filter: &RuntimeFilter| Gatherer::new(&filter.basis, join, &shape, &setup.context);
+        let gatherer = |filter: &RuntimeFilter| Gatherer::new(&filter.basis, join, &spec, &setup.context);
         let gatherers = filters.iter().map(gatherer).collect::<Result<_>>()?;
         let collected = Arc::new(Mutex::new(collected));
-        Ok(Self { shape: Arc::new(shape), memory: setup.memory.clone(), filters, gatherers, sites, collected })
+        Ok(Self { spec: Arc::new(spec), memory: setup.memory.clone(), filters, gatherers, sites, collected })
     }
 
     pub fn writer(&self) -> Box<dyn Writer> {
         Box::new(BuildWriter {
-            shape: self.shape.clone(),
+            spec: self.spec.clone(),
             memory: self.memory.clone(),
             collected: self.collected.clone(),
             gatherers: self.gatherers.clone(),
@@ -86,25 +86,25 @@ impl Builder {
 
     /// Call it when every writer has finished.
     pub fn finish(self) -> Result<(Built, Vec<LocalFilter>)> {
-        let Self { shape, memory, filters, sites, collected, .. } = self;
+        let Self { spec, memory, filters, sites, collected, .. } = self;
         let mut collected = Arc::into_inner(collected).expect("every writer has finished").into_inner();
-        collected.flush(&shape)?;
-        collected.fit(&shape, &memory)?;
+        collected.flush(&spec)?;
+        collected.fit(&spec, &memory)?;
         let Collected { key_set, rows, held, resident, splitter, filters: gathered, .. } = collected;
         let table = match key_set {
             Some(set) => Table::of_key_set(set, held),
-            None => rows.into_table(&shape, held)?,
+            None => rows.into_table(&spec, held)?,
         };
         let probe_files = || PartitionFiles::new(0, &memory);
         let spilled = splitter.map(|splitter| Spilled { resident, build: splitter.into_files(), probe: probe_files() });
         let local = |(plan, builder)| LocalFilter::new(plan, builder, sites, &memory);
         let filters = filters.into_iter().zip(gathered.into_iter().flatten()).map(local).collect();
-        Ok((Built { shape, memory, table: Arc::new(table), spilled }, filters))
+        Ok((Built { spec, memory, table: Arc::new(table), spilled }, filters))
     }
 }
 
 impl Collected {
-    fn push(&mut self, shape: &Shape, memory: &Account, batch: Batch) -> Result<()> {
+    fn push(&mut self, spec: &JoinSpec, memory: &Account, batch: Batch) -> Result<()> {
         if let Some(set) = &mut self.key_set
             && set.try_insert(batch.column(0), &mut self.held)
         {
@@ -112,46 +112,46 @@ impl Collected {
         }
         if let Some(set) = self.key_set.take() {
             let _bitmap_held = std::mem::replace(&mut self.held, memory.reservation());
-            set.into_batches(shape.build.layouts[0]).try_for_each(|keys| self.push(shape, memory, keys?))?;
+            set.into_batches(spec.build.layouts[0]).try_for_each(|keys| self.push(spec, memory, keys?))?;
         }
-        self.route(shape, batch)?;
-        self.fit(shape, memory)?;
+        self.route(spec, batch)?;
+        self.fit(spec, memory)?;
         if self.rows.rows() >= self.thin_at {
-            self.rows = std::mem::replace(&mut self.rows, BuildRows::new(shape)).into_distinct(shape)?;
+            self.rows = std::mem::replace(&mut self.rows, BuildRows::new(spec)).into_distinct(spec)?;
             // If there were few repeats, this wastes at most a quarter of the work of the final table.
             self.thin_at = FIRST_THINNING.max(self.rows.rows() * 5);
         }
         Ok(())
     }
 
-    fn route(&mut self, shape: &Shape, batch: Batch) -> Result<()> {
+    fn route(&mut self, spec: &JoinSpec, batch: Batch) -> Result<()> {
         let Some(splitter) = &mut self.splitter else {
-            self.rows.push(shape, batch);
+            self.rows.push(spec, batch);
             return Ok(());
         };
-        splitter.push(&shape.build, &batch, 0)?;
-        if splitter.is_full() { self.flush(shape) } else { Ok(()) }
+        splitter.push(&spec.build, &batch, 0)?;
+        if splitter.is_full() { self.flush(spec) } else { Ok(()) }
     }
 
-    fn flush(&mut self, shape: &Shape) -> Result<()> {
+    fn flush(&mut self, spec: &JoinSpec) -> Result<()> {
         if let Some(splitter) = &mut self.splitter {
-            splitter.flush(self.resident)?.into_iter().for_each(|batch| self.rows.push(shape, batch));
+            splitter.flush(self.resident)?.into_iter().for_each(|batch| self.rows.push(spec, batch));
         }
         Ok(())
     }
 
     /// Spills until the broker lends enough for the rows that are left.
-    fn fit(&mut self, shape: &Shape, memory: &Account) -> Result<()> {
+    fn fit(&mut self, spec: &JoinSpec, memory: &Account) -> Result<()> {
         // Spilling a small table would take more memory than it frees.
         let mut must_yield = self.held.size() > CHUNK_BYTES && self.held.should_yield();
-        while self.rows.rows() > 0 && (must_yield || !self.rows.try_reserve(shape, &mut self.held)) {
-            self.resident = if shape.nulls_equal.is_empty() { 0 } else { self.resident / 2 };
+        while self.rows.rows() > 0 && (must_yield || !self.rows.try_reserve(spec, &mut self.held)) {
+            self.resident = if spec.nulls_equal.is_empty() { 0 } else { self.resident / 2 };
             if self.splitter.is_none() {
                 self.splitter = Some(Splitter::new(PartitionFiles::new(0, memory), memory)?);
             }
-            let batches = std::mem::replace(&mut self.rows, BuildRows::new(shape)).into_batches();
-            batches.into_iter().try_for_each(|batch| self.route(shape, batch))?;
-            self.flush(shape)?;
+            let batches = std::mem::replace(&mut self.rows, BuildRows::new(spec)).into_batches();
+            batches.into_iter().try_for_each(|batch| self.route(spec, batch))?;
+            self.flush(spec)?;
             if self.rows.rows() == 0 {
                 self.held = memory.reservation();
             }
@@ -162,7 +162,7 @@ impl Collected {
 }
 
 struct BuildWriter {
-    shape: Arc<Shape>,
+    spec: Arc<JoinSpec>,
     memory: Account,
     collected: Arc<Mutex<Collected>>,
     gatherers: Arc<[Gatherer]>,
@@ -173,15 +173,15 @@ struct BuildWriter {
 impl Writer for BuildWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
         let mut pending = vec![batch];
-        while let Some(arranged) = self.shape.build.arrange_next(&mut pending)? {
+        while let Some(arranged) = self.spec.build.arrange_next(&mut pending)? {
             // Leaving these out lets a build side whose keys are all NULL count as empty.
             let is_all_null = |(key, nulls_equal): (&usize, &bool)| {
                 !nulls_equal && arranged.column(*key).null_count() == arranged.rows()
             };
-            let matches_nothing = self.shape.build.keys.iter().zip(&self.shape.nulls_equal).any(is_all_null);
+            let matches_nothing = self.spec.build.keys.iter().zip(&self.spec.nulls_equal).any(is_all_null);
             if matches_nothing
-                && !self.shape.outputs_unmatched_build_rows()
-                && self.shape.rules.try_fire(Rule::NullBuildKeySkipping)
+                && !self.spec.outputs_unmatched_build_rows()
+                && self.spec.rules.try_fire(Rule::NullBuildKeySkipping)
             {
                 continue;
             }
@@ -190,7 +190,7 @@ impl Writer for BuildWriter {
                 filter.insert(&gatherer.values(&batch));
             }
             self.filters_held.require(self.filters.iter().map(KeyFilterBuilder::held_bytes).sum())?;
-            self.collected.lock().push(&self.shape, &self.memory, batch)?;
+            self.collected.lock().push(&self.spec, &self.memory, batch)?;
         }
         Ok(())
     }

@@ -8,28 +8,28 @@ use expr::{Context, Evaluator};
 use model::{Batch, Layout, Result, Type};
 use plan::physical::{FilterBasis, Join};
 
-use super::shape::Shape;
+use super::spec::JoinSpec;
 
 /// Where a filter's values are in a batch of arranged build rows.
 pub struct Gatherer {
-    source: Source,
+    source: GatherKey,
     is_of_dates: bool,
 }
 
-enum Source {
+enum GatherKey {
     Keys(Vec<usize>, Layout),
     Bound { value: Evaluator, is_floor: bool },
 }
 
 impl Gatherer {
-    pub fn new(basis: &FilterBasis, join: &Join, shape: &Shape, context: &Context) -> Result<Self> {
+    pub fn new(basis: &FilterBasis, join: &Join, spec: &JoinSpec, context: &Context) -> Result<Self> {
         let (source, ty) = match basis {
             FilterBasis::Keys(keys) => {
                 let ty = if let [key] = keys[..] { join.keys[key].build.ty() } else { Type::Int8 };
-                (Source::Keys(keys.iter().map(|key| shape.build.keys[*key]).collect(), ty.layout()), ty)
+                (GatherKey::Keys(keys.iter().map(|key| spec.build.keys[*key]).collect(), ty.layout()), ty)
             }
             FilterBasis::Bound { build, is_floor, .. } => (
-                Source::Bound { value: Evaluator::new(build, &shape.build_payload, context)?, is_floor: *is_floor },
+                GatherKey::Bound { value: Evaluator::new(build, &spec.build_payload, context)?, is_floor: *is_floor },
                 build.ty(),
             ),
         };
@@ -38,18 +38,18 @@ impl Gatherer {
 
     pub fn empty_filter(&self) -> KeyFilterBuilder {
         let filter = match self.source {
-            Source::Keys(_, layout) => KeyFilterBuilder::new(layout, KeyFilterBuilder::DEFAULT_BYTES),
-            Source::Bound { is_floor, .. } => KeyFilterBuilder::of_bounds(is_floor),
+            GatherKey::Keys(_, layout) => KeyFilterBuilder::new(layout, KeyFilterBuilder::DEFAULT_BYTES),
+            GatherKey::Bound { is_floor, .. } => KeyFilterBuilder::of_bounds(is_floor),
         };
         filter.of_dates(self.is_of_dates)
     }
 
     pub fn values(&self, arranged: &Batch) -> ArrayRef {
         match &self.source {
-            Source::Keys(keys, _) if keys.len() == 1 => arranged.column(keys[0]).clone(),
-            Source::Keys(keys, _) => Arc::new(composite_key(arranged.project(keys).columns())),
+            GatherKey::Keys(keys, _) if keys.len() == 1 => arranged.column(keys[0]).clone(),
+            GatherKey::Keys(keys, _) => Arc::new(composite_key(arranged.project(keys).columns())),
             // It may fail for a row that the join will never ask about. The filter then lets everything through.
-            Source::Bound { value, .. } => {
+            GatherKey::Bound { value, .. } => {
                 value.evaluate(arranged).unwrap_or_else(|_| Arc::new(Int64Array::from(vec![i64::MIN, i64::MAX])))
             }
         }

@@ -20,7 +20,7 @@ mod keys;
 mod lines;
 mod pairs;
 mod probe;
-mod shape;
+mod spec;
 mod spill;
 mod table;
 
@@ -35,7 +35,7 @@ pub use self::build::Builder;
 pub use self::emptiness::is_empty_everywhere;
 pub use self::filters::ReadyFilter;
 use self::probe::Prober;
-use self::shape::Shape;
+use self::spec::JoinSpec;
 use self::spill::{PartitionFiles, Splitter};
 use self::table::Table;
 use crate::stream::{self, Output, Rows};
@@ -45,7 +45,7 @@ pub const MINIMUM_BYTES: usize = spill::BUFFER_BYTES + spill::CHUNK_BYTES;
 
 /// A join whose build side is complete.
 pub struct Built {
-    shape: Arc<Shape>,
+    spec: Arc<JoinSpec>,
     memory: Account,
     /// The rows of the partitions that stayed in memory.
     table: Arc<Table>,
@@ -63,12 +63,12 @@ struct Spilled {
 impl Built {
     /// Whether probing leaves it as it was.
     pub fn is_reusable(&self) -> bool {
-        self.spilled.is_none() && !self.shape.tracks_build_rows()
+        self.spilled.is_none() && !self.spec.tracks_build_rows()
     }
 
     /// Whether the probe side need not even be read.
     pub fn outputs_nothing(&self) -> bool {
-        self.table.is_empty() && self.spilled.is_none() && !self.shape.outputs_unmatched_probe_rows()
+        self.table.is_empty() && self.spilled.is_none() && !self.spec.outputs_unmatched_probe_rows()
     }
 }
 
@@ -82,12 +82,12 @@ pub fn probe(built: Arc<Built>, input: Vec<Rows>) -> Vec<Rows> {
             if workers_left.fetch_sub(1, AcqRel) > 1 {
                 return Ok(());
             }
-            probe::emit_build_rows(&built.shape, &built.table, &output).await?;
-            let (shape, memory, spilled) = (built.shape.clone(), built.memory.clone(), built.spilled.clone());
+            probe::emit_build_rows(&built.spec, &built.table, &output).await?;
+            let (spec, memory, spilled) = (built.spec.clone(), built.memory.clone(), built.spilled.clone());
             // The spilled partitions need the table's memory.
             drop(built);
             match spilled {
-                Some(spilled) => spill::join_partitions(&shape, &memory, &spilled.build, &spilled.probe, &output).await,
+                Some(spilled) => spill::join_partitions(&spec, &memory, &spilled.build, &spilled.probe, &output).await,
                 None => Ok(()),
             }
         })
@@ -96,7 +96,7 @@ pub fn probe(built: Arc<Built>, input: Vec<Rows>) -> Vec<Rows> {
 }
 
 async fn probe_resident(built: &Built, mut rows: Rows, output: &Output) -> Result<()> {
-    let mut prober = Prober::new(&built.shape, &built.table, &built.memory);
+    let mut prober = Prober::new(&built.spec, &built.table, &built.memory);
     let mut probe = async |batch: Batch| prober.probe(&batch, None, true, output).await;
     let mut pending = Vec::new();
     let Some(spilled) = &built.spilled else {
@@ -109,7 +109,7 @@ async fn probe_resident(built: &Built, mut rows: Rows, output: &Output) -> Resul
     loop {
         let next = next_arranged(built, &mut rows, &mut pending).await?;
         if let Some(batch) = &next {
-            splitter.push(&built.shape.probe, batch, spilled.resident)?;
+            splitter.push(&built.spec.probe, batch, spilled.resident)?;
         }
         if next.is_none() || splitter.is_full() {
             for batch in splitter.flush(spilled.resident)? {
@@ -126,5 +126,5 @@ async fn next_arranged(built: &Built, rows: &mut Rows, pending: &mut Vec<Batch>)
     if pending.is_empty() {
         pending.extend(rows.try_next().await?);
     }
-    built.shape.probe.arrange_next(pending)
+    built.spec.probe.arrange_next(pending)
 }

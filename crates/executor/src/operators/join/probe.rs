@@ -20,7 +20,7 @@ use plan::physical::JoinKind;
 
 use super::keys::NONE;
 use super::pairs::{Candidates, Pairs, Unmatched};
-use super::shape::{Shape, Source};
+use super::spec::{JoinOutput, JoinSpec};
 use super::table::{Members, Table};
 use crate::operators::rowwise::keep;
 use crate::rowset::block::Widths;
@@ -32,7 +32,7 @@ const LOCKSTEP_ROUNDS: usize = 4;
 
 /// One worker's.
 pub struct Prober<'a> {
-    shape: &'a Shape,
+    spec: &'a JoinSpec,
     table: &'a Table,
     codes: Vec<u64>,
     /// For each row of the last batch, if the kind of join needs to know.
@@ -41,8 +41,8 @@ pub struct Prober<'a> {
 }
 
 impl<'a> Prober<'a> {
-    pub fn new(shape: &'a Shape, table: &'a Table, memory: &Account) -> Self {
-        Self { shape, table, codes: Vec::new(), matched: Vec::new(), unmatched: Unmatched::new(memory) }
+    pub fn new(spec: &'a JoinSpec, table: &'a Table, memory: &Account) -> Self {
+        Self { spec, table, codes: Vec::new(), matched: Vec::new(), unmatched: Unmatched::new(memory) }
     }
 
     /// Joins an arranged batch. When the build side comes in chunks, `earlier` says which rows have matched in other
@@ -55,14 +55,14 @@ impl<'a> Prober<'a> {
         output: &Output,
     ) -> Result<()> {
         let mut groups = Vec::with_capacity(batch.rows());
-        self.table.find(self.shape, batch, &mut self.codes, &mut groups);
-        if self.shape.tracks_probe_rows() {
+        self.table.find(self.spec, batch, &mut self.codes, &mut groups);
+        if self.spec.tracks_probe_rows() {
             self.matched.clear();
             self.matched.extend(earlier.into_iter().flatten());
             self.matched.resize(batch.rows(), false);
         }
         match &self.table.members {
-            _ if self.shape.needs_only_keys() => {
+            _ if self.spec.needs_only_keys() => {
                 self.matched.iter_mut().zip(groups).for_each(|(matched, group)| *matched |= group != NONE);
             }
             Members::Many { starts, rows } => self.expand(batch, &groups, starts, rows, output).await?,
@@ -78,7 +78,7 @@ impl<'a> Prober<'a> {
                 self.offer(batch, pairs, 0, output).await?;
             }
         }
-        if is_last_chunk && self.shape.tracks_probe_rows() {
+        if is_last_chunk && self.spec.tracks_probe_rows() {
             output.emit(self.verdicts(batch)?).await;
         }
         Ok(())
@@ -89,8 +89,8 @@ impl<'a> Prober<'a> {
     }
 
     fn can_pad_in_place(&self, batch: &Batch) -> bool {
-        matches!(self.shape.kind, JoinKind::Left | JoinKind::Single)
-            && self.shape.residual.is_none()
+        matches!(self.spec.kind, JoinKind::Left | JoinKind::Single)
+            && self.spec.residual.is_none()
             && !self.table.is_empty()
             && batch.rows() * self.table.widest_row <= BATCH_BYTES
     }
@@ -100,7 +100,7 @@ impl<'a> Prober<'a> {
         let has_partner = NullBuffer::new(BooleanBuffer::collect_bool(partners.len(), |row| partners[row] != NONE));
         partners.iter_mut().for_each(|partner| *partner = if *partner == NONE { 0 } else { *partner });
         let build = UInt32Array::new(partners.into(), (has_partner.null_count() > 0).then_some(has_partner));
-        self.assemble(&self.shape.outputs, batch, &Pairs { probe: None, build })
+        self.assemble(&self.spec.outputs, batch, &Pairs { probe: None, build })
     }
 
     /// Pairs each row with all the members of its group.
@@ -116,7 +116,7 @@ impl<'a> Prober<'a> {
         let grouped = (0..).zip(groups).filter(|(_, group)| **group != NONE);
         let mut spans: Vec<(u32, Range<usize>)> = Vec::with_capacity(groups.len());
         spans.extend(grouped.map(|(row, &group)| (row, span(group))));
-        if !self.shape.outputs_pairs() && self.shape.residual.is_none() {
+        if !self.spec.outputs_pairs() && self.spec.residual.is_none() {
             // A group's rows all match together, so a group is marked only the first time.
             for (_, span) in spans {
                 if !self.table.matched[members[span.start] as usize].load(Relaxed) {
@@ -125,13 +125,13 @@ impl<'a> Prober<'a> {
             }
             return Ok(());
         }
-        if let (Some(band), Some(bounds)) = (&self.shape.band, &self.table.bounds) {
-            self.shape.rules.record(Rule::BandJoin);
+        if let (Some(band), Some(bounds)) = (&self.spec.band, &self.table.bounds) {
+            self.spec.rules.record(Rule::BandJoin);
             band.narrow(&Batch::new(self.payload(batch).to_vec(), batch.rows()), bounds, &mut spans);
         }
         let widest_probe_row = self.payload(batch).iter().map(|column| widest_value(column)).sum();
         let mut candidates = Candidates::default();
-        if matches!(self.shape.kind, JoinKind::RightSemi | JoinKind::RightAnti) {
+        if matches!(self.spec.kind, JoinKind::RightSemi | JoinKind::RightAnti) {
             // A build row's first match settles it, so each probe row meets only those that have none yet.
             for (row, span) in spans {
                 let open = self.unmatched.take(span.start, &members[span.clone()], &self.table.matched);
@@ -145,9 +145,8 @@ impl<'a> Prober<'a> {
         }
         // While most rows have a candidate left, each is paired with just its next one. That takes no loop for each row.
         for _ in 0..LOCKSTEP_ROUNDS {
-            spans.retain(|(row, span)| {
-                !(span.is_empty() || self.shape.needs_one_match() && self.matched[*row as usize])
-            });
+            spans
+                .retain(|(row, span)| !(span.is_empty() || self.spec.needs_one_match() && self.matched[*row as usize]));
             if spans.len() * 2 < batch.rows() {
                 break;
             }
@@ -158,7 +157,7 @@ impl<'a> Prober<'a> {
             self.offer(batch, Pairs { probe, build: build.into() }, 0, output).await?;
         }
         // If one match settles a probe row, it is tried with a few members first, and with more only while it has none.
-        let mut quota = if self.shape.needs_one_match() { 2 } else { usize::MAX };
+        let mut quota = if self.spec.needs_one_match() { 2 } else { usize::MAX };
         while !spans.is_empty() {
             for (row, span) in &mut spans {
                 let mut rest = &members[span.start..][..span.len().min(quota)];
@@ -175,7 +174,7 @@ impl<'a> Prober<'a> {
     }
 
     fn payload<'b>(&self, batch: &'b Batch) -> &'b [ArrayRef] {
-        &batch.columns()[..self.shape.probe.payload_columns()]
+        &batch.columns()[..self.spec.probe.payload_columns()]
     }
 
     /// Handles candidates, in as many steps as their width calls for. `widest_probe_row` is 0 if no row repeats.
@@ -197,8 +196,8 @@ impl<'a> Prober<'a> {
                 matches => matches?,
             };
             self.record(&matches)?;
-            if self.shape.outputs_pairs() {
-                output.emit(self.assemble(&self.shape.outputs, batch, &matches)?).await;
+            if self.spec.outputs_pairs() {
+                output.emit(self.assemble(&self.spec.outputs, batch, &matches)?).await;
             } else {
                 output.still_working().await;
             }
@@ -208,7 +207,7 @@ impl<'a> Prober<'a> {
     }
 
     fn matches(&self, batch: &Batch, pairs: Pairs) -> Result<Pairs> {
-        let Some((residual, sources)) = &self.shape.residual else { return Ok(pairs) };
+        let Some((residual, sources)) = &self.spec.residual else { return Ok(pairs) };
         let holds = residual.select(&self.assemble(sources, batch, &pairs)?)?;
         let count = holds.count_set_bits();
         if count == holds.len() {
@@ -223,7 +222,7 @@ impl<'a> Prober<'a> {
     }
 
     fn record(&mut self, matches: &Pairs) -> Result<()> {
-        if self.shape.tracks_build_rows() {
+        if self.spec.tracks_build_rows() {
             for flag in matches.build.values().iter().map(|&row| &self.table.matched[row as usize]) {
                 // Reading first keeps a popular row's cache line shared between workers.
                 if !flag.load(Relaxed) {
@@ -231,12 +230,12 @@ impl<'a> Prober<'a> {
                 }
             }
         }
-        if self.shape.tracks_probe_rows() {
+        if self.spec.tracks_probe_rows() {
             let mut matched_twice = false;
             for pair in 0..matches.build.len() {
                 matched_twice |= std::mem::replace(&mut self.matched[matches.probe_row(pair) as usize], true);
             }
-            if matched_twice && self.shape.kind == JoinKind::Single {
+            if matched_twice && self.spec.kind == JoinKind::Single {
                 let message = "more than one row returned by a subquery used as an expression";
                 return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message));
             }
@@ -244,12 +243,12 @@ impl<'a> Prober<'a> {
         Ok(())
     }
 
-    fn assemble(&self, sources: &[Source], batch: &Batch, pairs: &Pairs) -> Result<Batch> {
-        let column = |source: &Source| match (*source, &pairs.probe) {
-            (Source::Probe(position), None) => Ok(batch.column(position).clone()),
-            (Source::Probe(position), Some(rows)) => take(batch.column(position), rows),
-            (Source::Build(position), _) => self.table.columns[position].gather(&pairs.build),
-            (Source::Mark, _) => Err(SqlError::internal("a mark is not a column of a pair")),
+    fn assemble(&self, sources: &[JoinOutput], batch: &Batch, pairs: &Pairs) -> Result<Batch> {
+        let column = |source: &JoinOutput| match (*source, &pairs.probe) {
+            (JoinOutput::Probe(position), None) => Ok(batch.column(position).clone()),
+            (JoinOutput::Probe(position), Some(rows)) => take(batch.column(position), rows),
+            (JoinOutput::Build(position), _) => self.table.columns[position].gather(&pairs.build),
+            (JoinOutput::Mark, _) => Err(SqlError::internal("a mark is not a column of a pair")),
         };
         Ok(Batch::new(sources.iter().map(column).collect::<Result<_>>()?, pairs.build.len()))
     }
@@ -258,17 +257,17 @@ impl<'a> Prober<'a> {
     fn verdicts(&self, batch: &Batch) -> Result<Batch> {
         let matched = self.matched();
         let payload = Batch::new(self.payload(batch).to_vec(), batch.rows());
-        let kept = match self.shape.kind {
+        let kept = match self.spec.kind {
             JoinKind::Mark(_) => payload,
             JoinKind::LeftSemi => keep(payload, matched.clone())?,
             _ => keep(payload, !&matched)?,
         };
-        let column = |source: &Source| match *source {
-            Source::Probe(position) => kept.column(position).clone(),
-            Source::Build(position) => new_null_array(&self.shape.build.layouts[position].data_type(), kept.rows()),
-            Source::Mark => Arc::new(BooleanArray::new(matched.clone(), None)),
+        let column = |source: &JoinOutput| match *source {
+            JoinOutput::Probe(position) => kept.column(position).clone(),
+            JoinOutput::Build(position) => new_null_array(&self.spec.build.layouts[position].data_type(), kept.rows()),
+            JoinOutput::Mark => Arc::new(BooleanArray::new(matched.clone(), None)),
         };
-        Ok(Batch::new(self.shape.outputs.iter().map(column).collect(), kept.rows()))
+        Ok(Batch::new(self.spec.outputs.iter().map(column).collect(), kept.rows()))
     }
 }
 
@@ -303,19 +302,19 @@ fn fitting(items: Range<usize>, widest: usize, bytes: impl Fn(usize) -> usize) -
 }
 
 /// Outputs the build rows that a right or full join owes, once every probe row has been seen.
-pub async fn emit_build_rows(shape: &Shape, table: &Table, output: &Output) -> Result<()> {
-    let wanted = shape.kind == JoinKind::RightSemi;
+pub async fn emit_build_rows(spec: &JoinSpec, table: &Table, output: &Output) -> Result<()> {
+    let wanted = spec.kind == JoinKind::RightSemi;
     for (flags, first) in table.matched.chunks(BATCH_ROWS).zip((0u32..).step_by(BATCH_ROWS)) {
         let flagged = (first..).zip(flags).filter(|(_, flag)| flag.load(Relaxed) == wanted);
         let (rows, mut done) = (UInt32Array::from_iter_values(flagged.map(|(row, _)| row).collect::<Vec<_>>()), 0);
         while done < rows.len() {
             let count = fitting(done..rows.len(), table.widest_row, |i| table.row_bytes(rows.value(i)));
-            let column = |source: &Source| match *source {
-                Source::Build(position) => table.columns[position].gather(&rows.slice(done, count)),
-                Source::Probe(position) => Ok(new_null_array(&shape.probe.layouts[position].data_type(), count)),
-                Source::Mark => unreachable!("a mark join outputs no build rows"),
+            let column = |source: &JoinOutput| match *source {
+                JoinOutput::Build(position) => table.columns[position].gather(&rows.slice(done, count)),
+                JoinOutput::Probe(position) => Ok(new_null_array(&spec.probe.layouts[position].data_type(), count)),
+                JoinOutput::Mark => unreachable!("a mark join outputs no build rows"),
             };
-            let batch = Batch::new(shape.outputs.iter().map(column).collect::<Result<_>>()?, count);
+            let batch = Batch::new(spec.outputs.iter().map(column).collect::<Result<_>>()?, count);
             output.emit(batch).await;
             done += count;
         }

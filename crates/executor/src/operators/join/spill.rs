@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use super::keys;
 use super::probe::{Prober, emit_build_rows};
-use super::shape::{Shape, Side};
+use super::spec::{JoinSpec, Side};
 use super::table::BuildRows;
 use crate::rowset::scatter::Scatter;
 use crate::rowset::spool::compact;
@@ -123,19 +123,19 @@ fn partitions(build: &PartitionFiles, probe: &PartitionFiles, parent_bytes: u64)
 }
 
 pub async fn join_partitions(
-    shape: &Shape,
+    spec: &JoinSpec,
     memory: &Account,
     build: &PartitionFiles,
     probe: &PartitionFiles,
     output: &Output,
 ) -> Result<()> {
-    let joiner = Joiner { shape, memory, output };
+    let joiner = Joiner { spec, memory, output };
     let mut pending = partitions(build, probe, u64::MAX);
     while let Some(partition) = pending.pop() {
         let has_output = match (&partition.build, &partition.probe) {
             (Some(_), Some(_)) => true,
-            (Some(_), None) => shape.outputs_unmatched_build_rows(),
-            (None, Some(_)) => shape.outputs_unmatched_probe_rows(),
+            (Some(_), None) => spec.outputs_unmatched_build_rows(),
+            (None, Some(_)) => spec.outputs_unmatched_probe_rows(),
             (None, None) => false,
         };
         if has_output {
@@ -146,7 +146,7 @@ pub async fn join_partitions(
 }
 
 struct Joiner<'a> {
-    shape: &'a Shape,
+    spec: &'a JoinSpec,
     memory: &'a Account,
     output: &'a Output,
 }
@@ -163,10 +163,10 @@ impl Joiner<'_> {
                 drop((rows, held));
                 return self.split(partition).await;
             }
-            let table = rows.into_table(self.shape, held)?;
-            let mut prober = Prober::new(self.shape, &table, self.memory);
+            let table = rows.into_table(self.spec, held)?;
+            let mut prober = Prober::new(self.spec, &table, self.memory);
             let mut earlier_marks = batches(&earlier);
-            let mut marks = (!is_last && self.shape.tracks_probe_rows()).then(|| self.memory.spill()).transpose()?;
+            let mut marks = (!is_last && self.spec.tracks_probe_rows()).then(|| self.memory.spill()).transpose()?;
             for batch in batches(&partition.probe) {
                 let (batch, before) = (batch?, earlier_marks.next().transpose()?);
                 let before = before.as_ref().map(|marks| marks.column(0).as_boolean().values());
@@ -177,7 +177,7 @@ impl Joiner<'_> {
                 }
                 self.output.still_working().await;
             }
-            emit_build_rows(self.shape, &table, self.output).await?;
+            emit_build_rows(self.spec, &table, self.output).await?;
             if is_last {
                 return Ok(Vec::new());
             }
@@ -190,11 +190,11 @@ impl Joiner<'_> {
         &self,
         build: &mut Peekable<impl Iterator<Item = Result<Batch>>>,
     ) -> Result<(BuildRows, Reservation)> {
-        let (mut rows, mut held) = (BuildRows::new(self.shape), self.memory.reservation());
+        let (mut rows, mut held) = (BuildRows::new(self.spec), self.memory.reservation());
         for batch in build {
-            rows.push(self.shape, compact(&batch?)?);
-            if held.should_yield() || !rows.try_reserve(self.shape, &mut held) {
-                let bytes = rows.table_bytes(self.shape);
+            rows.push(self.spec, compact(&batch?)?);
+            if held.should_yield() || !rows.try_reserve(self.spec, &mut held) {
+                let bytes = rows.table_bytes(self.spec);
                 held.require(bytes)?;
                 if bytes >= CHUNK_BYTES {
                     break;
@@ -208,7 +208,7 @@ impl Joiner<'_> {
     fn should_split(&self, partition: &Partition, chunk_rows: usize) -> bool {
         let (build, probe) = (bytes(&partition.build), bytes(&partition.probe));
         let chunks = partition.build.as_ref().map_or(0, SpillFile::rows).div_ceil(chunk_rows.max(1) as u64);
-        let can_help = !self.shape.nulls_equal.is_empty() && build + probe < partition.parent_bytes / 10 * 9;
+        let can_help = !self.spec.nulls_equal.is_empty() && build + probe < partition.parent_bytes / 10 * 9;
         // A split writes and reads both sides once more. Chunks read the probe side once more for each.
         can_help && chunks.saturating_sub(1).saturating_mul(probe) > 2 * (build + probe)
     }
@@ -216,7 +216,7 @@ impl Joiner<'_> {
     async fn split(&self, partition: Partition) -> Result<Vec<Partition>> {
         let [build, probe] = [(); 2].map(|()| PartitionFiles::new(partition.depth, self.memory));
         for (side, from, to) in
-            [(&self.shape.build, &partition.build, &build), (&self.shape.probe, &partition.probe, &probe)]
+            [(&self.spec.build, &partition.build, &build), (&self.spec.probe, &partition.probe, &probe)]
         {
             let mut splitter = Splitter::new(to.clone(), self.memory)?;
             for batch in batches(from) {

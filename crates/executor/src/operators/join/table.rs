@@ -17,7 +17,7 @@ use super::columns::{BuildColumn, Collecting};
 use super::index::Index;
 use super::key_set::KeySet;
 use super::keys::{self, Coding, Extent, NONE};
-use super::shape::Shape;
+use super::spec::JoinSpec;
 use crate::operators::rowwise::usual_batches;
 use crate::rowset::block::offsets;
 use crate::rowset::spool::compact;
@@ -71,26 +71,26 @@ pub enum Members {
 }
 
 /// The range of codes that the index must allow for. Only a hash table can hold the widest.
-fn indexed_span(coding: &Coding, shape: &Shape) -> u64 {
-    if shape.rules.is_enabled(Rule::PerfectHashJoin) { coding.span() } else { u64::MAX }
+fn indexed_span(coding: &Coding, spec: &JoinSpec) -> u64 {
+    if spec.rules.is_enabled(Rule::PerfectHashJoin) { coding.span() } else { u64::MAX }
 }
 
 impl BuildRows {
     /// Row numbers and text offsets are 32 bits wide, so more than this is spilled however much memory there is.
     const MOST_BYTES: usize = 1 << 30;
 
-    pub fn new(shape: &Shape) -> Self {
-        let extents = shape.build.key_layouts().map(|layout| keys::is_integer(layout).then_some(Extent::EMPTY));
+    pub fn new(spec: &JoinSpec) -> Self {
+        let extents = spec.build.key_layouts().map(|layout| keys::is_integer(layout).then_some(Extent::EMPTY));
         Self {
             batches: Vec::new(),
             rows: 0,
-            columns: shape.build.layouts.iter().copied().map(Collecting::new).collect(),
+            columns: spec.build.layouts.iter().copied().map(Collecting::new).collect(),
             extents: extents.collect(),
         }
     }
 
-    pub fn push(&mut self, shape: &Shape, batch: Batch) {
-        for (extent, &key) in self.extents.iter_mut().zip(&shape.build.keys) {
+    pub fn push(&mut self, spec: &JoinSpec, batch: Batch) {
+        for (extent, &key) in self.extents.iter_mut().zip(&spec.build.keys) {
             extent.iter_mut().for_each(|extent| extent.include(batch.column(key)));
         }
         self.rows += batch.rows();
@@ -108,8 +108,8 @@ impl BuildRows {
     }
 
     /// What it will take to make a table of these rows.
-    pub fn table_bytes(&self, shape: &Shape) -> usize {
-        let span = indexed_span(&Coding::choose(&self.extents, &shape.nulls_equal), shape);
+    pub fn table_bytes(&self, spec: &JoinSpec) -> usize {
+        let span = indexed_span(&Coding::choose(&self.extents, &spec.nulls_equal), spec);
         // Each row's group while the table is built, and its place among the members.
         let index = Index::bytes_for(span, self.rows) + self.rows * 2 * size_of::<u32>();
         // Before there is an index, each column in turn is held twice while its pieces are joined.
@@ -118,32 +118,32 @@ impl BuildRows {
     }
 
     /// Asks for [`Self::table_bytes`].
-    pub fn try_reserve(&self, shape: &Shape, held: &mut Reservation) -> bool {
-        let bytes = self.table_bytes(shape);
+    pub fn try_reserve(&self, spec: &JoinSpec, held: &mut Reservation) -> bool {
+        let bytes = self.table_bytes(spec);
         bytes <= Self::MOST_BYTES && held.try_resize(bytes)
     }
 
     /// Keeps one row for each key.
-    pub fn into_distinct(self, shape: &Shape) -> Result<Self> {
-        let Grouped { whole, members, .. } = self.group(shape)?;
-        let mut distinct = Self::new(shape);
+    pub fn into_distinct(self, spec: &JoinSpec) -> Result<Self> {
+        let Grouped { whole, members, .. } = self.group(spec)?;
+        let mut distinct = Self::new(spec);
         let kept = if let Members::One(rows) = members { whole.take(&rows.into())? } else { whole };
         // In batches of the usual size, in case they have to be spilled after all.
-        usual_batches(kept).try_for_each(|piece| compact(&piece).map(|piece| distinct.push(shape, piece)))?;
+        usual_batches(kept).try_for_each(|piece| compact(&piece).map(|piece| distinct.push(spec, piece)))?;
         Ok(distinct)
     }
 
-    fn group(self, shape: &Shape) -> Result<Grouped> {
-        let mut coding = Coding::choose(&self.extents, &shape.nulls_equal);
-        let whole = Batch::new(concatenate(self.batches, self.columns, shape)?, self.rows);
-        let keys = shape.build.keys_of(&whole);
+    fn group(self, spec: &JoinSpec) -> Result<Grouped> {
+        let mut coding = Coding::choose(&self.extents, &spec.nulls_equal);
+        let whole = Batch::new(concatenate(self.batches, self.columns, spec)?, self.rows);
+        let keys = spec.build.keys_of(&whole);
         loop {
             let (index, group_of, groups) =
-                Index::build(indexed_span(&coding, shape), self.rows, |first, count, codes| {
+                Index::build(indexed_span(&coding, spec), self.rows, |first, count, codes| {
                     let keys: Vec<_> = keys.iter().map(|key| key.slice(first, count)).collect();
-                    coding.encode(&keys, &shape.nulls_equal, count, codes);
+                    coding.encode(&keys, &spec.nulls_equal, count, codes);
                 });
-            let members = Members::new(&group_of, groups, shape.needs_only_keys());
+            let members = Members::new(&group_of, groups, spec.needs_only_keys());
             match &mut coding {
                 Coding::Hashed { seed } if members.mixes_keys(group_of, &keys) => *seed += 1,
                 _ => return Ok(Grouped { whole, keys, coding, index, members }),
@@ -151,38 +151,38 @@ impl BuildRows {
         }
     }
 
-    pub fn into_table(self, shape: &Shape, mut held: Reservation) -> Result<Table> {
+    pub fn into_table(self, spec: &JoinSpec, mut held: Reservation) -> Result<Table> {
         let rows = self.rows;
-        let Grouped { whole, keys, coding, mut index, mut members } = self.group(shape)?;
-        if rows > 0 && !shape.nulls_equal.is_empty() && !matches!(index, Index::Hashed(_)) {
-            shape.rules.record(Rule::PerfectHashJoin);
+        let Grouped { whole, keys, coding, mut index, mut members } = self.group(spec)?;
+        if rows > 0 && !spec.nulls_equal.is_empty() && !matches!(index, Index::Hashed(_)) {
+            spec.rules.record(Rule::PerfectHashJoin);
         }
         let keys = if matches!(coding, Coding::Hashed { .. }) { keys } else { Vec::new() };
         let mut payload = whole.into_columns();
-        payload.truncate(shape.build.payload_columns());
+        payload.truncate(spec.build.payload_columns());
         let bytes = held.size();
-        let bounds = match (&shape.band, &mut members) {
+        let bounds = match (&spec.band, &mut members) {
             // The bounds, and as much again while they are made.
             (Some(band), Members::Many { starts, rows: members }) if held.try_resize(bytes + 32 * rows) => {
                 band.arrange(&Batch::new(payload.clone(), rows), &starts[..starts.len() - 1], members)
             }
             _ => None,
         };
-        let is_read_often = shape.probes_per_row >= OFTEN;
+        let is_read_often = spec.probes_per_row >= OFTEN;
         let mut columns: Vec<_> = payload.into_iter().map(|column| BuildColumn::new(column, is_read_often)).collect();
         // Gaps repeat a row, which must not be a long one. Each column is held twice while it is put in order.
         if is_read_often
-            && shape.rules.is_enabled(Rule::BuildSideReordering)
+            && spec.rules.is_enabled(Rule::BuildSideReordering)
             && keys.is_empty()
-            && !shape.tracks_build_rows()
+            && !spec.tracks_build_rows()
             && columns.iter().filter_map(BuildColumn::plain).all(|column| offsets(column).is_none())
             && held.try_resize(held.size() + 2 * columns.iter().map(BuildColumn::held_bytes).sum::<usize>())
             && let Some(order) = members.order_for_reading(&mut index, rows)
         {
-            shape.rules.record(Rule::BuildSideReordering);
+            spec.rules.record(Rule::BuildSideReordering);
             columns = columns.into_iter().map(|column| column.reordered(&order)).collect::<Result<_>>()?;
         }
-        let matched: Vec<_> = (0..if shape.tracks_build_rows() { rows } else { 0 }).map(|_| false.into()).collect();
+        let matched: Vec<_> = (0..if spec.tracks_build_rows() { rows } else { 0 }).map(|_| false.into()).collect();
         let is_payload = |key: &ArrayRef| columns.iter().filter_map(BuildColumn::plain).any(|it| Arc::ptr_eq(it, key));
         let key_bytes: usize = keys.iter().filter(|key| !is_payload(key)).map(|key| key.get_buffer_memory_size()).sum();
         let column_bytes: usize = columns.iter().map(BuildColumn::held_bytes).sum();
@@ -194,7 +194,7 @@ impl BuildRows {
 }
 
 /// Frees each column's pieces before it copies the next, so that the rows are never held twice.
-fn concatenate(batches: Vec<Batch>, columns: Vec<Collecting>, shape: &Shape) -> Result<Vec<ArrayRef>> {
+fn concatenate(batches: Vec<Batch>, columns: Vec<Collecting>, spec: &JoinSpec) -> Result<Vec<ArrayRef>> {
     let mut batches: Vec<_> = batches.into_iter().map(|batch| batch.into_columns().into_iter()).collect();
     let column = |(layout, column): (&model::Layout, Collecting)| {
         let pieces: Vec<ArrayRef> = batches.iter_mut().filter_map(Iterator::next).collect();
@@ -203,7 +203,7 @@ fn concatenate(batches: Vec<Batch>, columns: Vec<Collecting>, shape: &Shape) -> 
         }
         column.join(pieces)
     };
-    shape.build.layouts.iter().zip(columns).map(column).collect()
+    spec.build.layouts.iter().zip(columns).map(column).collect()
 }
 
 impl Members {
@@ -308,21 +308,21 @@ impl Table {
     }
 
     /// Sets `groups` to the group of each row of an arranged probe batch, or [`NONE`]. `codes` is scratch space.
-    pub fn find(&self, shape: &Shape, batch: &Batch, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
-        let keys = shape.probe.keys_of(batch);
+    pub fn find(&self, spec: &JoinSpec, batch: &Batch, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
+        let keys = spec.probe.keys_of(batch);
         let only_text = if let [key] = &keys[..] { TextDictionary::of(key) } else { None };
         // Each of a small dictionary's values is looked up once.
         let Some(text) =
             only_text.filter(|text| text.keys().null_count() == 0 && text.values().len() * 2 < text.rows())
         else {
-            return self.find_keys(shape, &keys, batch.rows(), codes, groups);
+            return self.find_keys(spec, &keys, batch.rows(), codes, groups);
         };
-        self.find_keys(shape, std::slice::from_ref(text.values()), text.values().len(), codes, groups);
+        self.find_keys(spec, std::slice::from_ref(text.values()), text.values().len(), codes, groups);
         *groups = look_up(groups, text.keys().values(), |group| group);
     }
 
-    fn find_keys(&self, shape: &Shape, keys: &[ArrayRef], rows: usize, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
-        self.coding.encode(keys, &shape.nulls_equal, rows, codes);
+    fn find_keys(&self, spec: &JoinSpec, keys: &[ArrayRef], rows: usize, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
+        self.coding.encode(keys, &spec.nulls_equal, rows, codes);
         groups.clear();
         self.index.find(codes, groups);
         if !self.keys.is_empty() {

@@ -21,7 +21,7 @@ pub fn receive(
     receivers: Gang,
     workers: usize,
 ) -> Result<Vec<Rows>> {
-    let senders = local.grid.course(motion.senders, receivers, local.here).hears_from;
+    let senders = local.grid.peers(motion.senders, receivers, local.here).hears_from;
     let leg = if local.grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
     let workers = listen(local, node, motion, leg, &senders, workers)?;
     if is_merged(motion) {

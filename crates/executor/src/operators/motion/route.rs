@@ -14,7 +14,7 @@ use plan::Grid;
 use plan::physical::{HotKeys, Routing};
 
 use crate::rowset::columns::position;
-use crate::rowset::oversize::{self, Tally};
+use crate::rowset::oversize::{self, BatchSizeCheck};
 
 pub enum Router {
     /// Straight to the segment. `sent` has the positions of the columns that travel.
@@ -109,7 +109,7 @@ impl Destination {
                 let keys = keys.iter().map(compile).collect::<Result<_>>()?;
                 Rule::Hash { keys, hot_hashes: Vec::new(), hot_target: home }
             }
-            Routing::Gather { .. } | Routing::Broadcast | Routing::Deal => return Ok(None),
+            Routing::Gather { .. } | Routing::Broadcast | Routing::RoundRobin => return Ok(None),
         };
         let segments = match *routing {
             Routing::Narrow { segments: narrow, .. } if (1..=segments).contains(&narrow) => narrow,
@@ -130,8 +130,8 @@ impl Destination {
     fn at_once(&self, batch: &Batch) -> Result<Vec<u16>> {
         match &self.rule {
             Rule::Hash { keys, hot_hashes, hot_target } => {
-                let mut tally = Tally::default();
-                let evaluate = |(key, ty): &(Evaluator, Type)| Ok((tally.add(key.evaluate(batch)?)?, *ty));
+                let mut size_check = BatchSizeCheck::default();
+                let evaluate = |(key, ty): &(Evaluator, Type)| Ok((size_check.add(key.evaluate(batch)?)?, *ty));
                 let hashes = hash_rows(&keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?, batch.rows())?;
                 let mut targets = segments_of(&hashes, self.segments);
                 for hot in hot_hashes {

@@ -11,7 +11,7 @@ use interconnect::{Leg, MotionSender};
 use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Result, Rule, Site};
-use plan::Course;
+use plan::MotionPeers;
 use plan::physical::{Gang, Motion, Node, Routing};
 use tokio::time::{Instant, sleep_until};
 
@@ -30,8 +30,9 @@ const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
 const FEW_SEGMENTS: u16 = 8;
 /// ... by up to this factor, with memory that nobody else wants.
 const STRETCH: usize = 4;
-/// A large message waits a round trip for credit. A deal does not stop for that, since the next is for someone else.
-const DEALT_AT_ONCE: usize = 4;
+/// A large message waits a round trip for credit. Round robin does not stop for that, since the next is for someone
+/// else.
+const ROUND_ROBIN_IN_FLIGHT: usize = 4;
 /// How long a gather lets rows collect, so that a client sees a slow query's rows as they are found.
 const GATHER_PATIENCE: Duration = Duration::from_millis(20);
 /// How often a motion that takes long looks whether its receivers have all hung up.
@@ -43,7 +44,7 @@ struct Outlet {
     receivers: u16,
     /// Where this sender's rows go first, so that senders do not all queue at one receiver.
     home: u16,
-    cargo: Cargo,
+    payload: Payload,
     is_gather: bool,
     is_broadcast: bool,
     /// How many of one worker's whole batches may be on their way.
@@ -51,7 +52,7 @@ struct Outlet {
     /// One worker's part of the buffer.
     buffer_bytes: usize,
     /// Whether to make messages as large as can be, at some cost in memory.
-    is_thrifty: bool,
+    uses_large_buffers: bool,
     /// Whether the input may be left unread once every receiver has hung up.
     may_stop: bool,
     /// The workers that have yet to send their last rows.
@@ -59,7 +60,7 @@ struct Outlet {
     meter: Arc<Meter>,
 }
 
-enum Cargo {
+enum Payload {
     /// Rows that each go their own way.
     Rows(Router),
     /// Whole batches: the columns at these positions, or else all.
@@ -76,29 +77,29 @@ pub async fn send(
 ) -> Result<()> {
     let (grid, available) = (local.grid, node.inputs[0].column_ids());
     let sent = if is_merged(motion) { (0..available.len()).collect() } else { positions(&node.columns, &available)? };
-    let cargo =
+    let payload =
         match Destination::new(&motion.routing, &available, &local.context, number(local.here), grid.segments())? {
-            Some(destination) if grid.has_relays() => Cargo::Rows(Router::ToRelay { destination, sent, grid }),
-            Some(destination) => Cargo::Rows(Router::Direct { destination, sent }),
-            None => Cargo::Batches(Some(sent)),
+            Some(destination) if grid.has_relays() => Payload::Rows(Router::ToRelay { destination, sent, grid }),
+            Some(destination) => Payload::Rows(Router::Direct { destination, sent }),
+            None => Payload::Batches(Some(sent)),
         };
-    let stops = grid.course(motion.senders, receivers, local.here).sends_to;
-    send_leg(local, node, motion, (Leg::First, &stops), cargo, workers).await
+    let stops = grid.peers(motion.senders, receivers, local.here).sends_to;
+    send_leg(local, node, motion, (Leg::First, &stops), payload, workers).await
 }
 
 /// Passes on the rows of the senders for which this site is a relay, if there are any.
 pub async fn relay(local: &SiteContext, node: &Node, motion: &Motion, receivers: Gang) -> Result<()> {
-    let Course { relays_from, relays_to, .. } = local.grid.course(motion.senders, receivers, local.here);
+    let MotionPeers { relays_from, relays_to, .. } = local.grid.peers(motion.senders, receivers, local.here);
     if relays_from.is_empty() {
         return Ok(());
     }
-    let cargo = match is_by_row(&motion.routing) {
-        true => Cargo::Rows(Router::FromRelay { receivers: relays_to.len() as u16 }),
-        false => Cargo::Batches(None),
+    let payload = match is_by_row(&motion.routing) {
+        true => Payload::Rows(Router::FromRelay { receivers: relays_to.len() as u16 }),
+        false => Payload::Batches(None),
     };
     // One worker has the whole buffer, and so makes the largest messages.
     let rows = listen(local, node, motion, Leg::First, &relays_from, 1)?;
-    send_leg(local, node, motion, (Leg::Second, &relays_to), cargo, rows).await
+    send_leg(local, node, motion, (Leg::Second, &relays_to), payload, rows).await
 }
 
 fn number(site: Site) -> u16 {
@@ -110,7 +111,7 @@ async fn send_leg(
     node: &Node,
     motion: &Motion,
     (leg, stops): (Leg, &[Site]),
-    cargo: Cargo,
+    payload: Payload,
     workers: Vec<Rows>,
 ) -> Result<()> {
     // A buffer's rows are mixed with those of other senders, so a load keeps its order better with a small one.
@@ -122,12 +123,16 @@ async fn send_leg(
         sender: local.streams.sender((motion.id, leg), stops),
         receivers: stops.len() as u16,
         home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
-        cargo,
+        payload,
         is_gather: matches!(motion.routing, Routing::Gather { .. }),
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
-        most_under_way: if matches!(motion.routing, Routing::Deal) { DEALT_AT_ONCE.min(stops.len()) } else { 1 },
+        most_under_way: if matches!(motion.routing, Routing::RoundRobin) {
+            ROUND_ROBIN_IN_FLIGHT.min(stops.len())
+        } else {
+            1
+        },
         buffer_bytes: local.tuning.motion_buffer_bytes / parts,
-        is_thrifty: (local.grid.segments() > FEW_SEGMENTS || local.grid.has_relays())
+        uses_large_buffers: (local.grid.segments() > FEW_SEGMENTS || local.grid.has_relays())
             && !is_loading
             && local.context.rules.try_fire(Rule::ElasticMotionBuffers),
         may_stop: !node.writes_when_read(),
@@ -137,9 +142,9 @@ async fn send_leg(
     let start = |rows| {
         let outlet = outlet.clone();
         local.tasks.spawn(async move {
-            match &outlet.cargo {
-                Cargo::Rows(router) => outlet.send_by_row(router, rows).await?,
-                Cargo::Batches(sent) => outlet.send_by_batch(sent.as_deref(), rows).await?,
+            match &outlet.payload {
+                Payload::Rows(router) => outlet.send_by_row(router, rows).await?,
+                Payload::Batches(sent) => outlet.send_by_batch(sent.as_deref(), rows).await?,
             }
             outlet.at_work.fetch_sub(1, SeqCst);
             Ok(())
@@ -193,7 +198,7 @@ impl Outlet {
     /// Borrows as much again as the buffer is sure of.
     fn stretch(&self, borrowed: &mut Reservation) -> bool {
         let wanted = borrowed.size() + self.buffer_bytes;
-        self.is_thrifty
+        self.uses_large_buffers
             && wanted < STRETCH * self.buffer_bytes
             && !borrowed.should_yield()
             && borrowed.try_resize(wanted)
@@ -224,11 +229,11 @@ impl Outlet {
         Ok(())
     }
 
-    /// Keeps the order of rows, unless it deals them.
+    /// Keeps the order of rows, unless it sends them round robin.
     async fn send_by_batch(&self, sent: Option<&[usize]>, mut rows: Rows) -> Result<()> {
         let mut held = self.meter.memory.reservation();
         let (mut buffer, mut buffered_rows, mut buffered_bytes) = (Vec::new(), 0, 0);
-        let (full_rows, full_bytes) = match self.is_broadcast && self.is_thrifty {
+        let (full_rows, full_bytes) = match self.is_broadcast && self.uses_large_buffers {
             true => (MESSAGE_ROWS, self.buffer_bytes.min(BATCH_BYTES)),
             false => (BATCH_ROWS, self.buffer_bytes.min(BATCH_BYTES / 4)),
         };

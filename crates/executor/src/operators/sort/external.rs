@@ -91,9 +91,9 @@ impl Sorter {
         let source = match self.sort_gathered()? {
             Some(run) => {
                 self.reservation.require((run.rows.held_bytes() + 4 * run.rows.rows()).min(self.reservation.size()))?;
-                Source::Memory(run)
+                SortedRows::Memory(run)
             }
-            None => Source::Waiting,
+            None => SortedRows::Waiting,
         };
         let Self { order, limit, memory, sharers, reservation, writer, mut runs, .. } = self;
         runs.extend(writer.finish());
@@ -262,14 +262,14 @@ pub struct Sorted {
     memory: Account,
     sharers: usize,
     reservation: Reservation,
-    source: Source,
+    source: SortedRows,
     /// Runs that this pass has not yet begun to merge.
     runs: VecDeque<Run>,
     /// The runs that this pass has made, unless it is the last pass.
     longer: Option<RunWriter>,
 }
 
-enum Source {
+enum SortedRows {
     Waiting,
     Memory(MemoryRun),
     Merging(Merge, Vec<Take<SpillReader>>),
@@ -282,12 +282,12 @@ impl Sorted {
             return Ok(None);
         }
         let rows = match &mut self.source {
-            Source::Waiting => return self.start_merge(),
-            Source::Memory(_) if self.reservation.size() > LEAST_MERGE_BYTES && self.reservation.should_yield() => {
+            SortedRows::Waiting => return self.start_merge(),
+            SortedRows::Memory(_) if self.reservation.size() > LEAST_MERGE_BYTES && self.reservation.should_yield() => {
                 return self.yield_memory();
             }
-            Source::Memory(run) => run.next(2 * BLOCK_BYTES)?,
-            Source::Merging(merge, readers) => loop {
+            SortedRows::Memory(run) => run.next(2 * BLOCK_BYTES)?,
+            SortedRows::Merging(merge, readers) => loop {
                 match merge.step()? {
                     MergeStep::Needs(input) => merge.feed(input, readers[input].next().transpose()?)?,
                     MergeStep::Rows(rows) => break Some(rows),
@@ -303,7 +303,7 @@ impl Sorted {
                 return Ok(Some(rows.slice(0, count)));
             }
             (None, _) => {
-                self.source = Source::Waiting;
+                self.source = SortedRows::Waiting;
                 self.reservation.require(0)?;
             }
         }
@@ -311,7 +311,7 @@ impl Sorted {
     }
 
     fn yield_memory(&mut self) -> Result<Option<Batch>> {
-        if let Source::Memory(run) = std::mem::replace(&mut self.source, Source::Waiting) {
+        if let SortedRows::Memory(run) = std::mem::replace(&mut self.source, SortedRows::Waiting) {
             let mut writer = RunWriter::default();
             writer.write_run(run, &self.memory)?;
             self.runs.extend(writer.finish());
@@ -347,7 +347,7 @@ impl Sorted {
             self.longer.get_or_insert_default().start_run();
         }
         let block_bytes = if self.longer.is_some() { BLOCK_BYTES / 2 } else { BLOCK_BYTES };
-        self.source = Source::Merging(Merge::new(self.order.clone(), readers.len(), block_bytes), readers);
+        self.source = SortedRows::Merging(Merge::new(self.order.clone(), readers.len(), block_bytes), readers);
         Ok(Some(no_rows()))
     }
 }

@@ -24,11 +24,11 @@ pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
     scratch.resize(scratch.len().max(words.len()), 0);
     let copy = &mut scratch[..words.len()];
     if shift < high_shift {
-        deal(words, copy, least, shift, high_shift - shift);
+        distribute(words, copy, least, shift, high_shift - shift);
     } else {
         copy.copy_from_slice(words);
     }
-    deal(copy, words, least, high_shift, digit_bits);
+    distribute(copy, words, least, high_shift, digit_bits);
 
     let pile = |word: &u64| (word - least) >> shift;
     let mut done = 0;
@@ -42,7 +42,7 @@ pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
 }
 
 /// A counting sort by some bits of each word's distance from the least. It keeps the order of those that tie.
-fn deal(from: &[u64], to: &mut [u64], least: u64, shift: u32, bits: u32) {
+fn distribute(from: &[u64], to: &mut [u64], least: u64, shift: u32, bits: u32) {
     let mut counters = [0u32; 1 << MOST_DIGIT_BITS];
     let mask = ((1 << bits) - 1) & (counters.len() - 1);
     let digit = |word: u64| ((word - least) >> shift) as usize & mask;

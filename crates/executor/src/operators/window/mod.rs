@@ -24,7 +24,7 @@ use self::function::{Call, Evaluation};
 use crate::operator::{Breaker, InParts, Reader, Setup, Writer};
 use crate::operators::sort::external::{LEAST_MERGE_BYTES, Sorted, Sorter};
 use crate::rowset::block::no_rows;
-use crate::rowset::buckets::{BucketRows, Buckets, Dealer};
+use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 use crate::rowset::key::Order;
 use crate::rowset::projection::Projection;
 use crate::rowset::tape::{LEAST_TAPE_BYTES, Partitioning, Splitter, Tape};
@@ -122,7 +122,7 @@ impl Window {
 
 impl Breaker for Window {
     fn writer(self: Arc<Self>) -> Result<Box<dyn Writer>> {
-        Ok(Box::new(WindowWriter { dealer: self.buckets.dealer(), window: self }))
+        Ok(Box::new(WindowWriter { distributor: self.buckets.distributor(), window: self }))
     }
 
     fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>> {
@@ -132,16 +132,16 @@ impl Breaker for Window {
 
 struct WindowWriter {
     window: Arc<Window>,
-    dealer: Dealer,
+    distributor: Distributor,
 }
 
 impl Writer for WindowWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
-        self.window.to_sort.apply_in_pieces(batch, |rows| self.dealer.push(&rows))
+        self.window.to_sort.apply_in_pieces(batch, |rows| self.distributor.push(&rows))
     }
 
     fn finish(self: Box<Self>) -> Result<()> {
-        self.dealer.finish()
+        self.distributor.finish()
     }
 }
 

@@ -45,7 +45,7 @@ impl FoldUser for Inputs {
     type Output = Box<dyn FrameAggregate>;
 
     fn build<F: Fold>(self, fold: F) -> Self::Output {
-        Box::new(Sliders { source: Source { fold, inputs: self }, sliders: Vec::new() })
+        Box::new(Sliders { source: FrameInput { fold, inputs: self }, sliders: Vec::new() })
     }
 }
 
@@ -54,12 +54,12 @@ type State<F> = Option<<F as Fold>::State>;
 /// A block's values, and which of its rows count.
 type View<F> = (<F as Fold>::Values, Option<BooleanBuffer>);
 
-struct Source<F> {
+struct FrameInput<F> {
     fold: F,
     inputs: Inputs,
 }
 
-impl<F: Fold> Source<F> {
+impl<F: Fold> FrameInput<F> {
     fn view(&self, block: &Batch) -> Result<View<F>> {
         Ok((self.fold.values(self.inputs.argument.map(|argument| block.column(argument))), self.inputs.counted(block)))
     }
@@ -91,7 +91,7 @@ impl<F: Fold> Source<F> {
 }
 
 struct Sliders<F: Fold> {
-    source: Source<F>,
+    source: FrameInput<F>,
     /// One for each piece of the frame.
     sliders: Vec<Slider<F>>,
 }
@@ -163,7 +163,7 @@ impl<F: Fold> Slider<F> {
 
     /// Moves to the frame, and merges its state into `result`.
     #[inline(always)]
-    fn slide(&mut self, frame: Range<usize>, source: &Source<F>, tape: &Tape, result: &mut State<F>) -> Result<()> {
+    fn slide(&mut self, frame: Range<usize>, source: &FrameInput<F>, tape: &Tape, result: &mut State<F>) -> Result<()> {
         if frame.is_empty() {
             return Ok(());
         }
@@ -212,7 +212,7 @@ impl<F: Fold> Slider<F> {
         (self.back_rows, self.back) = (rows, state);
     }
 
-    fn turn_back_into_front(&mut self, start: usize, source: &Source<F>, tape: &Tape) -> Result<()> {
+    fn turn_back_into_front(&mut self, start: usize, source: &FrameInput<F>, tape: &Tape) -> Result<()> {
         let (mut end, mut after) = (self.back_rows.end, None);
         (self.back_rows, self.back, self.front_end) = (end..end, None, 0);
         self.later.clear();
@@ -229,7 +229,7 @@ impl<F: Fold> Slider<F> {
         Ok(())
     }
 
-    fn spell_out_front(&mut self, start: usize, source: &Source<F>, tape: &Tape) -> Result<()> {
+    fn spell_out_front(&mut self, start: usize, source: &FrameInput<F>, tape: &Tape) -> Result<()> {
         let mut blocks = std::iter::from_fn(|| self.later.pop());
         let (rows, after) = blocks.find(|(rows, _)| rows.end > start).expect("the front reaches to the back");
         self.front_end = rows.end;

@@ -84,8 +84,8 @@ impl Partition<'_> {
             CumeDist => Value::Float(self.peers(row).end as f64 / rows as f64),
             Ntile(tiles) => {
                 let tiles = evaluate(tiles, this).as_int().unwrap() as usize;
-                let mut dealt: Vec<_> = (0..rows).map(|row| row % tiles + 1).collect();
-                Value::Int(*dealt.select_nth_unstable(row).1 as i128)
+                let mut distributed: Vec<_> = (0..rows).map(|row| row % tiles + 1).collect();
+                Value::Int(*distributed.select_nth_unstable(row).1 as i128)
             }
             Lag { value, offset, default } | Lead { value, offset, default } => {
                 let Some(offset) = evaluate(offset, this).as_int() else { return Value::Null };

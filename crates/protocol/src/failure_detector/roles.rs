@@ -10,7 +10,7 @@ use std::time::Duration;
 use model::{CommitNumber, SegmentId};
 
 use super::cuts::Cuts;
-use super::limps::Limps;
+use super::degraded::DegradedHosts;
 use super::sightings::{Sightings, has_quick_disk, has_working_disk, is_caught_up};
 use crate::{ClusterState, Command, Member, Membership, Place, Report, WriteGate};
 
@@ -31,7 +31,7 @@ const PROBATION: Duration = Duration::from_secs(2);
 /// However badly a segment's mirrors behave, it does not spread over more live hosts than this.
 const MOST_ANSWERING_COPIES: usize = 4;
 
-/// What the watch remembers about a segment between decisions.
+/// What the failure detector remembers about a segment between decisions.
 #[derive(Debug, Default)]
 pub(super) struct Trouble {
     /// The mirror that last stalled, and the segment's last commit then.
@@ -47,7 +47,7 @@ pub(super) struct Roles<'a> {
     pub segment: SegmentId,
     pub sightings: &'a mut Sightings,
     pub cuts: &'a Cuts,
-    pub limps: &'a Limps,
+    pub degraded: &'a DegradedHosts,
     pub trouble: &'a mut Trouble,
     pub gate: &'a mut WriteGate,
     /// Whether reads that began before a switchover are still running on the old primary. Known only during a drain.
@@ -68,15 +68,16 @@ impl<'a> Roles<'a> {
             // It does not stay on as the mirror yet, or statements that wait across the cut would be left to finish.
             return Some(self.reconfigure(Some(successor), None));
         }
-        // A stall is noticed before a limp is. Any mirror would have stalled, and the first may be the only whole one.
-        if self.limps(primary) {
+        // A stall is noticed before degradation is. Any mirror would have stalled, and the first may be the only whole
+        // one.
+        if self.is_degraded(primary) {
             std::mem::take(&mut self.trouble.blamed).into_iter().for_each(|it| self.sightings.pardon(self.segment, it));
         }
         let mirror_is_stalled =
-            report.epoch == self.membership().epoch && !self.limps(primary) && self.has_waited_too_long(&report);
+            report.epoch == self.membership().epoch && !self.is_degraded(primary) && self.has_waited_too_long(&report);
         let mirrors = mirror.and_then(|mirror| self.answer_of(mirror));
         let mirror_has_bad_disk = mirrors.is_some_and(|mirrors| has_worse_disk(mirrors, &report));
-        let is_at_fault = self.limps(primary)
+        let is_at_fault = self.is_degraded(primary)
             || mirrors.is_some_and(|mirrors| has_worse_disk(&report, mirrors))
             || (mirror_is_stalled && self.has_stalled_another_mirror());
         if is_at_fault && let Some(successor) = self.successor(|other| other != primary && self.is_trusted(other)) {
@@ -98,7 +99,7 @@ impl<'a> Roles<'a> {
                 self.sightings.distrust(self.now, self.segment, mirror.place);
                 self.replace_mirror(primary)
             }
-            Some(mirror) if self.limps(mirror) => self.replace_mirror(primary),
+            Some(mirror) if self.is_degraded(mirror) => self.replace_mirror(primary),
             Some(mirror) if self.is_draining(primary) || self.is_draining(mirror) => {
                 self.drain(primary, &report, mirror)
             }
@@ -110,7 +111,7 @@ impl<'a> Roles<'a> {
     /// Whether the segment has a primary, and no copy that is or could be a good mirror now, or is about to answer.
     pub fn wants_another_copy(&self) -> bool {
         let Membership { primary: Some(primary), mirror, .. } = *self.membership() else { return false };
-        mirror.is_none_or(|mirror| self.limps(mirror) || self.is_draining(mirror))
+        mirror.is_none_or(|mirror| self.is_degraded(mirror) || self.is_draining(mirror))
             && self.answer_of(primary).is_some()
             && self.mirror_candidate(primary, |other| self.is_trusted(other)).is_none()
             && !self.membership().copies.iter().any(|place| self.is_starting(*place))
@@ -205,7 +206,7 @@ impl<'a> Roles<'a> {
 
     /// Whether the primary's commits have waited so long that another mirror is likely to serve them sooner.
     fn has_waited_too_long(&self, primarys: &Report) -> bool {
-        let is_congested = |mirror: Member| self.limps.is_network_slow_without(mirror.place.host);
+        let is_congested = |mirror: Member| self.degraded.is_network_slow_without(mirror.place.host);
         primarys.mirror_lag > MIRROR_STALL
             && (primarys.mirror_stall > CONGESTED_MIRROR_STALL || !self.membership().mirror.is_some_and(is_congested))
     }
@@ -257,8 +258,8 @@ impl<'a> Roles<'a> {
         self.cuts.is_benched(process.place.host)
     }
 
-    fn limps(&self, process: Member) -> bool {
-        self.limps.has(process.place.host)
+    fn is_degraded(&self, process: Member) -> bool {
+        self.degraded.has(process.place.host)
     }
 
     fn is_draining(&self, process: Member) -> bool {
@@ -266,7 +267,7 @@ impl<'a> Roles<'a> {
     }
 
     fn is_trusted(&self, process: Member) -> bool {
-        self.is_unpunished(process) && !self.limps(process) && !self.is_draining(process)
+        self.is_unpunished(process) && !self.is_degraded(process) && !self.is_draining(process)
     }
 
     fn is_unpunished(&self, process: Member) -> bool {

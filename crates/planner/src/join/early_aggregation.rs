@@ -14,15 +14,15 @@ use plan::logical::JoinKind;
 
 use super::graph::{Graph, Relation};
 use super::{Set, is_within};
-use crate::cost::{self, Flow};
+use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, combinations, drawn};
-use crate::place::Summary;
+use crate::place::PendingAggregate;
 use crate::scalar::{ColumnSet, equal_means_same};
 
 /// Estimates of groups are rough, so a smaller gain than this is not trusted.
 const LEAST_REDUCTION: f64 = 4.0;
 
-/// A [`Summary`] in the relations' own columns.
+/// A [`PendingAggregate`] in the relations' own columns.
 pub struct EarlyAggregation {
     keys: Vec<FinalKey>,
     pub aggregates: Vec<(Column, Aggregate)>,
@@ -49,8 +49,8 @@ pub struct Point {
 }
 
 /// What each segment would make of its own rows, if that is clearly worth it.
-pub fn local_reduction(groups: Flow, local_rows: f64) -> Option<Flow> {
-    let local = Flow { rows: drawn(groups.rows, local_rows).max(1.0), ..groups };
+pub fn local_reduction(groups: Volume, local_rows: f64) -> Option<Volume> {
+    let local = Volume { rows: drawn(groups.rows, local_rows).max(1.0), ..groups };
     (local.rows * LEAST_REDUCTION <= local_rows && cost::fits_partial_aggregate(local)).then_some(local)
 }
 
@@ -66,8 +66,8 @@ impl FinalKey {
 }
 
 impl EarlyAggregation {
-    pub fn new(graph: &Graph, summary: Summary) -> Self {
-        let mut aggregates = summary.aggregates.to_vec();
+    pub fn new(graph: &Graph, early_aggregation: PendingAggregate) -> Self {
+        let mut aggregates = early_aggregation.aggregates.to_vec();
         let mut sources = 0;
         for expr in aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.exprs_mut()) {
             *expr = graph.projections.expand(expr.clone());
@@ -85,7 +85,7 @@ impl EarlyAggregation {
             FinalKey { column: *column, inputs: expr.columns(), relations, profile, can_fail: expr.can_fail(), expr }
         };
         let result_width = aggregates.iter().map(|(column, _)| column.ty.layout().width().unwrap_or(16) as f64).sum();
-        Self { keys: summary.keys.iter().map(key).collect(), aggregates, sources, result_width }
+        Self { keys: early_aggregation.keys.iter().map(key).collect(), aggregates, sources, result_width }
     }
 
     /// The points worth trying on top of a set. Above the last join, the final grouping itself computes the keys.
@@ -98,7 +98,7 @@ impl EarlyAggregation {
     }
 
     /// The groups that so many rows would make, if they may be grouped here.
-    pub fn groups(&self, graph: &Graph, point: Point, rows: f64) -> Option<Flow> {
+    pub fn groups(&self, graph: &Graph, point: Point, rows: f64) -> Option<Volume> {
         let mut profiles = Vec::new();
         for column in self.carried(graph, point) {
             // What is done with the column later may tell apart values that grouping takes for one.
@@ -109,11 +109,11 @@ impl EarlyAggregation {
         profiles.extend(self.computed(point).filter(|key| !is_carried(key)).map(|key| &key.profile));
         let width = self.result_width + profiles.iter().map(|profile| profile.width).sum::<f64>();
         // Without keys, there would be a partial row even for no input.
-        (!profiles.is_empty()).then(|| Flow { rows: combinations(profiles, rows), width })
+        (!profiles.is_empty()).then(|| Volume { rows: combinations(profiles, rows), width })
     }
 
     /// The column by which to bring together the rows of these groups, if completing them is clearly worth it.
-    pub fn completing_key(&self, graph: &Graph, point: Point, groups: Flow, rows: f64) -> Option<Column> {
+    pub fn completing_key(&self, graph: &Graph, point: Point, groups: Volume, rows: f64) -> Option<Column> {
         let distinct = |column: &Column| graph.profile.columns[&column.id].distinct;
         let widest = self.carried(graph, point).max_by(|a, b| distinct(a).total_cmp(&distinct(b)))?;
         let is_worth_it = point.set != graph.all() && groups.rows * LEAST_REDUCTION <= rows;

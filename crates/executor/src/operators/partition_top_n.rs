@@ -1,9 +1,9 @@
 //! Drops rows that cannot be among the first few of their partition, before anything moves or sorts them.
 //!
-//! Each row gets a *score*: a number that never falls as its first sort key gets later. A site's workers share
-//! [`Standings`], which hold each partition's best few scores. A row with a worse score than all of those is dropped as
-//! it comes. The rest wait in a spool, and are judged again at the end, so that it does not matter if the best come last.
-//! Standings that outgrow their memory are closed, their rows are let go, and new ones begin.
+//! Each row gets a *score*: a number that never falls as its first sort key gets later. A site's workers share a
+//! [`TopNTable`], which holds each partition's best few scores. A row with a worse score than all of those is dropped
+//! as it comes. The rest wait in a spool, and are judged again at the end, so that it does not matter if the best come
+//! last. A table that outgrows its memory is closed, its rows are let go, and a new one begins.
 //!
 //! Invariant: a row is dropped only if `last_rank` rows of its partition are strictly before it.
 
@@ -15,7 +15,7 @@ use arrow::datatypes::{Int32Type, Int64Type};
 use memory::Reservation;
 use model::{Batch, Layout, Result};
 use parking_lot::Mutex;
-use plan::physical::{Node, Shortlist};
+use plan::physical::{Node, PartitionTopN};
 
 use crate::operator::{Setup, Transform, Writer};
 use crate::operators::aggregate::Groups;
@@ -26,21 +26,21 @@ use crate::rowset::may_hold;
 use crate::rowset::projection::Projection;
 use crate::rowset::spool::SpoolWriter;
 
-/// What the standings may hold even if they are lent nothing.
+/// What the table may hold even if it is lent nothing.
 pub const MINIMUM_BYTES: usize = 512 << 10;
-/// The standings grow by no more than about this at a time.
+/// The table grows by no more than about this at a time.
 const STEP_BYTES: usize = 256 << 10;
 const MOST_BYTES: usize = 64 << 20;
-/// After standings that dropped too little, this many times their rows pass untouched.
+/// After a table that dropped too little, this many times its rows pass untouched.
 const BYPASS_FACTOR: usize = 16;
 
 /// One for each of so many workers.
-pub fn shortlist(node: &Node, plan: &Shortlist, setup: &Setup) -> Result<Vec<Box<dyn Transform>>> {
+pub fn partition_top_n(node: &Node, plan: &PartitionTopN, setup: &Setup) -> Result<Vec<Box<dyn Transform>>> {
     let mut projection = Projection::new(node.inputs[0].column_ids(), &setup.context);
     let keys = plan.partition_by.iter().map(|key| projection.add(key)).collect::<Result<_>>()?;
     let sort_key = projection.add(&plan.sort_key.expr)?;
     let outputs = node.columns.iter().map(|&column| projection.add(&column.into())).collect::<Result<_>>()?;
-    let current = Mutex::new(Standings::new(plan, setup));
+    let current = Mutex::new(TopNTable::new(plan, setup));
     let shared =
         Arc::new(Shared { plan: plan.clone(), projection, keys, sort_key, outputs, setup: setup.clone(), current });
     let worker = |_| {
@@ -56,17 +56,17 @@ pub fn shortlist(node: &Node, plan: &Shortlist, setup: &Setup) -> Result<Vec<Box
 }
 
 struct Shared {
-    plan: Shortlist,
+    plan: PartitionTopN,
     projection: Projection,
     /// These three are positions in what the projection makes.
     keys: Vec<usize>,
     sort_key: usize,
     outputs: Vec<usize>,
     setup: Setup,
-    current: Mutex<Arc<Mutex<Standings>>>,
+    current: Mutex<Arc<Mutex<TopNTable>>>,
 }
 
-struct Standings {
+struct TopNTable {
     partitions: Groups,
     /// `last_rank` scores for each partition, ascending. The greatest number stands for none.
     best: Vec<i64>,
@@ -76,8 +76,8 @@ struct Standings {
     reservation: Reservation,
 }
 
-impl Standings {
-    fn new(plan: &Shortlist, setup: &Setup) -> Arc<Mutex<Self>> {
+impl TopNTable {
+    fn new(plan: &PartitionTopN, setup: &Setup) -> Arc<Mutex<Self>> {
         let layouts: Vec<Layout> = plan.partition_by.iter().map(|key| key.ty().layout()).collect();
         Arc::new(Mutex::new(Self {
             partitions: Groups::new(&layouts, &setup.memory),
@@ -115,18 +115,18 @@ impl Standings {
     }
 
     /// Keeps the rows that still have a chance. The last two columns are their partitions and their scores.
-    fn judge(standings: &Mutex<Self>, rows: Batch) -> Result<Batch> {
+    fn judge(top_n_table: &Mutex<Self>, rows: Batch) -> Result<Batch> {
         let [.., ids, scores] = rows.columns() else { unreachable!("rows that wait have been entered") };
         let (ids, scores) = (ids.as_primitive::<Int32Type>().values(), scores.as_primitive::<Int64Type>().values());
         let has_chance = {
-            let Self { best, last_rank, .. } = &*standings.lock();
+            let Self { best, last_rank, .. } = &*top_n_table.lock();
             BooleanBuffer::collect_bool(ids.len(), |row| scores[row] <= best[(ids[row] as usize + 1) * last_rank - 1])
         };
         keep(rows, has_chance)
     }
 }
 
-fn scores(column: &ArrayRef, plan: &Shortlist) -> Result<Vec<i64>> {
+fn scores(column: &ArrayRef, plan: &PartitionTopN) -> Result<Vec<i64>> {
     let Key { values, nulls } = Key::new(column)?;
     let prefix = |string: &[u8]| {
         let mut word = [0; 8];
@@ -166,28 +166,28 @@ struct Worker {
 
 /// This worker's rows that had a chance when they were entered.
 struct Waiting {
-    standings: Arc<Mutex<Standings>>,
+    top_n_table: Arc<Mutex<TopNTable>>,
     rows: SpoolWriter,
     entered: usize,
 }
 
 struct Leaving {
-    standings: Arc<Mutex<Standings>>,
+    top_n_table: Arc<Mutex<TopNTable>>,
     rows: Box<dyn Iterator<Item = Result<Batch>> + Send>,
     entered: usize,
     kept: usize,
 }
 
 impl Worker {
-    /// Enters the first of these rows. If the standings are then closed, all that wait begin to leave.
+    /// Enters the first of these rows. If the table is then closed, all that wait begin to leave.
     fn enter(&mut self, input: Batch) -> Result<()> {
         let Shared { plan, projection, keys, sort_key, outputs, setup, current } = &*self.shared;
         let waiting = self.waiting.get_or_insert_with(|| {
             let mut current = current.lock();
             if current.lock().is_closed {
-                *current = Standings::new(plan, setup);
+                *current = TopNTable::new(plan, setup);
             }
-            Waiting { standings: current.clone(), rows: SpoolWriter::new(Vec::new(), &setup.memory), entered: 0 }
+            Waiting { top_n_table: current.clone(), rows: SpoolWriter::new(Vec::new(), &setup.memory), entered: 0 }
         });
         let count = input.rows().min(STEP_BYTES / (8 * usize::from(plan.last_rank)));
         self.pending.extend([input.slice(count, input.rows() - count), input.slice(0, count)]);
@@ -195,12 +195,12 @@ impl Worker {
         let Some(rows) = projection.apply_to_next(&mut self.pending)? else { return Ok(()) };
         let scores = scores(rows.column(*sort_key), plan)?;
         let (ids, is_closed) = {
-            let mut standings = waiting.standings.lock();
-            (standings.enter(rows.project(keys).columns(), &scores)?, standings.is_closed)
+            let mut top_n_table = waiting.top_n_table.lock();
+            (top_n_table.enter(rows.project(keys).columns(), &scores)?, top_n_table.is_closed)
         };
         let mut columns = rows.project(outputs).into_columns();
         columns.extend([Arc::new(Int32Array::from(ids)) as ArrayRef, Arc::new(Int64Array::from(scores))]);
-        let kept = Standings::judge(&waiting.standings, Batch::new(columns, rows.rows()))?;
+        let kept = TopNTable::judge(&waiting.top_n_table, Batch::new(columns, rows.rows()))?;
         waiting.entered += rows.rows();
         if kept.rows() > 0 {
             waiting.rows.push(kept)?;
@@ -215,7 +215,7 @@ impl Worker {
             }
             return Ok(no_rows());
         };
-        let kept = Standings::judge(&leaving.standings, rows)?;
+        let kept = TopNTable::judge(&leaving.top_n_table, rows)?;
         leaving.kept += kept.rows();
         self.leaving = Some(leaving);
         Ok(kept.project(&Vec::from_iter(0..self.shared.outputs.len())))
@@ -229,8 +229,8 @@ impl Transform for Worker {
     }
 
     fn finish(&mut self) -> Result<()> {
-        if let Some(Waiting { standings, rows, entered }) = self.waiting.take() {
-            self.leaving = Some(Leaving { standings, rows: rows.into_spool().batches(), entered, kept: 0 });
+        if let Some(Waiting { top_n_table, rows, entered }) = self.waiting.take() {
+            self.leaving = Some(Leaving { top_n_table, rows: rows.into_spool().batches(), entered, kept: 0 });
         }
         Ok(())
     }

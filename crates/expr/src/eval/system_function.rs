@@ -8,12 +8,12 @@ use crate::system::{System, SystemFunction};
 use crate::vector::Datum;
 use crate::vector::cell::check_size;
 
-pub(super) struct Inquiry {
+pub(super) struct SystemFunctionCall {
     pub system: Arc<dyn System>,
     pub function: SystemFunction,
 }
 
-impl Inquiry {
+impl SystemFunctionCall {
     pub fn apply(&self, args: &[Datum], rows: usize, ty: Type) -> Result<Datum> {
         let scalar = !self.function.is_volatile && args.iter().all(|arg| arg.is_scalar());
         let (mut answers, mut bytes) = (Vec::new(), 0);

@@ -8,7 +8,7 @@ use super::{Coercion, coerce};
 use crate::Expr;
 use crate::system::{FunctionId, Signature, SystemFunction};
 
-pub fn inquire(name: &str, overloads: &[(FunctionId, &Signature)], args: Vec<Expr>) -> Result<Expr> {
+pub fn call_system_function(name: &str, overloads: &[(FunctionId, &Signature)], args: Vec<Expr>) -> Result<Expr> {
     let types: Vec<Type> = args.iter().map(Expr::ty).collect();
     let pairs = |signature: &Signature| types.iter().copied().zip(signature.parameters.iter().copied());
     let admits = |(_, signature): &&(FunctionId, &Signature)| {
@@ -23,5 +23,5 @@ pub fn inquire(name: &str, overloads: &[(FunctionId, &Signature)], args: Vec<Exp
     let &(id, signature) = best.ok_or_else(|| no_such_function(name, &types))?;
     let args = args.into_iter().zip(signature.parameters).map(|(arg, &ty)| coerce(arg, ty, Coercion::Implicit));
     let function = Box::new(SystemFunction { id, name: name.to_owned(), is_volatile: signature.is_volatile });
-    Ok(Expr::Inquiry { function, args: args.collect::<Result<_>>()?, ty: signature.returns })
+    Ok(Expr::SystemFunctionCall { function, args: args.collect::<Result<_>>()?, ty: signature.returns })
 }

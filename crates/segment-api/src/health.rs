@@ -7,16 +7,16 @@ use model::call::{Call, Lane};
 use serde::Serialize;
 
 /// Any copy of a segment answers this, and so does any coordinator.
-pub struct TakeVitals;
+pub struct GetProcessHealth;
 
-impl Call for TakeVitals {
-    type Reply = Vitals;
-    const NAME: &'static str = "vitals";
+impl Call for GetProcessHealth {
+    type Reply = ProcessHealth;
+    const NAME: &'static str = "process_health";
     const LANE: Lane = Lane::Queries;
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Vitals {
+pub struct ProcessHealth {
     pub resident_bytes: u64,
     /// What the cap is on.
     pub peak_resident_bytes: u64,
@@ -52,14 +52,14 @@ impl Backfill {
     }
 }
 
-impl Vitals {
-    pub fn of_this_process(broker: &Broker) -> Vitals {
+impl ProcessHealth {
+    pub fn of_this_process(broker: &Broker) -> ProcessHealth {
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         let kibibytes = |field: &str| {
             let line = status.lines().find_map(|line| line.strip_prefix(field))?;
             line.trim().strip_suffix(" kB")?.parse::<u64>().ok()
         };
-        Vitals {
+        ProcessHealth {
             resident_bytes: kibibytes("VmRSS:").unwrap_or(0) << 10,
             peak_resident_bytes: kibibytes("VmHWM:").unwrap_or(0) << 10,
             spill_bytes: broker.spill_bytes(),

@@ -31,7 +31,7 @@ impl PlannedAbsence {
         };
     }
 
-    /// It reads the drain from the state, since a new leader sends its first directives before its first review.
+    /// It reads the drain from the state, since a new leader sends its first heartbeats before its first review.
     pub fn defers_backfill(
         &self,
         now: Duration,

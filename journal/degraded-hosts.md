@@ -1,4 +1,4 @@
-# A host that limps
+# A degraded host
 
 A host with a 2 Mbit/s link or a crawling disk answers every heartbeat, so it kept its primaries, and went on leading if it led.
 Commits once stopped for 21.8 s. **All figures here are from one machine**, with 4 hosts x 2 segments in network namespaces, the
@@ -11,10 +11,10 @@ Only the last of these was built. The others were rejected by reasoning.
 - **Time the probes.** A slow link delays them by about 100 ms, and so does a starved process.
 - **Time the queries' streams.** Free, but a host that has lost its roles has none, so nothing would show that it is better.
 - **Send something large.** Hosts that mirror each other send 256 KiB every 2 s, beside the probes. That is 1 MB/s each way for a host with
-  four segments, however large the cluster. A link is slow when three probes *overtake* parcels that each take over 0.75 s. It is a
+  four segments, however large the cluster. A link is slow when three small probes *overtake* bandwidth probes that each take over 0.75 s. It is a
   count, and a paused or starved process adds nothing to it.
 
-A host limps when most of its links are slow *and* most of the others' are quick (under 0.15 s). A sound link that is full of traffic
+A host is degraded when most of its links are slow *and* most of the others' are quick (under 0.15 s). A sound link that is full of traffic
 could look the same, and its trouble would follow the work to the next host, so one that carries 8 MiB/s is excused. That excuse is
 tested only in the simulation. For the same reason each coordinator waits twice as long between its handovers, up to ten minutes.
 
@@ -26,7 +26,7 @@ role until that is quick. A member does not do so while all is well, so an idle 
 
 ## Measured
 
-`python bench/robustness/faults --only 'slow_network|limping|every_disk'`. The longest time without a commit, in seconds:
+`python bench/robustness/faults --only 'slow_network|degraded|every_disk'`. The longest time without a commit, in seconds:
 
 | The leader's host | Before (one run of 60 s each) | After (four runs; two for the disk) |
 |---|---|---|
@@ -41,12 +41,12 @@ slow there was no election. The close at 10 million rows (500 queries, on a real
 
 With the detection alone, a host that sent slowly still stopped commits for up to 13.7 s, in 6 runs of 16 for more than 5.5 s.
 
-- **Its mirrors were blamed.** They stall a second before the limp is known, and were shunned for 10 s, so nobody could take over. They
+- **Its mirrors were blamed.** They stall a second before the degradation is known, and were shunned for 10 s, so nobody could take over. They
   are now pardoned. The worst of the next 16 runs was 7.7 s.
 - **Statements waited for the old primary's rows.** They stopped watching for a lost primary once every segment had reported, but a report
   can overtake the rows.
 - **The new mirror joined a transfer from the old primary**, and stalled in its turn. That was read from the logs' timing and the code.
-- **When all links slowed at once, the first host to be found out limped.** The simulation showed it. The contrast must now last 1.5 s.
+- **When all links slowed at once, the first host to be found out was called degraded.** The simulation showed it. The contrast must now last 1.5 s.
 
 Not explained: once, before those fixes, writes stood still for 7.6 s just *after* a host had its roles back. Our guess is TCP, which
 remembers the slow link on each old connection. We did not see it again in some 100 such faults.
@@ -61,14 +61,14 @@ second failover. So placement is as it was.
 
 ## The checks can fail
 
-`limping_host leader` failed in all three variants on the program as it was before. The three tests of `crates/cli/tests/cluster/backfill.rs`
+`degraded_host leader` failed in all three variants on the program as it was before. The three tests of `crates/cli/tests/cluster/backfill.rs`
 each failed with a bug planted for it: no throttle, no handover to the home copy, and no waiting for hosts that vanish together.
 None was planted for fetching a file twice.
 
 ## Still weak
 
 - The two rules for a network need three hosts. With two, nothing says which end is slow.
-- A client that connects through a limping standby is served slowly, and is not sent elsewhere.
+- A client that connects through a degraded standby is served slowly, and is not sent elsewhere.
 - A link of 3 Mbit/s or more may not count as slow, and neither does a slow processor.
-- A limping primary whose other copy is still backfilling keeps its role, and is the source of that backfill.
+- A degraded primary whose other copy is still backfilling keeps its role, and is the source of that backfill.
 - Backfill is throttled between files, of up to 48 MiB, and for each copy, not for each host.

@@ -1,11 +1,11 @@
 //! Finds the hosts that answer, but whose network or disk is far slower than the others'.
 //!
-//! Every statement waits for its slowest segment, so such a host *limps*: it gives up its roles wherever another can
-//! take them, and if the leader is on it, the leader hands over. Its copies go on trying their links and their disk, so
-//! the roles come back only when it is better.
+//! Every statement waits for its slowest segment, so such a host is *degraded*: it gives up its roles wherever another
+//! can take them, and if the leader is on it, the leader hands over. Its copies go on trying their links and their
+//! disk, so the roles come back only when it is better.
 //!
-//! Invariant: a host begins to limp only by contrast with others that are known to be quick. So nothing moves when the
-//! whole cluster is saturated, or slow.
+//! Invariant: a host becomes degraded only by contrast with others that are known to be quick. So nothing moves when
+//! the whole cluster is saturated, or slow.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,9 +13,10 @@ use std::time::Duration;
 use model::HostId;
 
 use super::sightings::{FRESH, Sightings, has_quick_disk};
-use crate::{Pace, Report};
+use crate::{LinkSpeed, Report};
 
-/// A limp is remembered this long after its last sign, so that one that comes and goes does not move roles each time.
+/// Degradation is remembered this long after its last sign, so that a fault that comes and goes does not move roles
+/// each time.
 const REMEMBERED: Duration = Duration::from_secs(10);
 /// One copy's word needs longer. With a heartbeat and the start of a tail, this holds commits for under five seconds.
 const SHARED_SLOW_STREAK: Duration = Duration::from_millis(2500);
@@ -23,14 +24,14 @@ const SHARED_SLOW_STREAK: Duration = Duration::from_millis(2500);
 type ReportsByHost<'a> = BTreeMap<HostId, Vec<&'a Report>>;
 
 #[derive(Debug, Default)]
-pub(super) struct Limps {
+pub(super) struct DegradedHosts {
     last_seen: BTreeMap<HostId, Duration>,
     /// Since when a host's links have been slow while the others' were quick.
     contrast_since: BTreeMap<HostId, Duration>,
     links: Links,
 }
 
-impl Limps {
+impl DegradedHosts {
     pub fn review(&mut self, now: Duration, sightings: &Sightings) {
         let mut reports = ReportsByHost::new();
         sightings.answers(now).for_each(|(copy, report)| reports.entry(copy.place.host).or_default().push(report));
@@ -58,8 +59,8 @@ impl Limps {
 
     /// Whether most links are not quick, even leaving out this host's. Its own count only if no others are known.
     pub fn is_network_slow_without(&self, host: HostId) -> bool {
-        let (quick, all) = match self.links.count(Pace::Quick, |ends| !ends.contains(&host)) {
-            (_, 0) => self.links.count(Pace::Quick, |_| true),
+        let (quick, all) = match self.links.count(LinkSpeed::Quick, |ends| !ends.contains(&host)) {
+            (_, 0) => self.links.count(LinkSpeed::Quick, |_| true),
             others => others,
         };
         2 * quick < all
@@ -80,15 +81,15 @@ fn most_disks_are_quick_without(host: HostId, reports: &ReportsByHost) -> bool {
 
 /// The worse of what its two ends say of each link. The lower host comes first.
 #[derive(Debug, Default)]
-struct Links(BTreeMap<[HostId; 2], Pace>);
+struct Links(BTreeMap<[HostId; 2], LinkSpeed>);
 
 impl Links {
     fn of(reports: &ReportsByHost) -> Links {
         let mut links = BTreeMap::new();
         for (&from, its) in reports {
-            for &(to, pace) in its.iter().flat_map(|report| &report.links) {
-                let worst = links.entry([from.min(to), from.max(to)]).or_insert(pace);
-                *worst = pace.max(*worst);
+            for &(to, speed) in its.iter().flat_map(|report| &report.links) {
+                let worst = links.entry([from.min(to), from.max(to)]).or_insert(speed);
+                *worst = speed.max(*worst);
             }
         }
         Links(links)
@@ -96,18 +97,18 @@ impl Links {
 
     /// One slow link could be the fault of either end.
     fn are_mostly_slow_at(&self, host: HostId) -> bool {
-        let (slow, all) = self.count(Pace::Slow, |ends| ends.contains(&host));
+        let (slow, all) = self.count(LinkSpeed::Slow, |ends| ends.contains(&host));
         slow >= 2 && 2 * slow > all
     }
 
     fn are_mostly_quick_without(&self, host: HostId) -> bool {
-        let (quick, all) = self.count(Pace::Quick, |ends| !ends.contains(&host));
+        let (quick, all) = self.count(LinkSpeed::Quick, |ends| !ends.contains(&host));
         2 * quick > all
     }
 
-    /// How many of some links have this pace, and how many there are.
-    fn count(&self, pace: Pace, is_meant: impl Fn(&[HostId; 2]) -> bool) -> (usize, usize) {
+    /// How many of some links have this speed, and how many there are.
+    fn count(&self, speed: LinkSpeed, is_meant: impl Fn(&[HostId; 2]) -> bool) -> (usize, usize) {
         let meant = self.0.iter().filter(|(ends, _)| is_meant(ends));
-        meant.fold((0, 0), |(such, all), (_, its)| (such + usize::from(*its == pace), all + 1))
+        meant.fold((0, 0), |(such, all), (_, its)| (such + usize::from(*its == speed), all + 1))
     }
 }

@@ -1,15 +1,16 @@
-//! The leader's watch over the copies: turns their reports, and their silence, into commands.
+//! The leader's failure detector: turns the copies' reports, and their silence, into commands.
 //!
-//! Time is passed in, as the time since this leader took office. It bears only on *when* something is proposed. A
+//! Time is passed in, as the time since this leader was elected. It bears only on *when* something is proposed. A
 //! wrong suspicion costs some copying and never a commit, because [`ClusterState::apply`] checks each proposal.
 //!
-//! The driver calls each of [`ClusterState::copies`] with a [`Watch::directive`], one call at a time,
-//! every [`HEARTBEAT`] and as soon as the segment's membership or last commit changes. It gives the answers to
-//! [`Watch::heard`] or [`Watch::declined`], and several times a second proposes what [`Watch::decide`] returns and waits for the result.
+//! The driver calls each of [`ClusterState::copies`] with a [`FailureDetector::heartbeat`], one call at a time, every
+//! [`HEARTBEAT`] and as soon as the segment's membership or last commit changes. It gives the answers to
+//! [`FailureDetector::heard`] or [`FailureDetector::declined`], and several times a second proposes what
+//! [`FailureDetector::decide`] returns and waits for the result.
 
 mod absence;
 mod cuts;
-mod limps;
+mod degraded;
 mod penalty;
 mod roles;
 mod sightings;
@@ -23,14 +24,14 @@ use roaring::RoaringBitmap;
 
 use self::absence::PlannedAbsence;
 use self::cuts::Cuts;
-use self::limps::Limps;
+use self::degraded::DegradedHosts;
 pub use self::penalty::Penalty;
 use self::roles::{PRIMARY_SILENCE, Roles, Trouble};
 use self::sightings::Sightings;
 use self::spares::Spares;
 use crate::timing::HEARTBEAT;
 use crate::{
-    ClusterState, Command, CopyAhead, Declined, Directive, Member, OpenTransactions, Outage, Place, ProbePlan, Report,
+    ClusterState, Command, CopyAhead, Declined, Heartbeat, Member, OpenTransactions, Outage, Place, ProbePlan, Report,
     Watermark, WriteGate,
 };
 
@@ -42,10 +43,10 @@ const LONGEST_ATTENTIVE_GAP: Duration = Duration::from_millis(1500);
 const TIDY_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
-pub struct Watch {
+pub struct FailureDetector {
     sightings: Sightings,
     cuts: Cuts,
-    limps: Limps,
+    degraded: DegradedHosts,
     absence: PlannedAbsence,
     /// Each segment, with each of its tenures to which a running statement has been sent.
     tenures_in_use: BTreeSet<(SegmentId, Epoch)>,
@@ -53,17 +54,17 @@ pub struct Watch {
     last_decision: Duration,
     last_tidy: (Duration, CommitNumber),
     copies_known_at: Option<Epoch>,
-    /// The watermark with which each copy last declined a directive.
+    /// The watermark with which each copy last declined a heartbeat.
     declined: BTreeMap<(SegmentId, Place), Watermark>,
     copy_ahead: Option<CopyAhead>,
 }
 
-impl Watch {
+impl FailureDetector {
     pub fn heard(&mut self, now: Duration, segment: SegmentId, place: Place, report: Report) {
         self.sightings.record(now, segment, place, report);
     }
 
-    /// `state` must have been read after the answer came. If it knows the watermark, the next directive shows that.
+    /// `state` must have been read after the answer came. If it knows the watermark, the next heartbeat shows that.
     pub fn declined(&mut self, state: &ClusterState, segment: SegmentId, place: Place, Declined(watermark): Declined) {
         self.declined.insert((segment, place), watermark);
         self.check_watermark(state, segment, place.host, watermark);
@@ -83,13 +84,13 @@ impl Watch {
     }
 
     /// What to tell a copy next. `open` must have been noted before `state` was read.
-    pub fn directive(
+    pub fn heartbeat(
         &self,
         state: &ClusterState,
         segment: SegmentId,
         place: Place,
         open: OpenTransactions,
-    ) -> Directive {
+    ) -> Heartbeat {
         let declined = self.declined.get(&(segment, place)).copied();
         let last = self.last_report(segment, place);
         let layout_version = state.layout_version();
@@ -97,7 +98,7 @@ impl Watch {
         let probes = needs_plan.then(|| ProbePlan { layout_version, targets: state.layout().probed_by(place) });
         let defers_backfill = state.membership(segment).rank(place) == 2
             && self.absence.defers_backfill(self.last_decision, state, &self.sightings, segment);
-        Directive { probes, defers_backfill, ..state.directive(segment, open, last, declined) }
+        Heartbeat { probes, defers_backfill, ..state.heartbeat(segment, open, last, declined) }
     }
 
     /// Called before each decision during a drain, with what was noted after that decision's state was read.
@@ -129,10 +130,10 @@ impl Watch {
             self.sightings.expect_exactly(now, state.copies());
         }
         self.cuts.review(now, state, &self.sightings);
-        self.limps.review(now, &self.sightings);
+        self.degraded.review(now, &self.sightings);
         self.absence.review(now, state);
 
-        let (cuts, limps) = (&self.cuts, &self.limps);
+        let (cuts, degraded) = (&self.cuts, &self.degraded);
         let mut commands = Vec::new();
         let mut spares = None;
         for segment in state.layout().segment_ids() {
@@ -140,10 +141,10 @@ impl Watch {
             let mirrors_tenure = state.membership(segment).mirrors_tenure;
             let mirror_has_readers = mirrors_tenure.is_some_and(|it| self.tenures_in_use.contains(&(segment, it)));
             let sightings = &mut self.sightings;
-            let mut roles = Roles { now, state, segment, sightings, cuts, limps, trouble, gate, mirror_has_readers };
+            let mut roles = Roles { now, state, segment, sightings, cuts, degraded, trouble, gate, mirror_has_readers };
             commands.extend(roles.next_step());
             if roles.wants_another_copy() {
-                let spares = spares.get_or_insert_with(|| Spares::survey(now, state, &self.sightings, limps));
+                let spares = spares.get_or_insert_with(|| Spares::find(now, state, &self.sightings, degraded));
                 let host = spares.take_for(state, segment, cuts);
                 commands.extend(host.map(|host| Command::AddCopy { segment, host }));
             }
@@ -153,8 +154,8 @@ impl Watch {
     }
 
     /// Whether this host answers, but is far slower than the others. A leader on such a host should hand over.
-    pub fn limps(&self, host: HostId) -> bool {
-        self.limps.has(host)
+    pub fn is_degraded(&self, host: HostId) -> bool {
+        self.degraded.has(host)
     }
 
     /// What this leader cannot serve. A copy counts as answering for as long as a silent primary would keep its role.
@@ -166,8 +167,8 @@ impl Watch {
 
     /// What the copies that answered a standby hold. `state` must have been read after the answers came.
     ///
-    /// A busy copy often declines a relayed directive, which the leader's own has overtaken, so its last report stands
-    /// in. One that the leader has never reached has no such report, but will follow the next directive.
+    /// A busy copy often declines a relayed heartbeat, which the leader's own has overtaken, so its last report stands
+    /// in. One that the leader has never reached has no such report, but will follow the next heartbeat.
     pub fn relayed_reports(
         &mut self,
         state: &ClusterState,

@@ -12,10 +12,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, Lane};
-use model::config::{ClusterConfig, Shape};
+use model::config::{ClusterConfig, ConfigDigest};
 use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
-use protocol::{ClusterState, Layout, Member, Place, Watermark};
+use protocol::{ClusterLayout, ClusterState, Member, Place, Watermark};
 
 use crate::raft::ReplicatedLog;
 use crate::roster_file::ROSTER_FILE;
@@ -36,22 +36,22 @@ pub struct Assignment {
 /// Waits until a host's assignment is other than `known`.
 pub struct AwaitAssignment {
     pub host: HostId,
-    pub shape: Shape,
+    pub config_digest: ConfigDigest,
     pub known: Option<Assignment>,
 }
 
 impl Call for AwaitAssignment {
-    /// `None` if the host's configuration is of another shape than the cluster's.
+    /// `None` if the host's configuration has another digest than the cluster's.
     type Reply = Option<Assignment>;
     const NAME: &'static str = "await_assignment";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
 }
 
-/// Shows the leader the watermark of a copy that is not assigned to its host, and so gets no directives.
+/// Shows the leader the watermark of a copy that is not assigned to its host, and so gets no heartbeats.
 pub struct CheckWatermark {
     /// This call can stop the cluster, and almost any few bytes would decode as its other fields.
-    pub shape: Shape,
+    pub config_digest: ConfigDigest,
     pub segment: SegmentId,
     pub host: HostId,
     pub watermark: Watermark,
@@ -66,22 +66,22 @@ impl Call for CheckWatermark {
 }
 
 /// Has the leader call every process that it directs, and say who answered.
-pub struct TakeSurvey;
+pub struct GetClusterStatus;
 
-impl Call for TakeSurvey {
-    type Reply = Survey;
-    const NAME: &'static str = "survey";
+impl Call for GetClusterStatus {
+    type Reply = ClusterStatus;
+    const NAME: &'static str = "cluster_status";
     const LANE: Lane = Lane::Control;
     const CANCELLABLE: bool = true;
 }
 
 #[derive(Clone, Debug)]
-pub struct Survey {
+pub struct ClusterStatus {
     pub leader: CoordinatorId,
     pub term: model::Term,
     /// The others that are taking part in Raft.
     pub standbys: Vec<CoordinatorId>,
-    pub layout: Arc<Layout>,
+    pub layout: Arc<ClusterLayout>,
     pub roster: Roster,
     pub version: FormatVersion,
     pub draining: Option<HostId>,
@@ -163,27 +163,27 @@ fn member_at(state: &ClusterState, segment: SegmentId, place: Place) -> Option<M
 
 pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     let asked = coordinator.clone();
-    network.handle(move |AwaitAssignment { host, shape, known }| {
+    network.handle(move |AwaitAssignment { host, config_digest, known }| {
         let coordinator = asked.clone();
         async move {
             let leader = coordinator.leader_here().await;
-            if shape != coordinator.config().shape() {
+            if config_digest != coordinator.config().digest() {
                 return Ok(None);
             }
             // A raise alone does not end this wait, but a host asks afresh every few seconds.
             let assignment =
                 |state: &ClusterState| Assignment { copies: state.copies_on(host), version: state.version() };
-            leader.while_in_office(leader.membership_where(|state| Some(assignment(state)) != known)).await?;
+            leader.while_leading(leader.membership_where(|state| Some(assignment(state)) != known)).await?;
             leader.confirm().await?;
             Ok(Some(assignment(&leader.applied().state)))
         }
     });
     let asked = coordinator.clone();
-    network.handle(move |CheckWatermark { shape, segment, host, watermark }| {
+    network.handle(move |CheckWatermark { config_digest, segment, host, watermark }| {
         let coordinator = asked.clone();
         async move {
             let impossible = || SqlError::corrupted("a watermark is of a copy that the cluster cannot have");
-            if shape != coordinator.config().shape() {
+            if config_digest != coordinator.config().digest() {
                 return Err(impossible());
             }
             let leader = coordinator.leader_here().await;
@@ -195,9 +195,9 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
         }
     });
     let asked = coordinator.clone();
-    network.handle(move |TakeSurvey| {
+    network.handle(move |GetClusterStatus| {
         let coordinator = asked.clone();
-        async move { coordinator.leader_here().await.survey().await }
+        async move { coordinator.leader_here().await.cluster_status().await }
     });
 }
 
@@ -216,7 +216,7 @@ impl Leader {
         roster
     }
 
-    async fn survey(&self) -> Result<Survey> {
+    async fn cluster_status(&self) -> Result<ClusterStatus> {
         let error = self.confirm_and_check_log().await?;
         let peers = &self.log.peers;
         let standbys = join_all(peers.others().map(async |peer| self.log.term_of(peer).await.map(|_| peer)));
@@ -227,7 +227,7 @@ impl Leader {
         }
         let standbys = standbys.into_iter().flatten().collect();
         let state = &self.applied().state;
-        Ok(Survey {
+        Ok(ClusterStatus {
             leader: peers.me,
             term: self.term(),
             standbys,

@@ -8,19 +8,19 @@ use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;
 use crate::rowset::columns::{ids, position};
-use crate::rowset::oversize::{self, Tally};
+use crate::rowset::oversize::{self, BatchSizeCheck};
 
-pub struct Shape {
+pub struct JoinSpec {
     pub kind: JoinKind,
     pub probe: Side,
     pub build: Side,
     /// For each key.
     pub nulls_equal: Vec<bool>,
     /// With the columns that it reads, which are all that is gathered for a pair until it is known to match.
-    pub residual: Option<(Evaluator, Vec<Source>)>,
+    pub residual: Option<(Evaluator, Vec<JoinOutput>)>,
     /// The part of the residual that can be looked up.
     pub band: Option<Band>,
-    pub outputs: Vec<Source>,
+    pub outputs: Vec<JoinOutput>,
     /// The columns with which an arranged batch of build rows begins.
     pub build_payload: Vec<ColumnId>,
     /// How many rows are expected to probe for each one that is built.
@@ -29,7 +29,7 @@ pub struct Shape {
 }
 
 #[derive(Clone, Copy)]
-pub enum Source {
+pub enum JoinOutput {
     Probe(usize),
     Build(usize),
     Mark,
@@ -46,7 +46,7 @@ pub struct Side {
     pub layouts: Vec<Layout>,
 }
 
-impl Shape {
+impl JoinSpec {
     pub fn new(node: &Node, join: &Join, context: &Context) -> Result<Self> {
         let residual_columns: Vec<ColumnId> = join.residual.iter().flat_map(Expr::columns).collect();
         let needed = |input: &Node| -> Vec<Column> {
@@ -55,9 +55,9 @@ impl Shape {
         };
         let (probe, build) = (needed(&node.inputs[0]), needed(&node.inputs[1]));
         let source = |id: ColumnId| match (&join.kind, probe.iter().position(|column| column.id == id)) {
-            (JoinKind::Mark(mark), _) if mark.id == id => Ok(Source::Mark),
-            (_, Some(position)) => Ok(Source::Probe(position)),
-            _ => position(id, &ids(&build)).map(Source::Build),
+            (JoinKind::Mark(mark), _) if mark.id == id => Ok(JoinOutput::Mark),
+            (_, Some(position)) => Ok(JoinOutput::Probe(position)),
+            _ => position(id, &ids(&build)).map(JoinOutput::Build),
         };
         let compile = |residual: &Expr| -> Result<_> {
             let sources = residual_columns.iter().map(|id| source(*id)).collect::<Result<_>>()?;
@@ -148,9 +148,9 @@ impl Side {
     /// Arranges as many of the first rows that are `pending`, a stack, as make a batch.
     pub fn arrange_next(&self, pending: &mut Vec<Batch>) -> Result<Option<Batch>> {
         oversize::apply_to_next(pending, |input| {
-            let mut tally = Tally::default();
+            let mut size_check = BatchSizeCheck::default();
             let payload = self.payload.iter().map(|&position| Ok(input.column(position).clone()));
-            let columns = payload.chain(self.other_keys.iter().map(|key| tally.add(key.evaluate(input)?)));
+            let columns = payload.chain(self.other_keys.iter().map(|key| size_check.add(key.evaluate(input)?)));
             Ok(Batch::new(columns.collect::<Result<_>>()?, input.rows()))
         })
     }

@@ -17,7 +17,7 @@ use tokio::sync::{SetOnce, watch};
 use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::raft::{Joining, Peers, ReplicatedLog};
-use crate::{ClientLease, Leader, drain, handover, survey, version};
+use crate::{ClientLease, Leader, cluster_status, drain, handover, version};
 
 /// One of the three coordinators, leading or not.
 pub struct Coordinator {
@@ -51,7 +51,7 @@ impl Coordinator {
         let (handovers, failure) = (Handovers::new(), SetOnce::new());
         let coordinator =
             Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, clients: Arc::default(), failure });
-        survey::serve(&peers.network, &coordinator);
+        cluster_status::serve(&peers.network, &coordinator);
         drain::serve(&peers.network, &coordinator);
         version::serve(&peers.network, &coordinator);
         handover::serve(&peers);
@@ -121,7 +121,7 @@ impl Coordinator {
     async fn run(self: Arc<Self>, joining: Joining, dir: PathBuf) -> io::Result<Infallible> {
         let log = joining.join().await?;
         tracing::info!("joined the other coordinators");
-        tokio::spawn(survey::keep_roster_on_disk(log.clone(), dir));
+        tokio::spawn(cluster_status::keep_roster_on_disk(log.clone(), dir));
         let mut elected = None;
         loop {
             elected = tokio::select! {

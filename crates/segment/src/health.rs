@@ -1,10 +1,10 @@
 //! Measures a copy's memory, backfill and damage, for an operator.
 
 use memory::Broker;
-use segment_api::{Backfill, Integrity, Vitals};
+use segment_api::{Backfill, Integrity, ProcessHealth};
 use storage::{Condition, Store};
 
-pub(crate) fn of_copy(broker: &Broker, store: &Store) -> Vitals {
+pub(crate) fn of_copy(broker: &Broker, store: &Store) -> ProcessHealth {
     let missing_bytes = store.files_that_are(Condition::Missing).iter().map(|file| file.length).sum();
     let backfill = (missing_bytes > 0).then(|| Backfill { missing_bytes, total_bytes: store.stored_bytes() });
     let integrity = Integrity {
@@ -12,5 +12,5 @@ pub(crate) fn of_copy(broker: &Broker, store: &Store) -> Vitals {
         damaged_files: store.census().damaged + u64::from(store.has_damaged_log()),
         has_quarantine: store.has_quarantine(),
     };
-    Vitals { backfill, integrity: Some(integrity), ..Vitals::of_this_process(broker) }
+    ProcessHealth { backfill, integrity: Some(integrity), ..ProcessHealth::of_this_process(broker) }
 }

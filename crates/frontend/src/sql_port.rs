@@ -17,7 +17,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
-use trust::{Credentials, Lobby, Secrets};
+use trust::{Credentials, PreAuthQueue, Secrets};
 
 use crate::forward::{FORWARDED_BY, Forwarded};
 
@@ -43,11 +43,11 @@ pub fn socket_of(channel: &Channel) -> io::Result<socket2::Socket> {
 }
 
 /// One coordinator's SQL port.
-pub struct Door {
+pub struct SqlPort {
     address: Address,
     tls: Option<TlsAcceptor>,
     pub(crate) credentials: Credentials,
-    pub(crate) lobby: Lobby,
+    pub(crate) pre_auth: PreAuthQueue,
 }
 
 /// A client that has sent a startup packet or a cancel request.
@@ -61,13 +61,13 @@ pub struct Arrival {
     pub standby: Option<CoordinatorId>,
 }
 
-impl Door {
-    pub fn new(config: &ClusterConfig, me: CoordinatorId, secrets: &Secrets) -> io::Result<Door> {
-        Ok(Door {
+impl SqlPort {
+    pub fn new(config: &ClusterConfig, me: CoordinatorId, secrets: &Secrets) -> io::Result<SqlPort> {
+        Ok(SqlPort {
             address: config.sql_address(me),
             tls: config.encrypts_clients().then(|| secrets.acceptor_for_clients()).transpose()?,
             credentials: secrets.credentials(config)?,
-            lobby: Lobby::new(MOST_LOGGING_IN, LOGIN_TIMEOUT),
+            pre_auth: PreAuthQueue::new(MOST_LOGGING_IN, LOGIN_TIMEOUT),
         })
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use model::{HostId, SegmentId};
 
 use super::cuts::Cuts;
-use super::limps::Limps;
+use super::degraded::DegradedHosts;
 use super::sightings::{FRESH, Sightings};
 use crate::{ClusterState, Membership};
 
@@ -25,14 +25,14 @@ pub(super) struct Spares {
 }
 
 impl Spares {
-    pub fn survey(now: Duration, state: &ClusterState, sightings: &Sightings, limps: &Limps) -> Spares {
+    pub fn find(now: Duration, state: &ClusterState, sightings: &Sightings, degraded: &DegradedHosts) -> Spares {
         let hosts = usize::from(state.layout().host_count());
         let lost: Vec<_> = sightings.silence_by_host(now).into_values().filter(|silence| *silence >= FRESH).collect();
         let lost_lately = lost.iter().filter(|silence| **silence < PATIENCE).count();
         if lost_lately > (hosts / 8).max(1) || lost.len() > (hosts / 3).max(2) {
             return Spares::default();
         }
-        let fit = sightings.fit_hosts(now).into_iter().filter(|host| !limps.has(*host));
+        let fit = sightings.fit_hosts(now).into_iter().filter(|host| !degraded.has(*host));
         let mut loads: BTreeMap<_, _> = fit.map(|host| (host, 0)).collect();
         for (_, place) in state.copies() {
             loads.entry(place.host).and_modify(|load| *load += 1);

@@ -1,7 +1,7 @@
 //! Where a connection waits until it has shown that it may come in.
 //!
-//! When the lobby is full, the one that has waited longest is put out. Turning newcomers away instead would let a
-//! stranger shut everyone out just by holding sockets open. This way it has to open a whole lobby's worth in the few
+//! When the queue is full, the one that has waited longest is put out. Turning newcomers away instead would let a
+//! stranger shut everyone out just by holding sockets open. This way it has to open a whole queue's worth in the few
 //! round trips that an honest connection stays for.
 //!
 //! Invariant: those who have proved nothing hold a bounded number of sockets, each for a bounded time.
@@ -14,7 +14,7 @@ use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-pub struct Lobby {
+pub struct PreAuthQueue {
     places: usize,
     patience: Duration,
     /// By order of arrival. Dropping a sender puts its connection out.
@@ -27,11 +27,11 @@ struct Waiting {
     seats: BTreeMap<u64, oneshot::Sender<()>>,
 }
 
-impl Lobby {
+impl PreAuthQueue {
     /// It has fewer `places` if they would take more than an eighth of the files that the process may open.
-    pub fn new(places: usize, patience: Duration) -> Lobby {
+    pub fn new(places: usize, patience: Duration) -> PreAuthQueue {
         let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(files, _)| files);
-        Lobby { places: (places as u64).min(files / 8) as usize, patience, waiting: Mutex::default() }
+        PreAuthQueue { places: (places as u64).min(files / 8) as usize, patience, waiting: Mutex::default() }
     }
 
     /// Runs `proof`, unless it takes too long or its place is needed. Then it is dropped, and the caller must hang up.
@@ -52,18 +52,18 @@ impl Lobby {
         let (sender, put_out) = oneshot::channel();
         waiting.arrivals += 1;
         waiting.seats.insert(waiting.arrivals, sender);
-        (Seat { lobby: self, arrival: waiting.arrivals }, put_out)
+        (Seat { pre_auth: self, arrival: waiting.arrivals }, put_out)
     }
 }
 
 struct Seat<'a> {
-    lobby: &'a Lobby,
+    pre_auth: &'a PreAuthQueue,
     arrival: u64,
 }
 
 impl Drop for Seat<'_> {
     fn drop(&mut self) {
-        self.lobby.waiting.lock().seats.remove(&self.arrival);
+        self.pre_auth.waiting.lock().seats.remove(&self.arrival);
     }
 }
 
@@ -73,10 +73,10 @@ mod tests {
 
     #[tokio::test]
     async fn idlers_make_way_for_a_newcomer_oldest_first_and_the_rest_time_out() {
-        let lobby = Lobby::new(2, Duration::from_millis(200));
-        let idle = async || lobby.hold(std::future::pending::<io::Result<()>>()).await.unwrap_err().kind();
-        let (first, second, honest) = tokio::join!(biased; idle(), idle(), lobby.hold(async { Ok(()) }));
+        let pre_auth = PreAuthQueue::new(2, Duration::from_millis(200));
+        let idle = async || pre_auth.hold(std::future::pending::<io::Result<()>>()).await.unwrap_err().kind();
+        let (first, second, honest) = tokio::join!(biased; idle(), idle(), pre_auth.hold(async { Ok(()) }));
         assert_eq!((first, second, honest.is_ok()), (io::ErrorKind::Other, io::ErrorKind::TimedOut, true));
-        assert!(lobby.waiting.lock().seats.is_empty());
+        assert!(pre_auth.waiting.lock().seats.is_empty());
     }
 }
