@@ -1,0 +1,46 @@
+# Using the field's words
+
+**The problem.** An independent review found that names were the main barrier to reading the code. We had a private
+vocabulary where the field has words: a `Shortlist` was a partition top-N, a `Directive` a heartbeat, and a host that
+*limps* a gray failure. Other words were reused. Eleven types were called `Source`, and `Layout`, `Membership`, `Shape`,
+`Ledger`, `Pace` and `Watch` each meant two or three things. The only glossary had ten terms.
+
+**The options.** Nothing here was measured, since names have no speed.
+
+- *Only a glossary.* It is the cheapest, but every reader then pays for the translation on every page.
+- *Rename by hand.* Six other changes were under way in the same files, and each would have conflicted.
+- *Rename by a script, after those changes.* We chose this. The script told code from comments and strings, replaced whole
+  phrases in prose, and reported each function that already used a variable's new name, because shadowing can compile.
+  It was of use once, so it is not in the repository.
+
+We also wrote [the glossary](../docs/glossary.md) and [the guide](../docs/guide.md). A test checks that the code they link to exists.
+
+**The names.** Older commits use those on the left. The rest of this journal has been changed to use those on the right,
+even where it describes older commits.
+
+| Was | Is |
+|---|---|
+| `Shortlist`, `Standings` | `PartitionTopN`, `TopNTable` |
+| `Way`, `Summary`, `Summarise` | `Candidate`, `PendingAggregate`, `EarlyAggregate` (in the executor, `HolisticAggregate`) |
+| `Deal`, `Dealer` | `RoundRobin`, `Distributor` |
+| `Inquiry` | `SystemFunctionCall` |
+| `Course`, `Orders`, `Cargo`, `Odometer` | `MotionPeers`, `JobCalls`, `Payload`, `ProgressCounters` |
+| `Survey`, `Vitals`, `Glance` | `ClusterStatus`, `ProcessHealth`, `LiveStatus` |
+| office, `Door`, `Lobby` | leadership, `SqlPort`, `PreAuthQueue` |
+| `Books`, `Tab`, `on_the_house` | `AccountRegistry`, `QueryAllocations`, `charge_to_process` |
+| `Scales`, `tare`, `innocence` | `Measurement`, `baseline`, `cancellation_rank` |
+| `Directive`, `Parcel`, `Watch` | `Heartbeat`, `BandwidthProbe`, `FailureDetector` |
+| limps, the fault `limping_host` | is degraded, `degraded_host` |
+| `Shape` | `ConfigDigest`, `JoinSpec`, `AggregateSpec` |
+| `Pace` | `LinkSpeed`, `QuerySpeed` |
+| the protocol's `Layout` and `Ledger`; the planner's `Flow` | `ClusterLayout`, `CommitStore`; `Volume` |
+
+No column, setting, metric or stored byte changed. Six calls have new names on the wire, and EXPLAIN now says
+`Partition Top-N` and `round robin`.
+
+**What went wrong.** Three of our first choices (`ScanColumn`, `BucketWriter` and `EarlyAggregation`) were already taken
+in the very files that needed them. The literature says *eager* aggregation, but a setting already said *early*, so we kept that.
+
+**What is left.** The glossary ends with nine rows of words that still have two meanings. A variable called `layout` may
+still be of either type. Many smaller private names remain, such as `Sightings` and `Census`, and so do terse comments
+that contain none of the renamed words: a script cannot rewrite those.
