@@ -276,7 +276,8 @@ mod tests {
 
     #[test]
     fn nor_for_long_for_heavy_ones_that_were_taken_for_medium() {
-        let (mut queue, now) = (queue_of(&[(demand(1, 50), "endless"); RUNNING_IN_A_CLASS]), Instant::now());
+        let mut queue = queue_of(&[(demand(1, 50), "endless"); RUNNING_IN_A_CLASS]);
+        let now = Instant::now();
         queue.join(demand(1, 50), "medium");
         assert!(!started(&mut queue, now).contains(&"medium"));
         assert_eq!(started(&mut queue, now + Duration::from_secs(10)), ["medium"]);

@@ -24,7 +24,8 @@ pub async fn declare_lost(dir: &Path, name: &str) -> Result<()> {
     };
     let network = cluster.network()?;
     let tell = async |peer: CoordinatorId| {
-        let (address, call) = (config.coordinator_address(peer), DeclareLost(lost));
+        let address = config.coordinator_address(peer);
+        let call = DeclareLost(lost);
         tokio::time::timeout(CALL_TIMEOUT, network.call(&address, &call)).await
     };
     if let Ok(Ok(()) | Err(interconnect::CallError::Refused(_))) = tell(lost).await {

@@ -291,7 +291,8 @@ pub fn read_config(path: &Path) -> Result<ClusterConfig> {
 
 /// A crash leaves either the old file or the new one.
 pub fn write_config(dir: &Path, config: &ClusterConfig) -> Result<()> {
-    let (path, text) = (dir.join(CONFIG_FILE), config.to_toml()?);
+    let path = dir.join(CONFIG_FILE);
+    let text = config.to_toml()?;
     if fs::read_to_string(&path).is_ok_and(|present| present == text) {
         return Ok(());
     }

@@ -13,7 +13,8 @@ use crate::folder::{HostFolder, read_config, secrets_in};
 
 /// Says where each secret is, and never what it is.
 pub fn make(config_file: &Path, other_names: &[String]) -> Result<()> {
-    let (config, folder) = (read_config(config_file)?, SecretsFolder::beside(config_file));
+    let config = read_config(config_file)?;
+    let folder = SecretsFolder::beside(config_file);
     let [member, authority, password] =
         [folder.member_file(), folder.authority_file(), folder.password_file()].map(|path| path.display().to_string());
     if folder.member_file().exists() {
@@ -39,7 +40,8 @@ pub fn for_host(
     config: &ClusterConfig,
     host: &HostFolder,
 ) -> Result<Secrets> {
-    let (beside, own) = (SecretsFolder::beside(config_file), secrets_in(&host.0));
+    let beside = SecretsFolder::beside(config_file);
+    let own = secrets_in(&host.0);
     if let Some(file) = named.or([beside.member_file(), own.member_file()].into_iter().find(|file| file.exists())) {
         return Ok(Secrets::read(&file)?);
     }

@@ -71,7 +71,8 @@ pub fn log_to(file: File) {
 pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()> {
     let process = Process::Segment(segment);
     let (config, secrets, host, folder) = parent.enrol(process)?;
-    let (credentials, dir) = (secrets.credentials(&config)?, folder.dir_of(process));
+    let credentials = secrets.credentials(&config)?;
+    let dir = folder.dir_of(process);
     let runtime = runtime("io", SEGMENT_IO_THREADS).build()?;
     let Err(error) =
         runtime.block_on(segment::run(segment::Settings { config, credentials, segment, host, slot, dir }));
@@ -84,7 +85,8 @@ pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()
 pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     let process = Process::Coordinator(id);
     let (config, secrets, _, folder) = parent.enrol(process)?;
-    let (credentials, dir) = (secrets.credentials(&config)?, folder.dir_of(process));
+    let credentials = secrets.credentials(&config)?;
+    let dir = folder.dir_of(process);
     let sql_port = frontend::SqlPort::new(&config, id, &secrets)?;
     let entry = session::Entry {
         requires_password: config.requires_authentication(),
@@ -101,7 +103,8 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     visitors.spawn(console.serve(listener));
 
     let outcome: Result<()> = sessions.block_on(async {
-        let (sql, motions) = (config.sql_address(id), config.motion_address(id));
+        let sql = config.sql_address(id);
+        let motions = config.motion_address(id);
         let listener = listen_for_clients(&sql).await.with_context(|| format!("cannot listen on {sql}"))?;
         let network = Network::new(credentials.clone());
         network.listen(&motions).await.with_context(|| format!("cannot listen on {motions}"))?;

@@ -140,7 +140,8 @@ pub async fn up(options: &Options) -> Result<Status> {
 fn plan_new(dir: &Path, options: &Options) -> Result<ClusterFolder> {
     // TOML's integers are signed.
     let id = ClusterId(rand::random::<u64>() >> 1);
-    let (hosts, segments_per_host) = (options.hosts.unwrap_or(4), options.segments_per_host.unwrap_or(2));
+    let hosts = options.hosts.unwrap_or(4);
+    let segments_per_host = options.segments_per_host.unwrap_or(2);
     let mut config = ClusterConfig::loopback(id, hosts, segments_per_host, options.port.unwrap_or(5432))?;
     config.segment_memory = options.segment_memory.unwrap_or(config.segment_memory);
     config.load_folder = options.load_folder.as_deref().map(std::path::absolute).transpose()?;
@@ -190,7 +191,8 @@ fn agree<T: PartialEq + std::fmt::Display>(dir: &Path, flag: &str, given: Option
 
 async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTreeMap<HostId, Child>) -> Result<Status> {
     let network = cluster.network()?;
-    let (began, mut writable_since) = (Instant::now(), None);
+    let began = Instant::now();
+    let mut writable_since = None;
     let mut last_unblocked = began;
     loop {
         // Looked at every time round, since a host that was killed a moment ago may have still seemed alive.

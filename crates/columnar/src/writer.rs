@@ -147,7 +147,8 @@ impl<W: Write> FileWriter<W> {
         let end = self.block_starts[self.blocks()].checked_add(block.rows() as u32);
         self.block_starts.push(end.ok_or_else(|| SqlError::internal("a column file has too many rows"))?);
         for (position, (column, array)) in self.columns.iter_mut().zip(block.columns()).enumerate() {
-            let (plain, start) = (PlainBlock::new(array), column.group.len());
+            let plain = PlainBlock::new(array);
+            let start = column.group.len();
             plain.encode(&mut column.text, &mut column.group);
             column.blocks.push(BlockEntry { zone: plain.zone, extent: Extent::of(start, &column.group[start..])? });
             column.summary.zone = column.summary.zone.union(plain.zone);

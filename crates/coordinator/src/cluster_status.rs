@@ -204,7 +204,8 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
 impl Leader {
     /// The copies as the latest heartbeats found them.
     pub fn roster(&self) -> Roster {
-        let (applied, heartbeats) = (self.applied(), &self.heartbeats);
+        let applied = self.applied();
+        let heartbeats = &self.heartbeats;
         let mut roster = Roster::of(&applied.state);
         for copy in &mut roster.copies {
             copy.is_up = match member_at(&applied.state, copy.segment, copy.place) {

@@ -168,7 +168,8 @@ impl Leader {
     }
 
     async fn keep_calling(self: Arc<Self>, (segment, place): CopyId, call_now: Arc<Notify>) {
-        let (address, heartbeats) = (self.address_of(place), &self.heartbeats);
+        let address = self.address_of(place);
+        let heartbeats = &self.heartbeats;
         loop {
             let asked_at = Instant::now();
             let heartbeat = self.heartbeat_for(segment, place);

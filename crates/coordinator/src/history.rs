@@ -74,7 +74,8 @@ impl Change {
     }
 
     pub fn describe(self, layout: &ClusterLayout) -> String {
-        let (host, kind) = (&layout.host(self.host(layout)).name, self.kind());
+        let host = &layout.host(self.host(layout)).name;
+        let kind = self.kind();
         match self {
             Change::Elected(coordinator) => format!("coordinator {coordinator} on {host}: {kind}"),
             Change::Copy { segment, .. } => format!("segment {segment} on {host}: {kind}"),
@@ -100,7 +101,8 @@ impl History {
         if old.mirror.is_none() && new.base == CommitNumber(0) {
             return;
         }
-        let (has_left, has_joined) = (|member: &Member| !new.has(*member), |was| move |is: &Member| was != Some(*is));
+        let has_left = |member: &Member| !new.has(*member);
+        let has_joined = |was| move |is: &Member| was != Some(*is);
         let members = [
             (old.primary.filter(has_left), Fate::PrimaryLost),
             (old.mirror.filter(has_left), Fate::MirrorLost),

@@ -48,7 +48,8 @@ impl Coordinator {
         let peers = Arc::new(Peers { me, network: Network::new(credentials), config });
         let joining = Joining::open(peers.clone(), dir)?;
         let leadership = watch::Sender::new(Leadership::Unknown);
-        let (handovers, failure) = (Handovers::new(), SetOnce::new());
+        let handovers = Handovers::new();
+        let failure = SetOnce::new();
         let coordinator =
             Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, clients: Arc::default(), failure });
         cluster_status::serve(&peers.network, &coordinator);
@@ -57,7 +58,8 @@ impl Coordinator {
         handover::serve(&peers);
         peers.network.listen(&peers.config.coordinator_address(me)).await?;
 
-        let (this, dir) = (coordinator.clone(), dir.to_owned());
+        let this = coordinator.clone();
+        let dir = dir.to_owned();
         tokio::spawn(async move {
             let reason = match tokio::spawn(this.clone().run(joining, dir)).await {
                 Ok(Err(error)) => error.to_string(),

@@ -76,7 +76,8 @@ impl Parser {
                 continue;
             };
             let column = fault.field.as_ref().map(|(column, _)| &*self.columns[*column].name);
-            let (error, raw) = (self.locate(fault, row), row.bytes);
+            let error = self.locate(fault, row);
+            let raw = row.bytes;
             let raw = raw.strip_suffix(b"\r\n").or(raw.strip_suffix(b"\n")).unwrap_or(raw);
             // A quote that is never closed takes all the rows after it, and they must not pass for one reject.
             if !is_ended && raw.contains(&b'\n') {
@@ -96,7 +97,8 @@ impl Parser {
             CopyFormat::Binary => piece.first_line + row as i64,
             _ => rows_of(piece, &self.options).nth(row).map_or(piece.first_line, |(row, _)| row.first_line),
         };
-        let (name, place) = (&self.columns[column].name, place(Some(&self.table), piece.file));
+        let name = &self.columns[column].name;
+        let place = place(Some(&self.table), piece.file);
         Err(null_in(name, &self.table).context(format!("{place}, line {line}, column {name}")))
     }
 
@@ -110,13 +112,16 @@ impl Parser {
         let expected_rows = lines.min(piece.len() / columns.len().max(1) + 1);
         columns.iter_mut().for_each(|column| _ = column.reader.finish_and_reserve(expected_rows));
 
-        let (is_csv, delimiter, null) = (options.format == CopyFormat::Csv, options.delimiter, options.null.as_bytes());
+        let is_csv = options.format == CopyFormat::Csv;
+        let delimiter = options.delimiter;
+        let null = options.null.as_bytes();
         let mut marks = Marks::new(piece, [delimiter, b'\n', b'\r', if is_csv { options.quote } else { b'\\' }]);
         let ends_field = |at: usize| match piece[at..] {
             [] | [b'\r', b'\n', ..] => true,
             [byte, ..] => byte == delimiter || byte == b'\n',
         };
-        let (mut position, mut rows) = (0, 0);
+        let mut position = 0;
+        let mut rows = 0;
         while position < piece.len() {
             let row_fault = |position, error| Fault { error, position, field: None };
             for (index, column) in columns.iter_mut().enumerate() {
@@ -189,7 +194,8 @@ impl Parser {
             let bytes = take(rest, length)?;
             Ok(bytes[1..].iter().fold((bytes[0] as i8).into(), |value: i32, &byte| value << 8 | i32::from(byte)))
         }
-        let (mut rows, expected) = (0, self.columns.len());
+        let mut rows = 0;
+        let expected = self.columns.len();
         while !rest.is_empty() {
             let place = || format!("{}, line {}", place(Some(&self.table), file), first_line + rows as i64);
             let count = integer(&mut rest, 2).map_err(|error| error.context(place()))?;
@@ -224,7 +230,9 @@ fn excerpt(bytes: &[u8]) -> String {
 
 /// Decodes the CSV field at the start of the bytes, and returns how many it took.
 fn unquote(bytes: &[u8], options: &CopyOptions, decoded: &mut Vec<u8>) -> Result<usize> {
-    let (quote, escape, mut position) = (options.quote, options.escape, 0);
+    let quote = options.quote;
+    let escape = options.escape;
+    let mut position = 0;
     loop {
         match bytes[position..] {
             [] | [b'\n', ..] | [b'\r', b'\n', ..] => return Ok(position),

@@ -20,7 +20,8 @@ impl<'a> Piece<'a> {
     /// Pieces travel as rows of a batch, so that an ordinary motion can distribute them.
     pub(crate) fn pack(file: Option<&str>, first_line: i64, bytes: Vec<u8>) -> Batch {
         let bytes = BinaryArray::new(OffsetBuffer::from_lengths([bytes.len()]), bytes.into(), None);
-        let (line, file) = (Int64Array::from(vec![first_line]), StringArray::from(vec![file]));
+        let line = Int64Array::from(vec![first_line]);
+        let file = StringArray::from(vec![file]);
         Batch::new(vec![Arc::new(line), Arc::new(bytes), Arc::new(file)], 1)
     }
 

@@ -183,10 +183,12 @@ impl Splitter {
     }
 
     fn text_rows(&self) -> Extent {
-        let (bytes, options) = (&self.pending[..], &self.options);
+        let bytes = &self.pending[..];
+        let options = &self.options;
         let is_csv = options.format == CopyFormat::Csv;
         if memmem::find(bytes, b"\\.").is_none() && (!is_csv || options.escape == options.quote) {
-            let (mut end, mut quotes) = (bytes.len(), if is_csv { count_of(options.quote, bytes) } else { 0 });
+            let mut end = bytes.len();
+            let mut quotes = if is_csv { count_of(options.quote, bytes) } else { 0 };
             while let Some(line_feed) = memrchr(b'\n', &bytes[..end]) {
                 let backslashes = || bytes[..line_feed].iter().rev().take_while(|&&byte| byte == b'\\').count();
                 quotes -= if is_csv { count_of(options.quote, &bytes[line_feed..end]) } else { 0 };
@@ -281,7 +283,9 @@ fn text_row(bytes: &[u8], options: &CopyOptions) -> Extent {
     if is_end_marker(bytes) {
         return Extent::Last(0);
     }
-    let (quote, escape, mut is_quoted) = (options.quote, options.escape, false);
+    let quote = options.quote;
+    let escape = options.escape;
+    let mut is_quoted = false;
     while let Some(skipped) = memchr3(b'\n', quote, escape, &bytes[position..]) {
         position += skipped + 1;
         match bytes[position - 1..] {
@@ -309,7 +313,8 @@ fn binary_header(bytes: &[u8]) -> Result<Option<usize>> {
 
 /// With the number of rows.
 fn binary_rows(bytes: &[u8]) -> Result<(Extent, i64)> {
-    let (mut end, mut rows) = (0, 0);
+    let mut end = 0;
+    let mut rows = 0;
     'rows: while let Some((&count, mut rest)) = bytes[end..].split_first_chunk() {
         if i16::from_be_bytes(count) == ABSENT {
             return Ok((Extent::Last(end), rows));

@@ -37,7 +37,8 @@ impl RowWriter {
         let format = if self.options.format == CopyFormat::Binary { Format::Binary } else { Format::Text };
         let columns = batch.columns().iter().zip(&self.columns);
         let writers = columns.map(|(array, &(_, ty))| ValueWriter::new(array, ty, format, &self.context));
-        let (writers, mut line) = (writers.collect::<Result<Vec<_>>>()?, Vec::new());
+        let writers = writers.collect::<Result<Vec<_>>>()?;
+        let mut line = Vec::new();
         for row in 0..batch.rows() {
             line.clear();
             match format {

@@ -25,7 +25,8 @@ const ESCAPE: u8 = 0xff;
 
 /// An array of this type, or an `int2vector` or `oidvector`.
 pub fn array_value(ty: Type, elements: &[Value]) -> Value {
-    let (element, mut bytes) = (element_of(ty), Vec::new());
+    let element = element_of(ty);
+    let mut bytes = Vec::new();
     elements.iter().for_each(|value| push_value(value, element.layout(), &mut bytes));
     Value::Bytes(bytes)
 }
@@ -190,7 +191,8 @@ pub(crate) fn cell(element: &[u8], ty: Type) -> Cell<'_> {
         Layout::F32 | Layout::F64 => f64::from_bits(in_float_order(integer(bytes) as i64) as u64).into(),
         Layout::Numeric => Numeric::with_header(integer(&bytes[..16]), bytes[16]).into(),
         Layout::Interval => {
-            let (months, days) = (integer(&bytes[..4]) as i32, integer(&bytes[4..8]) as i32);
+            let months = integer(&bytes[..4]) as i32;
+            let days = integer(&bytes[4..8]) as i32;
             Interval { months, days, micros: integer(&bytes[8..]) as i64 }.into()
         }
         _ if let Type::Char(Some(_)) = ty => without_padding(String::from_utf8_lossy(&bytes[..bytes.len() - 1])).into(),

@@ -41,7 +41,9 @@ impl Clock {
     pub fn new(context: &Context) -> Result<Self> {
         let zone = if context.time_zone.is_empty() { Zone::default() } else { Zone::named(&context.time_zone)? };
         let &Context { transaction_start, statement_start, .. } = context;
-        let (system, sleep, wanted) = (context.system.clone(), context.sleep.clone(), context.wanted.clone());
+        let system = context.system.clone();
+        let sleep = context.sleep.clone();
+        let wanted = context.wanted.clone();
         Ok(Self { zone, rules: context.rules.clone(), transaction_start, statement_start, system, sleep, wanted })
     }
 

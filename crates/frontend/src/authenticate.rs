@@ -36,7 +36,8 @@ pub async fn authenticate(
     let first = First::parse(&initial).ok_or_else(malformed)?;
 
     let nonce = format!("{}{}", first.nonce, BASE64_STANDARD.encode(rand::random::<[u8; 18]>()));
-    let (salt, iterations) = (BASE64_STANDARD.encode(&challenge.verifier().salt), challenge.verifier().iterations);
+    let salt = BASE64_STANDARD.encode(&challenge.verifier().salt);
+    let iterations = challenge.verifier().iterations;
     let ours = format!("r={nonce},s={salt},i={iterations}");
     let last = ask(Authentication::SASLContinue(ours.clone().into()), incoming, outgoing).await?;
 
@@ -54,7 +55,8 @@ async fn ask(
 ) -> Result<Vec<u8>> {
     outgoing.send(question);
     outgoing.flush().await?;
-    let (kind, length) = (incoming.read_u8().await?, incoming.read_u32().await? as usize);
+    let kind = incoming.read_u8().await?;
+    let length = incoming.read_u32().await? as usize;
     if kind != b'p' || !(4..=MAX_MESSAGE_BYTES).contains(&length) {
         return Err(protocol_violation("expected SASL response"));
     }

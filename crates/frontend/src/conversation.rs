@@ -201,7 +201,8 @@ impl Conversation {
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
         }
         let prepared = self.session.prepared(&bind.statement_name.unwrap_or_default())?;
-        let (given, needed) = (bind.parameters.len(), prepared.parameter_types.len());
+        let given = bind.parameters.len();
+        let needed = prepared.parameter_types.len();
         if given != needed {
             return Err(protocol_violation(format!(
                 "bind message supplies {given} parameters, but prepared statement requires {needed}"
@@ -212,7 +213,8 @@ impl Conversation {
             .iter()
             .map(|bytes| size_of::<(Value, Type)>() + bytes.as_ref().map_or(0, |bytes| bytes.len()));
         let _memory = self.session.memory().require(ENTRY_BYTES + name.len() + 2 * values.sum::<usize>())?;
-        let (mut parameters, context) = (Vec::new(), &self.session.next_context());
+        let mut parameters = Vec::new();
+        let context = &self.session.next_context();
         for ((bytes, &ty), format) in
             bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?)
         {

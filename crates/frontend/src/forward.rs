@@ -40,7 +40,8 @@ pub struct Forwarded {
 
 impl Forwarded {
     fn encode(&self) -> Vec<u8> {
-        let (client, mut packet) = (self.client.to_string(), Vec::new());
+        let client = self.client.to_string();
+        let mut packet = Vec::new();
         packet.put_u32(9 + client.len() as u32);
         packet.put_u32(FORWARDED_BY);
         packet.put_u8(self.standby.0);

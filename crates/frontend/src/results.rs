@@ -40,7 +40,8 @@ pub async fn send_rows(
     limit: u64,
     out: &mut Outgoing,
 ) -> Result<u64> {
-    let (mut sent, at_once) = (0, rows_at_once(&rows.fields)?);
+    let mut sent = 0;
+    let at_once = rows_at_once(&rows.fields)?;
     while sent < limit
         && let Some(batch) = session.fetch(rows, at_once.min((limit - sent) as usize)).await?
     {
@@ -92,7 +93,8 @@ fn write_rows(
 
 /// COPY TO STDOUT. Returns its command tag.
 pub async fn copy_out(session: &Session, mut rows: Rows, options: &CopyOptions, out: &mut Outgoing) -> Result<String> {
-    let (binary, columns) = (options.format == CopyFormat::Binary, rows.fields.len());
+    let binary = options.format == CopyFormat::Binary;
+    let columns = rows.fields.len();
     let fields: Vec<_> = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
     let at_once = rows_at_once(&rows.fields)?;
     let writer = copy::RowWriter::new(options, &fields, session.context());

@@ -72,7 +72,8 @@ impl SqlPort {
     }
 
     pub(crate) async fn receive(&self, mut client: TcpStream) -> io::Result<Arrival> {
-        let (mut address, mut standby) = (client.peer_addr()?, None);
+        let mut address = client.peer_addr()?;
+        let mut standby = None;
         for _ in 0..MOST_PACKETS {
             match (read_packet(&mut client).await?, &self.tls) {
                 ((SSL_REQUEST, _), Some(tls)) => {

@@ -41,7 +41,8 @@ pub async fn greet(
 ) -> io::Result<Option<Greeted>> {
     let Arrival { mut channel, code, mut packet, address, standby } = arrival;
     if code == CANCEL_REQUEST {
-        let (pid, secret) = (packet.try_get_i32()?, packet.try_get_i32()?);
+        let pid = packet.try_get_i32()?;
+        let secret = packet.try_get_i32()?;
         let session = warehouse.ok().and_then(|warehouse| warehouse.session(pid));
         session.filter(|session| session.secret == secret).inspect(|session| session.cancel());
         channel.shutdown().await?;
@@ -102,13 +103,17 @@ async fn open(
     incoming: &mut (impl AsyncRead + Unpin),
     outgoing: &mut Outgoing,
 ) -> Result<(Session, ClientLease)> {
-    let (major, minor) = (version >> 16, version & 0xffff);
+    let major = version >> 16;
+    let minor = version & 0xffff;
     if major != 3 {
         return Err(SqlError::unsupported(format_args!("frontend protocol {major}.{minor}")));
     }
     let text = std::str::from_utf8(packet).map_err(|_| protocol_violation("invalid startup packet"))?;
     let words: Vec<_> = text.split('\0').collect();
-    let (mut user, mut database, mut settings, mut extensions) = (None, None, Vec::new(), Vec::new());
+    let mut user = None;
+    let mut database = None;
+    let mut settings = Vec::new();
+    let mut extensions = Vec::new();
     for &[name, value] in words.as_chunks().0.iter().take_while(|[name, _]| !name.is_empty()) {
         match name {
             "user" => user = Some(value.to_owned()),
@@ -134,7 +139,8 @@ async fn open(
 
 /// libpq's `options`: `-c name=value` or `--name=value`, separated by spaces that no backslash escapes.
 fn parse_options(options: &str) -> Result<Vec<(String, String)>> {
-    let (mut words, mut characters) = (vec![String::new()], options.chars());
+    let mut words = vec![String::new()];
+    let mut characters = options.chars();
     while let Some(character) = characters.next() {
         let word = words.last_mut().expect("there is always a word");
         match character {
@@ -143,7 +149,8 @@ fn parse_options(options: &str) -> Result<Vec<(String, String)>> {
             _ => word.push(character),
         }
     }
-    let (mut words, mut settings) = (words.iter().filter(|word| !word.is_empty()), Vec::new());
+    let mut words = words.iter().filter(|word| !word.is_empty());
+    let mut settings = Vec::new();
     while let Some(word) = words.next() {
         let assignment = match word.as_str() {
             "-c" => words.next().map(String::as_str),

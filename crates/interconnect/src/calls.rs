@@ -65,7 +65,8 @@ impl Network {
             let handler = handler.clone();
             async move { encode(&Ok::<_, SqlError>(handler(decode(payload)?).await?)) }.boxed()
         };
-        let (answer, runtime) = (Box::new(answer), Handle::try_current().ok());
+        let answer = Box::new(answer);
+        let runtime = Handle::try_current().ok();
         self.handlers.0.write().insert(C::NAME, Handler { answer, runtime, cancellable: C::CANCELLABLE });
     }
 
@@ -183,7 +184,9 @@ impl Handlers {
         let Some(handler) = handlers.get(name) else {
             return reply(link, id, Err(SqlError::interrupted(format!("the peer does not yet answer {name} calls"))));
         };
-        let (answer, link, tasks) = ((handler.answer)(payload), link.clone(), running.0.clone());
+        let answer = (handler.answer)(payload);
+        let link = link.clone();
+        let tasks = running.0.clone();
         // Held across the spawn, so that a quick task cannot remove itself before it has been added.
         let mut cancellable = running.0.lock();
         let task = handler.runtime.clone().unwrap_or_else(Handle::current).spawn(async move {

@@ -100,7 +100,8 @@ pub struct FrameReader {
 
 impl FrameReader {
     pub async fn next(&mut self) -> io::Result<(Header, Bytes)> {
-        let (length, checksum) = (self.source.read_u32_le().await? as usize, self.source.read_u32_le().await?);
+        let length = self.source.read_u32_le().await? as usize;
+        let checksum = self.source.read_u32_le().await?;
         if length > MAX_FRAME_BYTES {
             return Err(io::Error::other(format!("a frame of {length} bytes is too long")));
         }
@@ -119,7 +120,8 @@ impl FrameReader {
 
     async fn read_body(&mut self, length: usize) -> io::Result<Vec<u8>> {
         let room = if length > SHORT_FRAME_BYTES { Some(self.arrivals.make_room(length).await?) } else { None };
-        let (mut body, mut rest) = (Vec::with_capacity(length), (&mut self.source).take(length as u64));
+        let mut body = Vec::with_capacity(length);
+        let mut rest = (&mut self.source).take(length as u64);
         while body.len() < length {
             tokio::select! {
                 biased;

@@ -137,18 +137,21 @@ impl MotionSender {
         if batch.rows() == 0 {
             return Ok(());
         }
-        let (here, flat_bytes) = (self.ends.mailbox.here, batch.flat_bytes());
+        let here = self.ends.mailbox.here;
+        let flat_bytes = batch.flat_bytes();
         if flat_bytes > MAX_BATCH_BYTES {
             let message = format!("{} MiB of rows is too much to move between segments at once", flat_bytes >> 20);
             return Err(
                 SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Make the longest values shorter.")
             );
         }
-        let (batch, mut packed) = (memory::refusable(|| batch.flatten_sparse())?, Vec::new());
+        let batch = memory::refusable(|| batch.flatten_sparse())?;
+        let mut packed = Vec::new();
         if receivers != [here] {
             packing::pack(&batch, self.ends.compression, &mut packed)?;
         }
-        let (packed, rows) = (Bytes::from(packed), batch.rows() as u64);
+        let packed = Bytes::from(packed);
+        let rows = batch.rows() as u64;
         let sends = receivers.iter().map(|&to| match to == here {
             true => self.send_one(to, rows, flat_bytes + size_of::<Batch>(), Contents::Plain(batch.clone()), is_last),
             false => self.send_one(to, rows, packed.len(), Contents::Packed(packed.clone()), is_last),

@@ -63,7 +63,8 @@ pub(crate) fn start(network: &Arc<Network>) {
     });
     let network = network.clone();
     tokio::spawn(async move {
-        let (mut misses, mut rounds) = (HashMap::new(), tokio::time::interval(ROUND));
+        let mut misses = HashMap::new();
+        let mut rounds = tokio::time::interval(ROUND);
         rounds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         for round in 1.. {
             rounds.tick().await;

@@ -408,7 +408,8 @@ impl Reservation {
         if bytes > Self::ABSURD_BYTES || !self.account.holder.change(grows.then_some(purpose), swap) {
             return false;
         }
-        let (meter, change) = (&self.account.meter, bytes.wrapping_sub(self.size));
+        let meter = &self.account.meter;
+        let change = bytes.wrapping_sub(self.size);
         meter.peak.fetch_max(meter.used.fetch_add(change, Relaxed).wrapping_add(change), Relaxed);
         (self.size, self.required) = (bytes, required);
         true
@@ -457,8 +458,8 @@ mod tests {
     #[test]
     fn a_query_that_cannot_fit_fails_and_its_neighbour_keeps_its_minimum() {
         let broker = broker();
-        let (mut hog, mut neighbour) =
-            (broker.account(MIB, false).reservation(), broker.account(8 * MIB, false).reservation());
+        let mut hog = broker.account(MIB, false).reservation();
+        let mut neighbour = broker.account(8 * MIB, false).reservation();
         hog.require(152 * MIB).unwrap();
         let error = hog.require(153 * MIB).unwrap_err().hint("Any other words.");
         assert_eq!((error.state, error.retry), (SqlState::OUT_OF_MEMORY, Retry::WithMoreMemory));
@@ -469,7 +470,8 @@ mod tests {
     fn a_borrower_can_still_get_the_buffer_with_which_to_spill_when_the_pool_is_promised_to_others() {
         let broker = broker();
         let borrower = broker.account(MIB, false);
-        let (_table, _newcomer) = (take_all_it_can(&borrower), broker.account(100 * MIB, false));
+        let _table = take_all_it_can(&borrower);
+        let _newcomer = broker.account(100 * MIB, false);
         assert!(borrower.require(MIB).is_ok());
     }
 

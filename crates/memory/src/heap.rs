@@ -84,7 +84,8 @@ pub(crate) fn limit_thread_cache(bytes: usize) {
 /// # Safety
 /// `T` is the control's type. jemalloc checks only its size.
 pub(crate) unsafe fn read<T: Copy>(name: &CStr) -> T {
-    let (mut value, mut length) = (MaybeUninit::<T>::zeroed(), size_of::<T>());
+    let mut value = MaybeUninit::<T>::zeroed();
+    let mut length = size_of::<T>();
     // SAFETY: the name ends in NUL, and there is room for `length` bytes.
     let status = unsafe { mallctl(name.as_ptr(), value.as_mut_ptr().cast(), &mut length, null_mut(), 0) };
     assert!(status == 0, "jemalloc has no {name:?}");

@@ -87,7 +87,8 @@ fn pack_columns(batch: &Batch, compression: Compression, out: &mut Vec<u8>) -> R
 
 pub fn unpack(bytes: &[u8]) -> Result<Batch> {
     let mut input = Input(bytes);
-    let (rows, columns) = (input.length()?, input.length()?);
+    let rows = input.length()?;
+    let columns = input.length()?;
     if rows > MAX_ROWS {
         return Err(malformed());
     }
@@ -147,7 +148,8 @@ fn pack_integers<T: Integer>(values: &[T], compression: Compression, out: &mut V
 }
 
 fn widen_bits<T: Integer>(packed: &[u8], width: usize, rows: usize, least: T) -> Vec<T> {
-    let (mut values, mut distances) = (Vec::with_capacity(rows), [[0; 8]; STRIDE / 8]);
+    let mut values = Vec::with_capacity(rows);
+    let mut distances = [[0; 8]; STRIDE / 8];
     let mut with_slack = [0; 4 * STRIDE + bits::SLACK];
     for stride in packed.chunks(bits::packed_bytes(STRIDE, width)) {
         let count = STRIDE.min(rows - values.len());
@@ -217,7 +219,8 @@ impl<'a> Input<'a> {
         let [layout, has_nulls] = self.fixed()?;
         let nulls = if has_nulls == 0 { None } else { Some(NullBuffer::new(self.bits(rows)?)) };
         if layout == DICTIONARY {
-            let (keys, entries) = (UInt32Array::new(self.integers(rows)?, nulls), self.length()?.min(rows));
+            let keys = UInt32Array::new(self.integers(rows)?, nulls);
+            let entries = self.length()?.min(rows);
             let values = DictionaryValues::new(&self.strings::<Utf8Type>(entries, None)?);
             return Ok(TextDictionary::new(keys, &values).map_err(|_| malformed())?.into_array());
         }
@@ -259,7 +262,8 @@ impl<'a> Input<'a> {
 
     fn compressed<T: ArrowNativeType>(&mut self, values: usize) -> Result<ScalarBuffer<T>> {
         let length = self.length()?;
-        let (compressed, bytes) = (self.take(length)?, values * size_of::<T>());
+        let compressed = self.take(length)?;
+        let bytes = values * size_of::<T>();
         // LZ4 cannot do better than 255 to 1.
         if bytes / 256 > length {
             return Err(malformed());
@@ -322,7 +326,8 @@ mod tests {
     fn text_with_few_values_travels_as_a_dictionary() {
         let keys = UInt32Array::from_iter((0..100).map(|row| (row % 7 > 0).then_some(row % 2)));
         let text = TextDictionary::new(keys, &DictionaryValues::new(&StringArray::from(vec!["even", "odd"]))).unwrap();
-        let (batch, mut bytes) = (Batch::new(vec![text.into_array()], 100), Vec::new());
+        let batch = Batch::new(vec![text.into_array()], 100);
+        let mut bytes = Vec::new();
         pack(&batch, Compression::None, &mut bytes).unwrap();
         assert_eq!(unpack(&bytes).unwrap().columns(), batch.columns());
         assert!(bytes.len() < 200);
@@ -331,7 +336,8 @@ mod tests {
     #[test]
     fn between_machines_a_number_takes_only_the_bits_that_it_needs() {
         let numbers = Int64Array::from_iter_values((0..2001).map(|row| row * 7919 % (1 << 18) - 5));
-        let (batch, mut bytes) = (Batch::new(vec![Arc::new(numbers)], 2001), Vec::new());
+        let batch = Batch::new(vec![Arc::new(numbers)], 2001);
+        let mut bytes = Vec::new();
         pack(&batch, Compression::Tight, &mut bytes).unwrap();
         assert_eq!(unpack(&bytes).unwrap().columns(), batch.columns());
         assert!(bytes.len() < 2001 * 18 / 8 + 40);

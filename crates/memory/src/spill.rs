@@ -180,7 +180,8 @@ impl SpillReader {
         if self.header.is_none() {
             file.read_exact_at(&mut header, self.offset)?;
         }
-        let (length, start) = (body_length(&header), self.offset + HEADER_BYTES as u64);
+        let length = body_length(&header);
+        let start = self.offset + HEADER_BYTES as u64;
         crate::make_room(length)?;
         let mut block = vec![0; (length + HEADER_BYTES).min((self.contents.bytes - start) as usize)];
         file.read_exact_at(&mut block, start)?;
@@ -211,7 +212,8 @@ impl SpillPages {
     pub const CAPACITY: usize = Self::PAGE_BYTES - HEADER_BYTES;
 
     pub(crate) fn new(area: Arc<SpillArea>, meter: &Meter, pages: u64) -> Result<Self> {
-        let (file, mut counted) = (tempfile::tempfile_in(&area.dir)?, Contents::new(area));
+        let file = tempfile::tempfile_in(&area.dir)?;
+        let mut counted = Contents::new(area);
         counted.count(pages * Self::PAGE_BYTES as u64, meter)?;
         // Zeroes are the header of an empty page.
         file.set_len(counted.bytes)?;
@@ -261,8 +263,8 @@ mod tests {
 
     #[test]
     fn files_that_take_more_than_they_leave_free_are_refused_until_some_are_gone() {
-        let (area, batch) =
-            (SpillArea::new(std::env::temp_dir()), Batch::from_rows(&[Layout::I64], &[vec![Value::Int(1)]]));
+        let area = SpillArea::new(std::env::temp_dir());
+        let batch = Batch::from_rows(&[Layout::I64], &[vec![Value::Int(1)]]);
         let write_beside = |others_bytes| {
             area.used.store(others_bytes, Relaxed);
             let outcome = SpillWriter::new(area.clone(), Arc::default()).write(&batch);

@@ -30,9 +30,12 @@ pub fn pack(numbers: &[u64], base: u64, width: usize, out: &mut Vec<u8>) {
 }
 
 fn pack_by<const N: usize>(numbers: &[u64], base: u64, width: usize, out: &mut Vec<u8>) {
-    let (start, length) = (out.len(), packed_bytes(numbers.len(), width));
+    let start = out.len();
+    let length = packed_bytes(numbers.len(), width);
     out.resize(start + length + 8, 0);
-    let (mut at, mut pending, mut pending_bits) = (start, 0u64, 0);
+    let mut at = start;
+    let mut pending = 0u64;
+    let mut pending_bits = 0;
     let mut push = |group: &[u64]| {
         pending |= group.iter().rev().fold(0, |joined, number| joined << width | (number - base)) << pending_bits;
         pending_bits += group.len() * width;
@@ -147,7 +150,8 @@ mod tests {
         for (bits, count) in (0..=64).flat_map(|bits| [1usize, 7, 8, 61, 256].map(|count| (bits, count))) {
             let max = !u64::MAX.unbounded_shl(bits);
             let numbers: Vec<u64> = (1..=count as u64).map(|i| i.wrapping_mul(0x9e37_79b9_7f4a_7c15) & max).collect();
-            let (width, mut packed) = (width_of(max), Vec::new());
+            let width = width_of(max);
+            let mut packed = Vec::new();
             pack(&numbers, 0, width, &mut packed);
             assert_eq!(packed.len(), packed_bytes(count, width));
             packed.extend([0xff; SLACK]);

@@ -69,7 +69,8 @@ static SET_BITS: [[u8; 8]; 256] = {
     let mut table = [[0; 8]; 256];
     let mut byte = 0;
     while byte < 256 {
-        let (mut rest, mut found) = (byte, 0);
+        let mut rest = byte;
+        let mut found = 0;
         while rest != 0 {
             table[byte][found] = rest.trailing_zeros() as u8;
             rest &= rest - 1;
@@ -90,7 +91,8 @@ pub fn positions_of(mask: &BooleanBuffer) -> Vec<u32> {
     }
     // Eight positions are written for each byte, and the next byte's overwrite those that were not wanted.
     let mut positions = vec![0; count + 8];
-    let (mut found, mut first) = (0, 0);
+    let mut found = 0;
+    let mut first = 0;
     for word in mask.bit_chunks().iter_padded() {
         for byte in word.to_le_bytes() {
             positions[found..found + 8].copy_from_slice(&SET_BITS[usize::from(byte)].map(|bit| first + u32::from(bit)));
@@ -105,7 +107,9 @@ pub fn positions_of(mask: &BooleanBuffer) -> Vec<u32> {
 /// Which of the values at these positions are NULL.
 pub fn take_nulls(nulls: Option<&NullBuffer>, positions: &UInt32Array) -> Option<NullBuffer> {
     let taken = nulls.filter(|nulls| nulls.null_count() > 0).map(|nulls| {
-        let (bits, first, last) = (nulls.validity(), nulls.offset(), nulls.len() - 1);
+        let bits = nulls.validity();
+        let first = nulls.offset();
+        let last = nulls.len() - 1;
         let bit = |&position: &u32| {
             let at = first + last.min(position as usize);
             u64::from(bits[at / 8] >> (at % 8) & 1)
@@ -121,8 +125,10 @@ fn take_strings<T: ByteArrayType<Offset = i32>>(
     strings: &GenericByteArray<T>,
     positions: &UInt32Array,
 ) -> Result<ArrayRef> {
-    let (offsets, mut total) = (strings.value_offsets(), 0usize);
-    let (mut starts, mut ends) = (Vec::with_capacity(positions.len()), Vec::with_capacity(positions.len() + 1));
+    let offsets = strings.value_offsets();
+    let mut total = 0usize;
+    let mut starts = Vec::with_capacity(positions.len());
+    let mut ends = Vec::with_capacity(positions.len() + 1);
     let span = |position: u32| (offsets[position as usize], offsets[position as usize + 1]);
     let mut place = |(start, end): (i32, i32)| {
         starts.push(start);
@@ -142,7 +148,8 @@ fn take_strings<T: ByteArrayType<Offset = i32>>(
     let source = padded.as_deref().unwrap_or(strings.value_data());
     let mut bytes = Vec::with_capacity(total + STRIDE);
     for (&start, &end) in starts.iter().zip(&ends[1..]) {
-        let (onward, length) = (&source[start as usize..], end as usize - bytes.len());
+        let onward = &source[start as usize..];
+        let length = end as usize - bytes.len();
         match onward.first_chunk::<STRIDE>() {
             Some(stride) if length <= STRIDE / 4 => bytes.extend_from_slice(&stride[..STRIDE / 4]),
             Some(stride) if length <= STRIDE => bytes.extend_from_slice(stride),
@@ -156,7 +163,8 @@ fn take_strings<T: ByteArrayType<Offset = i32>>(
 
 /// Joins one or more runs. Text stays a dictionary if they share one, or all have small ones.
 pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
-    let (first, rows) = (runs[0].0, runs.iter().map(|(_, run)| run.len()).sum());
+    let first = runs[0].0;
+    let rows = runs.iter().map(|(_, run)| run.len()).sum();
     if runs.iter().any(|(array, _)| TextDictionary::of(array).is_some()) {
         if let Some(joined) = join_coded(runs, rows) {
             return Ok(joined.into_array());
@@ -191,7 +199,9 @@ fn join_coded(runs: &[Run], rows: usize) -> Option<TextDictionary> {
     if words * 4 > rows || !stretches.clone().all(|values| is_worth_keeping(values, rows)) {
         return None;
     }
-    let (mut vocabulary, mut keys, mut values) = (Vocabulary::default(), Vec::with_capacity(rows), None);
+    let mut vocabulary = Vocabulary::default();
+    let mut keys = Vec::with_capacity(rows);
+    let mut values = None;
     for (part, (_, run)) in parts.iter().zip(runs) {
         let recoded = vocabulary.recode(&TextDictionary::slice(part, run.start, run.len()))?;
         keys.extend_from_slice(recoded.keys().values());
@@ -218,7 +228,8 @@ fn join_strings<T: ByteArrayType<Offset = i32>>(runs: &[Run], rows: usize) -> Re
     };
     let total = runs.iter().map(|run| part(run).len()).sum();
     check_length(total)?;
-    let (mut ends, mut bytes) = (Vec::with_capacity(rows + 1), Vec::with_capacity(total));
+    let mut ends = Vec::with_capacity(rows + 1);
+    let mut bytes = Vec::with_capacity(total);
     ends.push(0);
     for (array, run) in runs {
         let strings = array.as_bytes::<T>();

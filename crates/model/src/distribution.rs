@@ -31,7 +31,8 @@ pub fn hash_values(keys: &[(Value, Type)]) -> Result<u64> {
 /// As a cluster grows, a key jumps now and then to the newest segment. A bit of the hash says whether it does so at
 /// all between each two powers of two. Its home is its last jump, which is found by going back from the top.
 pub fn segment_of(hash: u64, segments: u16) -> SegmentId {
-    let (mut octaves, mut draws) = (octaves(hash, segments), hash);
+    let mut octaves = octaves(hash, segments);
+    let mut draws = hash;
     while octaves != 0 {
         let (floor, mut jump) = last_jump(hash, octaves);
         while jump >= segments.into() {
@@ -69,7 +70,8 @@ fn last_jump(hash: u64, octaves: u32) -> (u32, u32) {
     // Shifts, because vector registers can count neither leading zeros nor ones.
     let below = [1, 2, 4, 8].into_iter().fold(octaves, |bits, shift| bits | bits >> shift) >> 1;
     let is_odd = [8, 4, 2, 1].into_iter().fold(octaves, |bits, shift| bits ^ bits >> shift) & 1 == 1;
-    let (floor, half) = (octaves & !below, if is_odd { (hash >> 32) as u32 } else { hash as u32 });
+    let floor = octaves & !below;
+    let half = if is_odd { (hash >> 32) as u32 } else { hash as u32 };
     (floor, floor | half & below)
 }
 
@@ -151,10 +153,12 @@ mod tests {
     fn every_segment_gets_its_share_whether_hashes_come_singly_or_together() {
         let hashes: Vec<u64> = (0..200_000u64).map(|key| xxh3_64_with_seed(&key.to_le_bytes(), 0)).collect();
         for segments in [1, 2, 3, 5, 8, 12, 129, 192, u16::MAX] {
-            let (homes, mut counts) = (segments_of(&hashes, segments), vec![0.0; segments.into()]);
+            let homes = segments_of(&hashes, segments);
+            let mut counts = vec![0.0; segments.into()];
             assert!(hashes.iter().zip(&homes).all(|(&hash, &home)| segment_of(hash, segments).0 == home));
             homes.iter().for_each(|&home| counts[usize::from(home)] += 1.0);
-            let (n, share) = (f64::from(segments), hashes.len() as f64 / f64::from(segments));
+            let n = f64::from(segments);
+            let share = hashes.len() as f64 / f64::from(segments);
             let chi_square: f64 = counts.iter().map(|count| (count - share).powi(2) / share).sum();
             assert!(chi_square < n + 4.0 * (2.0 * n).sqrt(), "{segments} segments: {chi_square}");
         }

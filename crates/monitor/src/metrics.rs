@@ -104,7 +104,8 @@ impl Monitor {
             }
         });
         let copies = leader.roster().copies.into_iter().map(|copy| async move {
-            let (host, address) = (copy.place.host, leader.address_of(copy.place));
+            let host = copy.place.host;
+            let address = leader.address_of(copy.place);
             let health = if copy.is_up { self.ask(&address, &GetProcessHealth).await } else { None };
             Process { kind: ProcessKind::Copy(copy), host, address, memory_cap: config.segment_memory, health }
         });
@@ -130,7 +131,8 @@ impl Monitor {
             if running.values().any(|status| status.segments > 0) { leader.roster().copies } else { Vec::new() };
         let mut answers = FuturesUnordered::new();
         for copy in copies.iter().filter(|copy| copy.is_primary && copy.is_up) {
-            let (site, address) = (Site::Segment(copy.segment), leader.address_of(copy.place));
+            let site = Site::Segment(copy.segment);
+            let address = leader.address_of(copy.place);
             answers.push(async move { (site, self.ask(&address, &question).await.unwrap_or_default()) });
         }
         let mut count = |site, jobs: Vec<JobProgress>| {

@@ -109,7 +109,8 @@ impl Grid {
 
     pub fn peers(self, senders: Gang, receivers: Gang, here: Site) -> MotionPeers {
         let mut peers = MotionPeers::default();
-        let (is_sender, is_receiver) = (self.contains(senders, here), self.contains(receivers, here));
+        let is_sender = self.contains(senders, here);
+        let is_receiver = self.contains(receivers, here);
         if !self.is_relayed(senders, receivers) && receivers != Gang::Hubs {
             peers.sends_to.extend(is_sender.then(|| self.sites(receivers)).into_iter().flatten());
             peers.hears_from.extend(is_receiver.then(|| self.sites(senders)).into_iter().flatten());
@@ -163,7 +164,8 @@ impl Grid {
 
     /// Whether a leg of a relayed motion can run between these two, in either direction.
     pub fn are_neighbours(self, a: SegmentId, b: SegmentId) -> bool {
-        let (a_column, b_column) = (self.column(a), self.column(b));
+        let a_column = self.column(a);
+        let b_column = self.column(b);
         a_column == b_column || self.relay(a, b_column) == b || self.relay(b, a_column) == a
     }
 

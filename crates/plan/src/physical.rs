@@ -378,7 +378,8 @@ impl Plan {
 
     /// Says of two sites whether rows may pass between them.
     pub fn contacts(&self) -> impl Fn(SegmentId, Site) -> bool + use<> {
-        let (grid, gangs) = (self.grid, self.gangs());
+        let grid = self.grid;
+        let gangs = self.gangs();
         move |segment, other| match other {
             Site::Coordinator => true,
             // A stage on one segment may exchange rows with any hub, or with another such stage.

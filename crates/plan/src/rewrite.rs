@@ -86,7 +86,8 @@ impl Logical {
 
     /// The columns that the plan uses and does not make: its references to enclosing queries.
     pub fn free_columns(&self) -> Vec<Column> {
-        let (mut used, mut made) = (BTreeMap::new(), HashSet::new());
+        let mut used = BTreeMap::new();
+        let mut made = HashSet::new();
         self.visit(&mut |node| {
             made.extend(node.new_columns().into_iter().map(|column| column.id));
             for expr in node.exprs() {

@@ -78,7 +78,8 @@ pub enum FrameExclusion {
 
 impl Default for Frame {
     fn default() -> Self {
-        let (start, end) = (FrameBound::Unbounded, FrameBound::CurrentRow);
+        let start = FrameBound::Unbounded;
+        let end = FrameBound::CurrentRow;
         Self { units: FrameUnits::Range, start, end, exclusion: FrameExclusion::NoOthers }
     }
 }

@@ -78,7 +78,8 @@ fn sink_ctes(node: &mut Node, rules: &Rules) {
 /// The positions of the inputs that lead to the lowest probe side that can be skipped and has all of a CTE's scans.
 fn way_to_skippable_reader(mut node: &Node, cte: CteId) -> Option<Vec<usize>> {
     let is_scan = |operator: &Operator| matches!(operator, Operator::CteScan { cte: scanned, .. } if *scanned == cte);
-    let (mut way, mut found) = (Vec::new(), None);
+    let mut way = Vec::new();
+    let mut found = None;
     let mut held_rows = 0.0;
     loop {
         let mut readers = node.inputs.iter().enumerate().filter(|(_, input)| contains(input, &is_scan));

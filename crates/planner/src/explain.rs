@@ -138,7 +138,8 @@ impl Writer<'_> {
             WindowFunction::Aggregate(aggregate) => self.aggregate(aggregate),
             _ => self.names(&[*column]),
         });
-        let (partition, order) = (self.list(&window.partition_by), self.order(&window.order_by));
+        let partition = self.list(&window.partition_by);
+        let order = self.order(&window.order_by);
         vec![("Partition By", partition), ("Order By", order), ("Computes", calls.join(", "))]
     }
 

@@ -62,7 +62,8 @@ impl Finisher {
             _ => (wanted.len() < columns.len()).then(|| columns.iter().copied().unique().collect()),
         };
         if let Some(computed) = computed {
-            let (id, input) = (self.node_id(), self.node(path, computed, gang)?);
+            let id = self.node_id();
+            let input = self.node(path, computed, gang)?;
             return Ok(Node {
                 id,
                 operator: Operator::Project(Vec::new()),

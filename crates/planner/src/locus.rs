@@ -154,7 +154,8 @@ impl Locus {
     /// Notes that two terms are equal in every row.
     pub fn equate(&mut self, a: Term, b: Term) {
         for equals in &mut self.keys {
-            let (has_a, has_b) = (equals.contains(&a), equals.contains(&b));
+            let has_a = equals.contains(&a);
+            let has_b = equals.contains(&b);
             if has_a != has_b {
                 if equals.len() == equals.capacity() {
                     equals.remove(0);

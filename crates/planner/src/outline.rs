@@ -23,11 +23,13 @@ pub struct OutlineNode {
 /// Parents come first.
 pub fn outline(planned: &Planned) -> Vec<OutlineNode> {
     let grid = planned.plan.grid;
-    let (mut nodes, mut pending) = (Vec::new(), vec![(&planned.plan.root, None, 0, Gang::Coordinator)]);
+    let mut nodes = Vec::new();
+    let mut pending = vec![(&planned.plan.root, None, 0, Gang::Coordinator)];
     while let Some((node, parent, stage, gang)) = pending.pop().filter(|_| nodes.len() < MOST_NODES) {
         let Node { id, ref operator, ref inputs, estimated_rows, .. } = *node;
         let stage = if let Operator::Motion(motion) = operator { motion.id.0 } else { stage };
-        let (sites, heading) = (grid.size(gang), heading(operator, gang, grid));
+        let sites = grid.size(gang);
+        let heading = heading(operator, gang, grid);
         nodes.push(OutlineNode { id, parent, stage, sites, heading, estimated_rows });
         let inputs = inputs.iter().enumerate().rev();
         pending.extend(inputs.map(|(position, input)| (input, Some(id), stage, operator.input_gang(position, gang))));

@@ -29,7 +29,8 @@ pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) ->
     let cancelled = CancellationToken::new();
     let _cancel_if_dropped = cancelled.clone().drop_guard();
     blocking(move || {
-        let (_turn, memory) = (turn, broker.account(0, false));
+        let _turn = turn;
+        let memory = broker.account(0, false);
         let columns: Vec<_> = table.columns.iter().map(|column| (column.number, column.ty)).collect();
         let rows = columnar::live_rows(files, &table.columns, &memory)?;
         write_anew(rows, &tables, storage, &columns, &memory, &cancelled)?;
@@ -43,7 +44,8 @@ pub async fn bundle_if_crowded(server: &Arc<Server>, broker: Arc<Broker>, stamp:
     let tables = SegmentTables::at(server, stamp).await?;
     let Some((storage, files)) = tables.statement.begin_bundling()? else { return Ok(()) };
     blocking(move || {
-        let (columns, memory) = (files[0].summary.columns()?, broker.account(0, false));
+        let columns = files[0].summary.columns()?;
+        let memory = broker.account(0, false);
         let rows = columnar::live_rows_as_written(files, &memory)?;
         write_anew(rows, &tables, storage, &columns, &memory, &CancellationToken::new())?;
         tables.statement.finish().map(drop)

@@ -66,7 +66,8 @@ impl Fetcher {
     /// Starts to fetch a file, or joins the transfer that already has.
     pub fn fetch(self: &Arc<Self>, file: &Arc<FileRecord>, urgency: Urgency) -> Transfer {
         let start = || {
-            let (fetcher, file) = (self.clone(), file.clone());
+            let fetcher = self.clone();
+            let file = file.clone();
             let task = tokio::spawn(async move {
                 let result = fetcher.fetch_from_any(&file, urgency).await;
                 fetcher.under_way.lock().remove(&file.id);
@@ -116,7 +117,8 @@ impl Fetcher {
             let chunk = self.peers.file_chunk(place, lane, file.id, draft.length(), file.length).await?;
             draft = self.append(draft, chunk).await?;
         }
-        let (id, checksum) = (file.id, file.checksum);
+        let id = file.id;
+        let checksum = file.checksum;
         blocking(move || {
             if draft.checksum() != checksum {
                 return Err(SqlError::corrupted(format!("file {id} is damaged on host {}", place.host)));

@@ -77,7 +77,8 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: ReadLog| peers::read_log(server.store.clone(), call));
     answer(&network, &server, |server, call: Describe| statements::describe(server, call));
     answer(&network, &server, |server, call: Measure| statements::measure(server, call));
-    let (watched, store) = (broker.clone(), server.store.clone());
+    let watched = broker.clone();
+    let store = server.store.clone();
     network.handle(move |GetProcessHealth| std::future::ready(Ok(health::of_copy(&watched, &store))));
     let watched = executor.clone();
     network.handle(move |call: ListJobs| std::future::ready(Ok(watched.jobs(call))));

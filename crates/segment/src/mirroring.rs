@@ -198,7 +198,8 @@ mod tests {
     #[test]
     fn a_cancelled_prepare_does_not_take_the_stall_of_its_repeat_with_it() {
         let stalls = Stalls::default();
-        let (cancelled, _repeat) = (stalls.begin(Epoch(1)), stalls.begin(Epoch(1)));
+        let cancelled = stalls.begin(Epoch(1));
+        let _repeat = stalls.begin(Epoch(1));
         drop(cancelled);
         assert_eq!(stalls.since.lock().len(), 1);
     }

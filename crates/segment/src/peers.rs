@@ -133,7 +133,8 @@ impl Peers {
 
     /// For a scan that meets a damaged block. Scans run on the executor's threads, which may block.
     pub fn as_other_copy(self: &Arc<Self>) -> OtherCopy {
-        let (peers, runtime) = (self.clone(), Handle::current());
+        let peers = self.clone();
+        let runtime = Handle::current();
         Box::new(move |file, offset, length| {
             let (peers, (sender, result)) = (peers.clone(), mpsc::channel());
             runtime.spawn(async move { sender.send(peers.range_from_any(file, offset, length).await) });

@@ -122,13 +122,16 @@ async fn fetch_all(server: &Server, condition: Condition) -> bool {
 /// which are left to the scrub.
 async fn verify_after_start(server: &Server) -> Infallible {
     let mut changes = server.replica.subscribe();
-    let (mut bytes_read, mut has_found_damage) = (0, false);
+    let mut bytes_read = 0;
+    let mut has_found_damage = false;
     loop {
         let _ = changes.changed().await;
         let mut unverified = server.store.files_that_are(Condition::Unverified);
         unverified.shuffle(&mut rand::rng());
         for file in unverified {
-            let (files, length, began) = (server.store.files().clone(), file.length, Instant::now());
+            let files = server.store.files().clone();
+            let length = file.length;
+            let began = Instant::now();
             has_found_damage |= !blocking(move || Ok(files.verify(&file))).await.unwrap_or(false);
             bytes_read += length;
             if bytes_read > SAMPLE_BYTES {

@@ -144,7 +144,9 @@ fn options(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> 
 }
 
 fn check_unambiguous(options: &CopyOptions) -> Result<()> {
-    let (delimiter, null, is_csv) = (options.delimiter, options.null.as_bytes(), options.format == CopyFormat::Csv);
+    let delimiter = options.delimiter;
+    let null = options.null.as_bytes();
+    let is_csv = options.format == CopyFormat::Csv;
     if b"\r\n".contains(&delimiter) {
         Err(invalid("COPY delimiter cannot be newline or carriage return"))
     } else if options.null.contains(['\r', '\n']) {

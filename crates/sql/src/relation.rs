@@ -151,7 +151,8 @@ impl Binder<'_> {
     pub fn scan(&mut self, table: &Arc<Table>, alias: Option<&str>) -> (Scan, Source) {
         let alias = alias.unwrap_or(&table.name.name).to_owned();
         let segment_id = self.columns.add(format!("{alias}.{SEGMENT_ID}"), Type::Int4);
-        let (mut columns, mut fields) = (Vec::new(), Vec::new());
+        let mut columns = Vec::new();
+        let mut fields = Vec::new();
         for stored in &table.columns {
             let column = self.columns.add(format!("{alias}.{}", stored.name), stored.ty);
             self.note_declared(&column.into(), stored.second_digits);

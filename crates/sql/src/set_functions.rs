@@ -44,7 +44,8 @@ impl Set {
 /// A key that rises along a series, whichever way it steps.
 pub(crate) fn distance_from_start(series: &Series) -> Result<SortKey> {
     let difference = |a: Expr, b: Expr| expr::call("-", vec![a, b]);
-    let (value, start) = (Expr::Column(series.column), series.start.clone());
+    let value = Expr::Column(series.column);
+    let start = series.start.clone();
     let expr = expr::call("greatest", vec![difference(value.clone(), start.clone())?, difference(start, value)?])?;
     Ok(SortKey { expr, descending: false, nulls_first: false })
 }

@@ -109,7 +109,8 @@ impl Binder<'_> {
         rows: Rows,
         returning: bool,
     ) -> Result<Statement> {
-        let (query, changes) = (self.finish(rows)?, std::mem::take(&mut self.changes));
+        let query = self.finish(rows)?;
+        let changes = std::mem::take(&mut self.changes);
         Ok(Statement::Write(Write { verb, table, changes, query, returning }))
     }
 
@@ -181,7 +182,8 @@ impl Binder<'_> {
     }
 
     fn store(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
-        let (row, relation) = (row_of(table, &values), &table.name.name);
+        let row = row_of(table, &values);
+        let relation = &table.name.name;
         let mut checks = Vec::new();
         for (stored, value) in table.columns.iter().zip(&values).filter(|(stored, _)| stored.not_null) {
             let message = format!(
@@ -205,7 +207,8 @@ impl Binder<'_> {
     /// Leaves the table as the level's first source, and the other FROM items after it.
     fn find_rows(&mut self, table: &Arc<Table>, alias: Option<&ast::Alias>, search: &ast::Search) -> Result<Found> {
         let (mut scan, source) = self.scan(table, alias.map(|alias| alias.name.as_str()));
-        let (segment_id, row_id) = (source.hidden[0].column, self.columns.add("row_id", Type::Int8));
+        let segment_id = source.hidden[0].column;
+        let row_id = self.columns.add("row_id", Type::Int8);
         scan.columns.push((row_id, ScanColumn::RowId));
         self.level().sources.push(source.aliased(alias)?);
         let plan = self.cross_join_items(Some(Logical::Scan(scan)), &search.others)?;

@@ -40,7 +40,9 @@ pub(crate) struct LastCensus {
 
 impl LastCensus {
     pub fn take(manifest: &Manifest, files: &Files) -> LastCensus {
-        let (doubts, began, mut census) = (files.doubts(), Instant::now(), Census::default());
+        let doubts = files.doubts();
+        let began = Instant::now();
+        let mut census = Census::default();
         for file in manifest.files() {
             match files.condition(file) {
                 Condition::Missing => census.missing += 1,

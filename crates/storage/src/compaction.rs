@@ -144,7 +144,9 @@ mod tests {
 
     #[test]
     fn endless_small_commits_leave_few_files_and_are_rewritten_few_times() {
-        let (mut files, mut rewritten, mut most_small_files) = (Vec::new(), 0, 0);
+        let mut files = Vec::new();
+        let mut rewritten = 0;
+        let mut most_small_files = 0;
         for _ in 0..100_000 {
             files.push(file(1000));
             if let Some(range) = choose(&files, false) {

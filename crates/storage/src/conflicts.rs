@@ -32,7 +32,8 @@ pub(crate) struct Move {
 impl Move {
     pub fn plan(ids: &[FileId], inputs: &[VisibleFile], outputs: &[Arc<FileRecord>]) -> Result<BTreeMap<FileId, Move>> {
         let outputs: Arc<[_]> = outputs.iter().map(|file| (file.id, file.summary.rows)).collect();
-        let (mut moves, mut start) = (BTreeMap::new(), 0);
+        let mut moves = BTreeMap::new();
+        let mut start = 0;
         for (id, input) in ids.iter().zip(inputs) {
             moves.insert(*id, Move { left_behind: input.deleted.load()?, start, outputs: outputs.clone() });
             start += input.live_rows();
@@ -52,7 +53,9 @@ impl Move {
 
 /// The rows at some ascending positions in files taken end to end.
 pub(crate) fn rows_at(files: &[(FileId, u32)], positions: impl Iterator<Item = u64>) -> Rows {
-    let (mut rows, mut file, mut start) = (Rows::new(), 0, 0);
+    let mut rows = Rows::new();
+    let mut file = 0;
+    let mut start = 0;
     for position in positions {
         while position >= start + u64::from(files[file].1) {
             start += u64::from(files[file].1);

@@ -134,7 +134,8 @@ mod tests {
 
     #[test]
     fn a_slow_streak_counts_overlapping_flushes_once_and_ends_with_a_quick_one() {
-        let (mut record, start) = (Record::default(), Instant::now());
+        let mut record = Record::default();
+        let start = Instant::now();
         let mut streak_after = |began, ended| {
             record.note_flush(start + Duration::from_secs(began), start + Duration::from_secs(ended));
             record.slow_streak.map(|(_, streak)| streak.as_secs())
@@ -145,7 +146,8 @@ mod tests {
 
     #[test]
     fn a_slow_flush_counts_before_it_has_ended() {
-        let (disk, wait) = (Disk::default(), Duration::from_secs(3));
+        let disk = Disk::default();
+        let wait = Duration::from_secs(3);
         disk.0.lock().under_way.push(Instant::now() - wait);
         assert!(disk.slow_streak() >= wait && disk.slowest_flush_lately() >= Some(wait));
     }

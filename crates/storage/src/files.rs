@@ -55,7 +55,8 @@ pub struct Files {
 
 impl Files {
     pub(crate) fn open(folder: &Path, other_copy: OtherCopy) -> Result<Arc<Files>> {
-        let (dir, incoming) = (folder.join("files"), folder.join("incoming"));
+        let dir = folder.join("files");
+        let incoming = folder.join("incoming");
         if incoming.exists() {
             fs::remove_dir_all(&incoming)?;
         }

@@ -106,7 +106,8 @@ impl OpenLog {
 
     fn create(path: &Path, records: &[Record], files: &Files) -> io::Result<OpenLog> {
         let draft = path.with_extension("new");
-        let (file, mut end) = (File::create(&draft)?, End::default());
+        let file = File::create(&draft)?;
+        let mut end = End::default();
         write_records(&file, &mut end, records)?;
         // The old log is the only one until the new one is wholly on the disk.
         files.disk().flush(&file)?;

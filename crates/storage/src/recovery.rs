@@ -73,7 +73,9 @@ impl Recovered {
             None => return Ok(Found::Damaged { prefix: None, sound_bytes: 0 }),
         }
         let mut recovered = Recovered::default();
-        let (mut checkpoint_bytes, mut last_horizon, mut settled_at) = (None, CommitNumber(0), 0);
+        let mut checkpoint_bytes = None;
+        let mut last_horizon = CommitNumber(0);
+        let mut settled_at = 0;
         while let Some(record) = reader.next_record().map_err(failed)? {
             match record {
                 Record::Header { .. } => return Err(unreadable(path, "it has two headers")),

@@ -118,7 +118,8 @@ impl Statement {
                 writes.replaced = Move::plan(&ids[range.clone()], &files[range], &writes.added)?;
             }
             Purpose::Bundling(crowd) => {
-                let (me, files) = (self.own()?.current, tables.remove(&crowd.storage).unwrap_or_default().added);
+                let me = self.own()?.current;
+                let files = tables.remove(&crowd.storage).unwrap_or_default().added;
                 return self.with_transaction(|transaction, _| transaction.bundle(me, crowd, files)).map(|()| false);
             }
         }
@@ -195,9 +196,11 @@ impl FileBuilder {
         if summary.rows == 0 {
             return Ok(None);
         }
-        let (id, summary) = (self.id, Arc::new(summary));
+        let id = self.id;
+        let summary = Arc::new(summary);
         let record = if self.draft.is_none() && self.statement.store.admit_inline(self.buffer.len()) {
-            let (length, checksum) = (self.buffer.len() as u64, crc32fast::hash(&self.buffer));
+            let length = self.buffer.len() as u64;
+            let checksum = crc32fast::hash(&self.buffer);
             FileRecord { id, length, checksum, summary, inline: Some(Bytes::copy_from_slice(&self.buffer)) }
         } else {
             let draft = self.drain()?;

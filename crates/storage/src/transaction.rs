@@ -134,7 +134,8 @@ impl Transaction {
 
 impl Bundle {
     fn writes_of(&self, counted: &RoaringBitmap) -> TableWrites {
-        let (mut uncounted, mut start) = (Vec::new(), 0);
+        let mut uncounted = Vec::new();
+        let mut start = 0;
         for &(statement, rows) in &self.statements {
             let end = start + u64::from(rows);
             uncounted.extend((!counted.contains(statement)).then_some(start..end));

@@ -52,7 +52,8 @@ impl Listing {
         let mut routines = Vec::new();
         let mut list = |name: &str, signature: &Signature, volatility| {
             let &Signature { parameters, returns, is_volatile, is_strict, .. } = signature;
-            let (id, name) = (ObjectId(FIRST_ROUTINE + routines.len() as u32), name.to_owned());
+            let id = ObjectId(FIRST_ROUTINE + routines.len() as u32);
+            let name = name.to_owned();
             let volatility = if is_volatile { 'v' } else { volatility };
             routines.push(Routine { id, name, parameters, returns, volatility, is_strict });
         };

@@ -68,7 +68,9 @@ pub fn batches<'a, Item>(
     let layouts: Vec<_> = request.columns.iter().map(|&position| columns[position].1.layout()).collect();
     let mut items = items.into_iter().fuse();
     Box::new(std::iter::from_fn(move || {
-        let (mut rows, mut bytes, mut has_seen_any) = (Vec::new(), 0, false);
+        let mut rows = Vec::new();
+        let mut bytes = 0;
+        let mut has_seen_any = false;
         for item in items.by_ref().take(BATCH_ROWS) {
             has_seen_any = true;
             if request.allowed.iter().all(|(position, values)| values.contains(&formula(&item, *position))) {

@@ -11,7 +11,8 @@ const NUMERIC: u32 = 1700;
 
 /// The first way in which two answers to `sql` differ. Rows are compared in order only if `sql` orders them.
 pub fn difference(sql: &str, expected: &[Reply], got: &[Reply]) -> Option<String> {
-    let (expected, got) = (canonical(sql, expected), canonical(sql, got));
+    let expected = canonical(sql, expected);
+    let got = canonical(sql, got);
     let mut types = Vec::new();
     for position in 0..expected.len().max(got.len()) {
         let same = match (expected.get(position), got.get(position)) {
@@ -112,7 +113,8 @@ mod tests {
 
     #[test]
     fn order_matters_only_where_the_outermost_query_asks_for_it() {
-        let (up, down) = (numerics(&["1", "2"]), numerics(&["2", "1"]));
+        let up = numerics(&["1", "2"]);
+        let down = numerics(&["2", "1"]);
         assert!(difference("SELECT n FROM (SELECT n FROM t ORDER BY n) s", &up, &down).is_none());
         assert!(difference("SELECT n FROM t ORDER BY n", &up, &down).is_some());
     }

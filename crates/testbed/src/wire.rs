@@ -98,7 +98,8 @@ fn decode(kind: char, mut body: &[u8]) -> Option<Reply> {
         // Notices, settings and the cancel key.
         'N' | 'S' | 'K' => return None,
         'T' => {
-            let (count, mut columns) = (body.get_u16(), Vec::new());
+            let count = body.get_u16();
+            let mut columns = Vec::new();
             for _ in 0..count {
                 columns.push((string(body), (&body[6..]).get_u32()));
                 body.advance(18);

@@ -87,7 +87,8 @@ impl SecretsFolder {
     /// Gives the coordinators a certificate for their present addresses. Nothing else changes, so hosts can take up the
     /// new file one at a time, and clients need nothing new.
     pub fn reissue_certificate(&self, config: &ClusterConfig, other_names: &[String]) -> io::Result<()> {
-        let (mut secrets, key_file) = (Secrets::read(&self.member_file())?, self.authority_key_file());
+        let mut secrets = Secrets::read(&self.member_file())?;
+        let key_file = self.authority_key_file();
         let issued =
             fs::read_to_string(&key_file).map_err(Into::into).and_then(|key| certify(config, &key, other_names));
         secrets.towards_clients =

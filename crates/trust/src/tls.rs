@@ -56,7 +56,8 @@ impl Identity {
         request.distinguished_name.push(DnType::CommonName, "Ledgerline coordinators");
         request.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         request.use_authority_key_identifier_extension = true;
-        let (key, issuer) = (new_key()?, Issuer::new(authority(cluster), KeyPair::from_pem(authority_key)?));
+        let key = new_key()?;
+        let issuer = Issuer::new(authority(cluster), KeyPair::from_pem(authority_key)?);
         Ok(Identity { certificate: request.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
     }
 
@@ -114,7 +115,8 @@ impl MemberTls {
         let mut provider = provider();
         provider.cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
         provider.kx_groups = vec![kx_group::X25519];
-        let (provider, versions) = (Arc::new(provider), [&rustls::version::TLS13]);
+        let provider = Arc::new(provider);
+        let versions = [&rustls::version::TLS13];
         let mut itself = RootCertStore::empty();
         itself.add_parsable_certificates(identity.chain()?);
         let itself = Arc::new(itself);

@@ -102,7 +102,9 @@ fn progress_bar(steps: usize) -> Result<ProgressBar> {
 
 async fn load(dsn: &str, rows: u64) -> Result<()> {
     println!("Loading Kestrel Freight's books: {rows} shipment events, with their shipments, invoices and payments.");
-    let (client, script, started) = (connect(dsn).await?, workload::load_script(rows), Instant::now());
+    let client = connect(dsn).await?;
+    let script = workload::load_script(rows);
+    let started = Instant::now();
     let bar = progress_bar(script.len())?;
     for statement in &script {
         bar.set_message(statement.split_whitespace().take(3).collect::<Vec<_>>().join(" "));
@@ -116,11 +118,14 @@ async fn load(dsn: &str, rows: u64) -> Result<()> {
 
 /// Deals the deck to the analysts, and calls `mishap` once on the way. The answers are in the deck's order.
 async fn close(dsn: &str, deck: &[Question], mishap: impl Fn() -> Result<()>) -> Result<Vec<Answer>> {
-    let (bar, next) = (progress_bar(deck.len())?, AtomicUsize::new(0));
+    let bar = progress_bar(deck.len())?;
+    let next = AtomicUsize::new(0);
     let analyst = async |_| {
-        let (client, mut answers) = (connect(dsn).await?, Vec::new());
+        let client = connect(dsn).await?;
+        let mut answers = Vec::new();
         loop {
-            let (position, asked) = (next.fetch_add(1, Relaxed), Instant::now());
+            let position = next.fetch_add(1, Relaxed);
+            let asked = Instant::now();
             let Some(question) = deck.get(position) else { return anyhow::Ok(answers) };
             if position == deck.len() / 4 {
                 mishap()?;

@@ -270,7 +270,8 @@ fn state_of(copy: &CopyStatus) -> State {
 
 pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
     let cluster = ClusterFolder::open(dir)?;
-    let (config, network) = (&cluster.config, cluster.network()?);
+    let config = &cluster.config;
+    let network = cluster.network()?;
     let mut status = Status::of(&cluster, &network).await;
     // Programs poll the JSON, so for them the segments are asked only if there may be a backfill or damage to tell of.
     let is_wanted = !as_json || status.processes.iter().any(|process| process.state == State::Syncing);

@@ -48,7 +48,8 @@ pub(super) fn encode_within(values: &[i64], (min, max): (i64, i64), out: &mut Ve
         return encode_packed(values, min, out);
     };
     out.push(RUNS);
-    let (mut firsts, mut previous) = (Vec::with_capacity(runs), !values[0]);
+    let mut firsts = Vec::with_capacity(runs);
+    let mut previous = !values[0];
     for chunk in values.chunks(64) {
         let changes = chunk.iter().zip(&chunk[1..]).zip(1..64u64).map(|((a, b), bit)| u64::from(a != b) << bit);
         let starts = changes.fold(u64::from(chunk[0] != previous), |starts, change| starts | change);
@@ -78,7 +79,8 @@ fn divide_by_common_factor(numbers: &mut [u64]) -> u64 {
     let mut divisor: Option<ExactDivisor> = None;
     for &number in numbers.iter().filter(|&&number| number != 0) {
         if divisor.is_none_or(|divisor| !divisor.divides(number)) {
-            let (mut a, mut b) = (number, divisor.map_or(0, |divisor| divisor.value));
+            let mut a = number;
+            let mut b = divisor.map_or(0, |divisor| divisor.value);
             while b != 0 {
                 (a, b) = (b, a % b);
             }
@@ -203,7 +205,9 @@ fn repeat_runs<T: Integer>(starts: &[u64], values: &[T], rows: usize) -> Vec<T> 
             start += STRIDE;
         }
     };
-    let (mut start, mut value, mut run) = (0, T::default(), 0);
+    let mut start = 0;
+    let mut value = T::default();
+    let mut run = 0;
     for (word, &bits) in starts.iter().enumerate() {
         for bit in set_bits(bits) {
             fill(start, word * 64 + bit, value);

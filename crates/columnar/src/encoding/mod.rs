@@ -50,7 +50,8 @@ impl<'a> PlainBlock<'a> {
     }
 
     pub fn encode(&self, text: &mut TextEncoder, out: &mut Vec<u8>) {
-        let (zone, exact) = (self.zone, keys_are_values(Layout::of(self.array)));
+        let zone = self.zone;
+        let exact = keys_are_values(Layout::of(self.array));
         if !zone.has_values() || (exact && zone.min == zone.max && zone.nulls == 0) {
             return;
         }
@@ -136,7 +137,8 @@ impl EncodedBlock<'_> {
             let is_described = !self.zone.has_values() || keys_are_values(self.layout);
             return is_described.then(|| self.decode_zone(positions.map_or(self.rows, <[u32]>::len)));
         }
-        let (input, rows) = (&mut { self.bytes }, self.rows);
+        let input = &mut { self.bytes };
+        let rows = self.rows;
         let valid = if self.zone.nulls > 0 { Some(bits::take_bytes(input, rows.div_ceil(8))?) } else { None };
         let nulls = valid.map(|valid| {
             NullBuffer::new(match positions {

@@ -129,8 +129,10 @@ impl Dictionary {
 
     /// A code for each row. If there would be too many, or too few repeats, it keeps the old ones and is of no more use.
     fn codes(&mut self, array: &dyn Array, max_bytes: usize) -> Option<Vec<i64>> {
-        let (strings, nulls) = (Strings::of(array), array.nulls());
-        let (old_entries, old_bytes) = (self.ends.len(), self.bytes.len());
+        let strings = Strings::of(array);
+        let nulls = array.nulls();
+        let old_entries = self.ends.len();
+        let old_bytes = self.bytes.len();
         let max_new_entries = ((array.len() - array.null_count()) * 2 / 3).max(array.len() / 128);
         let max_entries = MAX_DICTIONARY_ENTRIES.min(old_entries + max_new_entries);
         let mut codes = vec![0; array.len()];
@@ -268,7 +270,8 @@ fn decode_some(
     let mut bytes = Vec::with_capacity(offsets[positions.len()] as usize);
     let mut frame = Vec::new();
     for (number, lengths) in lengths.chunks(FRAME_ROWS).enumerate() {
-        let (stored, wanted) = (take_frame(input)?, take_below(&mut positions, (number + 1) * FRAME_ROWS));
+        let stored = take_frame(input)?;
+        let wanted = take_below(&mut positions, (number + 1) * FRAME_ROWS);
         if wanted.is_empty() {
             continue;
         }

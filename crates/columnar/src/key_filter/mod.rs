@@ -196,7 +196,8 @@ impl KeyFilter {
 
     /// Leaves a set that can take any member within the range.
     fn make_room(&mut self, total: Option<usize>) {
-        let (first_word, span) = (self.min >> 6, ((self.max >> 6) - (self.min >> 6)) as usize + 1);
+        let first_word = self.min >> 6;
+        let span = ((self.max >> 6) - (self.min >> 6)) as usize + 1;
         let worthwhile = total.map_or(self.max_words, |total| (4 * total).max(SMALL_BITMAP_WORDS).min(self.max_words));
         match &self.members {
             Members::Bloom(_) | Members::Any => {}
@@ -233,7 +234,8 @@ impl KeyFilter {
 
     /// `EveryRow` means only that testing the rows would reject none.
     pub(crate) fn judge(&self, zone: Zone) -> Verdict {
-        let (low, high) = (zone.min.max(self.min), zone.max.min(self.max));
+        let low = zone.min.max(self.min);
+        let high = zone.max.min(self.max);
         let none_listed =
             |keys: &Vec<i64>| keys.get(keys.partition_point(|&key| key < low)).is_none_or(|&key| key > high);
         if low > high || self.listed.as_ref().is_some_and(none_listed) {
@@ -243,7 +245,8 @@ impl KeyFilter {
             if (low, high, 0) == (zone.min, zone.max, zone.nulls) { Verdict::EveryRow } else { Verdict::Unknown };
         match &self.members {
             Members::Bitmap { first_word, words } if ((high >> 6) - (low >> 6)) < MAX_JUDGED_WORDS as i64 => {
-                let (mut any, mut all) = (false, true);
+                let mut any = false;
+                let mut all = true;
                 for word in low >> 6..=high >> 6 {
                     let from_low = if word == low >> 6 { u64::MAX << (low & 63) } else { u64::MAX };
                     let to_high = if word == high >> 6 { u64::MAX >> (63 - (high & 63)) } else { u64::MAX };
@@ -335,7 +338,8 @@ impl Members {
 
 /// What stands for a composite key in a filter: a hash of all its parts, or NULL if any is.
 pub fn composite_key(parts: &[ArrayRef]) -> Int64Array {
-    let (mut combined, mut nulls) = (vec![0_i64; parts[0].len()], None);
+    let mut combined = vec![0_i64; parts[0].len()];
+    let mut nulls = None;
     for part in parts {
         let members =
             if matches!(Layout::of(part), Layout::Text | Layout::Bytes) { hashes(part) } else { order_keys(part) };

@@ -145,7 +145,8 @@ impl ScanCursor {
 
     /// The rows of the next block that pass, if any do.
     fn scan_block(&mut self) -> Result<Option<Batch>> {
-        let (scan, morsel) = (&*self.scan, self.morsel.as_ref().expect("a morsel has begun"));
+        let scan = &*self.scan;
+        let morsel = self.morsel.as_ref().expect("a morsel has begun");
         let block = morsel.blocks[self.done];
         self.done += 1;
         let ahead = Ahead { blocks: &morsel.blocks[self.done..], bytes: self.read_bytes() };

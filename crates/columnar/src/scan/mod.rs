@@ -198,7 +198,8 @@ impl Scan {
         let queue = &mut *self.queue.lock();
         let Some(queued) = queue.files.front_mut() else { return Ok(None) };
         let file = &self.files[queued.position];
-        let (footer, stored) = (Footer::load(file)?, self.stored_positions(file)?);
+        let footer = Footer::load(file)?;
+        let stored = self.stored_positions(file)?;
         queue.rows -= queued.rows;
         let before_pruning = queued.rows;
         self.choose_blocks(queued, &footer, &stored);

@@ -115,7 +115,8 @@ impl KeyRanges {
     }
 
     fn any_of((column, layout): (usize, Layout), items: &[Expr]) -> Option<KeyRanges> {
-        let (mut keys, mut exact) = (Vec::new(), true);
+        let mut keys = Vec::new();
+        let mut exact = true;
         for item in items {
             let Expr::Literal(value, _) = item else { return None };
             keys.extend(order_key(value));

@@ -93,7 +93,8 @@ fn blocks(scan: &Scan, column: usize) -> Result<Vec<Block>> {
     let mut blocks = Vec::new();
     for queued in &scan.queue.lock().files {
         let file = &scan.files[queued.position];
-        let (footer, stored) = (Footer::load(file)?, scan.stored_positions(file)?);
+        let footer = Footer::load(file)?;
+        let stored = scan.stored_positions(file)?;
         blocks.extend(scan.possible_blocks(&footer, &stored).into_iter().map(|block| {
             let rows = footer.block_rows(block as usize);
             let zone = |position: usize| footer.columns[position].blocks[block as usize].zone;
@@ -121,9 +122,12 @@ fn cut(column: usize, mut blocks: Vec<Block>) -> Option<VecDeque<KeyRange>> {
     blocks.retain(|block| block.zone.has_values());
     blocks.sort_unstable_by_key(|block| block.zone.min);
 
-    let (mut start, mut members, mut own_rows) = (i64::MIN, Vec::<&Block>::new(), 0);
+    let mut start = i64::MIN;
+    let mut members = Vec::<&Block>::new();
+    let mut own_rows = 0;
     // The blocks so far that reach the current one: each one's greatest key, and its rows.
-    let (mut reaching, mut reaching_rows) = (BinaryHeap::new(), 0);
+    let mut reaching = BinaryHeap::new();
+    let mut reaching_rows = 0;
     for block in &blocks {
         let least = block.zone.min;
         while let Some(&Reverse((greatest, rows))) = reaching.peek()
@@ -151,7 +155,8 @@ impl KeyRange {
         let count = self.blocks.iter().take(MORSEL_BLOCKS).take_while(|address| address.file == file).count();
         let blocks = self.blocks.drain(..count).map(|address| address.block).collect();
         let visible = &scan.files[file as usize];
-        let (footer, stored) = (Footer::load(visible)?, scan.stored_positions(visible)?);
+        let footer = Footer::load(visible)?;
+        let stored = scan.stored_positions(visible)?;
         Ok(Some(Morsel { file: file as usize, footer, stored, deleted: scan.deleted_in(file as usize)?, blocks }))
     }
 
@@ -166,7 +171,9 @@ impl KeyRange {
     pub fn select(&self, values: &ArrayRef) -> BooleanBuffer {
         let valid = values.nulls().map_or_else(|| BooleanBuffer::new_set(values.len()), |nulls| nulls.inner().clone());
         let Some(range) = &self.keys else { return !&valid };
-        let (keys, least, span) = (order_keys(values), *range.start(), range.end().abs_diff(*range.start()));
+        let keys = order_keys(values);
+        let least = *range.start();
+        let span = range.end().abs_diff(*range.start());
         &valid & &BooleanBuffer::collect_bool(keys.len(), |row| keys[row].wrapping_sub(least) as u64 <= span)
     }
 }

@@ -103,7 +103,8 @@ impl BlockReader {
     fn prefetch(&self, file: &VisibleFile, next: &[BlockEntry]) {
         let count = (self.streak * PREFETCHED_FOR_EACH_BLOCK_READ).min(MOST_BLOCKS_PREFETCHED).min(next.len());
         for run in next[..count].chunk_by(|a, b| a.extent.end() == b.extent.offset) {
-            let (start, end) = (run[0].extent.offset.max(self.end), run[run.len() - 1].extent.end());
+            let start = run[0].extent.offset.max(self.end);
+            let end = run[run.len() - 1].extent.end();
             if start < end {
                 file.bytes.prefetch(start.into(), (end - start).into());
             }

@@ -59,7 +59,9 @@ impl SketchBuilder {
 
     /// Takes each column of a block, before the block is [sampled](Self::sample).
     pub fn count(&mut self, column: usize, block: &PlainBlock) {
-        let (sketch, zone, rows) = (&mut self.columns[column].sketch, block.zone, block.array.len() as f64);
+        let sketch = &mut self.columns[column].sketch;
+        let zone = block.zone;
+        let rows = block.array.len() as f64;
         sketch.rows += rows;
         sketch.nulls += f64::from(zone.nulls);
         sketch.bytes += flat_bytes(block.array) as f64;

@@ -39,7 +39,8 @@ impl DistinctCounter {
                 *register = rarity;
             }
         };
-        let (array, zone) = (block.array, block.zone);
+        let array = block.array;
+        let zone = block.zone;
         match block.planes.as_slice() {
             [] => {
                 let strings = Strings::of(array);

@@ -86,7 +86,8 @@ impl Sketch {
             return model::codec::from_bytes(&extent.read(&*file.bytes)?)
                 .map_err(|error| SqlError::corrupted(format!("invalid statistics in a table's file: {error}")));
         }
-        let (mut reader, stored) = (BlockReader::default(), file.summary.columns()?);
+        let mut reader = BlockReader::default();
+        let stored = file.summary.columns()?;
         let column = |column| reader.read_alone(file, &footer, column, 0)?.decode(None);
         let columns = stored.iter().map(|(_, ty)| ty.layout()).enumerate().map(column).collect::<Result<_>>()?;
         let block = Batch::new(columns, file.summary.rows as usize).flatten()?;
@@ -181,7 +182,8 @@ fn sample_by_rows<'a>(files: &[&'a VisibleFile]) -> Vec<(&'a VisibleFile, f64)> 
         return files.iter().map(|&file| (file, file.live_rows() as f64)).collect();
     }
     let stride = files.iter().map(|file| file.live_rows()).sum::<u64>() as f64 / MAX_FILES_READ as f64;
-    let (mut sample, mut rows_before) = (Vec::new(), 0.0);
+    let mut sample = Vec::new();
+    let mut rows_before = 0.0;
     for &file in files {
         let rows_after = rows_before + file.live_rows() as f64;
         let picks = (rows_after / stride).round() - (rows_before / stride).round();

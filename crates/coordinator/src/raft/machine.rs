@@ -63,7 +63,8 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(store: Store) -> io::Result<(Machine, watch::Receiver<Arc<Applied>>)> {
-        let (state, history) = (ClusterState::default(), History::default());
+        let state = ClusterState::default();
+        let history = History::default();
         let (applied, subscription) = watch::channel(Arc::new(Applied { term: Term(0), state, history, log_bytes: 0 }));
         let snapshot = store.image().snapshot.clone();
         let mut machine = Machine { store, meta: SnapshotMeta::default(), applied };

@@ -92,7 +92,8 @@ impl Call for DeclareLost {
 
 /// Answers other coordinators' questions, from now on.
 pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool) {
-    let (inspected, my_digest) = (store.clone(), peers.config.digest());
+    let inspected = store.clone();
+    let my_digest = peers.config.digest();
     peers.network.handle(move |Inspect { from, config_digest }| {
         let store = inspected.clone();
         async move {
@@ -106,7 +107,8 @@ pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool) {
     });
     let copied = store.clone();
     peers.network.handle(move |CopyImage| std::future::ready(Ok(copied.image().clone().into())));
-    let (told, me) = (store.clone(), peers.me);
+    let told = store.clone();
+    let me = peers.me;
     peers.network.handle(move |DeclareLost(lost)| {
         let store = told.clone();
         async move {

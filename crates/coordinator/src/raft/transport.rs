@@ -116,7 +116,8 @@ pub fn handle<C: Call, F>(
 {
     let raft = raft.clone();
     peers.network.handle(move |call: C| {
-        let (raft, handler) = (raft.clone(), handler.clone());
+        let raft = raft.clone();
+        let handler = handler.clone();
         async move { handler(raft.wait().await.clone(), call).await }
     });
 }

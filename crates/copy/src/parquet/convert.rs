@@ -219,7 +219,8 @@ fn strings<'a>(
 fn spell(value: Numeric) -> String {
     let digits = format!("{:0width$}", value.mantissa.unsigned_abs(), width = usize::from(value.scale) + 1);
     let (whole, fraction) = digits.split_at(digits.len() - usize::from(value.scale));
-    let (sign, point) = (if value.mantissa < 0 { "-" } else { "" }, if fraction.is_empty() { "" } else { "." });
+    let sign = if value.mantissa < 0 { "-" } else { "" };
+    let point = if fraction.is_empty() { "" } else { "." };
     format!("{sign}{whole}{point}{fraction}")
 }
 

@@ -92,7 +92,8 @@ impl ParquetReader {
             .iter()
             .scan(1_i64, |next, group| Some(std::mem::replace(next, next.saturating_add(group.num_rows()))..*next));
         let groups = numbered.enumerate().skip(turn).step_by(load.readers.len()).collect::<Vec<_>>().into_iter();
-        let (context, memory) = (context.clone(), memory.clone());
+        let context = context.clone();
+        let memory = memory.clone();
         Ok(Self {
             file,
             place,
@@ -124,7 +125,8 @@ impl ParquetReader {
                 )));
             }
         }
-        let (mut arrays, mut faults) = (Vec::new(), BTreeMap::new());
+        let mut arrays = Vec::new();
+        let mut faults = BTreeMap::new();
         for ((name, ty, position), second_digits) in self.columns.iter().zip(&self.second_digits) {
             let mut fault = |row, error| _ = faults.entry(row).or_insert((name.as_str(), error));
             let array = convert::convert(stored.column(*position), *ty, &self.context, &mut fault)?;

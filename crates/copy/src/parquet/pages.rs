@@ -50,7 +50,8 @@ impl Pages {
     pub fn of_chunks(file: &Arc<OpenFile>, chunks: &[ColumnChunkMetaData], memory: &Account) -> Self {
         let stretch = |chunk: &ColumnChunkMetaData| {
             let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset()) as u64;
-            let (stored, plain) = (chunk.compressed_size().max(1), chunk.uncompressed_size().max(1));
+            let stored = chunk.compressed_size().max(1);
+            let plain = chunk.uncompressed_size().max(1);
             let growth = 1.0 + PAGES_HELD * plain as f64 / stored as f64;
             let most = stored.saturating_add(plain) as usize;
             Stretch { range: start..start.saturating_add(stored as u64), growth, most, held: 0 }

@@ -30,14 +30,16 @@ pub fn limit(node: &Node, offset: u64, limit: Option<u64>, input: Vec<Rows>) -> 
     let (input, handles): (Vec<_>, Vec<_>) = input.into_iter().map(abortable).unzip();
     let count = Arc::new(Count { seen: AtomicU64::new(0), inputs: if may_stop { handles } else { Vec::new() } });
     let worker = |rows: futures::stream::Abortable<Rows>| {
-        let (count, outputs) = (count.clone(), outputs.clone());
+        let count = count.clone();
+        let outputs = outputs.clone();
         stream::map(rows.boxed(), move |batch| {
             let first = count.seen.fetch_add(batch.rows() as u64, Relaxed);
             let last = first + batch.rows() as u64;
             if last >= end {
                 count.inputs.iter().for_each(AbortHandle::abort);
             }
-            let (from, to) = (offset.clamp(first, last) - first, end.clamp(first, last) - first);
+            let from = offset.clamp(first, last) - first;
+            let to = end.clamp(first, last) - first;
             Ok(batch.project(&outputs).slice(from as usize, (to - from) as usize))
         })
     };

@@ -32,7 +32,8 @@ pub fn split_files(local: &SiteContext, files: &[LoadFile], options: &CopyOption
 }
 
 pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -> Result<Rows> {
-    let (mut parser, outputs) = (Parser::new(copy, &local.context)?, outputs(node, copy)?);
+    let mut parser = Parser::new(copy, &local.context)?;
+    let outputs = outputs(node, copy)?;
     let mut rejects = Rejects::new(local, node, copy)?;
     Ok(stream::generate(|output| async move {
         while let Some(batch) = input.try_next().await? {
@@ -53,7 +54,8 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
 
 pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: &CopyIn) -> Result<Rows> {
     let ((folder, files), outputs, copy) = (share_of(local, files)?, outputs(node, copy)?, copy.clone());
-    let (setup, mut rejects) = (local.setup(node, 1), Rejects::new(local, node, &copy)?);
+    let setup = local.setup(node, 1);
+    let mut rejects = Rejects::new(local, node, &copy)?;
     let bytes_read = local.file_bytes.clone();
     Ok(stream::generate(|output| async move {
         for (file, turn) in files {

@@ -117,7 +117,8 @@ impl TopNTable {
     /// Keeps the rows that still have a chance. The last two columns are their partitions and their scores.
     fn judge(top_n_table: &Mutex<Self>, rows: Batch) -> Result<Batch> {
         let [.., ids, scores] = rows.columns() else { unreachable!("rows that wait have been entered") };
-        let (ids, scores) = (ids.as_primitive::<Int32Type>().values(), scores.as_primitive::<Int64Type>().values());
+        let ids = ids.as_primitive::<Int32Type>().values();
+        let scores = scores.as_primitive::<Int64Type>().values();
         let has_chance = {
             let Self { best, last_rank, .. } = &*top_n_table.lock();
             BooleanBuffer::collect_bool(ids.len(), |row| scores[row] <= best[(ids[row] as usize + 1) * last_rank - 1])

@@ -52,7 +52,8 @@ pub fn keep(batch: Batch, bits: BooleanBuffer) -> Result<Batch> {
 
 /// Cuts a batch of any size into equal batches of at most the usual size.
 pub fn usual_batches(batch: Batch) -> impl Iterator<Item = Batch> {
-    let (rows, count) = (batch.rows(), batch.rows().div_ceil(BATCH_ROWS));
+    let rows = batch.rows();
+    let count = batch.rows().div_ceil(BATCH_ROWS);
     let size = rows.div_ceil(count.max(1)).next_multiple_of(64).max(1);
     (0..rows).step_by(size).map(move |start| batch.slice(start, size.min(rows - start)))
 }

@@ -60,7 +60,8 @@ pub fn series(
 }
 
 fn add_interval(ty: Type, context: &Context) -> Result<Evaluator> {
-    let (time, step) = (Column { id: ColumnId(0), ty }, Column { id: ColumnId(1), ty: Type::Interval });
+    let time = Column { id: ColumnId(0), ty };
+    let step = Column { id: ColumnId(1), ty: Type::Interval };
     Evaluator::new(&expr::call("+", vec![Expr::from(time), Expr::from(step)])?, &[time.id, step.id], context)
 }
 
@@ -118,7 +119,8 @@ impl Generator {
         for row in 0..batch.rows() {
             let [start, stop, step] = [0, 1, 2].map(|bound| Value::from_array(&bounds[bound], row));
             let Some(walk) = self.walk(start, stop, step)? else { continue };
-            let (mut value, mut number) = (Some(walk.start), 0);
+            let mut value = Some(walk.start);
+            let mut number = 0;
             while let Some(current) = value.filter(|v| if walk.step > 0 { *v <= walk.stop } else { *v >= walk.stop }) {
                 let (block, (mine, sites)) = (number / BATCH_ROWS as u64, self.share);
                 let blocks_to_skip = (mine + sites - block % sites) % sites;
@@ -207,7 +209,8 @@ impl Generator {
 impl Pending {
     /// Adds `count` values from `first` on.
     fn push(&mut self, row: usize, first: i128, count: usize, walk: &Walk, ty: Type) {
-        let (before, mut next) = (self.rows.len(), first);
+        let before = self.rows.len();
+        let mut next = first;
         self.rows.resize(before + count, row as u32);
         self.values.resize_with(before + count, || {
             let value = next;

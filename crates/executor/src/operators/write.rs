@@ -59,7 +59,8 @@ fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<
     // An async lock, so that a worker that waits its turn leaves its thread to other queries.
     let shared = Arc::new(tokio::sync::Mutex::new((change, input.len())));
     let worker = |mut rows: Rows| {
-        let (shared, outputs) = (shared.clone(), outputs.clone());
+        let shared = shared.clone();
+        let outputs = outputs.clone();
         stream::generate(|output| async move {
             while let Some(batch) = rows.try_next().await? {
                 let changed = {

@@ -118,7 +118,8 @@ pub fn concat(mut batches: Vec<Batch>) -> Result<Batch> {
     if batches.len() == 1 {
         return Ok(batches.remove(0));
     }
-    let (width, rows) = (batches[0].columns().len(), batches.iter().map(Batch::rows).sum());
+    let width = batches[0].columns().len();
+    let rows = batches.iter().map(Batch::rows).sum();
     let mut sources: Vec<_> = batches.into_iter().map(|batch| batch.into_columns().into_iter()).collect();
     let next_column = |_| {
         let parts: Vec<ArrayRef> = sources.iter_mut().filter_map(Iterator::next).collect();

@@ -15,7 +15,8 @@ const KEPT_CODES: usize = 8192;
 const LONG: u128 = 0xff << 120;
 /// For each length, the bits of a tag that hold the string.
 const MASKS: [u128; 16] = {
-    let (mut masks, mut length) = ([0; 16], 0);
+    let mut masks = [0; 16];
+    let mut length = 0;
     while length < 16 {
         masks[length] = (1 << (8 * length)) - 1;
         length += 1;
@@ -31,7 +32,8 @@ fn spread(tag: u128) -> usize {
 #[inline(always)]
 fn tag_of(strings: &BinaryArray, row: usize) -> u128 {
     let offsets = strings.value_offsets();
-    let (start, end) = (offsets[row] as usize, offsets[row + 1] as usize);
+    let start = offsets[row] as usize;
+    let end = offsets[row + 1] as usize;
     let onward = &strings.value_data()[start..];
     let value = &onward[..end - start];
     match (value.len(), onward.first_chunk()) {
@@ -83,7 +85,8 @@ impl Interner {
     }
 
     pub fn intern_all(&mut self, strings: &BinaryArray) -> Vec<i64> {
-        let (mut codes, mut tags) = (Vec::with_capacity(strings.len()), Vec::with_capacity(CACHED_ROWS));
+        let mut codes = Vec::with_capacity(strings.len());
+        let mut tags = Vec::with_capacity(CACHED_ROWS);
         for first in (0..strings.len()).step_by(CACHED_ROWS) {
             tags.clear();
             tags.extend((first..strings.len().min(first + CACHED_ROWS)).map(|row| tag_of(strings, row)));

@@ -73,7 +73,8 @@ impl Key {
 
     #[inline]
     pub fn compare(&self, row: usize, other: &Key, other_row: usize, order: Order) -> Ordering {
-        let (is_null, other_is_null) = (self.is_null(row), other.is_null(other_row));
+        let is_null = self.is_null(row);
+        let other_is_null = other.is_null(other_row);
         if is_null || other_is_null {
             return if order.nulls_first { other_is_null.cmp(&is_null) } else { is_null.cmp(&other_is_null) };
         }
@@ -94,7 +95,8 @@ impl Key {
         let differs = match &self.values {
             KeyValues::Lanes(lanes) => {
                 let changes = |lane: &Lane| {
-                    let (before, after) = (&lane[..pairs], &lane[1..=pairs]);
+                    let before = &lane[..pairs];
+                    let after = &lane[1..=pairs];
                     BooleanBuffer::collect_bool(pairs, |row| before[row] != after[row])
                 };
                 lanes[1..].iter().fold(changes(&lanes[0]), |differs, lane| &differs | &changes(lane))
@@ -105,7 +107,8 @@ impl Key {
             }
         };
         let Some(nulls) = &self.nulls else { return differs };
-        let (before, after) = (nulls.inner().slice(0, pairs), nulls.inner().slice(1, pairs));
+        let before = nulls.inner().slice(0, pairs);
+        let after = nulls.inner().slice(1, pairs);
         &(&before ^ &after) | &(&differs & &after)
     }
 
@@ -166,8 +169,8 @@ pub fn same_bytes(a: &[u8], b: &[u8]) -> bool {
 /// of their bytes with the same bytes one string further on.
 pub fn are_all_equal(strings: &BinaryArray) -> bool {
     let offsets = strings.value_offsets();
-    let (bytes, length) =
-        (&strings.value_data()[offsets[0] as usize..offsets[strings.len()] as usize], offsets[1] - offsets[0]);
+    let bytes = &strings.value_data()[offsets[0] as usize..offsets[strings.len()] as usize];
+    let length = offsets[1] - offsets[0];
     bytes[length as usize..] == bytes[..bytes.len() - length as usize]
         && offsets.iter().zip(&offsets[1..]).fold(true, |same, (start, end)| same & (end - start == length))
 }

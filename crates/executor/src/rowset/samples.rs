@@ -72,7 +72,8 @@ impl Sample {
             TextDictionary::new(keys, &DictionaryValues::new(column.as_string())).unwrap().into_array()
         };
         let coded = Batch::new(flat.columns().iter().map(as_dictionary).collect(), flat.rows());
-        let (mut batches, mut start) = (Vec::new(), 0);
+        let mut batches = Vec::new();
+        let mut start = 0;
         while start < flat.rows() {
             let most = *[3, 300, 6000].choose(random).unwrap();
             let rows = random.random_range(0..=most).min(flat.rows() - start);

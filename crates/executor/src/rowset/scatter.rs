@@ -83,13 +83,15 @@ impl Scatter {
         targets: T,
         most_rows: usize,
     ) -> impl Iterator<Item = Result<(usize, Batch)>> + use<T> {
-        let (batches, mut targets) = (std::mem::take(&mut self.batches), targets.peekable());
+        let batches = std::mem::take(&mut self.batches);
+        let mut targets = targets.peekable();
         self.bytes = 0;
         let mut next_batch = 0;
         std::iter::from_fn(move || {
             loop {
                 let target = *targets.peek()?;
-                let (mut runs, mut rows) = (Vec::new(), 0);
+                let mut runs = Vec::new();
+                let mut rows = 0;
                 for sorted in &batches[next_batch..] {
                     let run = sorted.run(target);
                     if rows > 0 && rows + run.len() > most_rows {

@@ -193,11 +193,14 @@ impl Splitter {
     /// Takes the next rows, at least one: `sorted` has their keys, and `kept` what the tape is to hold of them.
     /// Returns the partitions that these complete.
     pub fn push(&mut self, sorted: &Batch, kept: Batch) -> Result<Option<Tape>> {
-        let (order, rows, partition_keys) = (self.keys.order(), sorted.rows(), self.keys.partition.len());
+        let order = self.keys.order();
+        let rows = sorted.rows();
+        let partition_keys = self.keys.partition.len();
         let keys = Key::of_batch(sorted, &order)?;
         let starts = |columns: Range<usize>| {
             let continues = self.previous.as_ref().is_some_and(|(previous, row)| {
-                let (previous, keys) = (&previous[columns.clone()], &keys[columns.clone()]);
+                let previous = &previous[columns.clone()];
+                let keys = &keys[columns.clone()];
                 compare_rows(previous, *row, keys, 0, &order[columns.clone()]).is_eq()
             });
             let unchanged = BooleanBuffer::new_unset(rows - 1);

@@ -65,7 +65,8 @@ impl Run {
                 Flow::Breaker(BreakerKind::Aggregate) => aggregate::in_parts(node, &setup)?,
                 flow => unreachable!("an operator whose flow is {flow:?} has no key ranges"),
             };
-            let (ranges, scan_meter) = (ranges.clone(), self.local.meter(&node.inputs[0]));
+            let ranges = ranges.clone();
+            let scan_meter = self.local.meter(&node.inputs[0]);
             let reencoding = Reencoding::of(&self.local, &node.inputs[0]);
             Ok(stream::generate(move |output| async move {
                 while let Some(mut cursor) = ranges.claim() {

@@ -40,7 +40,8 @@ const INDEX_BYTES: usize = 16;
 
 pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNeed {
     let sizer = Sizer { grid: plan.grid, motion_bytes: tuning.motion_buffer_bytes };
-    let (mut waiting, mut peak) = (MemoryNeed::default(), MemoryNeed::default());
+    let mut waiting = MemoryNeed::default();
+    let mut peak = MemoryNeed::default();
     for phase in phases::of_plan(&plan.root) {
         let filled = match phase.sink {
             Sink::Build(node) | Sink::Breaker(node, _) | Sink::Spool(node) => sizer.held(node, phase.gang),

@@ -82,7 +82,8 @@ fn collect<'a>(node: &'a Node, gang: Gang, phases: &mut Vec<Phase<'a>>) {
 
 /// The nodes whose rows flow into an `Insert` without stopping on the way.
 pub fn loading(root: &Node) -> HashSet<NodeId> {
-    let (mut nodes, mut pending) = (HashSet::new(), Vec::new());
+    let mut nodes = HashSet::new();
+    let mut pending = Vec::new();
     root.visit(&mut |node| pending.extend(matches!(node.operator, Operator::Insert { .. }).then_some(node)));
     while let Some(node) = pending.pop() {
         nodes.insert(node.id);

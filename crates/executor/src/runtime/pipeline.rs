@@ -175,7 +175,8 @@ impl Run {
             self.local.context.system.clone().ok_or_else(|| SqlError::internal("no system relations to read"))?;
         let scanned: Vec<_> = scan.columns.iter().map(|(column, _)| column.id).collect();
         let columns = positions(&node.columns, &scanned)?.into_iter().map(|i| scan.columns[i].1).collect();
-        let (relation, request) = (scan.relation, Request { columns, allowed: allowed.clone() });
+        let relation = scan.relation;
+        let request = Request { columns, allowed: allowed.clone() };
         Ok(vec![stream::generate(move |output| async move {
             for batch in system.scan(relation, &request).await? {
                 output.emit(batch).await;

@@ -90,8 +90,11 @@ impl Jobs {
 impl Drop for Listed<'_> {
     fn drop(&mut self) {
         let Some((run, _)) = self.jobs.0.lock().remove(&self.query) else { return };
-        let (query_id, attempt, elapsed) = (self.query.number(), self.query.attempt + 1, self.began.elapsed());
-        let (ms, spilled_bytes) = (elapsed.as_millis() as u64, || spilled_bytes(&run.local.metrics()));
+        let query_id = self.query.number();
+        let attempt = self.query.attempt + 1;
+        let elapsed = self.began.elapsed();
+        let ms = elapsed.as_millis() as u64;
+        let spilled_bytes = || spilled_bytes(&run.local.metrics());
         match &self.outcome {
             Some(Err(error)) => tracing::info!(query_id, attempt, ms, sqlstate = error.state.as_str(), "a job failed"),
             outcome if elapsed >= SLOW_QUERY => {
@@ -128,7 +131,9 @@ impl Run {
     }
 
     fn done(&self, plan: &Plan, nodes: &[NodeMetrics]) -> f64 {
-        let (current, mut done, mut total) = (self.phases_done.load(Relaxed), 0.0, 0.0);
+        let current = self.phases_done.load(Relaxed);
+        let mut done = 0.0;
+        let mut total = 0.0;
         for (position, phase) in phases::of_plan(&plan.root).iter().enumerate() {
             let (weight, share) = self.weigh(phase.input, phase.gang, nodes);
             total += weight;

@@ -21,7 +21,8 @@ use crate::stream::{self, Rows};
 
 pub fn recursive(run: &Arc<Run>, node: &Node, gang: Gang) -> Result<Rows> {
     let Operator::Recursive { cte, ref columns, distinct } = node.operator else { unreachable!("not a recursion") };
-    let (run, columns) = (run.clone(), ids(columns));
+    let run = run.clone();
+    let columns = ids(columns);
     let outputs = positions(&node.columns, &columns)?;
     let memory = run.local.meter(node).memory.clone();
     let mut seen = distinct.then(|| Seen::new(&memory));

@@ -56,8 +56,11 @@ impl Meter {
     /// Wraps one worker's output of this node. What the node holds is freed as soon as its rows end.
     /// The memory guard may unwind the node at any allocation, unless its rows are [`crate::stream::sharing_state`].
     pub fn watch(self: &Arc<Self>, rows: Rows) -> Rows {
-        let (meter, mut rows, mut pieces) = (self.clone(), Some(rows), Vec::new());
-        let (mut pause, mut alarm) = (None, None);
+        let meter = self.clone();
+        let mut rows = Some(rows);
+        let mut pieces = Vec::new();
+        let mut pause = None;
+        let mut alarm = None;
         let next = move |context: &mut std::task::Context<'_>| {
             while let Some(input) = &mut rows {
                 let now = Instant::now();

@@ -151,7 +151,8 @@ pub struct Spawner {
 impl Spawner {
     /// A panic in the task becomes its error, so that a bug fails one query rather than the process.
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Task<T> {
-        let (mut work, memory) = (Box::pin(work), self.memory.clone());
+        let mut work = Box::pin(work);
+        let memory = self.memory.clone();
         let work = std::future::poll_fn(move |context| memory.step(|| work.poll_unpin(context)));
         let memory = self.memory.clone();
         let guarded = AssertUnwindSafe(work).catch_unwind().map(move |outcome| {
@@ -197,7 +198,8 @@ mod tests {
     #[tokio::test]
     async fn a_new_query_passes_one_that_has_run_for_long() {
         let scheduler = Scheduler::new(1);
-        let (heavy, fresh) = (scheduler.admit(Account::standalone(0)), scheduler.admit(Account::standalone(0)));
+        let heavy = scheduler.admit(Account::standalone(0));
+        let fresh = scheduler.admit(Account::standalone(0));
         heavy.usage.nanos.store(1_000_000_000, Relaxed);
         let order = Arc::new(Mutex::new(Vec::new()));
         let note = |name| {
@@ -208,7 +210,8 @@ mod tests {
             }
         };
         // Spawning from the only thread keeps both in the queue until both are there.
-        let (first, second) = (note("heavy"), note("fresh"));
+        let first = note("heavy");
+        let second = note("fresh");
         let both = async move { futures::future::try_join(heavy.spawn(first), fresh.spawn(second)).await };
         scheduler.admit(Account::standalone(0)).spawn(both).await.unwrap();
         assert_eq!(*order.lock(), ["fresh", "heavy"]);

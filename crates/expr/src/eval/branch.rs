@@ -60,7 +60,8 @@ fn booleans(values: BooleanBuffer, valid: Option<BooleanBuffer>) -> Datum {
 
 /// OR if true is the value that decides, AND if false is.
 pub(super) fn connect(parts: &[Node], decisive: bool, input: &Input) -> Result<Datum> {
-    let (mut open, mut known) = (BooleanBuffer::new_set(input.rows), BooleanBuffer::new_set(input.rows));
+    let mut open = BooleanBuffer::new_set(input.rows);
+    let mut known = BooleanBuffer::new_set(input.rows);
     for part in parts {
         let datum = run_on(part, Node::evaluate, &open, input)?;
         open = &open & &!&datum.rows_that_are(decisive, input.rows);
@@ -82,7 +83,9 @@ pub(super) fn find(parts: &[Node], decisive: bool, input: &Input) -> Result<Datu
 }
 
 pub(super) fn case(branches: &[(Node, Node)], otherwise: &Node, input: &Input) -> Result<Datum> {
-    let (mut open, mut pieces, input) = (BooleanBuffer::new_set(input.rows), Vec::new(), &mut { *input });
+    let mut open = BooleanBuffer::new_set(input.rows);
+    let mut pieces = Vec::new();
+    let input = &mut { *input };
     for (when, then) in branches {
         let taken = &open & &run_on(when, Node::test, &open, input)?.rows_that_are(true, input.rows);
         open = &open ^ &taken;
@@ -96,7 +99,9 @@ pub(super) fn case(branches: &[(Node, Node)], otherwise: &Node, input: &Input) -
 }
 
 pub(super) fn coalesce(args: &[Node], input: &Input) -> Result<Datum> {
-    let (mut open, mut pieces, input) = (BooleanBuffer::new_set(input.rows), Vec::new(), &mut { *input });
+    let mut open = BooleanBuffer::new_set(input.rows);
+    let mut pieces = Vec::new();
+    let input = &mut { *input };
     for (position, arg) in args.iter().enumerate() {
         let datum = run_on(arg, Node::evaluate, &open, input)?;
         let taken = if position + 1 == args.len() { open.clone() } else { &open & &datum.valid_rows(input.rows) };

@@ -133,13 +133,15 @@ impl PerDay {
     fn calendar(&self, span: &RangeInclusive<i32>, input: &Input) -> Option<Arc<Calendar>> {
         let mut memo = self.memo.lock();
         let known = memo.calendar.as_ref().map_or(span, |calendar| &calendar.days);
-        let (first, last) = (*span.start().min(known.start()), *span.end().max(known.end()));
+        let first = *span.start().min(known.start());
+        let last = *span.end().max(known.end());
         if memo.is_unsuitable || memo.calendar.as_ref().is_some_and(|calendar| calendar.days == (first..=last)) {
             return memo.calendar.clone();
         }
         memo.missed_rows += input.rows;
         let margin = i64::from(last.abs_diff(first)) / 8 + 16;
-        let (first, last) = (i64::from(first) - margin, i64::from(last) + margin);
+        let first = i64::from(first) - margin;
+        let last = i64::from(last) + margin;
         let most_days = memo.missed_rows.min(MAX_TABLE_BYTES / self.function.ty.layout().width().unwrap_or(16));
         if last - first >= most_days as i64 || !DATES.contains(&first) || !DATES.contains(&last) {
             return None;
@@ -169,8 +171,10 @@ fn span(days: &Int32Array) -> Option<RangeInclusive<i32>> {
 
 impl Calendar {
     fn look_up(&self, days: &Int32Array, span: RangeInclusive<i32>) -> Result<ArrayRef> {
-        let (results, nulls) = (&self.table.results, days.nulls().cloned());
-        let (first, last_position) = (*self.days.start(), results.len() - 1);
+        let results = &self.table.results;
+        let nulls = days.nulls().cloned();
+        let first = *self.days.start();
+        let last_position = results.len() - 1;
         // The day beneath a NULL may be out of range.
         let position = |day: &i32| last_position.min(day.wrapping_sub(first) as u32 as usize);
         let Some(numbers) = results.as_primitive_opt::<Int64Type>().filter(|numbers| numbers.null_count() == 0) else {

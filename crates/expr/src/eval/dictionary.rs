@@ -30,7 +30,8 @@ pub(super) const MAX_TABLE_BYTES: usize = 256 << 10;
 /// Whether the expression is a function of one text column, and does more than test it for NULL.
 pub(super) fn suits(expr: &Expr) -> bool {
     let operand = if let Expr::IsNull(operand) = expr { operand } else { expr };
-    let (mut first, mut is_alone) = (None, true);
+    let mut first = None;
+    let mut is_alone = true;
     expr.visit(&mut |node| is_alone &= node.as_column().is_none_or(|column| *first.get_or_insert(column) == column));
     let reads_text = first.is_some_and(|column| column.ty.layout() == Layout::Text);
     reads_text && is_alone && operand.as_column().is_none() && !expr.is_volatile()

@@ -62,7 +62,8 @@ impl Set {
             (Set::Integers(set), Layout::I32) => integers::<i32>(set, sought),
             (Set::Integers(set), _) => integers::<i64>(set, sought),
             (Set::Bits(set), _) => {
-                let (bits, rows) = (comparable_bits(sought.array()), sought.array().len());
+                let bits = comparable_bits(sought.array());
+                let rows = sought.array().len();
                 let width = bits.len() / rows;
                 let found = BooleanBuffer::collect_bool(rows, |row| set.contains(&bits[row * width..][..width]));
                 &found & &sought.valid_rows(rows)
@@ -87,7 +88,8 @@ fn comparable_bits(array: &ArrayRef) -> Buffer {
 /// True if any item matches; otherwise NULL if any comparison was.
 pub(super) fn evaluate(sought: &Node, set: Option<&Set>, items: &[Node], input: &Input) -> Result<Datum> {
     let input = &mut { *input };
-    let (sought, rows) = (input.operand(sought)?, input.rows);
+    let sought = input.operand(sought)?;
+    let rows = input.rows;
     let mut found = match set.map(|set| set.contains(&sought)) {
         Some(found) if !sought.is_scalar() => found,
         found => all_or_none(found.is_some_and(|found| found.value(0)), rows),

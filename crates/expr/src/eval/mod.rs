@@ -257,8 +257,8 @@ impl Compiler<'_> {
                 return Ok(Node { ty: *to, ..self.compile(input)? });
             }
             Expr::Cast { input, to: to @ Type::Reg(_), .. } if let Some(system) = &self.clock.system => {
-                let (name, by) =
-                    (to.to_string(), if input.ty().layout() == Layout::Text { Type::Text } else { Type::Oid });
+                let name = to.to_string();
+                let by = if input.ty().layout() == Layout::Text { Type::Text } else { Type::Oid };
                 let input = coerce(Expr::clone(input), by, Coercion::Explicit)?;
                 return self.compile(&call_system_function(&name, &system.overloads(&name), vec![input])?);
             }

@@ -16,7 +16,8 @@ pub(super) struct SystemFunctionCall {
 impl SystemFunctionCall {
     pub fn apply(&self, args: &[Datum], rows: usize, ty: Type) -> Result<Datum> {
         let scalar = !self.function.is_volatile && args.iter().all(|arg| arg.is_scalar());
-        let (mut answers, mut bytes) = (Vec::new(), 0);
+        let mut answers = Vec::new();
+        let mut bytes = 0;
         for row in 0..if scalar { 1 } else { rows } {
             let value = |arg: &Datum| Value::from_array(arg.array(), if arg.is_scalar() { 0 } else { row });
             let values: Vec<_> = args.iter().map(value).collect();

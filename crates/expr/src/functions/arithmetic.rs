@@ -112,7 +112,8 @@ pub fn checked_float(result: f64, may_be_infinite: bool, may_be_zero: bool) -> R
 }
 
 fn float_sum(r: Row) -> Result<Cell> {
-    let (a, b) = (r.float(0), r.float(1));
+    let a = r.float(0);
+    let b = r.float(1);
     checked_float(a + b, a.is_infinite() || b.is_infinite(), true)
 }
 
@@ -123,17 +124,20 @@ fn frame_edge(r: Row) -> Result<Cell> {
 }
 
 fn float_difference(r: Row) -> Result<Cell> {
-    let (a, b) = (r.float(0), r.float(1));
+    let a = r.float(0);
+    let b = r.float(1);
     checked_float(a - b, a.is_infinite() || b.is_infinite(), true)
 }
 
 fn float_product(r: Row) -> Result<Cell> {
-    let (a, b) = (r.float(0), r.float(1));
+    let a = r.float(0);
+    let b = r.float(1);
     checked_float(a * b, a.is_infinite() || b.is_infinite(), a == 0.0 || b == 0.0)
 }
 
 fn float_quotient(r: Row) -> Result<Cell> {
-    let (a, b) = (r.float(0), r.float(1));
+    let a = r.float(0);
+    let b = r.float(1);
     if b == 0.0 && !a.is_nan() {
         return Err(division_by_zero());
     }

@@ -110,7 +110,8 @@ fn joined<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Result<Cell<'static>
 
 /// Those of the dimension that the second argument names. An empty array has no dimensions, but an empty vector has.
 fn bounds(r: Row) -> Option<(i64, i64)> {
-    let (lower, length) = (r.ty(0).lower_bound(), elements(r, 0).count() as i64);
+    let lower = r.ty(0).lower_bound();
+    let length = elements(r, 0).count() as i64;
     (r.int_or(1, 1) == 1 && (length > 0 || lower == 0)).then_some((lower, lower + length - 1))
 }
 
@@ -173,7 +174,8 @@ fn found_in(r: Row, haystack: usize) -> Result<impl Iterator<Item = bool>> {
 
 /// True if the comparison with any element is; otherwise NULL if any was.
 fn any(r: Row, op: CompareOp) -> Result<Cell> {
-    let (value, mut is_known) = (key_of(r, 0)?, r.cell(1) != Cell::Null);
+    let value = key_of(r, 0)?;
+    let mut is_known = r.cell(1) != Cell::Null;
     for key in elements(r, 1).keys() {
         let order = value[..].cmp(&key);
         let holds = match op {

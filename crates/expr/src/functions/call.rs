@@ -90,7 +90,8 @@ impl Call {
             let longest = |(arg, _): (&Datum, _)| arg.array().as_binary::<i32>().offsets().lengths().max();
             memory::make_room(TEXT_GROWTH * arrays.filter_map(longest).sum::<usize>())?;
         }
-        let (views, rows) = (self.views(args), if scalar { 1 } else { rows });
+        let views = self.views(args);
+        let rows = if scalar { 1 } else { rows };
         let checks_nulls = overload.is_strict && args.iter().any(|arg| arg.array().null_count() > 0);
         let mut results = Builder::new(self.ty, rows);
         for row in 0..rows {

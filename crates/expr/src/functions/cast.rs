@@ -142,7 +142,9 @@ fn convert_datetime(value: i64, from: Type, to: Type, clock: &Clock) -> Result<C
 }
 
 fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
-    let (arg, from, to) = (&args[0], call.argument_types[0], call.ty);
+    let arg = &args[0];
+    let from = call.argument_types[0];
+    let to = call.ty;
     match (from, to) {
         (Type::Numeric, Type::Decimal { .. }) => by_numerics(call, args, |args, row| Ok(args[0].numeric(row))),
         _ if to.is_exact_number() => convert_exact(arg, from, to),
@@ -153,7 +155,8 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         (Type::Float4, Type::Float8) => map(arg, |value: f32| (f64::from(value), false)),
         (_, Type::Float8) => {
             let scale = fixed_scale_of(from).filter(|&scale| scale <= EXACT_FLOAT_SCALE)?;
-            let (units, unit) = (Datum::rows(resize(arg, Layout::I64)?), pow10(scale) as f64);
+            let units = Datum::rows(resize(arg, Layout::I64)?);
+            let unit = pow10(scale) as f64;
             map(&units, |units: i64| (units as f64 / unit, units.unsigned_abs() > EXACT_FLOAT_INTEGER as u64))
         }
         (Type::TimestampTz, _) | (_, Type::TimestampTz) if call.clock.zone.fixed_offset() != Some(0) => None,

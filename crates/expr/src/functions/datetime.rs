@@ -215,7 +215,8 @@ fn times(interval: model::Interval, factor: f64) -> Result<Cell<'static>> {
 /// Handles whole factors, as in `n * interval '1 day'`.
 fn multiples(intervals: &Datum, factors: &Datum) -> Option<ArrayRef> {
     zip(intervals, factors, |interval: IntervalMonthDayNano, factor: f64| {
-        let (interval, whole) = (model::Interval::unpack(interval), factor as i32);
+        let interval = model::Interval::unpack(interval);
+        let whole = factor as i32;
         let ((months, too_many_months), (days, too_many_days)) =
             (interval.months.overflowing_mul(whole), interval.days.overflowing_mul(whole));
         let micros = interval.micros as f64 * factor;
@@ -225,7 +226,9 @@ fn multiples(intervals: &Datum, factors: &Datum) -> Option<ArrayRef> {
 }
 
 fn date_bin(r: Row) -> Result<Cell> {
-    let (stride, at, origin) = (r.interval(0), r.int(1), r.int(2));
+    let stride = r.interval(0);
+    let at = r.int(1);
+    let origin = r.int(2);
     if !is_finite(at) {
         return ok(at);
     }
@@ -243,7 +246,9 @@ fn date_bin(r: Row) -> Result<Cell> {
 }
 
 fn make_date(r: Row) -> Result<i64> {
-    let (year, month, day) = (r.int(0), r.int(1), r.int(2));
+    let year = r.int(0);
+    let month = r.int(1);
+    let day = r.int(2);
     let date = Civil { year: year + i64::from(year < 0), month, day };
     if year == 0 || !date.is_valid() {
         return fail!(DATETIME_FIELD_OVERFLOW, "date field value out of range: {year}-{month:02}-{day:02}");
@@ -252,7 +257,9 @@ fn make_date(r: Row) -> Result<i64> {
 }
 
 fn make_time(r: Row, first: usize) -> Result<i64> {
-    let (hour, minute, second) = (r.int(first), r.int(first + 1), r.float(first + 2));
+    let hour = r.int(first);
+    let minute = r.int(first + 1);
+    let second = r.float(first + 2);
     let time = || hour * HOUR + minute * MINUTE + (second * SECOND as f64).round_ties_even() as i64;
     if !((0..=24).contains(&hour) && (0..60).contains(&minute) && (0.0..=60.0).contains(&second) && time() <= DAY) {
         return fail!(DATETIME_FIELD_OVERFLOW, "time field value out of range: {hour}:{minute:02}:{second:02}");

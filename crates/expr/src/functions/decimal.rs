@@ -109,12 +109,14 @@ fn same_type(args: &[Expr]) -> Option<Type> {
 }
 
 fn sum_type(args: &[Expr]) -> Option<Type> {
-    let (a, b) = (digits(&args[0])?, digits(&args[1])?);
+    let a = digits(&args[0])?;
+    let b = digits(&args[1])?;
     decimal(a.0.max(b.0) + 1, a.1.max(b.1))
 }
 
 fn product_type(args: &[Expr]) -> Option<Type> {
-    let (a, b) = (digits(&args[0])?, digits(&args[1])?);
+    let a = digits(&args[0])?;
+    let b = digits(&args[1])?;
     // So many places would leave little room before the point. A `Numeric` can make room by dropping zeros.
     let is_cramped = a.0 + b.0 + a.1 + b.1 > MAX_DIGITS && a.1 + b.1 > 12;
     decimal(a.0 + b.0, a.1 + b.1).filter(|_| !is_cramped)
@@ -182,7 +184,8 @@ pub(super) fn by_numerics(
     args: &[Datum],
     mut step: impl FnMut(&[View], usize) -> Result<model::Numeric>,
 ) -> Option<ArrayRef> {
-    let (views, rows) = (call.views(args), args.iter().map(|arg| arg.array().len()).max()?);
+    let views = call.views(args);
+    let rows = args.iter().map(|arg| arg.array().len()).max()?;
     let nulls = either_null(&args[0], args.last()?);
     let mut results = Vec::with_capacity(rows);
     for row in 0..rows {
@@ -216,7 +219,8 @@ fn is_too_long(units: i128) -> bool {
 
 /// Adds, or subtracts if the sign is negative.
 fn add(call: &Call, args: &[Datum], sign: i8) -> Option<ArrayRef> {
-    let (a, b) = (converted(call, args, 0, call.ty)?, converted(call, args, 1, call.ty)?);
+    let a = converted(call, args, 0, call.ty)?;
+    let b = converted(call, args, 1, call.ty)?;
     match call.ty.layout() {
         Layout::I64 if sign > 0 => zip(&a, &b, |a: i64, b| (a.wrapping_add(b), false)),
         Layout::I64 => zip(&a, &b, |a: i64, b| (a.wrapping_sub(b), false)),
@@ -225,7 +229,8 @@ fn add(call: &Call, args: &[Datum], sign: i8) -> Option<ArrayRef> {
             (sum, is_too_long(sum))
         }),
         _ => zip(&a, &b, |a: i256, b: i256| {
-            let (a, b) = (model::Numeric::unpack(a), model::Numeric::unpack(b));
+            let a = model::Numeric::unpack(a);
+            let b = model::Numeric::unpack(b);
             // The bits beneath a NULL may have any scale and mantissa. Skipping those rows is twice as slow.
             if a.scale.max(b.scale) > Type::MAX_PRECISION {
                 return (i256::ZERO, true);

@@ -137,7 +137,8 @@ fn time_field(unit: Unit, micros: i64) -> Option<model::Numeric> {
 /// Here alone a year has 365.25 days.
 #[inline]
 fn interval_epoch(interval: model::Interval) -> i128 {
-    let (years, months) = (i64::from(interval.months / 12), i64::from(interval.months % 12));
+    let years = i64::from(interval.months / 12);
+    let months = i64::from(interval.months % 12);
     let quarter_days = years * 1461 + (months * interval::DAYS_PER_MONTH + i64::from(interval.days)) * 4;
     i128::from(quarter_days) * i128::from(DAY / 4) + i128::from(interval.micros)
 }
@@ -156,7 +157,8 @@ fn interval_field(unit: Unit, interval: model::Interval) -> Option<model::Numeri
 
 fn timestamp_field(unit: Unit, instant: i64, offset: Option<i64>) -> Option<model::Numeric> {
     let local = instant + offset.unwrap_or(0);
-    let (days, time) = (local.div_euclid(DAY), local.rem_euclid(DAY));
+    let days = local.div_euclid(DAY);
+    let time = local.rem_euclid(DAY);
     match unit {
         Unit::Epoch => Some(micros_as(instant, 6)),
         Unit::Zone => Some(numeric::from_int(offset? / SECOND)),
@@ -211,7 +213,8 @@ fn shared_unit(call: &Call, args: &[Datum]) -> Option<Unit> {
 }
 
 fn extract_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
-    let (unit, values) = (shared_unit(call, args).filter(|_| call.ty != Numeric)?, &args[1]);
+    let unit = shared_unit(call, args).filter(|_| call.ty != Numeric)?;
+    let values = &args[1];
     // Naming the unit lets the compiler drop all that it does not need, and vectorise the rest.
     macro_rules! of_dates {
         ($dates:expr, $($unit:ident),*) => {
@@ -298,7 +301,8 @@ fn truncate_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 }
 
 fn truncate_interval(r: Row) -> Result<Cell> {
-    let (unit, interval) = (unit(r)?, r.interval(1));
+    let unit = unit(r)?;
+    let interval = r.interval(1);
     ok(match (unit.months(), unit.micros()) {
         (Some(length), _) => {
             model::Interval { months: interval.months - interval.months % length as i32, days: 0, micros: 0 }

@@ -132,7 +132,8 @@ fn format(r: Row) -> Result<Cell> {
             _ => Ok(spelled(r, last)),
         }
     };
-    let (mut result, mut rest) = (String::new(), r.text(0));
+    let mut result = String::new();
+    let mut rest = r.text(0);
     while let Some((before, after)) = rest.split_once('%') {
         result += before;
         if let Some(after) = after.strip_prefix('%') {

@@ -104,7 +104,9 @@ impl Pattern {
         if pattern.len() > MAX_BYTES || pattern.matches('%').count() > MAX_PARTS {
             return fail!(STATEMENT_TOO_COMPLEX, "LIKE pattern is too complex");
         }
-        let (mut parts, mut part, mut chars) = (Vec::new(), Vec::new(), pattern.chars());
+        let mut parts = Vec::new();
+        let mut part = Vec::new();
+        let mut chars = pattern.chars();
         while let Some(c) = chars.next() {
             match c {
                 '%' => parts.push(Part::new(std::mem::take(&mut part))),
@@ -207,10 +209,14 @@ fn like_each(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef
     if matches!(call.argument_types[0], Char(Some(_))) {
         return None;
     }
-    let (views, nulls, rows) = (call.views(args), either_null(&args[0], &args[1]), args[1].array().len());
-    let (mut patterns, mut matches) = (HashMap::new(), vec![false; rows]);
+    let views = call.views(args);
+    let nulls = either_null(&args[0], &args[1]);
+    let rows = args[1].array().len();
+    let mut patterns = HashMap::new();
+    let mut matches = vec![false; rows];
     for row in (0..rows).filter(|&row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row))) {
-        let (source, is_full) = (views[1].text(row), patterns.len() == MOST_PATTERNS);
+        let source = views[1].text(row);
+        let is_full = patterns.len() == MOST_PATTERNS;
         let pattern = match patterns.entry(source) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(_) if is_full || source.len() > LONGEST_PATTERN => return None,
@@ -233,7 +239,8 @@ pub fn escape_character(text: &str) -> Result<Option<char>> {
 /// Rewrites a pattern that has its own escape character to use the backslash.
 fn with_backslashes(r: Row) -> Result<Cell> {
     let escape = escape_character(r.text(1))?;
-    let (mut rewritten, mut is_escaped) = (String::new(), false);
+    let mut rewritten = String::new();
+    let mut is_escaped = false;
     for c in r.text(0).chars() {
         let escapes = !is_escaped && Some(c) == escape;
         match c {

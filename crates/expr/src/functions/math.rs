@@ -123,7 +123,8 @@ fn positive(r: Row) -> Result<f64> {
 }
 
 fn power(r: Row) -> Result<Cell> {
-    let (base, exponent) = (r.float(0), r.float(1));
+    let base = r.float(0);
+    let exponent = r.float(1);
     if base == 0.0 && exponent < 0.0 {
         return fail!(INVALID_ARGUMENT_FOR_POWER_FUNCTION, "zero raised to a negative power is undefined");
     }
@@ -138,7 +139,8 @@ fn power(r: Row) -> Result<Cell> {
 }
 
 fn gcd(r: Row) -> u64 {
-    let (mut a, mut b) = (r.int(0).unsigned_abs(), r.int(1).unsigned_abs());
+    let mut a = r.int(0).unsigned_abs();
+    let mut b = r.int(1).unsigned_abs();
     while b != 0 {
         (a, b) = (b, a % b);
     }
@@ -181,7 +183,9 @@ fn bucket_count(r: Row, has_equal_bounds: bool) -> Result<i64> {
 }
 
 fn float_bucket(r: Row) -> Result<Cell> {
-    let (value, from, to) = (r.float(0), r.float(1), r.float(2));
+    let value = r.float(0);
+    let from = r.float(1);
+    let to = r.float(2);
     if value.is_nan() || !from.is_finite() || !to.is_finite() {
         return fail!(INVALID_ARGUMENT_FOR_WIDTH_BUCKET, "lower and upper bounds must be finite, and no argument NaN");
     }
@@ -200,7 +204,9 @@ fn float_bucket(r: Row) -> Result<Cell> {
 }
 
 fn numeric_bucket(r: Row) -> Result<Cell> {
-    let (value, from, to) = (r.numeric(0), r.numeric(1), r.numeric(2));
+    let value = r.numeric(0);
+    let from = r.numeric(1);
+    let to = r.numeric(2);
     let direction = numeric::compare(from, to);
     let count = bucket_count(r, direction.is_eq())?;
     if numeric::compare(value, from) == direction {

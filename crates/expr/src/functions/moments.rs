@@ -78,7 +78,8 @@ impl Moments {
 }
 
 fn of_each_pair(x: &Datum, y: &Datum) -> Option<ArrayRef> {
-    let (xs, ys) = (values::<f64>(x), values::<f64>(y));
+    let xs = values::<f64>(x);
+    let ys = values::<f64>(y);
     let rows = xs.len().max(ys.len());
     let at = |values: &[f64], row: usize| values[row.min(values.len() - 1)];
     let bytes: Vec<_> = (0..rows).map(|row| Moments::of(at(xs, row), at(ys, row)).to_bytes()).collect();

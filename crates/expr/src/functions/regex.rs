@@ -93,8 +93,9 @@ impl Pattern {
         let (embedded, source) = embedded
             .filter(|(letters, _)| letters.bytes().all(|byte| byte.is_ascii_alphabetic()))
             .unwrap_or(("", source));
-        let (mut syntax, mut is_global, mut is_literal) =
-            (syntax::Config::new().dot_matches_new_line(true), false, false);
+        let mut syntax = syntax::Config::new().dot_matches_new_line(true);
+        let mut is_global = false;
+        let mut is_literal = false;
         let mut ignores_case = false;
         for flag in flags.chars().chain(embedded.chars()) {
             match flag {
@@ -169,7 +170,8 @@ fn match_all(call: &Call, args: &[Datum], flags: &str) -> Option<ArrayRef> {
     if !call.are_literals(&[1]) || matches!(call.argument_types[0], Type::Char(Some(_))) {
         return None;
     }
-    let (views, texts) = (call.views(args), args[0].array());
+    let views = call.views(args);
+    let texts = args[0].array();
     let pattern = call.compiled(&[1], || Pattern::new(views[1].text(0), flags)).ok()?;
     let mut scratch = pattern.first.create_cache();
     let mut is_found = |text| pattern.first.search_half_with(&mut scratch, &Input::new(text).earliest(true)).is_some();
@@ -240,8 +242,10 @@ fn start(r: Row, position: usize) -> Result<usize> {
 
 /// For the functions whose arguments are: text, pattern, start, n, ..., flags, group.
 fn nth_span(r: Row, flags: usize) -> Result<Option<Range<usize>>> {
-    let (nth, group) = (at_least(r, 3, 1, "n")?, at_least(r, flags + 1, 0, "subexpr")?);
-    let (text, pattern) = (r.text(0), single(r, flags)?);
+    let nth = at_least(r, 3, 1, "n")?;
+    let group = at_least(r, flags + 1, 0, "subexpr")?;
+    let text = r.text(0);
+    let pattern = single(r, flags)?;
     let mut found = pattern.matches(text, start(r, 2)?);
     found.by_ref().take(nth - 1).try_for_each(|earlier| earlier.map(drop))?;
     let Some(whole) = found.next().transpose()? else { return Ok(None) };
@@ -250,7 +254,8 @@ fn nth_span(r: Row, flags: usize) -> Result<Option<Range<usize>>> {
 
 /// What each group gets of the first match; or all of it, if there are no groups.
 fn groups(r: Row) -> Result<Cell> {
-    let (text, pattern) = (r.text(0), single(r, 2)?);
+    let text = r.text(0);
+    let pattern = single(r, 2)?;
     let Some(whole) = pattern.matches(text, 0).next().transpose()? else { return Ok(Cell::Null) };
     let group = |number| ok(pattern.group(text, whole.clone(), number)?.map(|span| &text[span]));
     array::collect((pattern.first_group()..pattern.first.captures_len()).map(group), Text)
@@ -258,8 +263,10 @@ fn groups(r: Row) -> Result<Cell> {
 
 /// What lies between the matches. An empty match counts neither at an end of the text nor right after another match.
 fn pieces(r: Row) -> Result<Cell> {
-    let (text, pattern) = (r.text(0), single(r, 2)?);
-    let (mut pieces, mut start) = (Vec::new(), 0);
+    let text = r.text(0);
+    let pattern = single(r, 2)?;
+    let mut pieces = Vec::new();
+    let mut start = 0;
     for found in pattern.matches(text, 0) {
         let found = found?;
         if found.start < text.len() && found.end > start {
@@ -273,9 +280,11 @@ fn pieces(r: Row) -> Result<Cell> {
 
 /// Replaces the `nth` match, or all if that is 0; without one, the flags decide.
 fn replace(r: Row, flags: usize, from: usize, nth: Option<usize>) -> Result<Cell> {
-    let (text, pattern) = (r.text(0), pattern(r, flags)?);
+    let text = r.text(0);
+    let pattern = pattern(r, flags)?;
     let nth = nth.unwrap_or(usize::from(!pattern.is_global));
-    let (mut result, mut copied) = (String::new(), 0);
+    let mut result = String::new();
+    let mut copied = 0;
     for (count, whole) in (1..=if nth == 0 { usize::MAX } else { nth }).zip(pattern.matches(text, from)) {
         let whole = whole?;
         if count < nth {

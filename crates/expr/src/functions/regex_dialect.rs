@@ -45,7 +45,8 @@ impl Dialect {
     }
 
     pub fn translate(self, mut rest: &str) -> Result<String> {
-        let (mut source, mut after_quantifier) = (String::new(), false);
+        let mut source = String::new();
+        let mut after_quantifier = false;
         while let Some(c) = pop(&mut rest) {
             let is_bound = c == '{' && rest.starts_with(|c: char| c.is_ascii_digit());
             match c {
@@ -175,7 +176,9 @@ fn code_point(rest: &mut &str, count: RangeInclusive<usize>) -> Result<Item> {
 /// Spells a SIMILAR TO pattern as a regular expression. What lies between two escaped `"` becomes its one group.
 pub fn from_similar(mut rest: &str, escape: &str) -> Result<String> {
     let escape = escape_character(escape)?;
-    let (mut regex, mut separators, mut is_in_brackets) = ("^(?:".to_owned(), 0, false);
+    let mut regex = "^(?:".to_owned();
+    let mut separators = 0;
+    let mut is_in_brackets = false;
     while let Some(c) = pop(&mut rest) {
         match c {
             _ if Some(c) == escape => match pop(&mut rest) {

@@ -125,7 +125,8 @@ pub fn build_text(args: &[Datum], mut push: impl FnMut(usize, &mut Builder) -> R
 fn concatenate_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let ([a, b], mut joined) = (&call.views(args)[..], String::new()) else { return None };
     build_text(args, |row, results| {
-        let (a, b) = (a.text(row), b.text(row));
+        let a = a.text(row);
+        let b = b.text(row);
         check_size(a.len() + b.len())?;
         joined.clear();
         joined.extend([a, b]);
@@ -165,7 +166,9 @@ pub fn span(start: i64, length: Option<i64>) -> Result<(usize, usize)> {
 }
 
 fn overlay(r: Row) -> Result<Cell> {
-    let (text, new, start) = (r.text(0), r.text(1), r.int(2));
+    let text = r.text(0);
+    let new = r.text(1);
+    let start = r.int(2);
     let (_, before) = span(1, Some(start - 1))?;
     let (after, _) = span(start + r.int_or(3, new.chars().count() as i64), None)?;
     check_size(text.len() + new.len())?;
@@ -199,7 +202,8 @@ fn trimmed(r: Row<'_>) -> Result<impl Fn(char) -> bool> {
 
 /// The text, cut to the wanted length, and what makes up the difference.
 fn padding(r: Row<'_>) -> Result<(&str, String)> {
-    let (length, fill) = (r.int(1).max(0) as usize, r.text_or(2, " "));
+    let length = r.int(1).max(0) as usize;
+    let fill = r.text_or(2, " ");
     let text = split(r.text(0), length).0;
     let missing = length - text.chars().count();
     check_size(text.len() + missing * fill.chars().map(char::len_utf8).max().unwrap_or(0))?;
@@ -208,7 +212,9 @@ fn padding(r: Row<'_>) -> Result<(&str, String)> {
 }
 
 fn replace(r: Row) -> Result<Cell> {
-    let (text, from, to) = (r.text(0), r.text(1), r.text(2));
+    let text = r.text(0);
+    let from = r.text(1);
+    let to = r.text(2);
     if from.is_empty() {
         return ok(text);
     }
@@ -219,7 +225,9 @@ fn replace(r: Row) -> Result<Cell> {
 }
 
 fn translate(r: Row) -> Result<Cell> {
-    let (text, from, to) = (r.text(0), r.text(1), r.text(2));
+    let text = r.text(0);
+    let from = r.text(1);
+    let to = r.text(2);
     check_size(text.len() * to.chars().map(char::len_utf8).max().unwrap_or(1))?;
     check_work(text, from)?;
     let translated = |c| from.chars().position(|old| old == c).map_or(Some(c), |position| to.chars().nth(position));
@@ -227,7 +235,9 @@ fn translate(r: Row) -> Result<Cell> {
 }
 
 fn split_part(r: Row) -> Result<Cell> {
-    let (text, delimiter, position) = (r.text(0), r.text(1), r.int(2));
+    let text = r.text(0);
+    let delimiter = r.text(1);
+    let position = r.int(2);
     let index = match position {
         0 => return fail!(INVALID_PARAMETER_VALUE, "field position must not be zero"),
         _ if delimiter.is_empty() => return ok(if position.abs() == 1 { text } else { "" }),

@@ -39,12 +39,14 @@ fn awkward(random: &mut StdRng, ty: Type) -> Value {
         Type::Timestamp | Type::TimestampTz if among(0, 99) == 99 => Value::Int(i64::MIN.into()),
         Type::Timestamp | Type::TimestampTz => Value::Int(among(TIMESTAMPS.start, TIMESTAMPS.end - 1).into()),
         Type::Interval => {
-            let (months, days) = (int32(&mut among) as i32, int32(&mut among) as i32);
+            let months = int32(&mut among) as i32;
+            let days = int32(&mut among) as i32;
             Value::Interval(Interval { months, days, micros: among(i64::MIN, i64::MAX) })
         }
         Type::Numeric | Type::Decimal { .. } => {
             let nines = 10_i128.pow(among(0, 38) as u32) - 1;
-            let (mantissa, scale) = (nines * i128::from(among(-1, 1)), among(0, 38) as u8);
+            let mantissa = nines * i128::from(among(-1, 1));
+            let scale = among(0, 38) as u8;
             if ty == Type::Numeric { Value::Numeric(Numeric::new(mantissa, scale)) } else { Value::Int(mantissa) }
         }
         Type::Float4 => Value::Float((*[0.0, -1.5, f32::MAX, f32::NAN].choose(random).unwrap()).into()),
@@ -83,8 +85,8 @@ fn answers_or_refuses(expr: Result<Expr>, context: &Context) {
 
 #[test]
 fn no_argument_makes_a_function_panic() {
-    let (random, context) =
-        (&mut StdRng::seed_from_u64(0), Context { time_zone: "Pacific/Apia".to_owned(), ..Context::default() });
+    let random = &mut StdRng::seed_from_u64(0);
+    let context = Context { time_zone: "Pacific/Apia".to_owned(), ..Context::default() };
     // Only the binder can call the one that makes a record, and it gives it one element.
     for overload in FAMILIES.iter().copied().flatten().filter(|overload| overload.names != "(numbered)") {
         let name = overload.names.split(' ').next().unwrap();
@@ -107,8 +109,8 @@ fn no_argument_makes_a_function_panic() {
 
 #[test]
 fn no_value_makes_a_cast_panic() {
-    let (random, context) =
-        (&mut StdRng::seed_from_u64(0), Context { time_zone: "Pacific/Apia".to_owned(), ..Context::default() });
+    let random = &mut StdRng::seed_from_u64(0);
+    let context = Context { time_zone: "Pacific/Apia".to_owned(), ..Context::default() };
     for (from, to) in TYPES.into_iter().flat_map(|from| TYPES.map(|to| (from, to))) {
         for _ in 0..if from == Type::Text { 30_000 } else { 100 } {
             answers_or_refuses(coerce(Expr::Literal(awkward(random, from), from), to, Coercion::Explicit), &context);

@@ -27,7 +27,8 @@ pub fn parse(text: &str, max_scale: Option<u8>) -> Result<Numeric> {
     let written_scale = fraction.len() as i64 - i64::from(exponent);
     let scale = written_scale.min(max_scale.map_or(MAX_DIGITS.into(), i64::from));
     let kept = count - (written_scale - scale);
-    let (mut mantissa, mut carry) = (0_i128, 0);
+    let mut mantissa = 0_i128;
+    let mut carry = 0;
     for (position, digit) in (0..).zip(digits.map(|digit| i128::from(digit - b'0'))) {
         if position < kept {
             mantissa = mantissa.checked_mul(10).and_then(|shifted| shifted.checked_add(digit)).ok_or_else(overflow)?;
@@ -106,7 +107,8 @@ mod tests {
     fn the_nearest_float_is_the_one_that_the_digits_spell() {
         let random = &mut StdRng::seed_from_u64(0);
         for _ in 0..100_000 {
-            let (most, scale) = (pow10(random.random_range(1..=38_u32)), random.random_range(0..=38));
+            let most = pow10(random.random_range(1..=38_u32));
+            let scale = random.random_range(0..=38);
             // Just beside a tie between two floats.
             let tie = (((1 << 53) + 1) * pow10(scale % 20) + random.random_range(-1..=1), scale % 20);
             for (mantissa, scale) in [(random.random_range(1 - most..most), scale), tie] {

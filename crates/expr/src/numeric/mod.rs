@@ -100,13 +100,15 @@ pub fn mantissa_at(value: Numeric, scale: u8) -> Option<i128> {
 /// Halves go away from zero.
 #[inline]
 pub(crate) fn divide_rounding(dividend: i128, divisor: i128) -> i128 {
-    let (n, d) = (dividend.unsigned_abs(), divisor.unsigned_abs());
+    let n = dividend.unsigned_abs();
+    let d = divisor.unsigned_abs();
     let magnitude = quotient(n + d / 2, d) as i128;
     if (dividend < 0) != (divisor < 0) { magnitude.wrapping_neg() } else { magnitude }
 }
 
 fn wide_divide_rounding(dividend: i256, divisor: i256) -> i256 {
-    let (n, d) = (dividend.wrapping_abs(), divisor.wrapping_abs());
+    let n = dividend.wrapping_abs();
+    let d = divisor.wrapping_abs();
     let magnitude = (n + (d >> 1_u8)) / d;
     if dividend.is_negative() != divisor.is_negative() { -magnitude } else { magnitude }
 }
@@ -177,7 +179,8 @@ pub fn subtract(a: Numeric, b: Numeric) -> Result<Numeric> {
 
 #[inline]
 pub fn multiply(a: Numeric, b: Numeric) -> Result<Numeric> {
-    let (scale, is_approximate) = (a.scale + b.scale, a.is_approximate || b.is_approximate);
+    let scale = a.scale + b.scale;
+    let is_approximate = a.is_approximate || b.is_approximate;
     match product(a.mantissa, b.mantissa) {
         Some(mantissa) if scale <= Type::MAX_PRECISION => Ok(Numeric { mantissa, scale, is_approximate }),
         _ => fit(i256::from_i128(a.mantissa) * i256::from_i128(b.mantissa), scale.into(), is_approximate),
@@ -233,7 +236,8 @@ pub(crate) fn divide_truncating(a: Numeric, b: Numeric) -> Result<Numeric> {
 }
 
 pub(crate) fn remainder(a: Numeric, b: Numeric) -> Result<Numeric> {
-    let (scale, is_approximate) = (a.scale.max(b.scale), a.is_approximate || b.is_approximate);
+    let scale = a.scale.max(b.scale);
+    let is_approximate = a.is_approximate || b.is_approximate;
     if let Some((a, b)) = align(a, b) {
         return Ok(Numeric { mantissa: a.checked_rem(b).ok_or_else(division_by_zero)?, scale, is_approximate });
     }

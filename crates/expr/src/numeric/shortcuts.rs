@@ -64,7 +64,9 @@ fn approximate_ln(value: Numeric) -> Option<i128> {
     let first_bits = value.mantissa >> dropped_bits;
     let near = first_bits << dropped_bits;
     let mut power = divide(value.mantissa - near, value.mantissa.checked_add(near)?);
-    let (square, mut series, mut divisor) = (multiply(power, power), 0, 1);
+    let square = multiply(power, power);
+    let mut series = 0;
+    let mut divisor = 1;
     while power != 0 {
         series += power / divisor;
         (power, divisor) = (multiply(power, square), divisor + 2);
@@ -75,7 +77,8 @@ fn approximate_ln(value: Numeric) -> Option<i128> {
 
 /// Nothing unless the least and the greatest that the true value could be round alike.
 fn rounded(approximate: i128, scale: i32) -> Option<Numeric> {
-    let (unit, half) = (i256::from_i128(*POWERS_OF_TEN.get(usize::try_from(scale).ok()?)?), i256::ONE << (BITS - 1));
+    let unit = i256::from_i128(*POWERS_OF_TEN.get(usize::try_from(scale).ok()?)?);
+    let half = i256::ONE << (BITS - 1);
     let [least, greatest] =
         [-MOST_ERROR, MOST_ERROR].map(|error| (i256::from_i128(approximate + error).wrapping_mul(unit) + half) >> BITS);
     result(least, scale).filter(|_| least == greatest)

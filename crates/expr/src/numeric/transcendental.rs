@@ -42,7 +42,8 @@ fn scale_for(weight: i32, inputs: &[Numeric]) -> i32 {
 fn ln_near_one(x: &BigInt) -> BigInt {
     let mut power: BigInt = (x - &*ONE) * &*ONE / (x + &*ONE);
     let square = &power * &power / &*ONE;
-    let (mut sum, mut divisor) = (BigInt::ZERO, 1);
+    let mut sum = BigInt::ZERO;
+    let mut divisor = 1;
     while power != BigInt::ZERO {
         sum += &power / divisor;
         power = power * &square / &*ONE;
@@ -74,7 +75,9 @@ fn fixed_exp(x: &BigInt) -> Result<BigInt> {
         _ => return Err(overflow()),
     };
     let reduced = x - &*LN_2 * doublings;
-    let (mut sum, mut term, mut index) = (BigInt::ZERO, ONE.clone(), 1);
+    let mut sum = BigInt::ZERO;
+    let mut term = ONE.clone();
+    let mut index = 1;
     while term != BigInt::ZERO {
         sum += &term;
         term = term * &reduced / &*ONE / index;
@@ -129,7 +132,8 @@ pub fn log(base: Numeric, value: Numeric) -> Result<Numeric> {
     {
         return Ok(log);
     }
-    let (divisor, dividend) = (fixed_ln(base)?, fixed_ln(value)?);
+    let divisor = fixed_ln(base)?;
+    let dividend = fixed_ln(value)?;
     let quotient = (dividend * &*ONE).checked_div(&divisor).ok_or_else(super::division_by_zero)?;
     rounded(&quotient, PLACES, scale())
 }
@@ -185,8 +189,10 @@ mod tests {
         for _ in 0..3000 {
             let most = pow10(random.random_range(1..=MAX_DIGITS));
             let value = Numeric::new(random.random_range(1..most), random.random_range(0..=20));
-            let (scale, base) = (random.random_range(0..=24), Numeric::new(random.random_range(1..200), 1));
-            let (ln, cube) = (fixed_ln(value).unwrap(), BigInt::from(value.mantissa).pow(3) * ten_to(PLACES));
+            let scale = random.random_range(0..=24);
+            let base = Numeric::new(random.random_range(1..200), 1);
+            let ln = fixed_ln(value).unwrap();
+            let cube = BigInt::from(value.mantissa).pow(3) * ten_to(PLACES);
             let log = (&ln * &*ONE).checked_div(&fixed_ln(base).unwrap()).unwrap_or_default();
             for (short, long, places) in [
                 (shortcuts::ln(value, scale), ln, PLACES),

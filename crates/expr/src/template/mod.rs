@@ -14,7 +14,8 @@ fn check_length(template: &str) -> Result<()> {
 
 /// Takes what stands for itself from the start of a template: a quoted string, or one character.
 fn take_literal(rest: &mut &str) -> String {
-    let (mut text, mut chars) = (String::new(), rest.chars());
+    let mut text = String::new();
+    let mut chars = rest.chars();
     match chars.next() {
         Some('"') => {
             while let Some(c) = chars.next().filter(|&c| c != '"') {

@@ -89,7 +89,8 @@ impl Picture {
         if digits_after(Mark::Brackets) > 0 {
             return fail!(SYNTAX_ERROR, "digits must be ahead of \"PR\"");
         }
-        let (places, shift) = (digits_after(Mark::Point), digits_after(Mark::Shift) as u32);
+        let places = digits_after(Mark::Point);
+        let shift = digits_after(Mark::Shift) as u32;
         if shift >= MAX_DIGITS {
             return Err(numeric::overflow());
         }
@@ -178,13 +179,15 @@ impl Picture {
 
     fn scientific(&self, is_negative: bool, (whole, fraction): (&str, &str), exponent: i64) -> String {
         let fraction: String = fraction.chars().chain(std::iter::repeat('0')).take(self.places).collect();
-        let (sign, point) = (if is_negative { '-' } else { ' ' }, if self.places > 0 { "." } else { "" });
+        let sign = if is_negative { '-' } else { ' ' };
+        let point = if self.places > 0 { "." } else { "" };
         format!("{sign}{whole}{point}{fraction}e{exponent:+03}")
     }
 
     /// Lays out a number that has been rounded to these places.
     fn lay_out(&self, number: &str, places: usize) -> String {
-        let (is_negative, is_filled) = (number.starts_with('-'), !self.has(Mark::FillMode));
+        let is_negative = number.starts_with('-');
+        let is_filled = !self.has(Mark::FillMode);
         let unsigned = number.trim_start_matches('-');
         let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
         let mut figures = self.figures(whole, fraction, places).into_iter();
@@ -206,7 +209,8 @@ impl Picture {
             false => (blank, blank.filter(|_| self.has(Mark::Brackets))),
         };
 
-        let (mut out, mut has_begun) = (String::new(), false);
+        let mut out = String::new();
+        let mut has_begun = false;
         for (position, &mark) in self.marks.iter().enumerate() {
             match mark {
                 Mark::Nine | Mark::Zero | Mark::Point => match figures.next() {

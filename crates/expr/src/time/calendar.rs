@@ -43,7 +43,8 @@ impl Civil {
     #[inline]
     pub fn of(days: i64) -> Self {
         let count = (days as u32).wrapping_add((DAYS_TO_1970 + CYCLES_BEFORE_ZERO * DAYS_IN_400_YEARS) as u32);
-        let (cycle, day_of_cycle) = (count / DAYS_IN_400_YEARS as u32, count % DAYS_IN_400_YEARS as u32);
+        let cycle = count / DAYS_IN_400_YEARS as u32;
+        let day_of_cycle = count % DAYS_IN_400_YEARS as u32;
         let year = (day_of_cycle - day_of_cycle / 1460 + day_of_cycle / 36_524 - day_of_cycle / 146_096) / 365;
         let day_of_year = day_of_cycle - (365 * year + year / 4 - year / 100);
         let month = (5 * day_of_year + 2) / 153;
@@ -67,7 +68,8 @@ impl Civil {
     #[must_use]
     pub fn plus_months(self, months: i64) -> Self {
         let total = self.year * 12 + self.month - 1 + months;
-        let (year, month) = (total.div_euclid(12), total.rem_euclid(12) + 1);
+        let year = total.div_euclid(12);
+        let month = total.rem_euclid(12) + 1;
         Self { year, month, day: self.day.min(days_in_month(year, month)) }
     }
 }

@@ -21,7 +21,8 @@ fn parts(interval: Interval) -> (i64, i64, i128) {
 }
 
 pub fn add(a: Interval, b: Interval) -> Result<Interval> {
-    let (a, b) = (parts(a), parts(b));
+    let a = parts(a);
+    let b = parts(b);
     checked(a.0 + b.0, a.1 + b.1, a.2 + b.2)
 }
 
@@ -33,12 +34,14 @@ pub fn negate(interval: Interval) -> Result<Interval> {
 /// Multiplies or divides each part. Fractions of months become days, and fractions of days become time.
 pub fn scale(interval: Interval, apply: impl Fn(f64) -> f64) -> Result<Interval> {
     let to_micro = |value: f64| (value * 1e6).round_ties_even() / 1e6;
-    let (months, days) = (apply(interval.months.into()), apply(interval.days.into()));
+    let months = apply(interval.months.into());
+    let days = apply(interval.days.into());
     let time = apply(interval.micros as f64);
     if !(months.abs() < 3e9 && days.abs() < 3e9 && time.is_finite()) {
         return Err(out_of_range("interval"));
     }
-    let (mut whole_days, mut micros) = (days as i64, time);
+    let mut whole_days = days as i64;
+    let mut micros = time;
     if months.fract() != 0.0 || days.fract() != 0.0 {
         let spilled_days = to_micro(months.fract() * DAYS_PER_MONTH as f64);
         let seconds = to_micro((days.fract() + spilled_days - spilled_days.trunc()) * 86_400.0);
@@ -101,7 +104,8 @@ pub fn age(later: i64, earlier: i64) -> Result<Interval> {
     if later < earlier {
         return negate(age(earlier, later)?);
     }
-    let (to, from) = (Civil::of(later.div_euclid(DAY)), Civil::of(earlier.div_euclid(DAY)));
+    let to = Civil::of(later.div_euclid(DAY));
+    let from = Civil::of(earlier.div_euclid(DAY));
     let micros = later.rem_euclid(DAY) - earlier.rem_euclid(DAY);
     let mut days = to.day - from.day + micros.div_euclid(DAY);
     let mut months = (to.year - from.year) * 12 + to.month - from.month;

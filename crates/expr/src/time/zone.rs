@@ -188,7 +188,8 @@ fn posix_offset(rule: &str) -> Option<(&str, i64)> {
 
 /// `+05`, `-03:30`, or with seconds if it has any.
 pub fn format_offset(offset: i64) -> String {
-    let (sign, seconds) = (if offset < 0 { '-' } else { '+' }, offset.abs() / SECOND);
+    let sign = if offset < 0 { '-' } else { '+' };
+    let seconds = offset.abs() / SECOND;
     match (seconds / 3600, seconds / 60 % 60, seconds % 60) {
         (hours, 0, 0) => format!("{sign}{hours:02}"),
         (hours, minutes, 0) => format!("{sign}{hours:02}:{minutes:02}"),

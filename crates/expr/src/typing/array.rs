@@ -74,7 +74,8 @@ pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<E
 
 /// `value op ANY (array)`.
 pub fn compare_any(op: CompareOp, value: Expr, array: Expr) -> Result<Expr> {
-    let (ty, element) = (value.ty(), array.ty().element().unwrap_or(Type::Unknown));
+    let ty = value.ty();
+    let element = array.ty().element().unwrap_or(Type::Unknown);
     let shared = comparison_type(ty, element).ok_or_else(|| no_such_operator(op.symbol(), &[ty, element]))?;
     let shared = if shared == Type::Unknown { Type::Text } else { shared };
     // An explicit cast leaves subscripts that start at 0 as they are.

@@ -98,7 +98,8 @@ pub fn key_of(expr: Expr) -> Expr {
 }
 
 fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {
-    let (from, to) = (from.element().unwrap_or(from), to.element().unwrap_or(to));
+    let from = from.element().unwrap_or(from);
+    let to = to.element().unwrap_or(to);
     let is_datetime = matches!(to, Type::Date | Type::Time | Type::Timestamp);
     matches!(from, Type::TimestampTz | Type::Numbered(_))
         || matches!(to, Type::TimestampTz | Type::Reg(_))

@@ -69,7 +69,8 @@ fn is_text_with_other(text: Type, other: Type) -> bool {
 
 /// The arguments are compared in one type, but the result keeps the scale or width of the first.
 fn null_if(args: Vec<Expr>) -> Result<Expr> {
-    let (first, second) = (args[0].ty(), args[1].ty());
+    let first = args[0].ty();
+    let second = args[1].ty();
     comparison::comparison_type(first, second).ok_or_else(|| no_such_operator("=", &[first, second]))?;
     // Comparing may hide scales or padding, which the result must still show.
     let args = match (first, second) {

@@ -43,7 +43,9 @@ pub fn read_text(text: &str, ty: Type, clock: &Clock) -> Result<Cell<'static>> {
     if inside.starts_with('{') {
         return Err(too_many_dimensions());
     }
-    let (mut characters, mut array, mut length) = (inside.chars().peekable(), Vec::new(), 0);
+    let mut characters = inside.chars().peekable();
+    let mut array = Vec::new();
+    let mut length = 0;
     let mut has_more = !inside.is_empty();
     while has_more {
         let item = read_item(&mut characters).ok_or_else(malformed)?;
@@ -80,7 +82,8 @@ fn read_item(characters: &mut Peekable<Chars>) -> Option<Option<String>> {
         skip_spaces(characters);
         return matches!(characters.peek(), None | Some(',')).then_some(Some(item));
     }
-    let (mut kept, mut has_escape) = (0, false);
+    let mut kept = 0;
+    let mut has_escape = false;
     while let Some(next) = characters.next_if(|&c| c != ',') {
         match next {
             '{' | '}' | '"' => return None,
@@ -95,8 +98,10 @@ fn read_item(characters: &mut Peekable<Chars>) -> Option<Option<String>> {
 }
 
 pub fn write_text(array: &[u8], ty: Type, zone: &Zone, out: &mut Vec<u8>) {
-    let (elements, is_vector) = (Elements::of(array, ty), is_vector(ty));
-    let (element, mut item) = (elements.ty, Vec::new());
+    let elements = Elements::of(array, ty);
+    let is_vector = is_vector(ty);
+    let element = elements.ty;
+    let mut item = Vec::new();
     if matches!(ty, Type::ZeroBasedArray(_)) && !array.is_empty() {
         out.extend(format!("[0:{}]=", elements.clone().count() - 1).bytes());
     }
@@ -160,7 +165,9 @@ pub fn read_binary(mut bytes: &[u8], ty: Type) -> Result<Cell<'static>> {
 
 pub fn write_binary(array: &[u8], ty: Type, out: &mut Vec<u8>) {
     let elements = Elements::of(array, ty);
-    let (element, length, has_nulls) = (elements.ty, elements.clone().count(), elements.clone().any(array::is_null));
+    let element = elements.ty;
+    let length = elements.clone().count();
+    let has_nulls = elements.clone().any(array::is_null);
     let has_dimension = length > 0 || ty.lower_bound() == 0;
     let header = [has_dimension.into(), has_nulls.into(), element.oid(), length as u32, ty.lower_bound() as u32];
     out.extend(header[..if has_dimension { 5 } else { 3 }].iter().flat_map(|word| word.to_be_bytes()));

@@ -120,7 +120,9 @@ fn write_numeric(value: Numeric, out: &mut Vec<u8>) {
     // Groups are aligned on the point, so the last may hold fewer than four of the mantissa's digits.
     let fraction_groups = value.scale.div_ceil(4);
     let padding = 10_u128.pow((fraction_groups * 4 - value.scale).into());
-    let (mut groups, mut rest, mut base) = (Vec::new(), value.mantissa.unsigned_abs(), 10_000 / padding);
+    let mut groups = Vec::new();
+    let mut rest = value.mantissa.unsigned_abs();
+    let mut base = 10_000 / padding;
     while rest > 0 {
         groups.push((rest % base * (10_000 / base)) as u16);
         (rest, base) = (rest / base, 10_000);

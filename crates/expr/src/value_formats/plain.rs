@@ -35,7 +35,8 @@ fn signed(text: &[u8], magnitude: impl Fn(&[u8]) -> Option<i64>) -> Option<i64> 
 
 #[inline]
 fn digits(text: &[u8]) -> Option<i64> {
-    let (mut value, mut is_valid) = (0_i64, (1..=usize::from(Type::NARROW_PRECISION)).contains(&text.len()));
+    let mut value = 0_i64;
+    let mut is_valid = (1..=usize::from(Type::NARROW_PRECISION)).contains(&text.len());
     for byte in text {
         let digit = byte.wrapping_sub(b'0');
         is_valid &= digit < 10;
@@ -83,7 +84,9 @@ fn timestamp(text: &[u8]) -> Option<i64> {
         [b'.', fraction @ ..] if fraction.len() <= 6 => digits(fraction)? * pow10(6 - fraction.len() as u32) as i64,
         _ => return None,
     };
-    let (hours, minutes, seconds) = (digits(&time[1..3])?, digits(&time[4..6])?, digits(&time[7..9])?);
+    let hours = digits(&time[1..3])?;
+    let minutes = digits(&time[4..6])?;
+    let seconds = digits(&time[7..9])?;
     let time = hours * HOUR + minutes * MINUTE + seconds * SECOND + micros;
     (hours < 24 && minutes < 60 && seconds < 60).then_some(date(day)? * DAY + time)
 }

@@ -54,7 +54,8 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
 fn read_bool(text: &str) -> Option<bool> {
     let word = text.trim_ascii().to_ascii_lowercase();
     let begins = |words: [&str; 4]| words.iter().any(|full| full.starts_with(&word));
-    let (is_true, is_false) = (begins(["true", "yes", "on", "1"]), begins(["false", "no", "off", "0"]));
+    let is_true = begins(["true", "yes", "on", "1"]);
+    let is_false = begins(["false", "no", "off", "0"]);
     (is_true != is_false).then_some(is_true)
 }
 
@@ -115,7 +116,8 @@ pub fn read_hex(text: &str) -> Result<Vec<u8>> {
         Some(digit) => Ok(digit as u8),
         None => fail!(INVALID_PARAMETER_VALUE, "invalid hexadecimal digit: \"{c}\""),
     };
-    let (mut bytes, mut chars) = (Vec::with_capacity(text.len() / 2), text.chars());
+    let mut bytes = Vec::with_capacity(text.len() / 2);
+    let mut chars = text.chars();
     while let Some(high) = chars.find(|c| !c.is_ascii_whitespace()) {
         let high = digit(high)?;
         let Some(low) = chars.next() else {
@@ -127,7 +129,8 @@ pub fn read_hex(text: &str) -> Result<Vec<u8>> {
 }
 
 pub fn read_escaped(text: &str) -> Result<Vec<u8>> {
-    let (mut bytes, mut rest) = (Vec::with_capacity(text.len()), text.as_bytes());
+    let mut bytes = Vec::with_capacity(text.len());
+    let mut rest = text.as_bytes();
     loop {
         let (byte, length) = match *rest {
             [] => return Ok(bytes),
@@ -214,7 +217,8 @@ fn write_padded(value: u64, width: usize, out: &mut Vec<u8>) {
 }
 
 fn write_clock(micros: u64, out: &mut Vec<u8>) {
-    let (seconds, fraction) = (micros / SECOND as u64, micros % SECOND as u64);
+    let seconds = micros / SECOND as u64;
+    let fraction = micros % SECOND as u64;
     write_padded(seconds / 3600, 2, out);
     for field in [seconds / 60 % 60, seconds % 60] {
         out.extend_from_slice(&[b':', b'0' + (field / 10) as u8, b'0' + (field % 10) as u8]);
@@ -255,7 +259,8 @@ fn write_interval(interval: Interval, out: &mut Vec<u8>) {
     for (count, unit) in [(interval.months / 12, "year"), (interval.months % 12, "mon"), (interval.days, "day")] {
         if count != 0 {
             let space = if previous == 0 { "" } else { " " };
-            let (sign, plural) = (if previous < 0 && count > 0 { "+" } else { "" }, if count == 1 { "" } else { "s" });
+            let sign = if previous < 0 && count > 0 { "+" } else { "" };
+            let plural = if count == 1 { "" } else { "s" };
             out.extend_from_slice(format!("{space}{sign}{count} {unit}{plural}").as_bytes());
             previous = count;
         }

@@ -19,7 +19,8 @@ enum Test {
 }
 
 pub fn compare(op: CompareOp, a: &Datum, b: &Datum) -> Datum {
-    let (scalar, rows) = (a.is_scalar() && b.is_scalar(), a.array().len().max(b.array().len()));
+    let scalar = a.is_scalar() && b.is_scalar();
+    let rows = a.array().len().max(b.array().len());
     if op == CompareOp::NotDistinct {
         let both_null = !&(&a.valid_rows(rows) | &b.valid_rows(rows));
         let same = &compare(CompareOp::Eq, a, b).rows_that_are(true, rows) | &both_null;
@@ -85,7 +86,8 @@ fn by_row<T: Native>(
     rows: usize,
     order: impl Fn(T, T) -> std::cmp::Ordering,
 ) -> BooleanBuffer {
-    let (left, right) = (values::<T>(a), values::<T>(b));
+    let left = values::<T>(a);
+    let right = values::<T>(b);
     valid_rows_where(a, b, rows, |row| {
         let order = order(left[row.min(left.len() - 1)], right[row.min(right.len() - 1)]);
         if test == Test::Equal { order.is_eq() } else { order.is_lt() }
@@ -93,8 +95,8 @@ fn by_row<T: Native>(
 }
 
 fn strings(test: Test, a: &Datum, b: &Datum, rows: usize) -> BooleanBuffer {
-    let (left, right) =
-        (View::new(a.array(), Type::Text, a.is_scalar()), View::new(b.array(), Type::Text, b.is_scalar()));
+    let left = View::new(a.array(), Type::Text, a.is_scalar());
+    let right = View::new(b.array(), Type::Text, b.is_scalar());
     match (test, a.array().as_string_opt::<i32>()) {
         (Test::Equal, Some(texts)) if b.is_scalar() => {
             let wanted = right.text(0);

@@ -39,7 +39,8 @@ pub fn either_null(a: &Datum, b: &Datum) -> Option<NullBuffer> {
 #[inline(always)]
 fn gather<T>(steps: impl ExactSizeIterator<Item = (T, bool)>) -> (Vec<T>, bool) {
     let mut results = Vec::with_capacity(steps.len());
-    let (mut written, mut flagged) = (0, false);
+    let mut written = 0;
+    let mut flagged = false;
     for (slot, (result, flag)) in results.spare_capacity_mut().iter_mut().zip(steps) {
         slot.write(result);
         flagged |= flag;
@@ -57,7 +58,8 @@ fn any_valid(nulls: Option<&NullBuffer>, is_flagged: &dyn Fn(usize) -> bool) -> 
 
 #[inline]
 pub fn map<A: Native, T: Native>(a: &Datum, step: impl Fn(A) -> (T, bool)) -> Option<ArrayRef> {
-    let (inputs, nulls) = (values::<A>(a), a.array().nulls());
+    let inputs = values::<A>(a);
+    let nulls = a.array().nulls();
     let (results, flagged) = gather(inputs.iter().map(|&a| step(a)));
     (!flagged || !any_valid(nulls, &|row| step(inputs[row]).1)).then(|| array_of(results, nulls.cloned()))
 }
@@ -68,7 +70,8 @@ pub fn zip<A: Native, B: Native, T: Native>(
     b: &Datum,
     step: impl Fn(A, B) -> (T, bool),
 ) -> Option<ArrayRef> {
-    let (left, right) = (values::<A>(a), values::<B>(b));
+    let left = values::<A>(a);
+    let right = values::<B>(b);
     let (results, flagged) = match (left, right) {
         (_, &[b]) => gather(left.iter().map(|&a| step(a, b))),
         (&[a], _) => gather(right.iter().map(|&b| step(a, b))),

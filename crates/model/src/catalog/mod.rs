@@ -349,7 +349,8 @@ impl Catalog {
                 let dropped = self.remove(*id)?;
                 self.access.remove(id);
                 self.forget_orphaned_comments(*id);
-                let (dependent, noun) = (self.dependents(*id).next(), dropped.noun());
+                let dependent = self.dependents(*id).next();
+                let noun = dropped.noun();
                 dependent.map_or(Ok(()), |view| Err(still_needed(&format!("{noun} {}", dropped.name().name), view)))
             }
             CatalogChange::CreateRole(role) => self.roles.insert(role),

@@ -150,7 +150,8 @@ impl Roles {
 
     /// `member`, and every role that it belongs to through a chain of roles that `follow` accepts.
     fn reachable(&self, member: RoleId, follow: impl Fn(&Role) -> bool) -> BTreeSet<RoleId> {
-        let (mut found, mut pending) = (BTreeSet::from([member]), vec![member]);
+        let mut found = BTreeSet::from([member]);
+        let mut pending = vec![member];
         while let Some(id) = pending.pop() {
             let memberships = self.get(id).filter(|role| follow(role)).into_iter().flat_map(|role| &role.member_of);
             pending.extend(memberships.map(|membership| membership.role).filter(|role| found.insert(*role)));

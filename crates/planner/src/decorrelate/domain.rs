@@ -242,7 +242,8 @@ impl Decorrelator<'_> {
         } else if *kind == JoinKind::Inner && !domain.reaches(left) {
             self.push_into(right, domain)?
         } else {
-            let (in_left, in_right) = (self.push_into(left, domain)?, self.push_into(right, domain)?);
+            let in_left = self.push_into(left, domain)?;
+            let in_right = self.push_into(right, domain)?;
             *condition =
                 Expr::all([domain.same_value(&in_left, &in_right), condition.clone().into_conjuncts()].concat());
             if is_full {
@@ -277,7 +278,8 @@ impl Decorrelator<'_> {
         let Logical::GroupingSets { input, keys, sets, set_number, aggregates } = &mut plan else {
             unreachable!("the caller matched grouping sets")
         };
-        let (is_real, real_rows) = (self.columns.add("matched", Type::Bool), self.columns.add("count", Type::Int8));
+        let is_real = self.columns.add("matched", Type::Bool);
+        let real_rows = self.columns.add("count", Type::Int8);
         let (rows, in_rows) = self.push(input.take(), domain)?;
         let (values, grouped) = self.values_of(domain)?;
         **input = values.join(

@@ -24,7 +24,8 @@ impl Lifted {
     /// Puts what is now computed later into an expression, and says whether the result must be lifted too.
     fn absorb(&self, expr: &mut Expr, outer: &Outer) -> Option<bool> {
         substitute(expr, &self.computed);
-        let (is_correlated, mut nodes) = (outer.is_used_by(expr), 0);
+        let is_correlated = outer.is_used_by(expr);
+        let mut nodes = 0;
         expr.visit(&mut |_| nodes += 1);
         (!is_correlated || !expr.is_volatile() && nodes <= MAX_LIFTED_NODES).then_some(is_correlated)
     }
@@ -58,7 +59,8 @@ impl Decorrelator<'_> {
             }
             Logical::Project { input, exprs } => {
                 let lifted = self.lift(*input, outer)?;
-                let (mut local, mut computed) = (Vec::new(), Vec::new());
+                let mut local = Vec::new();
+                let mut computed = Vec::new();
                 for (column, mut expr) in exprs {
                     if lifted.absorb(&mut expr, outer)? {
                         computed.push((column, expr))
@@ -130,7 +132,8 @@ impl Decorrelator<'_> {
             return None;
         }
         let inner_columns = lifted.plan.outputs();
-        let (mut keys, mut new_keys) = (Vec::new(), Vec::new());
+        let mut keys = Vec::new();
+        let mut new_keys = Vec::new();
         for predicate in lifted.predicates.iter_mut().filter(|predicate| uses_any(predicate, &inner_columns)) {
             let Expr::Compare(CompareOp::Eq | CompareOp::NotDistinct, a, b) = predicate else { return None };
             let (inner, other) = if uses_any(a, &inner_columns) { (a, b) } else { (b, a) };

@@ -23,7 +23,8 @@ struct Test {
 impl Test {
     fn of(test: &Expr, left: &Logical, right: &Logical) -> Option<Test> {
         let Expr::Compare(op, a, b) = test else { return None };
-        let (in_left, in_right) = (left.outputs(), right.outputs());
+        let in_left = left.outputs();
+        let in_right = right.outputs();
         let (op, sought, candidate) = if uses_any(a, &in_right) { (op.mirrored(), b, a) } else { (*op, a, b) };
         let is_separate = !uses_any(sought, &in_right) && !uses_any(candidate, &in_left);
         is_separate.then(|| Test { op, sought: Expr::clone(sought), candidate: Expr::clone(candidate) })
@@ -47,7 +48,8 @@ impl Decorrelator<'_> {
     /// with two values. The binder gives a mark that is used anywhere else a projection of its own.
     pub(super) fn note_filtered_marks(&mut self, plan: &Logical) {
         let Logical::Filter { input, predicate } = plan else { return };
-        let (mut below, mut uses) = (&**input, Vec::new());
+        let mut below = &**input;
+        let mut uses = Vec::new();
         find_uses(predicate, false, &mut uses);
         while let Logical::Join { kind: kind @ (JoinKind::Mark { .. } | JoinKind::Single), left, .. } = below {
             uses.extend(columns_of(below.exprs()).into_iter().map(|id| (id, None)));
@@ -85,7 +87,8 @@ impl Decorrelator<'_> {
             None => vec![(right.clone(), is_null(test.clone()))],
         };
         let found = self.columns.add("found", Type::Bool);
-        let (mut plan, mut is_doubtful) = (exists(left, right, and(condition.clone(), test), found), Vec::new());
+        let mut plan = exists(left, right, and(condition.clone(), test), found);
+        let mut is_doubtful = Vec::new();
         for (rows, reason) in doubts {
             let ((rows, renamed), doubt) = (self.copy(&rows)?, self.columns.add("unknown", Type::Bool));
             let mut condition = and(condition.clone(), reason);
@@ -141,7 +144,8 @@ impl Decorrelator<'_> {
             CompareOp::Gt | CompareOp::GtEq => &[AggregateFunction::Min],
             _ => &[AggregateFunction::Min, AggregateFunction::Max],
         };
-        let (ty, has_null) = (candidate.ty(), self.columns.add("has_null", Type::Bool));
+        let ty = candidate.ty();
+        let has_null = self.columns.add("has_null", Type::Bool);
         let extreme = |function: &AggregateFunction| {
             (self.columns.add("extreme", ty), Aggregate::new(*function, vec![candidate.clone()], ty))
         };

@@ -72,7 +72,8 @@ impl Partial {
 
     /// The pending columns whose subqueries have all been attached already.
     fn ready_columns(&self) -> ColumnSet {
-        let (mut ready, mut waiting) = (ColumnSet::new(), ColumnSet::new());
+        let mut ready = ColumnSet::new();
+        let mut waiting = ColumnSet::new();
         for Pending { computation, reads, makes } in &self.pending {
             let is_ready = matches!(computation, Computation::Column(..)) && reads.is_disjoint(&waiting);
             if is_ready { ready.extend(makes) } else { waiting.extend(makes) }

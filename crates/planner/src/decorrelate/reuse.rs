@@ -35,7 +35,8 @@ impl Kept {
 }
 
 fn can_be_copied(plan: &Logical) -> bool {
-    let (mut nodes, mut repeats) = (0, !plan.is_volatile());
+    let mut nodes = 0;
+    let mut repeats = !plan.is_volatile();
     plan.visit(&mut |node| {
         nodes += 1;
         repeats &= match node {

@@ -173,7 +173,8 @@ impl Profile {
             let input = self.of(input);
             // A coarser type, such as a timestamp's date, has only so many values in the range.
             let most = input.range.map_or(f64::MAX, |(low, high)| (high - low) / step(*to) + 1.0);
-            let (distinct, domain) = (input.distinct.min(most), input.domain.min(most));
+            let distinct = input.distinct.min(most);
+            let domain = input.domain.min(most);
             return ColumnProfile { distinct, domain, frequent: Rc::new([]), width: default_width(*to), ..input };
         }
         let inputs: Vec<&ColumnProfile> = expr.columns().iter().filter_map(|id| self.columns.get(id)).collect();

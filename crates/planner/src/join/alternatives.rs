@@ -30,7 +30,8 @@ pub fn give_keys(flat: &mut Flat, columns: &mut Columns, rules: &Rules) {
         if !matches!(condition, Expr::Or(_) | Expr::InList(..)) || condition.is_volatile() || condition.can_fail() {
             continue;
         }
-        let (relations, owner) = (relations_of(flat, condition), *owner);
+        let relations = relations_of(flat, condition);
+        let owner = *owner;
         let found = members(relations).find_map(|offering| {
             // Repeating the rows of a side that the join preserves would repeat those that find no match.
             let leaf = &flat.leaves[offering];
@@ -102,7 +103,8 @@ impl Alternatives {
         let as_pair = |conjunct: Expr| {
             let Expr::Compare(CompareOp::Eq, a, b) = conjunct else { return None };
             let (sought, offered) = if a.columns().is_disjoint(own) { (*a, *b) } else { (*b, *a) };
-            let (theirs, ours) = (sought.columns(), offered.columns());
+            let theirs = sought.columns();
+            let ours = offered.columns();
             (!theirs.is_empty() && theirs.is_disjoint(own) && !ours.is_empty() && ours.is_subset(own))
                 .then_some((sought, offered))
         };

@@ -29,7 +29,8 @@ const CHEAP_SIDE_COST: f64 = 0.05;
 pub fn winners(planner: &mut Planner, search: &Search, wanted: &ColumnSet) -> Result<Joined> {
     let graph = search.graph;
     let candidates = &search.entry(graph.all()).candidates;
-    let (mut plain, mut aggregated) = (Vec::new(), Vec::new());
+    let mut plain = Vec::new();
+    let mut aggregated = Vec::new();
     for candidate in candidates.iter().map(|id| search.candidate(*id)) {
         let path = path(planner, search, candidate)?;
         match search.early_aggregation.filter(|_| candidate.is_aggregated) {
@@ -59,7 +60,8 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate) -> Result
             let (keys, computed) = early_aggregation.keys_at(search.graph, point);
             let input = path(planner, search, search.candidate(input))?;
             let input = planner.extend(input, &computed);
-            let (aggregates, width) = (early_aggregation.aggregates.clone(), search.entry(candidate.set).width);
+            let aggregates = early_aggregation.aggregates.clone();
+            let width = search.entry(candidate.set).width;
             let grouped = match completed_by {
                 None => planner.partial_groups(
                     input,
@@ -219,7 +221,8 @@ fn moved(
 
 /// Follows one candidate from its leaves up, since what a join does to a column depends on the joins before it.
 fn profile(search: &Search, candidate: &Candidate) -> Profile {
-    let (graph, rows) = (search.graph, search.entry(candidate.set).rows);
+    let graph = search.graph;
+    let rows = search.entry(candidate.set).rows;
     let inputs = match candidate.step {
         Step::Leaf(_) => {
             let own = graph.columns.iter().filter(|column| is_within(column.relation, candidate.set));
@@ -236,7 +239,8 @@ fn profile(search: &Search, candidate: &Candidate) -> Profile {
         for key in split.keys() {
             let before = [LEFT, RIGHT].map(|side| sides[side].of(&key.operands[side].expr));
             for side in [LEFT, RIGHT] {
-                let (own, other) = (&before[side], &before[1 - side]);
+                let own = &before[side];
+                let other = &before[1 - side];
                 let coverage = (other.distinct / own.joint_domain(other)).min(1.0);
                 sides[side].resize(sides[side].rows * coverage);
                 let column = widened_column(&key.operands[side].expr);

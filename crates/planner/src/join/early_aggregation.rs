@@ -81,7 +81,8 @@ impl EarlyAggregation {
         }
         let key = |column: &Column| {
             let expr = graph.projections.expand((*column).into());
-            let (relations, profile) = (graph.relations_of(&expr), graph.profile.of(&expr));
+            let relations = graph.relations_of(&expr);
+            let profile = graph.profile.of(&expr);
             FinalKey { column: *column, inputs: expr.columns(), relations, profile, can_fail: expr.can_fail(), expr }
         };
         let result_width = aggregates.iter().map(|(column, _)| column.ty.layout().width().unwrap_or(16) as f64).sum();

@@ -69,7 +69,8 @@ fn connected_pairs(graph: &Graph, parts: &[Set], budget: usize) -> Option<Vec<(S
     for first in (0..parts.len()).rev() {
         let before = up_to(first);
         let outcome = walk.grow(1 << first, before, &mut |a| {
-            let (excluded, touching) = (a | before, walk.around(a) & !(a | before));
+            let excluded = a | before;
+            let touching = walk.around(a) & !(a | before);
             members(touching)
                 .try_for_each(|start| walk.grow(1 << start, excluded | touching & up_to(start), &mut |b| found(a, b)))
         });

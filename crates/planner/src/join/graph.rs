@@ -92,7 +92,8 @@ impl Graph {
     pub fn new(planner: &mut Planner, flat: Flat, wanted: &ColumnSet) -> Result<Self> {
         let Flat { mut leaves, mut conditions, projections, .. } = flat;
         let profile = Profile { rows: 1.0, columns: BTreeMap::new() };
-        let (relations, homes) = (Vec::new(), HashMap::new());
+        let relations = Vec::new();
+        let homes = HashMap::new();
         let mut graph = Self { relations, conditions: Vec::new(), columns: Vec::new(), projections, profile, homes };
         let outputs = leaves.iter().map(leaf_outputs).collect_vec();
         for (index, columns) in outputs.iter().enumerate() {
@@ -163,7 +164,8 @@ impl Graph {
     }
 
     fn add_relation(&mut self, planner: &mut Planner, leaf: Leaf, conditions: &[(Expr, Option<usize>)]) -> Result<()> {
-        let (index, outputs) = (self.relations.len(), leaf.node.outputs());
+        let index = self.relations.len();
+        let outputs = leaf.node.outputs();
         let Choices { mut profile, mut paths } = planner.plan(leaf.node)?;
         let own = conditions.iter().filter(|(_, owner)| *owner == Some(index)).map(|(condition, _)| condition);
         let attachment = leaf.attachment.map(|(kind, left)| self.attach(index, kind, left, conditions));
@@ -275,7 +277,8 @@ impl Graph {
     }
 
     fn operand(&self, planner: &mut Planner, expr: &Expr, owner: Option<usize>) -> Operand {
-        let (relations, mut profile) = (self.relations_of(expr), self.profile.of_key(expr));
+        let relations = self.relations_of(expr);
+        let mut profile = self.profile.of_key(expr);
         // To the joins after its own, an outer join's right side is NULL wherever it found no match.
         if let Some(attachment) = self.attachment(relations).filter(|_| owner.is_none_or(|it| relations != 1 << it)) {
             profile.null_fraction = 1.0 - attachment.matched * (1.0 - profile.null_fraction);

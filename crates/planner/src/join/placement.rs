@@ -112,7 +112,8 @@ impl Placer {
         let stays_replicated =
             paths.any(|path| path.locus.sites == Sites::Replicated && !path.resident_row_ids.is_empty());
         let needs_coordinator = graph.conditions.iter().any(|condition| condition.expr.needs_coordinator());
-        let (cluster, options) = (planner.cluster, planner.environment.options);
+        let cluster = planner.cluster;
+        let options = planner.environment.options;
         Self { cluster, options, disabled: planner.rules().disabled(), stays_replicated, needs_coordinator, may_move }
     }
 
@@ -295,7 +296,8 @@ impl Placer {
 
     /// The cost of the motions and the join.
     pub fn cost(&self, split: &Split, placement: &Placement, mut inputs: [Input; 2], build: usize, work: &Work) -> f64 {
-        let (probe, mut total) = (1 - build, 0.0);
+        let probe = 1 - build;
+        let mut total = 0.0;
         inputs[build].volume.rows = inputs[build].volume.rows.max(inputs[build].cautious_rows);
         let reaches_the_scan = placement.sites == Sites::Spread || placement.moves[probe] == Move::Stay;
         let Filtering { kept, saved } = work.filtering[build];

@@ -100,7 +100,9 @@ impl<'a> Search<'a> {
             let set = 1 << index;
             let mut entry = Entry::new(graph, set, relation.rows);
             for (position, path) in relation.paths.iter().enumerate() {
-                let (locus, rows, cost) = (path.locus, path.rows, path.cost);
+                let locus = path.locus;
+                let rows = path.rows;
+                let cost = path.cost;
                 entry.candidates.push(CandidateId(search.candidates.len() as u32));
                 search.candidates.push(Candidate {
                     set,
@@ -176,16 +178,16 @@ impl<'a> Search<'a> {
         if std::mem::replace(&mut entry.is_sealed, true) {
             return;
         }
-        let (share, rows, width) = (self.placer.cluster.share(Sites::Spread), entry.rows, entry.width);
+        let share = self.placer.cluster.share(Sites::Spread);
+        let rows = entry.rows;
+        let width = entry.width;
         let mut inputs = entry.candidates.clone();
         let mut memo = Memo { placer: &self.placer, candidates: &mut self.candidates, entry };
         inputs.retain(|id| memo.candidate(*id).locus.sites == Sites::Spread && !memo.candidate(*id).is_aggregated);
         for point in early_aggregation.points(self.graph, set) {
             let Some(all_groups) = early_aggregation.groups(self.graph, point, rows) else { continue };
-            let (local, key) = (
-                local_reduction(all_groups, rows * share),
-                early_aggregation.completing_key(self.graph, point, all_groups, rows),
-            );
+            let local = local_reduction(all_groups, rows * share);
+            let key = early_aggregation.completing_key(self.graph, point, all_groups, rows);
             for input in inputs.iter().copied() {
                 let candidate = Candidate { is_aggregated: true, ..*memo.candidate(input) };
                 let volume = Volume { rows: candidate.rows * share, width };
@@ -194,13 +196,12 @@ impl<'a> Search<'a> {
                 // Among other queries a large table is emptied too often to reduce much, and completing insures against that.
                 let local = local.filter(|groups| key.is_none() || cost::is_safe_partial_aggregate(*groups));
                 if let Some(groups) = local {
-                    let (step, cost) = (
-                        Step::EarlyAggregate { input, point, groups, completed_by: None },
-                        cost::aggregate(volume, groups),
-                    );
+                    let step = Step::EarlyAggregate { input, point, groups, completed_by: None };
+                    let cost = cost::aggregate(volume, groups);
                     memo.offer(Candidate { step, rows: groups.rows / share, cost: before + cost, ..candidate });
                 } else if let Some(key) = key {
-                    let (groups, moved) = (all_groups.times(share), Volume { rows: candidate.rows, ..all_groups });
+                    let groups = all_groups.times(share);
+                    let moved = Volume { rows: candidate.rows, ..all_groups };
                     let cost = self.placer.cluster.motion_cost(Sites::Spread, Move::Redistribute, moved, share, 0.0)
                         + cost::aggregate(volume, groups);
                     let locus =
@@ -240,7 +241,8 @@ impl Memo<'_> {
         work.pairs *= thinned[LEFT] * thinned[RIGHT];
         work.rows *= if *split.kind == JoinKind::Inner { thinned[LEFT] * thinned[RIGHT] } else { thinned[LEFT] };
 
-        let (set, input_cost) = (split.sets[LEFT] | split.sets[RIGHT], candidates[LEFT].cost + candidates[RIGHT].cost);
+        let set = split.sets[LEFT] | split.sets[RIGHT];
+        let input_cost = candidates[LEFT].cost + candidates[RIGHT].cost;
         let loci = [&candidates[LEFT].locus, &candidates[RIGHT].locus];
         let inputs = [LEFT, RIGHT].map(|side| Input {
             locus: loci[side],

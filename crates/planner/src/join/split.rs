@@ -39,7 +39,8 @@ impl Key<'_> {
 
     /// The fraction of the other side's rows whose key is among those of `side`, which has so many rows.
     pub fn coverage(&self, side: usize, rows: f64) -> f64 {
-        let (own, other) = (self.operands[side], self.operands[1 - side]);
+        let own = self.operands[side];
+        let other = self.operands[1 - side];
         (surviving(own.profile.distinct, own.rows, rows) / own.profile.joint_domain(&other.profile)).min(1.0)
     }
 }
@@ -65,7 +66,8 @@ impl<'a> Split<'a> {
         }
         let kind = attachment.map_or(&JoinKind::Inner, |attachment| &attachment.kind);
         let owner = attachment.map(|_| right.trailing_zeros() as usize);
-        let (residual, filters) = (Vec::new(), Vec::new());
+        let residual = Vec::new();
+        let filters = Vec::new();
         let mut split = Self { sets: [left, right], kind, equalities: Vec::new(), key_count: 0, residual, filters };
         for condition in &graph.conditions {
             let is_new = |set: Set| is_within(set, left | right) && set & left != 0 && set & right != 0;
@@ -102,7 +104,8 @@ impl<'a> Split<'a> {
     }
 
     pub fn size(&self, rows: [f64; 2]) -> Size {
-        let (key_selectivity, residual) = (self.key_selectivity(), self.residual_selectivity());
+        let key_selectivity = self.key_selectivity();
+        let residual = self.residual_selectivity();
         let pairs = rows[LEFT] * rows[RIGHT] * key_selectivity;
         let matched_by = |side: usize| {
             let keys = combinations(self.keys().iter().map(|key| &key.operands[side].profile), rows[side]);
@@ -132,7 +135,8 @@ impl<'a> Split<'a> {
         let link = |pair| self.equalities.iter().filter(|key| relations(key) == pair).copied().collect_vec();
         let mut links = self.equalities.iter().map(relations).unique().map(link).collect_vec();
         links.sort_by(|a, b| b.len().cmp(&a.len()).then_with(|| link_selectivity(b).total_cmp(&link_selectivity(a))));
-        let (mut counted, mut selectivity) = (Vec::new(), 1.0);
+        let mut counted = Vec::new();
+        let mut selectivity = 1.0;
         for mut link in links {
             link.retain(|key| !key.is_implied_by(&counted));
             selectivity *= link_selectivity(&link);

@@ -122,7 +122,8 @@ impl Planner<'_> {
 
     /// Gathers partial groups, and completes them. The last site gets each group from every hub, not every segment.
     fn combine_at_hubs(&mut self, partial: Path, grouping: &Grouping, aggregates: &[(Column, Aggregate)]) -> Path {
-        let (hubs, width) = (f64::from(self.cluster.grid.size(Gang::Hubs)), grouping.output.width());
+        let hubs = f64::from(self.cluster.grid.size(Gang::Hubs));
+        let width = grouping.output.width();
         let Combination { partial: aggregates, combining, .. } = combine(aggregates, false, self.columns);
         let gathered = self.gather_by_hubs(partial, grouping.home, width, |path| {
             let input = Volume { rows: path.rows / hubs, width };
@@ -178,7 +179,8 @@ impl Planner<'_> {
 
     /// What a partial aggregate would make of each site's rows. `grouped` describes the complete groups.
     pub fn local_groups(&self, input: &Path, keys: &[Column], grouped: &Profile) -> LocalGroups {
-        let (rows, width) = (self.rows_per_site(input), grouped.width());
+        let rows = self.rows_per_site(input);
+        let width = grouped.width();
         let scattered = Volume { rows: drawn(grouped.rows, rows).max(1.0), width };
         let clustering = widest(keys, grouped).map_or(0.0, |key| key.clustering);
         let fits = cost::fits_partial_aggregate(scattered);

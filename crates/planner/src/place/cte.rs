@@ -37,7 +37,9 @@ pub struct Definition {
 
 impl Definition {
     fn before(self, body: Path) -> Path {
-        let (locus, rows, order) = (body.locus, body.rows, body.order.clone());
+        let locus = body.locus;
+        let rows = body.rows;
+        let order = body.order.clone();
         let operator = Operator::With { cte: self.cte, sites: self.sites };
         let path = Path::new(operator, vec![Rc::new(self.path), Rc::new(body)], locus, rows, 0.0);
         Path { input_columns: vec![self.columns], order, ..path }
@@ -46,7 +48,8 @@ impl Definition {
 
 impl Planner<'_> {
     pub(super) fn with(&mut self, cte: CteId, definition: Logical, body: Logical, home: Sites) -> Result<Choices> {
-        let (columns, changes) = (definition.outputs(), self.changes(&definition));
+        let columns = definition.outputs();
+        let changes = self.changes(&definition);
         let (profile, mut path) = self.plan(definition)?.into_best();
         if path.locus.sites == Sites::Anywhere {
             path = self.pin(path);
@@ -135,7 +138,8 @@ impl Planner<'_> {
         self.changing.truncate(depth);
 
         let profile = Profile::unknown(&columns, seed.rows + step.rows * ROUNDS);
-        let (operator, cost) = (Operator::Recursive { cte, columns, distinct }, step.cost * ROUNDS);
+        let operator = Operator::Recursive { cte, columns, distinct };
+        let cost = step.cost * ROUNDS;
         let path = Path::new(operator, vec![Rc::new(seed), Rc::new(step)], site.into(), profile.rows, cost);
         Ok(Choices::only(profile, Path { input_columns: vec![seed_columns, step_columns], ..path }))
     }
@@ -165,7 +169,8 @@ impl Planner<'_> {
         }
         // The scan keeps the columns' ids, so the part itself gets new ones.
         let (part, renamed) = node.duplicate(self.columns);
-        let (cte, columns) = (self.columns.add_cte(), part.outputs());
+        let cte = self.columns.add_cte();
+        let columns = part.outputs();
         let (profile, path) = self.plan(part)?.into_best();
         let path = self.gather(path, self.cluster.worker, profile.width());
         let definition = self.define(cte, columns, profile, path);

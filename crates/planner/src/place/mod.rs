@@ -181,7 +181,8 @@ impl<'a> Planner<'a> {
             return path;
         }
         let path = self.fit_to_evaluate(path, exprs.iter().map(|(_, expr)| expr));
-        let (mut locus, mut resident) = (path.locus, path.resident_row_ids.clone());
+        let mut locus = path.locus;
+        let mut resident = path.resident_row_ids.clone();
         for (column, expr) in &exprs {
             if let Some(term) = self.terms.find(expr) {
                 locus.equate(term, column.id.into());

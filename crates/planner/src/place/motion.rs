@@ -49,7 +49,8 @@ impl Cluster {
     /// The cost of moving all of `rows`, of which the busiest receiver gets the fraction `received`.
     /// The fraction `staying` is routed like the rest, but to the segment that has it.
     pub fn motion_cost(self, from: Sites, how: Move, rows: Volume, received: f64, staying: f64) -> f64 {
-        let (sent, received) = (rows.times(self.share(from)), rows.times(received));
+        let sent = rows.times(self.share(from));
+        let received = rows.times(received);
         let peers = f64::from(self.grid.width() + self.grid.height() - 1);
         let scatter = if how == Move::Redistribute { cost::scatter(sent) } else { 0.0 };
         let direct = match how {
@@ -84,7 +85,8 @@ impl Planner<'_> {
 
     /// Gathers rows that are spread, and has each hub `reduce` those of its row of the grid on the way.
     pub fn gather_by_hubs(&self, path: Path, to: Sites, width: f64, reduce: impl FnOnce(Path) -> Path) -> Path {
-        let (grid, hubs) = (self.cluster.grid, f64::from(self.cluster.grid.size(Gang::Hubs)));
+        let grid = self.cluster.grid;
+        let hubs = f64::from(self.cluster.grid.size(Gang::Hubs));
         let gather = |path: Path, senders: Gang, locus: Sites, received: f64, streams: f64| {
             let rows = Volume { rows: path.rows, width };
             let cost = cost::motion(rows.times(1.0 / f64::from(grid.size(senders))), rows.times(received), streams);
@@ -129,7 +131,8 @@ impl Planner<'_> {
     }
 
     fn motion(&self, path: Path, routing: Routing, how: Move, locus: Locus, width: f64) -> Path {
-        let (from, rows) = (path.locus.sites, path.rows);
+        let from = path.locus.sites;
+        let rows = path.rows;
         let cost = self.cluster.motion_cost(from, how, Volume { rows, width }, self.cluster.share(locus.sites), 0.0);
         let motion = Motion { id: MotionId::default(), senders: from.gang(self.environment.any_segment), routing };
         Path::new(Operator::Motion(motion), vec![Rc::new(path)], locus, rows, cost)

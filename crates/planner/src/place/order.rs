@@ -32,7 +32,8 @@ impl Planner<'_> {
             let path = self.extend(path, &computed);
             let volume = self.volume(&path, profile.width());
             let kept = limit.map_or(1.0, |limit| (limit as f64 / volume.rows).min(1.0));
-            let (rows, cost) = (path.rows * kept, cost::sort(volume.times(kept)) + cost::evaluate(volume.rows, 8));
+            let rows = path.rows * kept;
+            let cost = cost::sort(volume.times(kept)) + cost::evaluate(volume.rows, 8);
             path.then(Operator::Sort { keys: keys.clone(), limit }, rows, cost)
         });
         let sorted = sorted.collect();

@@ -63,9 +63,11 @@ impl Planner<'_> {
     }
 
     fn divide(&self, window: &Window, profile: &Profile) -> Option<Division> {
-        let (mut common, mut rows) = (Vec::new(), profile.rows);
+        let mut common = Vec::new();
+        let mut rows = profile.rows;
         for key in &window.partition_by {
-            let (column, values) = (key.as_column().filter(|column| equal_means_same(column.ty))?, profile.of(key));
+            let column = key.as_column().filter(|column| equal_means_same(column.ty))?;
+            let values = profile.of(key);
             let above = values.values_above(self.cluster.hot_fraction()).filter(|(value, _)| !value.is_null());
             let (literals, shares): (Vec<_>, Vec<_>) =
                 above.map(|(value, share)| (Expr::Literal(value.clone(), column.ty), share)).unzip();

@@ -36,9 +36,11 @@ impl Planner<'_> {
     /// `input` must give the same rows each time that it is read.
     pub(super) fn window_by_totals(&mut self, input: Logical, window: Window) -> Result<Choices> {
         let (copy, renamed) = input.duplicate(self.columns);
-        let (mut computed, mut same_keys) = (Vec::new(), Vec::new());
+        let mut computed = Vec::new();
+        let mut same_keys = Vec::new();
         for key in window.partition_by.iter().unique() {
-            let (column, mut copied) = (self.columns.add("partition", key.ty()), key.clone());
+            let column = self.columns.add("partition", key.ty());
+            let mut copied = key.clone();
             rename(&mut copied, &renamed);
             computed.push((column, copied));
             same_keys.push(Expr::Compare(CompareOp::NotDistinct, Box::new(key.clone()), Box::new(column.into())));

@@ -31,7 +31,8 @@ impl Planner<'_> {
         {
             return Ok(choices);
         }
-        let (outputs, repeatable) = (input.outputs(), is_cheap_to_repeat(&input).then(|| input.clone()));
+        let outputs = input.outputs();
+        let repeatable = is_cheap_to_repeat(&input).then(|| input.clone());
         let choices = self.plan(input)?;
         if self.suits_totals(&window, &choices.profile) && self.rules().try_fire(Rule::WindowToAggregate) {
             let input = repeatable.unwrap_or_else(|| self.spooled(choices, outputs));
@@ -47,7 +48,8 @@ impl Planner<'_> {
         let hash_keys = self.hash_keys(keys, &profile);
         let is_forced = self.environment.options.force_motions;
 
-        let (mut placed, mut apart) = (Vec::new(), Vec::new());
+        let mut placed = Vec::new();
+        let mut apart = Vec::new();
         for path in paths.into_iter().map(|path| self.pin(self.fit_to_evaluate(path, window.exprs()))) {
             let serves = path.locus.keeps_together(&terms) && !(is_forced && path.locus.sites == Sites::Spread);
             if serves { placed.push(path) } else { apart.push(path) }
@@ -83,7 +85,8 @@ impl Planner<'_> {
             }
         }
         let computed = placed.into_iter().map(|path| {
-            let (rows, share) = (path.rows, self.cluster.share(path.locus.sites).max(largest_share));
+            let rows = path.rows;
+            let share = self.cluster.share(path.locus.sites).max(largest_share);
             let path = partition_top_n(self, path, wanted);
             let cost = cost::sort(Volume { rows: path.rows * share, width });
             path.then(Operator::Window(window.clone()), rows, cost)
@@ -102,7 +105,8 @@ impl Planner<'_> {
     /// Puts a partition top-N on top, if there are enough rows to be worth it and more than the `wanted` that it will
     /// leave.
     fn partition_top_n(&self, input: Path, list: PartitionTopN, wanted: f64, width: f64) -> Path {
-        let (volume, kept) = (self.volume(&input, width), wanted / input.rows);
+        let volume = self.volume(&input, width);
+        let kept = wanted / input.rows;
         let is_worth_it = volume.rows >= LEAST_TOP_N_ROWS && kept <= 0.75 || self.environment.options.exaggeration != 0;
         if !is_worth_it || !self.rules().is_enabled(Rule::PartitionTopN) {
             return input;
@@ -118,7 +122,8 @@ impl Planner<'_> {
         let mut local = window.clone();
         let rank = self.columns.add_like(window.calls[0].0);
         local.calls[0].0 = rank;
-        let (input_rows, cost) = (input.rows, cost::sort(self.volume(&input, width)));
+        let input_rows = input.rows;
+        let cost = cost::sort(self.volume(&input, width));
         let last_rank = Expr::Literal(Value::Int(last_rank.into()), rank.ty);
         let is_wanted = Expr::Compare(CompareOp::LtEq, Box::new(rank.into()), Box::new(last_rank));
         self.filter(input.then(Operator::Window(local), input_rows, cost), &is_wanted, rows / input_rows)

@@ -49,7 +49,8 @@ impl Planner<'_> {
                 },
                 Distribution::Replicated => self.broadcast(path, width),
             };
-            let (rows, cost) = (path.rows, cost::write(self.volume(&path, width)));
+            let rows = path.rows;
+            let cost = cost::write(self.volume(&path, width));
             let insert = Operator::Insert { table: table_ref(table), values: values.clone(), checks: checks.clone() };
             let path = path.then(insert, rows, cost);
             candidates.push(if table.distribution == Distribution::Replicated { self.one_copy(path) } else { path });
@@ -87,7 +88,8 @@ impl Planner<'_> {
         let is_empty = matches!(&input, Logical::Values { rows, .. } if rows.is_empty());
         let Choices { profile, paths } = self.plan(input)?;
         let delete = |path: Path| {
-            let (rows, cost) = (path.rows, cost::evaluate(self.rows_per_site(&path), 20));
+            let rows = path.rows;
+            let cost = cost::evaluate(self.rows_per_site(&path), 20);
             path.then(Operator::Delete { table: table_ref(table), row_id }, rows, cost)
         };
         let place = |path: Path| {

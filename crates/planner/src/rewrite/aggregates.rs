@@ -125,7 +125,8 @@ fn group_twice(input: Logical, keys: Vec<Column>, aggregates: Aggregates, column
 /// Each branch gives one row for each group, with NULL for the other branches' results.
 fn group_in_branches(input: Logical, keys: Vec<Column>, branches: &[Aggregates], columns: &mut Columns) -> Logical {
     // The keys' ids go to the union, which makes those columns anew.
-    let (cte, outputs) = (columns.add_cte(), input.outputs());
+    let cte = columns.add_cte();
+    let outputs = input.outputs();
     let (definition, in_definition) = input.duplicate(columns);
     let results = branches.iter().flatten().map(|(column, _)| *column).collect_vec();
     let mut inputs = Vec::new();
@@ -167,7 +168,8 @@ fn grouping_sets(
     let united = keys.iter().map(|(column, _)| *column).chain([set_number]);
     let united = united.chain(aggregates.iter().map(|(column, _)| *column)).collect_vec();
 
-    let (cte, shared) = (columns.add_cte(), input.outputs());
+    let cte = columns.add_cte();
+    let shared = input.outputs();
     let mut inputs = Vec::new();
     for (number, set) in sets.iter().enumerate() {
         let Reading { scan, mut renamed } = Reading::new(cte, &shared, |id| id, columns);

@@ -72,7 +72,8 @@ impl Pushdown<'_> {
                 return self.join(kind, [*left, *right], condition, true, predicates);
             }
             Logical::Project { input, exprs } => {
-                let (mut below, mut above) = (Vec::new(), Vec::new());
+                let mut below = Vec::new();
+                let mut above = Vec::new();
                 for predicate in predicates {
                     let substituted = substitute(predicate.clone(), &exprs);
                     let grows = size(&substituted) > size(&predicate) + GROWTH;
@@ -122,7 +123,8 @@ impl Pushdown<'_> {
         mut predicates: Vec<Expr>,
     ) -> Logical {
         let mut condition = condition.into_conjuncts();
-        let (lefts, rights) = (ids(&left.outputs()), ids(&right.outputs()));
+        let lefts = ids(&left.outputs());
+        let rights = ids(&right.outputs());
         // A subquery in the condition can be given its guard only while the join is still an outer join.
         if !self.has_subqueries
             && let Some((position, kind, constants)) =
@@ -140,7 +142,8 @@ impl Pushdown<'_> {
         let drops_left = matches!(kind, JoinKind::Inner | JoinKind::Semi);
         let drops_right = kind != JoinKind::Full;
 
-        let (mut for_left, mut for_right) = (Vec::new(), Vec::new());
+        let mut for_left = Vec::new();
+        let mut for_right = Vec::new();
         if drops_left {
             hand_down(&mut fresh, &lefts, &mut for_left, self.rules());
         }
@@ -152,10 +155,11 @@ impl Pushdown<'_> {
             predicates.extend(held_back);
         }
         // Facts cross only when something has changed. Otherwise each join would repeat the work of all below it.
-        let (left_changed, mut right_changed) =
-            (!fresh.is_empty() || !for_left.is_empty(), !fresh.is_empty() || !for_right.is_empty());
+        let left_changed = !fresh.is_empty() || !for_left.is_empty();
+        let mut right_changed = !fresh.is_empty() || !for_right.is_empty();
         let condition = merged(condition, fresh);
-        let (mut left, mut right) = (self.sink(left, for_left), self.sink(right, for_right));
+        let mut left = self.sink(left, for_left);
+        let mut right = self.sink(right, for_right);
         if drops_right && left_changed {
             let derived = self.carried_across(&condition, &left, &right, &rights);
             right_changed |= !derived.is_empty();
@@ -233,7 +237,8 @@ fn would_only_compute_twice(predicate: &Expr, exprs: &[(Column, Expr)], input: &
         Logical::Window { .. } | Logical::Aggregate { .. } => ids(&input.new_columns()),
         _ => return false,
     };
-    let (used, computed) = (predicate.columns(), exprs.iter().filter(|(_, expr)| !expr.children().is_empty()));
+    let used = predicate.columns();
+    let computed = exprs.iter().filter(|(_, expr)| !expr.children().is_empty());
     computed.clone().any(|(_, expr)| !expr.columns().is_disjoint(&barrier))
         && computed.clone().all(|(column, _)| used.contains(&column.id))
 }
@@ -261,7 +266,8 @@ fn as_existence_test(
             Some((position, JoinKind::Anti, vec![(*mark, Expr::FALSE)]))
         }
         (JoinKind::Left, Expr::IsNull(tested)) => {
-            let (tested, outputs) = (tested.as_column()?, right.outputs());
+            let tested = tested.as_column()?;
+            let outputs = right.outputs();
             let never_null_in_a_match = condition.iter().any(|part| rejects_nulls(part, &ids(&[tested])));
             let nulls = outputs.iter().map(|column| (*column, Expr::null(column.ty)));
             let is_anti_join = outputs.contains(&tested) && never_null_in_a_match;

@@ -133,7 +133,8 @@ impl FailureDetector {
         self.degraded.review(now, &self.sightings);
         self.absence.review(now, state);
 
-        let (cuts, degraded) = (&self.cuts, &self.degraded);
+        let cuts = &self.cuts;
+        let degraded = &self.degraded;
         let mut commands = Vec::new();
         let mut spares = None;
         for segment in state.layout().segment_ids() {

@@ -346,7 +346,8 @@ impl ClusterState {
             require(primary.is_none_or(|new| whole_at.is_some_and(|at| self.holds_every_commit(segment, new, at))))?;
             (epoch, (mirror.is_some() && mirror == old.primary).then_some(old.tenure))
         };
-        let (base, copies) = (self.last_commit(segment), old.copies.clone());
+        let base = self.last_commit(segment);
+        let copies = old.copies.clone();
         self.epoch = epoch;
         self.segment_mut(segment).membership =
             Membership { epoch, base, primary, tenure, mirror, mirrors_tenure, copies };

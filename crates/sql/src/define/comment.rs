@@ -17,7 +17,8 @@ impl Binder<'_> {
             let message = format!("a comment may have at most {LONGEST_BYTES} bytes");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
-        let (subject, roles) = (self.subject(commented)?, self.catalog.roles());
+        let subject = self.subject(commented)?;
+        let roles = self.catalog.roles();
         match subject {
             Subject::Object(object, _) => self.require_owner(object)?,
             Subject::Role(_) if roles.is_superuser(self.user()) => {}

@@ -19,7 +19,8 @@ impl Binder<'_> {
         if_exists: bool,
         cascade: bool,
     ) -> Result<Statement> {
-        let (mut relations, mut schemas) = (Vec::new(), Vec::new());
+        let mut relations = Vec::new();
+        let mut schemas = Vec::new();
         for name in names {
             let spelling = name.join(".");
             match kind {

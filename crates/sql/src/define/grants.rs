@@ -34,7 +34,8 @@ impl Binder<'_> {
     pub fn grant_command(&mut self, command: &GrantCommand) -> Result<Statement> {
         let tag = match command {
             GrantCommand::OnObjects(granted, grant) => {
-                let (objects, edit) = (self.granted_objects(granted)?, self.edit(grant)?);
+                let objects = self.granted_objects(granted)?;
+                let edit = self.edit(grant)?;
                 objects.into_iter().try_for_each(|object| self.edit_grants(object, &edit))?;
                 if grant.verb == GrantVerb::Grant { "GRANT" } else { "REVOKE" }
             }

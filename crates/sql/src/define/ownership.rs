@@ -23,7 +23,8 @@ impl Binder<'_> {
     }
 
     pub fn give_schema(&mut self, name: &str, to: &RoleName) -> Result<Statement> {
-        let (owner, schema) = (self.role(to)?, self.schema(name)?);
+        let owner = self.role(to)?;
+        let schema = self.schema(name)?;
         if !self.is_owned_by(schema, &[owner]) {
             self.require_owner(schema)?;
             self.require_member_of(owner)?;
@@ -39,7 +40,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn reassign_owned(&mut self, from: &[RoleName], to: &RoleName) -> Result<()> {
-        let (from, to) = (self.former_owners(from, "reassign")?, self.role(to)?);
+        let from = self.former_owners(from, "reassign")?;
+        let to = self.role(to)?;
         if !self.catalog.roles().has_privileges_of(self.user(), to) {
             return Err(SqlError::denied("permission denied to reassign objects"));
         }
@@ -73,7 +75,8 @@ impl Binder<'_> {
 
     /// The roles whose objects are to go, if the user may speak for them.
     fn former_owners(&self, names: &[RoleName], verb: &str) -> Result<Vec<RoleId>> {
-        let (ids, roles) = (self.roles(names)?, self.catalog.roles());
+        let ids = self.roles(names)?;
+        let roles = self.catalog.roles();
         if !ids.iter().all(|id| roles.has_privileges_of(self.user(), *id)) {
             return Err(SqlError::denied(format!("permission denied to {verb} objects")));
         }

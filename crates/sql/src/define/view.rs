@@ -82,7 +82,8 @@ impl Binder<'_> {
             return invalid("cannot drop columns from view".to_owned());
         }
         for ((name, old), new) in old.columns.iter().map(|column| &column.name).zip(fields).zip(new) {
-            let (was, is) = (old.column.ty.to_string(), new.column.ty.to_string());
+            let was = old.column.ty.to_string();
+            let is = new.column.ty.to_string();
             if *name != new.name {
                 return invalid(format!("cannot change name of view column \"{name}\" to \"{}\"", new.name));
             }

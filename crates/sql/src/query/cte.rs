@@ -65,7 +65,8 @@ impl Binder<'_> {
             NotYet::InItsOwnSeed => invalid_recursion(name, "within its non-recursive term"),
             NotYet::DefinedLater => SqlError::unsupported("naming a later query of WITH RECURSIVE"),
         })?;
-        let (mut columns, mut fields) = (Vec::new(), Vec::new());
+        let mut columns = Vec::new();
+        let mut fields = Vec::new();
         for field in defined {
             let column = self.column_for(format!("{name}.{}", field.name), &field.column.into());
             columns.push((column, field.column.id));
@@ -79,7 +80,9 @@ impl Binder<'_> {
 
     /// A definition under WITH RECURSIVE, which may turn out not to use itself.
     fn recursive_definition(&mut self, alias: &ast::Alias, query: &ast::Query) -> Result<Rows> {
-        let (name, id, position) = (&alias.name, self.columns.add_cte(), self.ctes.len());
+        let name = &alias.name;
+        let id = self.columns.add_cte();
+        let position = self.ctes.len();
         self.ctes.push(Cte { name: name.clone(), rows: Err(NotYet::InItsOwnSeed) });
         let rows = match &query.body {
             ast::Body::SetOperations(first, operations)
@@ -141,7 +144,8 @@ impl Binder<'_> {
             return Err(syntax_error("each UNION query must have the same number of columns"));
         }
         for (((_, output), field), number) in step.outputs.iter().zip(&fields).zip(1..) {
-            let (ty, overall) = (field.column.ty, expr::common_type("UNION", &[field.column.ty, output.ty()])?);
+            let ty = field.column.ty;
+            let overall = expr::common_type("UNION", &[field.column.ty, output.ty()])?;
             refuse(distinct && ty == Type::Char(None), "a recursive UNION of character values of several lengths")?;
             refuse(distinct && expr::needs_key(ty), &format!("a recursive UNION of {ty}"))?;
             if overall != ty && overall.unconstrained() != ty {
@@ -161,7 +165,8 @@ impl Binder<'_> {
             }
         }
         let boxed = |(plan, columns): (Logical, Vec<Column>)| (Box::new(plan), columns);
-        let (seed, step) = (boxed(self.conform(seed, &fields)?), boxed(self.conform(step, &fields)?));
+        let seed = boxed(self.conform(seed, &fields)?);
+        let step = boxed(self.conform(step, &fields)?);
         Ok(Rows::new(Logical::Recursive { cte, columns: columns_of(&fields), seed, step, distinct }, fields))
     }
 }

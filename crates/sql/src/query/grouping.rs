@@ -247,8 +247,8 @@ impl Binder<'_> {
             (plan.aggregate(inputs.clone(), aggregates), inputs, None)
         } else {
             let outputs: Vec<_> = inputs.iter().map(|input| self.columns.add_like(*input)).collect();
-            let (keys, set_number) =
-                (outputs.iter().copied().zip(inputs).collect(), self.columns.add("grouping_set", Type::Int4));
+            let keys = outputs.iter().copied().zip(inputs).collect();
+            let set_number = self.columns.add("grouping_set", Type::Int4);
             let input = Box::new(plan);
             (
                 Logical::GroupingSets { input, keys, sets: sets.clone(), set_number, aggregates },
@@ -297,7 +297,8 @@ impl Binder<'_> {
         columns: impl IntoIterator<Item = &'c mut Column>,
         mut aggregates: Vec<(Column, Aggregate)>,
     ) -> Logical {
-        let (mut keys, mut computed) = (Vec::new(), Vec::new());
+        let mut keys = Vec::new();
+        let mut computed = Vec::new();
         for column in columns {
             if expr::needs_key(column.ty) {
                 let value = expr::key_of((*column).into());

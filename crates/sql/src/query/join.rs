@@ -68,10 +68,13 @@ impl Binder<'_> {
             let message = format!("column name \"{name}\" appears more than once in USING clause");
             return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
         }
-        let (mut equalities, mut merged, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        let mut equalities = Vec::new();
+        let mut merged = Vec::new();
+        let mut computed = Vec::new();
         let mut equal = Vec::new();
         for name in names {
-            let (left, right) = (using_column(name, left, "left")?, using_column(name, right, "right")?);
+            let left = using_column(name, left, "left")?;
+            let right = using_column(name, right, "right")?;
             self.usage.columns.extend([left.id, right.id]);
             equal.push((left, right));
             let ty = expr::common_type("JOIN/USING", &[left.ty, right.ty])?;

@@ -237,8 +237,8 @@ impl Binder<'_> {
         let mut count = |clause, count: Option<&ast::Expr>| {
             count.map_or(Ok(Expr::null(Type::Int8)), |count| self.count(clause, count))
         };
-        let (offset, limit) =
-            (count(Clause::Offset, ordering.offset.as_ref())?, count(Clause::Limit, ordering.limit.as_ref())?);
+        let offset = count(Clause::Offset, ordering.offset.as_ref())?;
+        let limit = count(Clause::Limit, ordering.limit.as_ref())?;
         let known_offset = self.row_count(&offset, Clause::Offset, SqlState::INVALID_ROW_COUNT_IN_OFFSET)?;
         let known_limit = self.row_count(&limit, Clause::Limit, SqlState::INVALID_ROW_COUNT_IN_LIMIT)?;
         if ordering.with_ties && ordering.limit == Some(ast::Expr::Literal(ast::Literal::Null)) {

@@ -19,7 +19,8 @@ use crate::syntax::syntax_error;
 impl Binder<'_> {
     pub(super) fn set_operations(&mut self, first: &ast::Query, operations: &[ast::SetOperation]) -> Result<Rows> {
         // The operations so far are the union of `arms`.
-        let (mut arms, mut distinct) = (vec![self.query(first)?], false);
+        let mut arms = vec![self.query(first)?];
+        let mut distinct = false;
         let mut types: Vec<_> = arms[0].outputs.iter().map(|(_, output)| output.ty().unconstrained()).collect();
         for &ast::SetOperation { operator, all, ref right } in operations {
             let mut right = self.query(right)?;
@@ -85,11 +86,13 @@ impl Binder<'_> {
         fields.iter().try_for_each(|field| check_comparable(field.column.ty))?;
         let side = fields.pop().expect("a tag was added").column;
 
-        let (in_both, in_left) = (self.columns.add("rows", Type::Int8), self.columns.add("left_rows", Type::Int8));
+        let in_both = self.columns.add("rows", Type::Int8);
+        let in_left = self.columns.add("left_rows", Type::Int8);
         let count_left = Aggregate::new(AggregateFunction::Count, vec![side.into()], Type::Int8);
         let counts = vec![(in_both, Aggregate::count_rows()), (in_left, count_left)];
         let plan = self.distinct_rows(plan, fields.iter_mut().map(|field| &mut field.column), counts);
-        let (in_right, in_left) = (expr::call("-", vec![in_both.into(), in_left.into()])?, Expr::Column(in_left));
+        let in_right = expr::call("-", vec![in_both.into(), in_left.into()])?;
+        let in_left = Expr::Column(in_left);
         let copies = match operator {
             SetOperator::Intersect => expr::call("least", vec![in_left, in_right])?,
             _ if all => expr::call("-", vec![in_left, in_right])?,

@@ -30,7 +30,8 @@ impl Binder<'_> {
                         vec![(is_reversed.clone(), reversed), (Expr::Not(Box::new(is_reversed.clone())), forward)];
                     Expr::Case { branches, otherwise: Box::new(Expr::null(Type::Int4)) }
                 };
-                let (lower, upper) = (expr::call("array_lower", args.clone())?, expr::call("array_upper", args)?);
+                let lower = expr::call("array_lower", args.clone())?;
+                let upper = expr::call("array_upper", args)?;
                 let step = choose(expr::number_literal("-1")?, one()?);
                 Ok(vec![Set::Series(self.series(vec![
                     choose(upper.clone(), lower.clone()),
@@ -101,7 +102,9 @@ impl Binder<'_> {
             let (arg, ty) = args.next().expect("there are three arguments");
             coerce_or(arg, ty, Coercion::Implicit, |_| missing.clone())
         };
-        let (start, stop, step) = (next()?, next()?, next()?);
+        let start = next()?;
+        let stop = next()?;
+        let step = next()?;
         Ok(Series { start, stop, step, column: self.columns.add("generate_series", ty), elements: Vec::new() })
     }
 
@@ -112,7 +115,8 @@ impl Binder<'_> {
         }
         refuse(name != EXPAND_ARRAY && column_names(name).is_some(), &format!("{name} outside FROM"))?;
         let used: Vec<_> = args.iter().flat_map(|arg| self.columns_needed_by(arg)).collect();
-        let (sets, level) = (self.sets(name, args)?, self.level());
+        let sets = self.sets(name, args)?;
+        let level = self.level();
         if level.clause != Clause::Select {
             let message = format!("set-returning functions are not allowed in {}", level.clause.name());
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
@@ -167,7 +171,9 @@ impl Binder<'_> {
             *expr = self.evaluated_once(std::mem::replace(expr, Expr::TRUE));
         }
         let place = self.columns.add("ordinality", Type::Int8);
-        let (mut lengths, mut elements, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        let mut lengths = Vec::new();
+        let mut elements = Vec::new();
+        let mut computed = Vec::new();
         for set in sets {
             match set {
                 Set::Elements(column, array) => {

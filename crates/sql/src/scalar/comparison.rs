@@ -49,7 +49,8 @@ impl Binder<'_> {
         if row_fields(left).is_none() {
             return expr::compare(op, self.scalar(left)?, self.scalar(right)?);
         }
-        let (left, right) = (self.row(left)?, self.row(right)?);
+        let left = self.row(left)?;
+        let right = self.row(right)?;
         self.compare_rows(op, left, right)
     }
 
@@ -97,10 +98,13 @@ impl Binder<'_> {
         symmetric: bool,
         negated: bool,
     ) -> Result<Expr> {
-        let (value, low, high) = (self.row(value)?, self.row(low)?, self.row(high)?);
+        let value = self.row(value)?;
+        let low = self.row(low)?;
+        let high = self.row(high)?;
         let mut within = |low: &[Expr], high: &[Expr]| {
             let mut against = |op, bound: &[Expr]| {
-                let (value, bound) = (self.copy_of_row(&value)?, self.copy_of_row(bound)?);
+                let value = self.copy_of_row(&value)?;
+                let bound = self.copy_of_row(bound)?;
                 self.compare_rows(op, value, bound)
             };
             Ok::<_, SqlError>(match negated {

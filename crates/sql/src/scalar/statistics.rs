@@ -62,8 +62,11 @@ impl Request<'_, '_> {
             let moments = self.moments(float(pair[0].clone())?, float(pair[1].clone())?)?;
             return apply("(co_moment)", &moments, &Expr::Literal(Value::Int(ys as i128), Type::Int4));
         }
-        let (a, b) = (as_decimal(pair[ys / 2].clone())?, as_decimal(pair[ys.min(1)].clone())?);
-        let (products, sum_a, sum_b) = (self.sum(apply("*", &a, &b)?), self.sum(a), self.sum(b));
+        let a = as_decimal(pair[ys / 2].clone())?;
+        let b = as_decimal(pair[ys.min(1)].clone())?;
+        let products = self.sum(apply("*", &a, &b)?);
+        let sum_a = self.sum(a);
+        let sum_b = self.sum(b);
         apply("-", &apply("*", count, &products)?, &apply("*", &sum_a, &sum_b)?)
     }
 
@@ -77,7 +80,8 @@ impl Request<'_, '_> {
         }
         let is_exact = value.ty().is_exact_number();
         let value = if is_exact { value } else { float(value)? };
-        let (count, lost_freedom) = (self.count(vec![value.clone()]), i64::from(!name.ends_with("_pop")));
+        let count = self.count(vec![value.clone()]);
+        let lost_freedom = i64::from(!name.ends_with("_pop"));
         let divisor = apply("*", &as_decimal(count.clone())?, &apply("-", &count, &Expr::bigint(lost_freedom))?)?;
         let moment = self.co_moment(&count, [&value, &value], 0)?;
         let mut result = apply("/", &moment, &divisor)?;
@@ -102,7 +106,8 @@ impl Request<'_, '_> {
             let value = self.binder.copy_of(&if is_exact { value } else { float(value)? })?;
             Ok::<_, model::SqlError>(self.binder.evaluated_once(value))
         };
-        let (y, x) = (prepare(y)?, prepare(x)?);
+        let y = prepare(y)?;
+        let x = prepare(x)?;
         let known = [&y, &x].map(|value| not(is_null(value.clone())));
         self.filter = Some(Expr::all(self.filter.take().into_iter().chain(known).collect()));
 
@@ -110,7 +115,9 @@ impl Request<'_, '_> {
         let n = float(count.clone())?;
         let mean = |request: &mut Self, value: &Expr| apply("/", &float(request.sum(value.clone()))?, &n);
         let moment = |request: &mut Self, ys: usize| float(request.co_moment(&count, [&x, &y], ys)?);
-        let (of_xx, of_xy, of_yy) = (0, 1, 2);
+        let of_xx = 0;
+        let of_xy = 1;
+        let of_yy = 2;
         let slope = |request: &mut Self| {
             let xx = moment(request, of_xx)?;
             Ok::<_, model::SqlError>(only_if(exceeds(&xx, 0)?, apply("/", &moment(request, of_xy)?, &xx)?))
@@ -130,7 +137,9 @@ impl Request<'_, '_> {
             "regr_slope" => slope(self),
             "regr_intercept" => apply("-", &mean(self, &y)?, &apply("*", &slope(self)?, &mean(self, &x)?)?),
             _ => {
-                let (xx, yy, xy) = (moment(self, of_xx)?, moment(self, of_yy)?, moment(self, of_xy)?);
+                let xx = moment(self, of_xx)?;
+                let yy = moment(self, of_yy)?;
+                let xy = moment(self, of_xy)?;
                 let both = apply("*", &xx, &yy)?;
                 if name == "corr" {
                     return Ok(only_if(exceeds(&both, 0)?, apply("/", &xy, &expr::call("sqrt", vec![both.clone()])?)?));

@@ -155,7 +155,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn add_window_call(&mut self, over: &Over, name: &str, function: WindowFunction, ty: Type) -> Expr {
-        let (call, column) = (WindowCall { function, frame: over.frame.clone() }, self.columns.add(name, ty));
+        let call = WindowCall { function, frame: over.frame.clone() };
+        let column = self.columns.add(name, ty);
         let windows = &mut self.level().windows;
         match windows
             .iter_mut()
@@ -166,7 +167,8 @@ impl Binder<'_> {
                 None => window.calls.push((column, call)),
             },
             None => {
-                let (partition_by, order_by) = (over.partition_by.clone(), over.order_by.clone());
+                let partition_by = over.partition_by.clone();
+                let order_by = over.order_by.clone();
                 windows.push(Window { partition_by, order_by, calls: vec![(column, call)] });
             }
         }
@@ -230,7 +232,8 @@ impl Binder<'_> {
                 }
             }
         };
-        let (mut start, mut end) = (bind(start, "starting")?, bind(end, "ending")?);
+        let mut start = bind(start, "starting")?;
+        let mut end = bind(end, "ending")?;
 
         // The key and its bounds must have one type, and a date less an interval is a timestamp.
         let mut values: Vec<&mut Expr> = [&mut start, &mut end]
@@ -261,8 +264,9 @@ impl Binder<'_> {
         };
         let mut offset =
             coerce_or(offset, offset_type, Coercion::Implicit, |ty| unsupported(format!(" and offset type {ty}")))?;
-        let (size, is_added, value) =
-            (self.frame_offset(&offset, which)?, is_before == key.descending, widened(key.expr.clone())?);
+        let size = self.frame_offset(&offset, which)?;
+        let is_added = is_before == key.descending;
+        let value = widened(key.expr.clone())?;
         if let Value::Float(size) = size {
             let limit = if (which == "starting") == key.descending { f64::INFINITY } else { f64::NEG_INFINITY };
             let [shift, limit] =

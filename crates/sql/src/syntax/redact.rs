@@ -12,7 +12,8 @@ const UNKNOWN_OPTION: &str = "unrecognized role option";
 /// Cuts the text short after the word PASSWORD, if ROLE, USER or GROUP comes before that.
 pub fn without_passwords(sql: &str) -> &str {
     let end_of = |words: &[&[u8]], from: usize| {
-        let (bytes, is_letter) = (sql.as_bytes(), |byte: &u8| byte.is_ascii_alphabetic() || *byte == b'_');
+        let bytes = sql.as_bytes();
+        let is_letter = |byte: &u8| byte.is_ascii_alphabetic() || *byte == b'_';
         let mut end = from;
         bytes[from..].chunk_by(|a, b| is_letter(a) == is_letter(b)).find_map(|run| {
             end += run.len();

@@ -94,7 +94,8 @@ fn respelled(snapshot: &Snapshot, args: Args) -> Result<Value> {
 
 fn rule(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let spell = |view: &Relation| {
-        let (name, query) = (snapshot.spell_relation(view), view_definition(snapshot, view, args.is_true(1))?);
+        let name = snapshot.spell_relation(view);
+        let query = view_definition(snapshot, view, args.is_true(1))?;
         Some(format!("CREATE RULE \"_RETURN\" AS\n    ON SELECT TO {name} DO INSTEAD {query}"))
     };
     Ok(snapshot.catalog.get(args.object(0)).and_then(spell).into_value())

@@ -17,7 +17,8 @@ fn invalid_name() -> SqlError {
 
 /// The dotted parts of a name. Unlike in a statement, a keyword needs no quotes.
 fn split(text: &str) -> Result<Vec<String>> {
-    let (mut parts, mut rest) = (Vec::new(), text.trim());
+    let mut parts = Vec::new();
+    let mut rest = text.trim();
     loop {
         let mut part = String::new();
         if rest.starts_with('"') {

@@ -231,7 +231,8 @@ type Address = (ObjectId, Option<ObjectId>);
 /// Each is a dependent, what it depends on, and how.
 fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Address, char)> {
     let class = |id| (PG_CLASS.heading.id, Some(id));
-    let (own, rule) = (class(relation.id()), (PG_REWRITE.heading.id, Some(relation.id())));
+    let own = class(relation.id());
+    let rule = (PG_REWRITE.heading.id, Some(relation.id()));
     let mut found = vec![(own, (PG_NAMESPACE.heading.id, snapshot.schema_of(relation)), 'n')];
     found.extend(relation.checks().iter().map(|check| ((PG_CONSTRAINT.heading.id, Some(check.id)), own, 'a')));
     if let Some(view) = as_users_view(relation) {

@@ -73,7 +73,9 @@ impl<F: Fold> States<F> {
     }
 
     fn add_to_groups(&mut self, values: &F::Values, rows_and_ids: impl Iterator<Item = (usize, u32)>) {
-        let (fold, states, mut heap_bytes) = (&self.fold, &mut self.states[..], self.heap_bytes);
+        let fold = &self.fold;
+        let states = &mut self.states[..];
+        let mut heap_bytes = self.heap_bytes;
         let mut add = |row, id: u32| {
             let state = &mut states[id as usize];
             heap_bytes -= F::heap_bytes(state);

@@ -54,7 +54,9 @@ impl Coder {
     pub fn new(layout: Layout, memory: &Account) -> Self {
         match layout {
             Layout::Text | Layout::Bytes => {
-                let (interner, memo, reservation) = (Interner::default(), Memo::default(), memory.reservation());
+                let interner = Interner::default();
+                let memo = Memo::default();
+                let reservation = memory.reservation();
                 Self::Strings(Box::new(StringCoder { layout, interner, memo, reservation }))
             }
             _ => Self::Fixed { layout, fillers: Vec::new() },
@@ -107,7 +109,8 @@ impl Coder {
         if !is_reversible(layout) {
             return Ok(None);
         }
-        let (values, flags) = (codes(0), if had_nulls { codes(1) } else { Vec::new() });
+        let values = codes(0);
+        let flags = if had_nulls { codes(1) } else { Vec::new() };
         let nulls = nulls_where(flags.len(), |group| flags[group] == 1);
         Ok(Some(match layout {
             Layout::Bool => Arc::new(BooleanArray::new(values.iter().map(|&value| value == 1).collect(), nulls)),
@@ -148,7 +151,9 @@ impl StringCoder {
         };
         let values = as_bytes(dictionary.values());
         self.recall(&values, array.len())?;
-        let (keys, nulls, known) = (dictionary.keys().values(), nulls_of(array), &mut self.memo.codes[..]);
+        let keys = dictionary.keys().values();
+        let nulls = nulls_of(array);
+        let known = &mut self.memo.codes[..];
         if self.memo.is_in_order && nulls.is_none() {
             return Ok(Codes::Positions(keys.clone()));
         }

@@ -127,7 +127,8 @@ impl Signature {
                 Layout::F64 => extreme!(Float64Type, f64::NEG_INFINITY, f64::NAN, float_is_less),
                 Layout::Numeric => extreme!(Decimal256Type, numeric(-1), numeric(1), numeric_is_less),
                 Layout::Interval => {
-                    let (least, greatest) = (IntervalMonthDayNano::MIN, IntervalMonthDayNano::MAX);
+                    let least = IntervalMonthDayNano::MIN;
+                    let greatest = IntervalMonthDayNano::MAX;
                     extreme!(IntervalMonthDayNanoType, least, greatest, interval_is_less)
                 }
                 Layout::Text | Layout::Bytes => {
@@ -145,12 +146,14 @@ impl Signature {
 
 /// NaN is above every number.
 fn float_is_less(a: impl Into<f64>, b: impl Into<f64>) -> bool {
-    let (a, b) = (a.into(), b.into());
+    let a = a.into();
+    let b = b.into();
     a < b || b.is_nan() && !a.is_nan()
 }
 
 fn numeric_is_less(a: i256, b: i256) -> bool {
-    let (a, b) = (Numeric::unpack(a), Numeric::unpack(b));
+    let a = Numeric::unpack(a);
+    let b = Numeric::unpack(b);
     if a.scale == b.scale { a.mantissa < b.mantissa } else { a.comparable() < b.comparable() }
 }
 

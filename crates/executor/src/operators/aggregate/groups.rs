@@ -208,7 +208,8 @@ impl Groups {
     }
 
     fn widen(&mut self, misfits: &[usize], codes: &[Codes]) {
-        let (before, groups) = (self.fields.clone(), self.count());
+        let before = self.fields.clone();
+        let groups = self.count();
         for &index in misfits {
             let new = match &codes[index] {
                 Codes::Zeros => (0, 0),
@@ -260,7 +261,8 @@ impl Groups {
 
     /// Replaces each row's word by its group.
     fn find_directly(&mut self, ids: &mut Vec<u32>) {
-        let (slots, words) = (&mut self.slots[..], &mut self.words[0]);
+        let slots = &mut self.slots[..];
+        let words = &mut self.words[0];
         let found = look_up(slots, ids, |group| group);
         let packed = std::mem::replace(ids, found);
         if ids.iter().fold(false, |any, &id| any | (id == VACANT)) {
@@ -277,10 +279,13 @@ impl Groups {
 
     /// The first two passes load each row's first slot, and check it. They have no branch, so their cache misses overlap.
     fn find_by_one_word(&mut self, ids: &mut Vec<u32>) {
-        let (packed, slots, words) = (&self.packed[0], &mut self.slots[..], &mut self.words[0]);
+        let packed = &self.packed[0];
+        let slots = &mut self.slots[..];
+        let words = &mut self.words[0];
         let mask = slots.len() - 1;
         ids.extend(packed.iter().map(|&word| slots[spread(word) & mask]));
-        let (mut misses, mut count) = (vec![0u32; ids.len()], 0);
+        let mut misses = vec![0u32; ids.len()];
+        let mut count = 0;
         let known = if words.is_empty() { &[0][..] } else { &words[..] };
         for (row, (&id, &word)) in (0..).zip(ids.iter().zip(packed)) {
             misses[count] = row;
@@ -289,7 +294,8 @@ impl Groups {
         misses.truncate(count);
         let mut last_sought = (0, VACANT);
         for row in misses {
-            let (id, word) = (&mut ids[row as usize], packed[row as usize]);
+            let id = &mut ids[row as usize];
+            let word = packed[row as usize];
             // Input is often clustered, so that a new group's rows come together.
             if word != last_sought.0 || last_sought.1 == VACANT {
                 let mut slot = spread(word) & mask;
@@ -307,7 +313,9 @@ impl Groups {
     }
 
     fn find_by_many_words(&mut self, ids: &mut Vec<u32>) {
-        let (packed, slots, words) = (&self.packed[..], &mut self.slots[..], &mut self.words[..]);
+        let packed = &self.packed[..];
+        let slots = &mut self.slots[..];
+        let words = &mut self.words[..];
         let mask = slots.len() - 1;
         let first_slots: Vec<u32> = (0..packed[0].len()).map(|row| (hash(packed, row) & mask) as u32).collect();
         ids.extend(first_slots.iter().map(|&slot| slots[slot as usize]));

@@ -159,7 +159,8 @@ struct Concatenating {
 
 impl HolisticAggregate for Concatenating {
     fn add(&mut self, block: &Batch, _: usize, ids: &[u32]) -> Result<()> {
-        let (values, delimiters) = (as_bytes(block.column(self.value)), as_bytes(block.column(self.delimiter)));
+        let values = as_bytes(block.column(self.value));
+        let delimiters = as_bytes(block.column(self.delimiter));
         for (row, (&group, is_new)) in ids.iter().zip(starts_peers(block)).enumerate() {
             if group as usize > self.results.results() {
                 self.results.end_result();
@@ -212,7 +213,8 @@ struct Percentile {
 
 impl HolisticAggregate for Percentile {
     fn add(&mut self, block: &Batch, _: usize, ids: &[u32]) -> Result<()> {
-        let (nulls, mut start) = (block.column(self.value).nulls(), 0);
+        let nulls = block.column(self.value).nulls();
+        let mut start = 0;
         for group in ids.chunk_by(|a, b| a == b) {
             let missing = nulls.map_or(0, |nulls| nulls.slice(start, group.len()).null_count());
             self.counts[group[0] as usize] += group.len() - missing;
@@ -224,7 +226,9 @@ impl HolisticAggregate for Percentile {
     fn finish(&mut self, tape: &Tape) -> Result<ArrayRef> {
         let starts = &tape.partitions()[..self.counts.len()];
         let fractions = tape.gather(self.fraction, starts)?;
-        let (mut below, mut above, mut weights) = (Vec::new(), Vec::new(), Vec::new());
+        let mut below = Vec::new();
+        let mut above = Vec::new();
+        let mut weights = Vec::new();
         for ((&start, &count), fraction) in starts.iter().zip(&self.counts).zip(fractions.as_primitive::<Float64Type>())
         {
             let place = match fraction {
@@ -254,7 +258,8 @@ pub fn interpolate(below: &ArrayRef, above: &ArrayRef, weights: &[f64]) -> Resul
         (below.as_primitive_opt::<Float64Type>(), above.as_primitive_opt::<Float64Type>())
     {
         let between = |(group, &weight): (usize, &f64)| {
-            let (below, above) = (below.value(group), above.value(group));
+            let below = below.value(group);
+            let above = above.value(group);
             if weight == 0.0 { below } else { below + weight * (above - below) }
         };
         return Ok(Arc::new(Float64Array::new(weights.iter().enumerate().map(between).collect(), nulls)));

@@ -41,7 +41,8 @@ impl Search {
     }
 
     fn narrow(self) -> Vec<Search> {
-        let (mut narrower, mut before) = (Vec::new(), 0);
+        let mut narrower = Vec::new();
+        let mut before = 0;
         for (bin, &values) in self.counts.iter().enumerate().filter(|&(_, &values)| values > 0) {
             let here = self.wanted.iter().filter(|wanted| (before..before + values).contains(&wanted.rank));
             let wanted: Vec<_> = here.map(|&wanted| Wanted { rank: wanted.rank - before, ..wanted }).collect();

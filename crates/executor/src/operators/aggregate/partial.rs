@@ -39,7 +39,9 @@ pub struct Partial {
 impl Partial {
     pub fn new(aggregation: Arc<Aggregation>, setup: &Setup) -> Result<Self> {
         let table = Table::new(&aggregation.spec, &setup.memory)?;
-        let (input, output, sharers) = (VecDeque::new(), VecDeque::new(), setup.workers + 1);
+        let input = VecDeque::new();
+        let output = VecDeque::new();
+        let sharers = setup.workers + 1;
         Ok(Self {
             aggregation,
             table,

@@ -64,7 +64,8 @@ impl Percentiles {
         let (folds, others): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(|(_, it)| it.is_decomposable());
         let calls: Option<Vec<_>> = others.iter().map(|(_, aggregate)| as_percentile(aggregate)).collect();
         let (Some(calls), Some((_, first))) = (calls, others.first()) else { return Ok(None) };
-        let (order, layout) = (&first.order_by[0], first.order_by[0].expr.ty().layout());
+        let order = &first.order_by[0];
+        let layout = first.order_by[0].expr.ty().layout();
         if others.iter().any(|(_, other)| other.order_by != first.order_by || other.filter != first.filter)
             || !matches!(layout, Layout::I32 | Layout::I64 | Layout::F64)
             || node.estimated_rows * calls.len() as f64 > (MOST_RESULTS * setup.sites / 2).max(MOST_RESULTS) as f64
@@ -226,14 +227,16 @@ impl Breaker for Percentiles {
         if counts.is_empty() {
             return Ok(Box::new(PercentilesReader { percentiles: self, state: State::Done }));
         }
-        let (spool, mut reservation) = (rows.into_spool(), self.setup.memory.reservation());
+        let spool = rows.into_spool();
+        let mut reservation = self.setup.memory.reservation();
         let mut keys = Keys { rows: Batch::concat(&keys)?, _table: table };
         let state = if has_overflowed {
             keys.rows = keys.rows.project(&Vec::from_iter(0..self.keys));
             State::Replaying { keys, rows: spool.batches(), writer: self.by_sorting.clone().writer()? }
         } else {
             reservation.require(Narrowing::most_bytes(2 * self.calls.len() * counts.len()))?;
-            let (narrowing, pass) = (self.narrowing(&counts, bounds), Box::new(std::iter::empty()));
+            let narrowing = self.narrowing(&counts, bounds);
+            let pass = Box::new(std::iter::empty());
             State::Narrowing { keys, counts, spool, pass, narrowing, _reservation: reservation }
         };
         Ok(Box::new(PercentilesReader { percentiles: self, state }))
@@ -295,7 +298,8 @@ impl Reader for PercentilesReader {
         match &mut self.state {
             State::Narrowing { keys, counts, spool, pass, narrowing, .. } => {
                 if let Some(rows) = pass.next().transpose()? {
-                    let (groups, values) = (&groups_of(&rows)[..], &ordinals(rows.column(1))[..]);
+                    let groups = &groups_of(&rows)[..];
+                    let values = &ordinals(rows.column(1))[..];
                     for_each_value(rows.column(1), |row| narrowing.add(groups[row] as usize, values[row]));
                 } else if narrowing.needs_pass() {
                     *pass = spool.batches();
@@ -326,7 +330,8 @@ fn groups_of(spooled: &Batch) -> &ScalarBuffer<i32> {
 
 /// Gives spooled rows their keys again, a bounded piece at a time.
 fn replay(spooled: &Batch, keys: &Batch, writer: &mut dyn Writer) -> Result<()> {
-    let (widths, mut start) = (Widths::of(keys.columns()), 0);
+    let widths = Widths::of(keys.columns());
+    let mut start = 0;
     while start < spooled.rows() {
         let groups = &groups_of(spooled)[start..];
         let rows = widths.fitting(groups.iter().map(|&group| group as usize), BATCH_BYTES);

@@ -67,7 +67,8 @@ pub fn aggregate(aggregate: &Aggregate, rows: &[&Row]) -> Value {
         PercentileDisc => values[((fraction() * values.len() as f64).ceil() as usize).max(1) - 1].clone(),
         PercentileCont => {
             let place = fraction() * (values.len() - 1) as f64;
-            let (below, above) = (float(&values[place.floor() as usize]), float(&values[place.ceil() as usize]));
+            let below = float(&values[place.floor() as usize]);
+            let above = float(&values[place.ceil() as usize]);
             Value::Float(if place.fract() == 0.0 { below } else { below + place.fract() * (above - below) })
         }
         Mode => values.chunk_by(|a, b| order(&a, &b).is_eq()).rev().max_by_key(|run| run.len()).unwrap()[0].clone(),

@@ -51,7 +51,9 @@ impl Stream {
             self.summaries.push(Summary::Fold { call: Call::new(aggregate, &mut self.projection)?, distinct: false });
             return Ok(());
         }
-        let (signature, distinct, filter) = (Signature::of(aggregate), aggregate.distinct, aggregate.filter.as_ref());
+        let signature = Signature::of(aggregate);
+        let distinct = aggregate.distinct;
+        let filter = aggregate.filter.as_ref();
         // What is sorted by is read from that same column, for it may be volatile.
         let mut argument = |index: usize| {
             let argument = filtered(&aggregate.args[index], filter);
@@ -238,7 +240,8 @@ impl Reading {
             }
             return Ok(true);
         };
-        let (block, rows) = (tape.block(*next_block)?, tape.block_rows(*next_block));
+        let block = tape.block(*next_block)?;
+        let rows = tape.block_rows(*next_block);
         let mut ids = Vec::with_capacity(rows.len());
         tape.partitions_in(rows.clone()).for_each(|(group, _, count)| ids.resize(ids.len() + count, group as u32));
         summaries.iter_mut().try_for_each(|summary| summary.add(&block, rows.start, &ids))?;

@@ -302,7 +302,9 @@ impl Fold for IntervalSum {
 
     fn finish(&self, states: Vec<Self::State>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
         let narrow = |[months, days, micros]: Self::State| {
-            let (months, days, micros) = (months.try_into().ok()?, days.try_into().ok()?, micros.try_into().ok()?);
+            let months = months.try_into().ok()?;
+            let days = days.try_into().ok()?;
+            let micros = micros.try_into().ok()?;
             Some(Interval { months, days, micros }.pack())
         };
         let sums = states.into_iter().map(narrow).collect::<Option<Vec<_>>>().ok_or_else(interval_out_of_range)?;

@@ -82,8 +82,8 @@ fn distinct_and_ordered_aggregates_agree_with_the_reference_several_at_once() {
             aggregates.extend(call(function, value).map(|call| Aggregate { args, order_by: order_by.clone(), ..call }));
         }
         if let Some(call) = call(StringAgg, value) {
-            let (args, ordered) =
-                (vec![value.into(), other.into()], [order_by.clone(), vec![ascending(other)]].concat());
+            let args = vec![value.into(), other.into()];
+            let ordered = [order_by.clone(), vec![ascending(other)]].concat();
             aggregates.push(Aggregate { args, order_by: ordered, ..call.clone() });
             aggregates.push(distinct(Aggregate { args: vec![value.into(), value.into()], order_by, ..call }));
         }
@@ -107,7 +107,8 @@ fn percentiles_with_or_without_folds_agree_with_the_reference_whether_the_groups
         let value = *[Type::Float8, Type::Int4, Type::Int8].choose(random).unwrap();
         columns.extend([(value, *[5, 50_000].choose(random).unwrap()), (Type::Bool, 2)]);
         let sample = Sample::random(&columns, [0, 1, 90_000, 90_000][seed as usize % 4], random);
-        let (value, filter) = (sample.columns[keys], random.random_bool(0.3).then(|| sample.columns[keys + 1].into()));
+        let value = sample.columns[keys];
+        let filter = random.random_bool(0.3).then(|| sample.columns[keys + 1].into());
         let order_by = vec![random_key(value, random)];
         let percentile = |(function, fraction)| {
             let args = vec![Expr::Literal(Value::Float(fraction), Type::Float8)];
@@ -132,7 +133,8 @@ fn percentiles_with_or_without_folds_agree_with_the_reference_whether_the_groups
 fn groups_far_beyond_memory_are_divided_again_within_the_minimum() {
     let row = |n: i128| vec![Value::Text(format!("{:x<300}", n % 150_000)), Value::Int(n)];
     let sample = Sample::of_rows(&[Type::Text, Type::Int4], (0..200_000).map(row));
-    let (aggregates, setup) = ([call(Sum, sample.columns[1]).unwrap()], setup(0, 2));
+    let aggregates = [call(Sum, sample.columns[1]).unwrap()];
+    let setup = setup(0, 2);
     assert_eq!(aggregated(&sample, 1, &aggregates, &setup).unwrap(), expected(&sample, 1, &aggregates));
     assert!(setup.memory.peak_bytes() <= minimum_memory(&node(&sample, 1, &aggregates, false)));
 }

@@ -47,8 +47,8 @@ impl Band {
             };
             for (limit, of_probe, of_build) in [(&mut band.floor, upper, lower), (&mut band.ceiling, lower, upper)] {
                 if is_integer(lower.ty().layout()) && is_over(of_probe, probe) && is_over(of_build, build) {
-                    let (probe, build) =
-                        (Evaluator::new(of_probe, probe, context)?, Evaluator::new(of_build, build, context)?);
+                    let probe = Evaluator::new(of_probe, probe, context)?;
+                    let build = Evaluator::new(of_build, build, context)?;
                     limit.get_or_insert(Limit { probe, build });
                 }
             }

@@ -183,7 +183,8 @@ impl BuildColumn {
             }
             Self::Plain(array) => take(array, rows),
             Self::Narrow { codes, nulls, meaning } => {
-                let (nulls, rows) = (take_nulls(nulls.as_ref(), rows), rows.values());
+                let nulls = take_nulls(nulls.as_ref(), rows);
+                let rows = rows.values();
                 match *meaning {
                     Meaning::Text(ref values) => {
                         let keys = UInt32Array::new(codes.at(rows, u32::from).into(), nulls);
@@ -220,8 +221,10 @@ impl Codes {
 }
 
 fn number_strings(column: &ArrayRef) -> Option<(Vec<u16>, Meaning)> {
-    let (strings, most) = (as_bytes(column), MOST_WORDS.min(column.len() / 2));
-    let (mut interner, mut codes) = (Interner::default(), Vec::new());
+    let strings = as_bytes(column);
+    let most = MOST_WORDS.min(column.len() / 2);
+    let mut interner = Interner::default();
+    let mut codes = Vec::new();
     // The interner copies what is new, and nothing has been reserved for that.
     let step = MOST_VALUES_BYTES / longest_string(strings.value_offsets()).clamp(256, MOST_VALUES_BYTES);
     for first in (0..strings.len()).step_by(step) {

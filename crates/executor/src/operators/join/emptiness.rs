@@ -12,7 +12,8 @@ use model::{Batch, MotionId, Result, Site};
 use crate::worker::site::SiteContext;
 
 pub async fn is_empty_everywhere(local: &SiteContext, motion: MotionId, is_empty_here: bool) -> Result<bool> {
-    let (up, down) = ((motion, Leg::First), (motion, Leg::Second));
+    let up = (motion, Leg::First);
+    let down = (motion, Leg::Second);
     let (parent, children): (Option<Site>, Vec<Site>) = match local.here {
         Site::Coordinator => (None, vec![Site::Segment(local.grid.head())]),
         Site::Segment(here) => (

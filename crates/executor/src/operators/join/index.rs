@@ -79,7 +79,8 @@ impl Index {
                 visit(&codes);
             }
         };
-        let (mut group_of, mut groups) = (Vec::with_capacity(rows), 0);
+        let mut group_of = Vec::with_capacity(rows);
+        let mut groups = 0;
         let mut number = |group: &mut u32| {
             if *group == NONE {
                 *group = groups;
@@ -141,7 +142,8 @@ impl Index {
         match self {
             Index::Direct(direct) => groups.extend(codes.iter().map(|&code| *clamped(direct, code))),
             Index::Ranked(blocks) => groups.extend(codes.iter().map(|&code| {
-                let (block, bit) = (clamped(blocks, code / 32), 1 << (code % 32));
+                let block = clamped(blocks, code / 32);
+                let bit = 1 << (code % 32);
                 let rank = block.before + (block.present & (bit - 1)).count_ones();
                 std::hint::select_unpredictable(block.present & bit == 0, NONE, rank)
             })),

@@ -38,7 +38,8 @@ impl KeySet {
         if extent.min <= extent.max && !self.cover(extent.min >> 6, extent.max >> 6, held) {
             return false;
         }
-        let (first, words) = (self.first, self.words.as_mut_slice());
+        let first = self.first;
+        let words = self.words.as_mut_slice();
         for_each_integer(keys, |key| words[((key >> 6) - first) as usize] |= 1 << (key & 63));
         true
     }

@@ -96,9 +96,11 @@ impl Coding {
     /// Packs if every key is an integer, which is when it has an extent, and the digits fit.
     pub fn choose(extents: &[Option<Extent>], nulls_equal: &[bool]) -> Coding {
         let pack = || {
-            let (mut digits, mut span) = (Vec::new(), 1u64);
+            let mut digits = Vec::new();
+            let mut span = 1u64;
             for (extent, &nulls_equal) in extents.iter().zip(nulls_equal) {
-                let (min, values) = ((*extent)?.min, u64::try_from((*extent)?.values()).ok()?);
+                let min = (*extent)?.min;
+                let values = u64::try_from((*extent)?.values()).ok()?;
                 digits.push(Digit { min, values, weight: span });
                 span = span.checked_mul(values.checked_add(nulls_equal.into())?.max(1))?;
             }
@@ -208,8 +210,10 @@ pub fn drop_unequal(probe: &[ArrayRef], build: &[ArrayRef], partners: &mut [u32]
         if probe.null_count() + build.null_count() == 0 && drop_unequal_numbers(probe, build, partners).is_some() {
             continue;
         }
-        let (left, right) = (Bytes::of(probe), Bytes::of(build));
-        let (left_nulls, right_nulls) = (probe.nulls(), build.nulls());
+        let left = Bytes::of(probe);
+        let right = Bytes::of(build);
+        let left_nulls = probe.nulls();
+        let right_nulls = build.nulls();
         for (first, partners) in (0..).step_by(CACHED_ROWS).zip(partners.chunks_mut(CACHED_ROWS)) {
             // Fetched in a pass of their own, so that the cache misses overlap.
             let others: Vec<Option<&[u8]>> = (partners.iter())
@@ -246,8 +250,10 @@ fn drop_unequal_numbers(probe: &ArrayRef, build: &ArrayRef, partners: &mut [u32]
         Layout::I32 => integers::<Int32Type>(probe, build, partners),
         Layout::I64 => integers::<Int64Type>(probe, build, partners),
         _ => {
-            let (probe, build) = (TextDictionary::of(probe)?, TextDictionary::of(build)?);
-            let (left, right) = (&Bytes::of(probe.values()), &Bytes::of(build.values()));
+            let probe = TextDictionary::of(probe)?;
+            let build = TextDictionary::of(build)?;
+            let left = &Bytes::of(probe.values());
+            let right = &Bytes::of(build.values());
             let width = Some(right.len()).filter(|width| width * left.len() <= partners.len() / 4)?;
             let pairs =
                 (0..left.len()).flat_map(|own| (0..width).map(move |other| left.entry(own) == right.entry(other)));

@@ -53,7 +53,8 @@ impl Lines {
             let mut place = homes[row] as usize;
             groups.push(loop {
                 let line = &mut self.0[place];
-                let (found, free) = (line.group_of(code), usize::from(line.used));
+                let found = line.group_of(code);
+                let free = usize::from(line.used);
                 if found != NONE || code == NO_CODE {
                     break found;
                 }

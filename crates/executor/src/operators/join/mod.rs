@@ -75,7 +75,8 @@ impl Built {
 pub fn probe(built: Arc<Built>, input: Vec<Rows>) -> Vec<Rows> {
     let workers_left = Arc::new(AtomicUsize::new(input.len()));
     let worker = |rows| {
-        let (built, workers_left) = (built.clone(), workers_left.clone());
+        let built = built.clone();
+        let workers_left = workers_left.clone();
         stream::generate(|output| async move {
             probe_resident(&built, rows, &output).await?;
             // A worker that fails or is dropped never counts down, so no row is wrongly reported as unmatched.
@@ -83,7 +84,9 @@ pub fn probe(built: Arc<Built>, input: Vec<Rows>) -> Vec<Rows> {
                 return Ok(());
             }
             probe::emit_build_rows(&built.spec, &built.table, &output).await?;
-            let (spec, memory, spilled) = (built.spec.clone(), built.memory.clone(), built.spilled.clone());
+            let spec = built.spec.clone();
+            let memory = built.memory.clone();
+            let spilled = built.spilled.clone();
             // The spilled partitions need the table's memory.
             drop(built);
             match spilled {

@@ -179,7 +179,10 @@ impl<'a> Prober<'a> {
 
     /// Handles candidates, in as many steps as their width calls for. `widest_probe_row` is 0 if no row repeats.
     async fn offer(&mut self, batch: &Batch, pairs: Pairs, widest_probe_row: usize, output: &Output) -> Result<()> {
-        let (table, payload, mut done, mut most) = (self.table, self.payload(batch), 0, usize::MAX);
+        let table = self.table;
+        let payload = self.payload(batch);
+        let mut done = 0;
+        let mut most = usize::MAX;
         // Rows that do not repeat already fit in a batch.
         let probe_widths = LazyCell::new(|| Widths::of(if widest_probe_row == 0 { &[] } else { payload }));
         while done < pairs.build.len() {
@@ -213,7 +216,8 @@ impl<'a> Prober<'a> {
         if count == holds.len() {
             return Ok(pairs);
         }
-        let (mut probe, mut build) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        let mut probe = Vec::with_capacity(count);
+        let mut build = Vec::with_capacity(count);
         for pair in holds.set_indices() {
             probe.push(pairs.probe_row(pair));
             build.push(pairs.build.value(pair));
@@ -276,7 +280,8 @@ fn found(mut groups: Vec<u32>) -> (Option<Vec<u32>>, Vec<u32>) {
     if !groups.contains(&NONE) {
         return (None, groups);
     }
-    let (mut rows, mut count) = (vec![0; groups.len()], 0);
+    let mut rows = vec![0; groups.len()];
+    let mut count = 0;
     // Always writing, and advancing only on a hit, leaves no branch to mispredict.
     for row in 0..groups.len() {
         let group = groups[row];
@@ -306,7 +311,8 @@ pub async fn emit_build_rows(spec: &JoinSpec, table: &Table, output: &Output) ->
     let wanted = spec.kind == JoinKind::RightSemi;
     for (flags, first) in table.matched.chunks(BATCH_ROWS).zip((0u32..).step_by(BATCH_ROWS)) {
         let flagged = (first..).zip(flags).filter(|(_, flag)| flag.load(Relaxed) == wanted);
-        let (rows, mut done) = (UInt32Array::from_iter_values(flagged.map(|(row, _)| row).collect::<Vec<_>>()), 0);
+        let rows = UInt32Array::from_iter_values(flagged.map(|(row, _)| row).collect::<Vec<_>>());
+        let mut done = 0;
         while done < rows.len() {
             let count = fitting(done..rows.len(), table.widest_row, |i| table.row_bytes(rows.value(i)));
             let column = |source: &JoinOutput| match *source {

@@ -53,7 +53,8 @@ impl JoinSpec {
             let is_needed = |id| residual_columns.contains(&id) || node.columns.iter().any(|column| column.id == id);
             input.columns.iter().copied().filter(|column| is_needed(column.id)).collect()
         };
-        let (probe, build) = (needed(&node.inputs[0]), needed(&node.inputs[1]));
+        let probe = needed(&node.inputs[0]);
+        let build = needed(&node.inputs[1]);
         let source = |id: ColumnId| match (&join.kind, probe.iter().position(|column| column.id == id)) {
             (JoinKind::Mark(mark), _) if mark.id == id => Ok(JoinOutput::Mark),
             (_, Some(position)) => Ok(JoinOutput::Probe(position)),

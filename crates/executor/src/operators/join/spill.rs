@@ -155,7 +155,8 @@ impl Joiner<'_> {
     /// Joins a partition, or returns the partitions that it was split into.
     async fn join(&self, partition: Partition) -> Result<Vec<Partition>> {
         let mut build = batches(&partition.build).peekable();
-        let (mut earlier, mut is_first) = (None, true);
+        let mut earlier = None;
+        let mut is_first = true;
         loop {
             let (rows, held) = self.load(&mut build).await?;
             let is_last = build.peek().is_none();
@@ -168,7 +169,8 @@ impl Joiner<'_> {
             let mut earlier_marks = batches(&earlier);
             let mut marks = (!is_last && self.spec.tracks_probe_rows()).then(|| self.memory.spill()).transpose()?;
             for batch in batches(&partition.probe) {
-                let (batch, before) = (batch?, earlier_marks.next().transpose()?);
+                let batch = batch?;
+                let before = earlier_marks.next().transpose()?;
                 let before = before.as_ref().map(|marks| marks.column(0).as_boolean().values());
                 prober.probe(&batch, before, is_last, self.output).await?;
                 if let Some(marks) = &mut marks {
@@ -190,7 +192,8 @@ impl Joiner<'_> {
         &self,
         build: &mut Peekable<impl Iterator<Item = Result<Batch>>>,
     ) -> Result<(BuildRows, Reservation)> {
-        let (mut rows, mut held) = (BuildRows::new(self.spec), self.memory.reservation());
+        let mut rows = BuildRows::new(self.spec);
+        let mut held = self.memory.reservation();
         for batch in build {
             rows.push(self.spec, compact(&batch?)?);
             if held.should_yield() || !rows.try_reserve(self.spec, &mut held) {
@@ -206,7 +209,8 @@ impl Joiner<'_> {
     }
 
     fn should_split(&self, partition: &Partition, chunk_rows: usize) -> bool {
-        let (build, probe) = (bytes(&partition.build), bytes(&partition.probe));
+        let build = bytes(&partition.build);
+        let probe = bytes(&partition.probe);
         let chunks = partition.build.as_ref().map_or(0, SpillFile::rows).div_ceil(chunk_rows.max(1) as u64);
         let can_help = !self.spec.nulls_equal.is_empty() && build + probe < partition.parent_bytes / 10 * 9;
         // A split writes and reads both sides once more. Chunks read the probe side once more for each.

@@ -283,7 +283,9 @@ impl Table {
     pub fn of_key_set(set: KeySet, held: Reservation) -> Self {
         let rows = usize::from(!set.is_empty());
         let (coding, index) = set.into_index();
-        let (columns, keys, matched) = (Vec::new(), Vec::new(), Vec::new());
+        let columns = Vec::new();
+        let keys = Vec::new();
+        let matched = Vec::new();
         Self {
             coding,
             index,

@@ -55,7 +55,8 @@ impl Router {
         match self {
             Router::Direct { destination, sent } => Ok((batch.project(sent), destination.of(batch)?)),
             Router::ToRelay { destination, sent, grid } => {
-                let (mut stops, width) = (destination.of(batch)?, grid.width());
+                let mut stops = destination.of(batch)?;
+                let width = grid.width();
                 let rows = stops.iter_mut().map(|stop| {
                     let row;
                     (row, *stop) = if *stop == grid.segments() {
@@ -120,7 +121,8 @@ impl Destination {
     }
 
     fn of(&self, batch: &Batch) -> Result<Vec<u16>> {
-        let (mut pending, mut targets) = (vec![batch.clone()], Vec::new());
+        let mut pending = vec![batch.clone()];
+        let mut targets = Vec::new();
         while let Some(more) = oversize::apply_to_next(&mut pending, |piece| self.at_once(piece))? {
             targets.extend(more);
         }

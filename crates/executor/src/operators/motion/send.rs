@@ -75,7 +75,8 @@ pub async fn send(
     receivers: Gang,
     workers: Vec<Rows>,
 ) -> Result<()> {
-    let (grid, available) = (local.grid, node.inputs[0].column_ids());
+    let grid = local.grid;
+    let available = node.inputs[0].column_ids();
     let sent = if is_merged(motion) { (0..available.len()).collect() } else { positions(&node.columns, &available)? };
     let payload =
         match Destination::new(&motion.routing, &available, &local.context, number(local.here), grid.segments())? {
@@ -181,8 +182,8 @@ impl Outlet {
 
     async fn send_by_row(&self, router: &Router, rows: Rows) -> Result<()> {
         let mut rows = coalesce(rows);
-        let (mut buffer, mut held) =
-            (Scatter::keeping_dictionaries(usize::from(self.receivers) + 1), self.meter.memory.reservation());
+        let mut buffer = Scatter::keeping_dictionaries(usize::from(self.receivers) + 1);
+        let mut held = self.meter.memory.reservation();
         let mut borrowed = self.meter.memory.reservation();
         while let Some(batch) = self.next(&mut rows).await? {
             self.meter.time(|| router.route(&batch).and_then(|(batch, stops)| buffer.push(&batch, &stops)))?;
@@ -205,7 +206,8 @@ impl Outlet {
     }
 
     async fn flush(&self, buffer: &mut Scatter, is_final: bool) -> Result<()> {
-        let (home, everyone) = (usize::from(self.home), usize::from(self.receivers));
+        let home = usize::from(self.home);
+        let everyone = usize::from(self.receivers);
         // What is for everyone goes first, while no stream has ended.
         let order = [everyone].into_iter().chain(home..everyone).chain(0..home);
         let mut messages = buffer.drain_in_order(order, MESSAGE_ROWS);
@@ -232,7 +234,9 @@ impl Outlet {
     /// Keeps the order of rows, unless it sends them round robin.
     async fn send_by_batch(&self, sent: Option<&[usize]>, mut rows: Rows) -> Result<()> {
         let mut held = self.meter.memory.reservation();
-        let (mut buffer, mut buffered_rows, mut buffered_bytes) = (Vec::new(), 0, 0);
+        let mut buffer = Vec::new();
+        let mut buffered_rows = 0;
+        let mut buffered_bytes = 0;
         let (full_rows, full_bytes) = match self.is_broadcast && self.uses_large_buffers {
             true => (MESSAGE_ROWS, self.buffer_bytes.min(BATCH_BYTES)),
             false => (BATCH_ROWS, self.buffer_bytes.min(BATCH_BYTES / 4)),

@@ -111,7 +111,8 @@ impl Sorter {
                 Some(Key { values: KeyValues::Lanes(bounds), nulls: None }),
             ) if lanes.len() == 1 => {
                 let flip = -i64::from(self.order[0].descending);
-                let (lane, bound) = (&lanes[0][..], bounds[0][0] ^ flip);
+                let lane = &lanes[0][..];
+                let bound = bounds[0][0] ^ flip;
                 BooleanBuffer::collect_bool(batch.rows(), |row| lane[row] ^ flip <= bound && is_before(row))
             }
             _ => BooleanBuffer::collect_bool(batch.rows(), is_before),

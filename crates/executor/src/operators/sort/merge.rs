@@ -122,7 +122,8 @@ impl Merge {
         let cut = |(input, head): (usize, &Head)| {
             let goes_now = |row| compare(head, row, bound).then(input.cmp(&bounding)).is_le();
             goes_now(head.next).then(|| {
-                let (mut low, mut high) = (head.next + 1, end(head));
+                let mut low = head.next + 1;
+                let mut high = end(head);
                 while low < high {
                     let middle = low.midpoint(high);
                     if goes_now(middle) { low = middle + 1 } else { high = middle }

@@ -71,7 +71,8 @@ struct DigitSort {
 
 impl DigitSort {
     fn new(rows: usize) -> Self {
-        let (words, ties) = (Vec::new(), std::iter::once(0..rows as u32).collect());
+        let words = Vec::new();
+        let ties = std::iter::once(0..rows as u32).collect();
         Self { words, ties, digits: vec![0; rows], digit_bits: 0, position_bits: bits_for(rows as u64 - 1) }
     }
 
@@ -96,7 +97,8 @@ impl DigitSort {
 
     fn append_strings(&mut self, values: &BinaryArray, descending: bool) {
         if !self.ties.is_empty() && strings::are_mostly_distinct(values) {
-            let (shared, longest) = (strings::shared_prefix(values.iter().flatten()), longest_string(values.offsets()));
+            let shared = strings::shared_prefix(values.iter().flatten());
+            let longest = longest_string(values.offsets());
             for start in (shared..longest).step_by(CHUNK_BYTES).take(MOST_CHUNKS) {
                 if !self.ties.is_empty() {
                     self.append(&strings::chunks(values, start), descending);
@@ -122,7 +124,8 @@ impl DigitSort {
     }
 
     fn sort_ties(&mut self) {
-        let (shift, mut scratch) = (self.position_bits, Vec::new());
+        let shift = self.position_bits;
+        let mut scratch = Vec::new();
         self.digit_bits = 0;
         if self.words.is_empty() {
             self.words = std::mem::take(&mut self.digits);

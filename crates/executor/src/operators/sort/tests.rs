@@ -80,7 +80,8 @@ fn a_small_limit_never_spills() {
 fn long_strings_far_beyond_memory_are_merged_in_several_passes() {
     let row = |number: i128| vec![Value::Text(format!("{:x<20000}", number * 7919 % 2000))];
     let sample = Sample::of_rows(&[Type::Text], (0..2000).map(row));
-    let (keys, setup) = ([ascending(sample.columns[0])], setup(0, 3));
+    let keys = [ascending(sample.columns[0])];
+    let setup = setup(0, 3);
     assert_eq!(sorted(&sample, &keys, None, &setup), reference(&sample, &keys));
     assert!(setup.memory.spilled_bytes() > 0);
     assert!(setup.memory.peak_bytes() <= 2 << 20, "{}", setup.memory.peak_bytes());

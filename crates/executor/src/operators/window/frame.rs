@@ -38,7 +38,9 @@ impl Spans {
     fn partitions(tape: &Tape, rows: Range<usize>) -> Self {
         // Whole strides are written, and the excess overwritten, because a loop of varying length is mispredicted.
         const STRIDE: usize = 16;
-        let (mut starts, mut ends, mut filled) = (vec![0; rows.len() + STRIDE], vec![0; rows.len() + STRIDE], 0);
+        let mut starts = vec![0; rows.len() + STRIDE];
+        let mut ends = vec![0; rows.len() + STRIDE];
+        let mut filled = 0;
         for (_, partition, count) in tape.partitions_in(rows) {
             for at in (filled..filled + count).step_by(STRIDE) {
                 starts[at..][..STRIDE].fill(partition.start);
@@ -85,7 +87,8 @@ pub struct PeerTracker {
 
 impl PeerTracker {
     pub fn fill(&mut self, stretch: &mut Stretch) -> Result<()> {
-        let (rows, positions) = (stretch.positions.len(), stretch.positions.clone());
+        let rows = stretch.positions.len();
+        let positions = stretch.positions.clone();
         let last = positions.end - 1;
         let mut end =
             if last < self.peers.end { self.peers.end } else { next_peers(&mut self.cursor, stretch.tape, last)? };
@@ -103,8 +106,11 @@ impl PeerTracker {
             (self.peers, self.dense_rank) = (last..end, stretch.dense_ranks[rows - 1]);
             return Ok(());
         }
-        let (mut starts, mut ends, mut dense_ranks) = (vec![0; rows], vec![0; rows], vec![0; rows]);
-        let (mut start, mut dense_rank) = (self.peers.start, self.dense_rank);
+        let mut starts = vec![0; rows];
+        let mut ends = vec![0; rows];
+        let mut dense_ranks = vec![0; rows];
+        let mut start = self.peers.start;
+        let mut dense_rank = self.dense_rank;
         for (row, (position, is_first)) in stretch.positions.clone().zip(starts_peers(&stretch.rows)).enumerate() {
             start = if is_first { position } else { start };
             dense_rank = if position == stretch.partitions.starts[row] { 1 } else { dense_rank + i64::from(is_first) };

@@ -228,8 +228,10 @@ fn ntile(tiles: Count, stretch: &Stretch) -> Result<ArrayRef> {
         return Err(not_positive(SqlState::INVALID_ARGUMENT_FOR_NTILE, "ntile"));
     }
     let tile = |((position, partition), &tiles): ((usize, Range<usize>), &i32)| {
-        let (row, tiles) = (position - partition.start, tiles.max(1) as usize);
-        let (size, larger) = (partition.len() / tiles, partition.len() % tiles);
+        let row = position - partition.start;
+        let tiles = tiles.max(1) as usize;
+        let size = partition.len() / tiles;
+        let larger = partition.len() % tiles;
         1 + if row < larger * (size + 1) { row / (size + 1) } else { (row - larger) / size } as i32
     };
     let values = positions.clone().zip(partitions.iter()).zip(tiles.values()).map(tile).collect();

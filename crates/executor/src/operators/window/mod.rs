@@ -48,7 +48,8 @@ fn prepare(node: &Node, setup: &Setup) -> Result<Arc<Window>> {
     let mut partitioning = Partitioning { partition: partition.iter().copied().map(Order::ascending).collect(), peers };
 
     let mut to_tape = Projection::new(carried.iter().map(|column| column.id).collect(), &setup.context);
-    let (mut calls, mut outputs) = (Vec::new(), Vec::new());
+    let mut calls = Vec::new();
+    let mut outputs = Vec::new();
     for column in &node.columns {
         outputs.push(match spec.calls.iter().find(|(result, _)| result.id == column.id) {
             Some((_, call)) => {

@@ -102,7 +102,8 @@ impl<F: Fold> FrameAggregate for Sliders<F> {
         let rows = pieces[0].starts.len();
         let mut results = Results { states: Vec::with_capacity(rows), empty_rows: Vec::new() };
         while results.states.len() < rows {
-            let (row, mut state) = (results.states.len(), None);
+            let row = results.states.len();
+            let mut state = None;
             for (slider, spans) in self.sliders.iter_mut().zip(pieces) {
                 slider.slide(spans.at(row), &self.source, tape, &mut state)?;
             }
@@ -190,7 +191,8 @@ impl<F: Fold> Slider<F> {
     /// total and of a partition's total, with its state in registers.
     fn run(&mut self, frames: &Spans, fold: &F, results: &mut Results<F>) {
         let Some(((values, counted), block)) = self.back_cursor.current() else { return };
-        let (mut rows, mut state) = (self.back_rows.clone(), self.back.take());
+        let mut rows = self.back_rows.clone();
+        let mut state = self.back.take();
         let next = results.states.len();
         for (&start, &end) in frames.starts[next..].iter().zip(&frames.ends[next..]) {
             let is_in_block = end == rows.end || block.start <= rows.end && end <= block.end;
@@ -213,7 +215,8 @@ impl<F: Fold> Slider<F> {
     }
 
     fn turn_back_into_front(&mut self, start: usize, source: &FrameInput<F>, tape: &Tape) -> Result<()> {
-        let (mut end, mut after) = (self.back_rows.end, None);
+        let mut end = self.back_rows.end;
+        let mut after = None;
         (self.back_rows, self.back, self.front_end) = (end..end, None, 0);
         self.later.clear();
         while end > start {

@@ -74,7 +74,8 @@ impl Partition<'_> {
 
     fn result(&self, WindowCall { function, frame }: &WindowCall, row: usize) -> Value {
         use WindowFunction::*;
-        let (rows, this) = (self.rows.len(), &self.rows[row]);
+        let rows = self.rows.len();
+        let this = &self.rows[row];
         let of = |value: &Expr, row: Option<&&Row>| row.map_or(Value::Null, |row| evaluate(value, row));
         match function {
             RowNumber => Value::Int(row as i128 + 1),
@@ -113,7 +114,8 @@ fn random_frame(sample: &Sample, reach: i64, random: &mut StdRng) -> Frame {
         2 => FrameBound::Offset(*[-i64::MAX, -1, 0, 2, i64::MAX].choose(random).unwrap()),
         _ => FrameBound::Offset(random.random_range(-reach..=reach)),
     };
-    let (start, end) = (bound(), bound());
+    let start = bound();
+    let end = bound();
     use FrameExclusion::*;
     Frame { units, start, end, exclusion: *[NoOthers, NoOthers, CurrentRow, Group, Ties].choose(random).unwrap() }
 }
@@ -121,7 +123,9 @@ fn random_frame(sample: &Sample, reach: i64, random: &mut StdRng) -> Frame {
 fn random_call(sample: &Sample, reach: i64, with_strings: bool, random: &mut StdRng) -> (Type, WindowCall) {
     use WindowFunction::*;
     let column = |position: usize| Expr::from(sample.columns[position]);
-    let (value, ty, n) = (column(VALUE), sample.columns[VALUE].ty, integer(random.random_range(1..=reach).into()));
+    let value = column(VALUE);
+    let ty = sample.columns[VALUE].ty;
+    let n = integer(random.random_range(1..=reach).into());
     let offset = if random.random() { column(COUNT) } else { n.clone() };
     let default = if random.random() { column(DEFAULT) } else { Expr::null(ty) };
     let (ty, function) = match random.random_range(0..22) {
@@ -153,7 +157,8 @@ fn random_call(sample: &Sample, reach: i64, with_strings: bool, random: &mut Std
 /// Checks random calls against their definitions, for about 300 of the rows.
 fn check_random_calls(seed: u64, rows: usize, partitions: i64, reach: i64) {
     let random = &mut StdRng::seed_from_u64(seed);
-    let (value, keys) = (TYPES[seed as usize % 11], *[3, reach, 8 * reach].choose(random).unwrap());
+    let value = TYPES[seed as usize % 11];
+    let keys = *[3, reach, 8 * reach].choose(random).unwrap();
     let partition = (TYPES[seed as usize / 2 % 11], partitions);
     let columns = [partition, (Type::Int4, keys), (value, 5000), (value, 3), (Type::Int4, 7), (Type::Bool, 2)];
     let Sample { rows: cells, .. } = Sample::random(&columns, rows, random);
@@ -172,7 +177,9 @@ fn check_random_calls(seed: u64, rows: usize, partitions: i64, reach: i64) {
     let by_partition = [ascending(sample.columns[PARTITION])];
     let mut sorted = sample.rows.clone();
     sorted.sort_by(|a, b| compare(a, b, &by_partition).then_with(|| compare(a, b, &order_by)));
-    let (mut checked, mut expected, mut position) = (Vec::new(), Vec::new(), 0);
+    let mut checked = Vec::new();
+    let mut expected = Vec::new();
+    let mut position = 0;
     for members in sorted.chunk_by(|a, b| compare(a, b, &by_partition).is_eq()) {
         let peers = members.chunk_by(|a, b| compare(a, b, &order_by).is_eq());
         let groups = peers.zip(0..).flat_map(|(peers, group)| vec![group; peers.len()]).collect();
