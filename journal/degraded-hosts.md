@@ -46,7 +46,7 @@ With the detection alone, a host that sent slowly still stopped commits for up t
 - **Statements waited for the old primary's rows.** They stopped watching for a lost primary once every segment had reported, but a report
   can overtake the rows.
 - **The new mirror joined a transfer from the old primary**, and stalled in its turn. That was read from the logs' timing and the code.
-- **When all links slowed at once, the first host to be found out was called degraded.** The simulation showed it. The contrast must now last 1.5 s.
+- **When all links slowed at once, the first host whose links were found slow was called degraded.** The simulation showed it. The contrast must now last 1.5 s.
 
 Not explained: once, before those fixes, writes stood still for 7.6 s just *after* a host had its roles back. Our guess is TCP, which
 remembers the slow link on each old connection. We did not see it again in some 100 such faults.

@@ -5,7 +5,8 @@
 The first design took DataFusion's SQL front end, expressions and operators. It was dropped before any code was written, on
 earlier measurements of version 56.1: its code alone was 66-84 MB resident against a cap of 256 MiB; its hash join, windows
 and percentiles do not spill; it has no join-order search; and its arithmetic silently differs from PostgreSQL's. What would
-have remained after replacing all that is sqlparser and Arrow, which we use directly.
+have remained after replacing all that is sqlparser and Arrow, which we used directly. [PostgreSQL's grammar](parser.md) has since
+replaced sqlparser.
 
 So no Ledgerline on DataFusion was built, and there is no comparison of throughput. What follows was measured afterwards, to
 see whether writing the expressions ourselves was worth it.

@@ -5,9 +5,9 @@
 //! several times in a row. So nothing moves when the copies are really down, and a cut that stays as it is cannot pass
 //! the leadership round in a circle.
 //!
-//! **Its host is degraded.** Its heartbeats are small enough to get through, and the other two are a majority without
-//! its disk. But every plan and every result passes through the leader. In case it is leading itself that slows a host,
-//! a coordinator waits twice as long before each of its next such handovers.
+//! **Its host is degraded.** Raft's own heartbeats are small enough to get through, and the other two are a majority
+//! without its disk. But every plan and every result passes through the leader. In case it is leading itself that slows
+//! a host, a coordinator waits twice as long before each of its next such handovers.
 //!
 //! A handover costs the sessions as much as a failover.
 

@@ -1,4 +1,4 @@
--- Windows of which only the first ranks are wanted, on enough rows for a shortlist to drop most of them beforehand.
+-- Windows of which only the first ranks are wanted, on enough rows for a partition top-N to drop most of them beforehand.
 CREATE TABLE score (id int, player int, team text, points int, prize numeric(30,2), pace float8, name text) DISTRIBUTED BY (id);
 INSERT INTO score
 SELECT i, nullif(i % 9000, 7), 'team ' || i % 5, nullif(i * 7919 % 101, 3), (i * 31 % 1009 - 500) * CASE WHEN i % 2 = 0 THEN 1e17 ELSE 0.01 END,
