@@ -9,7 +9,7 @@ use memory::{PageFile, Pageable};
 use model::Result;
 use roaring::RoaringBitmap;
 
-/// The two parts are disjoint.
+/// A file's deleted rows: settled ones, which may be on the disk, and recent ones in memory. No row is in both.
 #[derive(Clone, Default)]
 pub struct Deleted {
     pub settled: Option<Arc<SettledDeletes>>,
@@ -27,7 +27,7 @@ impl Deleted {
         self.settled.as_ref().map_or(0, |settled| settled.count) + self.recent.as_ref().map_or(0, |rows| rows.len())
     }
 
-    /// May read the disk.
+    /// Returns all the deleted rows as one bitmap. Loading the settled ones may read the disk.
     pub fn load(&self) -> Result<Option<Arc<RoaringBitmap>>> {
         let Some(settled) = &self.settled else { return Ok(self.recent.clone()) };
         let mut rows = settled.rows.get()?;
@@ -61,7 +61,7 @@ impl SettledDeletes {
     }
 }
 
-/// With what each of a bitmap's containers takes besides its contents.
+/// Estimates the memory that a bitmap takes, including the overhead of each of its containers.
 pub(crate) fn held_bytes(rows: &RoaringBitmap) -> usize {
     rows.serialized_size() + 64 * rows.max().map_or(0, |last| (last as usize >> 16) + 1)
 }

@@ -21,9 +21,9 @@ const CACHE_BYTES: usize = 16 << 20;
 pub(crate) struct Footer {
     /// The first row of each block, and then the number of rows.
     pub block_starts: Vec<u32>,
-    /// In the order of the summary's.
+    /// The block index of each column, in the same order as the columns of the file's summary.
     pub columns: Vec<ColumnIndex>,
-    /// A file of one block has none: its rows are cheaper to keep, and nearly as cheap to read.
+    /// Where the file's sketch is. A file of one block has no sketch, since reading its rows is nearly as cheap.
     pub sketch: Option<Extent>,
 }
 
@@ -37,7 +37,7 @@ pub(crate) struct ColumnIndex {
 #[derive(Clone, Copy)]
 pub(crate) struct BlockEntry {
     pub zone: Zone,
-    /// Empty if the zone says all there is to say.
+    /// Where the block's bytes are. The extent is empty if the zone alone determines every value.
     pub extent: Extent,
 }
 

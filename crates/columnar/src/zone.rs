@@ -13,7 +13,8 @@ use model::{Interval, Layout, Numeric, Value};
 
 use crate::strings::Strings;
 
-/// If every row is NULL, `min` is above `max`.
+/// The least and greatest order keys of some rows, and their count of NULLs. If every row is NULL, `min` is above
+/// `max`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Zone {
     pub min: i64,

@@ -161,7 +161,8 @@ impl Leader {
     }
 
     pub(crate) fn heartbeat_for(&self, segment: SegmentId, place: Place) -> Heartbeat {
-        // In this order, a transaction that commits in between is in both, never in neither.
+        // The open transactions are listed before the state is read. A transaction that commits in between then appears
+        // both as open and in the chain. In the other order it would appear in neither, and be discarded.
         let open = self.open.note(self.term());
         let applied = self.applied();
         self.heartbeats.detector.lock().heartbeat(&applied.state, segment, place, open)

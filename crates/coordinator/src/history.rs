@@ -89,7 +89,7 @@ impl History {
         self.events.iter().enumerate().map(|(position, event)| (self.forgotten + position as u64 + 1, *event))
     }
 
-    /// Is told of every entry, before its commands.
+    /// Records an election if `term` is new. It is called for every log entry, before the entry's commands are applied.
     pub(crate) fn note_leader(&mut self, at: SystemTime, term: Term, leader: CoordinatorId) {
         if std::mem::replace(&mut self.term, term) != term {
             self.add(at, Change::Elected(leader));

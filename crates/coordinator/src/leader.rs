@@ -32,7 +32,7 @@ const ID_COUNTER_BITS: u32 = 40;
 /// How often an idle leader checks that it still is one.
 const IDLE_CONFIRMATION: Duration = Duration::from_millis(500);
 const CONFIRMATION_RETRY: Duration = Duration::from_millis(50);
-/// By now the others, if they are up, have elected someone else.
+/// How long a leader goes on without a majority. By then the others, if they are up, have elected a new leader.
 const MAJORITY_PATIENCE: Duration = Duration::from_secs(4);
 
 /// A coordinator's time as leader. Once that ends, everything here fails with 40001, or for a commit 08007.
@@ -43,7 +43,7 @@ pub struct Leader {
     pub(crate) heartbeats: HeartbeatDriver,
     pub(crate) pins: Pins,
     pub(crate) routes_in_use: RoutesInUse,
-    /// These belong to the coordinator, since a session can outlast a term.
+    /// The connected clients. The coordinator owns this registry, because a session can outlast a term.
     pub(crate) clients: Arc<Clients>,
     pub(crate) open: OpenSet,
     pub(crate) locks: LockManager,
@@ -128,7 +128,7 @@ impl Leader {
         self.log.applied.borrow().state.layout().clone()
     }
 
-    /// It never falls, so it is at least that of any table in a snapshot that was taken earlier.
+    /// Returns the number of segments. It never falls, so it covers every table in any earlier snapshot.
     pub fn segments(&self) -> u16 {
         self.log.applied.borrow().state.layout().segment_count()
     }
@@ -189,7 +189,8 @@ impl Leader {
 
     /// Does what [`Leader::confirm`] does, and returns an error to give clients if the log is known to have lost commits.
     pub(crate) async fn confirm_and_check_log(&self) -> model::Result<Option<SqlError>> {
-        // A deposed leader also meets commits that it does not know, so this counts only if the term outlasts it.
+        // A deposed leader also meets commits that it does not know. So a copy that is ahead proves that the log has
+        // lost commits only if the leadership is confirmed after that copy was found.
         let unknown = self.heartbeats.copy_ahead();
         self.confirm().await?;
         Ok(unknown.map(|CopyAhead { segment, host, watermark }| {

@@ -195,6 +195,10 @@ impl Lock {
     }
 
     fn grant(&mut self, position: usize) {
+        debug_assert!(
+            self.conflicting_holders(position).next().is_none(),
+            "a lock must not be granted while another transaction holds it in a conflicting mode"
+        );
         let Some(waiter) = self.queue.remove(position) else { return };
         let held = self.holders.entry(waiter.txn).or_insert(waiter.mode);
         *held = waiter.mode.max(*held);

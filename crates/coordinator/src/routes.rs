@@ -62,8 +62,8 @@ impl Leader {
         .await
     }
 
-    /// The same for a statement of an open transaction. It also waits out a planned switchover, and no other moves this
-    /// primary until the transaction has ended.
+    /// Like [`Leader::route`], for a statement of an open transaction. It also waits for a switchover in progress, and
+    /// then prevents further switchovers of this segment until the transaction ends.
     pub async fn route_for(&self, txn: TxnId, segment: SegmentId) -> Result<Route> {
         while !self.try_enter_gate(txn, segment) {
             self.while_leading(tokio::time::sleep(RECHECK_INTERVAL).map(Ok)).await?;
@@ -78,7 +78,8 @@ impl Leader {
         let _either_way = self.while_leading(lost).await;
     }
 
-    /// The same for many routes at once. Returns the segment, or `None` if it is this leader that has been deposed.
+    /// Like [`Leader::route_lost`], for many routes at once. Returns the segment whose route was lost, or `None` if
+    /// instead this leader was deposed or lost its majority.
     pub async fn any_route_lost(&self, segments: &[SegmentId], routes: &[Route]) -> Option<SegmentId> {
         let lost_in = |state: &protocol::ClusterState| {
             let mut routes = segments.iter().zip(routes);

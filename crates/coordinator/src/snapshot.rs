@@ -36,6 +36,7 @@ struct Pinned {
 impl Drop for Pinned {
     fn drop(&mut self) {
         let (commit, mut pins) = (self.applied.state.commit(), self.pins.0.lock());
+        debug_assert!(pins.contains_key(&commit), "a snapshot must stay pinned for as long as it lives");
         if *pins.entry(commit).and_modify(|count| *count -= 1).or_default() == 0 {
             pins.remove(&commit);
         }

@@ -63,7 +63,8 @@ impl Leader {
 
     /// Returns false while the segment's switchover is in flight.
     pub(crate) fn try_enter_gate(&self, txn: TxnId, segment: SegmentId) -> bool {
-        // An abandoned statement may outlive its transaction, and would never leave. The lock is held until it has entered.
+        // An abandoned statement may outlive its transaction, and nothing would then remove it from the gate. Holding
+        // this lock keeps the transaction from ending between the check and the entry.
         let sequences = self.open.0.lock();
         let has_ended = !sequences.open.contains(&txn.sequence);
         has_ended || self.heartbeats.gate.lock().try_enter(self.heartbeats.now(), txn, segment)
@@ -139,7 +140,8 @@ impl Transaction {
         self.leader.locks.held_by(self.id)
     }
 
-    /// Nothing that was written since `kept` was noted may be committed after this.
+    /// Releases the locks that were taken after `kept` was recorded. The caller must not go on to commit anything that
+    /// was written since then.
     pub fn release_locks_since(&self, kept: &HeldLocks) {
         self.leader.locks.release_since(self.id, kept);
     }
@@ -180,6 +182,10 @@ impl Transaction {
             {
                 return Err(lost_commits);
             }
+            debug_assert!(
+                leader.open.0.lock().open.contains(&self.id.sequence),
+                "a transaction must still be open when its commit record is proposed"
+            );
             self.is_in_doubt = true;
             let mut proposal = std::pin::pin!(leader.log.propose(self.id.term, vec![Command::Commit(record)]));
             let outcomes = match leader.while_leading(async { Ok(proposal.as_mut().await) }).await {

@@ -45,7 +45,7 @@ pub struct Rejection<'a> {
     pub line: i64,
     /// None if the row as a whole is at fault.
     pub column: Option<&'a str>,
-    /// The row as it was spelt. Parquet has no spelling.
+    /// The row's bytes as they appeared in the input. It is `None` for Parquet, which stores no rows as such.
     pub raw: Option<&'a [u8]>,
     pub error: SqlError,
 }

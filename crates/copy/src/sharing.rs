@@ -37,7 +37,7 @@ pub struct HostFiles {
     pub files: Vec<Listed>,
 }
 
-/// The files are in the order in which to read them.
+/// Assigns each listed file to the segments that will read it. The result is in the order in which to read the files.
 pub fn share_out(mut hosts: Vec<HostFiles>, sharing: Sharing, is_parquet: bool) -> Result<Vec<LoadFile>> {
     for host in &mut hosts {
         host.files.sort_by(|a, b| natural_order(&a.version.name, &b.version.name));

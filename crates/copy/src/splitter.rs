@@ -16,13 +16,14 @@ use crate::{ABSENT, LoadFolder, SIGNATURE, bad_format, count_of};
 pub const PIECE_BYTES: usize = 256 << 10;
 const MAX_ROW_BYTES: usize = 8 << 20;
 
-/// Each batch that it makes holds one [`Piece`].
+/// Cuts a stream of COPY data at row boundaries. Each batch that it returns holds one [`Piece`].
 pub struct Splitter {
     options: CopyOptions,
     file: Option<String>,
     /// Starts at the start of a row.
     pending: Vec<u8>,
-    /// It doubles while a row does not end, so that a long row is not searched again for every message.
+    /// The length of `pending` at which to look for a cut. It doubles while a row does not end, so that a long row is
+    /// not searched again for every message.
     cut_at: usize,
     line: i64,
     awaits_header: bool,
@@ -121,6 +122,10 @@ impl Splitter {
         rest.extend_from_slice(&self.pending[end..]);
         let mut piece = std::mem::replace(&mut self.pending, rest);
         piece.truncate(end);
+        debug_assert!(
+            is_final || self.has_ended || self.options.format == CopyFormat::Binary || piece.ends_with(b"\n"),
+            "every piece of text but the last must end at the end of a row"
+        );
         self.check_line_ends(&piece)?;
         let first_line = self.line;
         self.line += if self.options.format == CopyFormat::Binary { lines } else { count_of(b'\n', &piece) as i64 };
@@ -154,7 +159,7 @@ impl Splitter {
         Ok(())
     }
 
-    /// Returns whether all of it had arrived.
+    /// Removes the header from `pending`. Returns false, and removes nothing, if the header has not fully arrived.
     fn skip_header(&mut self, is_final: bool) -> Result<bool> {
         let length = if self.options.format == CopyFormat::Binary {
             match binary_header(&self.pending)? {
@@ -298,7 +303,7 @@ fn text_row(bytes: &[u8], options: &CopyOptions) -> Extent {
     Extent::Incomplete
 }
 
-/// Its length, if it is all there.
+/// Returns the length of the binary format's header, or `None` if the header has not fully arrived.
 fn binary_header(bytes: &[u8]) -> Result<Option<usize>> {
     if !bytes.starts_with(SIGNATURE) {
         return Err(bad_format("COPY file signature not recognized"));
@@ -311,7 +316,7 @@ fn binary_header(bytes: &[u8]) -> Result<Option<usize>> {
     Ok(rest.get(words as u32 as usize..).map(|rows| bytes.len() - rows.len()))
 }
 
-/// With the number of rows.
+/// Returns how far the whole rows at the start of `bytes` extend, and how many they are.
 fn binary_rows(bytes: &[u8]) -> Result<(Extent, i64)> {
     let mut end = 0;
     let mut rows = 0;

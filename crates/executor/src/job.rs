@@ -17,11 +17,11 @@ pub struct Job {
     pub plan: Arc<Plan>,
     /// The memory that the plan takes.
     pub plan_bytes: usize,
-    /// The memory that admission has set aside for it.
+    /// The bytes of memory that admission has set aside for the query.
     pub minimum: usize,
     /// How many workers a pipeline may have. Each holds rows of its own.
     pub most_workers: usize,
-    /// At least the sites that this one exchanges rows with.
+    /// The addresses of the sites that the job's recipient exchanges rows with, and possibly of other sites.
     pub routes: Arc<[(Site, Address)]>,
     pub context: expr::Context,
     pub tuning: Tuning,
@@ -29,11 +29,11 @@ pub struct Job {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// For tests: whatever can spill does.
+    /// Makes every operator that can spill do so. It is meant for tests.
     pub force_spill: bool,
     /// What each motion may buffer at each end.
     pub motion_buffer_bytes: usize,
-    /// For tests: a new file is full at so many rows.
+    /// The number of rows at which a new column file counts as full. Tests set it low.
     pub file_rows: u32,
     /// For tests: the seed by which batches are given random forms between operators.
     pub reencode: Option<NonZeroU32>,

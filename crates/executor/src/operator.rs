@@ -12,11 +12,11 @@ use model::{Batch, Result};
 #[derive(Clone)]
 pub struct Setup {
     pub context: Arc<expr::Context>,
-    /// Metered for this operator alone.
+    /// The query's memory account, with usage counters that cover only this operator.
     pub memory: Account,
     /// How many workers run the pipelines around it, at most.
     pub workers: usize,
-    /// Among about how many sites the plan's estimates are divided.
+    /// The approximate number of sites that run the operator. Dividing a row estimate by it gives one site's share.
     pub sites: usize,
 }
 
@@ -61,6 +61,6 @@ pub trait Reader: Send {
 pub trait InParts: Reader {
     fn push(&mut self, batch: Batch) -> Result<()>;
 
-    /// The part's results can now be read. They must be, to their end, before the next part is pushed.
+    /// Ends the current part. The caller must read all of that part's results before it pushes the next part.
     fn end_part(&mut self) -> Result<()>;
 }

@@ -19,7 +19,7 @@ pub type Rows = BoxStream<'static, Result<Batch>>;
 pub struct Output(Arc<Mutex<Option<Batch>>>);
 
 impl Output {
-    /// Returns when the next batch is wanted.
+    /// Hands `batch` to the stream's consumer, and waits until the consumer asks for another.
     pub async fn emit(&self, batch: Batch) {
         *self.0.lock() = Some(batch);
         futures::pending!();
@@ -82,7 +82,8 @@ pub fn transform(mut input: Rows, mut transform: Box<dyn Transform>) -> Rows {
     })
 }
 
-/// For an operator that uses what other queries use too, and so is refused no block but in the parts that it marks.
+/// Wraps the output of an operator that shares state with other queries. Unwinding could corrupt that state, so the
+/// memory guard refuses the operator's allocations only in code that it marks as [`memory::refusable`].
 pub fn sharing_state(rows: Rows) -> Rows {
     struct Guarded(Option<Rows>);
     impl Drop for Guarded {

@@ -9,7 +9,8 @@ use roaring::RoaringBitmap;
 
 /// One segment's tables, as one statement sees them. Its methods may use the disk but never the network.
 pub trait Tables: Send + Sync {
-    /// The same list each time, oldest first, without this statement's own writes.
+    /// Lists the visible files of `storage`, oldest first. The list omits this statement's own writes, so every call
+    /// returns the same list.
     fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>>;
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>>;
     /// Deletes rows, by their file's position in [`Tables::files`].

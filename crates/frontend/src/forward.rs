@@ -29,10 +29,11 @@ pub const FORWARDED_BY: u32 = 1234 << 16 | 9000;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a former leader has to tell its clients why their sessions end.
 const FAREWELL_PATIENCE: Duration = Duration::from_millis(500);
-/// This many in a row take about as long as it takes to give up on a primary.
+/// A standby counts as silent after this many failed checks in a row, which take about as long as it takes to declare a
+/// primary lost.
 const MISSED_CHECKS: u32 = 3;
 
-/// What that packet says.
+/// The contents of a [`FORWARDED_BY`] packet: which standby forwards the connection, and for which client.
 pub struct Forwarded {
     pub standby: CoordinatorId,
     pub client: SocketAddr,
@@ -55,7 +56,8 @@ impl Forwarded {
     }
 }
 
-/// Each proves itself to the other, so no client is handed to a stranger who has taken a dead leader's port.
+/// Connects to the leader on behalf of `client`. The standby and the leader authenticate each other, so no client is
+/// handed to a stranger who has taken a dead leader's port.
 pub async fn dial_leader(
     address: &str,
     client: SocketAddr,
@@ -123,7 +125,8 @@ async fn pass_on(from: &TcpStream, to: &TcpStream) -> io::Result<()> {
     SockRef::from(to).shutdown(Shutdown::Write)
 }
 
-/// The kernel of a leader that is paused still answers, so the client is freed once it has a successor.
+/// Returns once another coordinator has replaced `leader`. A paused leader's kernel still answers, so the connection
+/// alone would not show that the leader is gone.
 async fn succeeded(leader: &str, me: &Coordinator) {
     loop {
         match me.leadership() {

@@ -46,7 +46,8 @@ async fn welcome(client: TcpStream, sql_port: Arc<SqlPort>, warehouse: Arc<Wareh
     client.set_nodelay(true)?;
     liveness::keep_probing((&client).into())?;
     match sql_port.pre_auth.hold(let_in(client, &sql_port, &warehouse)).await? {
-        // Boxed, so that a connection in the pre-authentication queue does not pay for a conversation's state.
+        // The conversation's future is boxed, so that its large state is not allocated for a connection that is still
+        // in the pre-authentication queue.
         Entered::Session(greeted) => Box::pin(greeted.converse(warehouse)).await,
         Entered::Passage(passage) => passage.run(warehouse.coordinator()).await?,
         Entered::Nothing => {}
@@ -56,7 +57,7 @@ async fn welcome(client: TcpStream, sql_port: Arc<SqlPort>, warehouse: Arc<Wareh
 
 enum Entered {
     Session(Box<Greeted>),
-    /// It waits in the leader's pre-authentication queue now, which bounds what it costs here too.
+    /// The connection is forwarded to the leader, whose pre-authentication queue now also bounds what it costs here.
     Passage(Passage),
     /// It was refused, or only came to cancel a query.
     Nothing,

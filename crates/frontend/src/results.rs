@@ -40,6 +40,7 @@ pub async fn send_rows(
     limit: u64,
     out: &mut Outgoing,
 ) -> Result<u64> {
+    debug_assert_eq!(formats.len(), rows.fields.len(), "each column of a result must have a format");
     let mut sent = 0;
     let at_once = rows_at_once(&rows.fields)?;
     while sent < limit
@@ -52,7 +53,8 @@ pub async fn send_rows(
     Ok(sent)
 }
 
-/// A `char(n)` is held without its blanks, so a small batch may be spelled in gigabytes.
+/// The most rows to fetch and encode at a time. A `char(n)` is stored without its padding, so even a small batch could
+/// take gigabytes once it is encoded.
 fn rows_at_once(fields: &Fields) -> Result<usize> {
     const MAX_BLANKS_IN_ROW: usize = 32 << 20;
     let length = |field: &Field| if let Type::Char(Some(length)) = field.ty { length as usize } else { 0 };

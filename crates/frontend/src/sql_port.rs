@@ -24,7 +24,8 @@ use crate::forward::{FORWARDED_BY, Forwarded};
 const SSL_REQUEST: u32 = 80877103;
 const GSS_REQUEST: u32 = 80877104;
 const MAX_PACKET_BYTES: usize = 10_000;
-/// A standby's, a request for each kind of encryption, and the real one.
+/// The most packets that may open a connection: a standby's [`FORWARDED_BY`], a request for each of the two kinds of
+/// encryption, and the startup packet or cancel request.
 const MOST_PACKETS: usize = 4;
 /// Three times the sessions that a cluster is meant for, which may all come back at once after a failover.
 const MOST_LOGGING_IN: usize = 1024;
@@ -83,7 +84,7 @@ impl SqlPort {
                     return Ok(Arrival { channel: Either::Right(encrypted), code, packet, address, standby });
                 }
                 ((SSL_REQUEST | GSS_REQUEST, _), _) => client.write_all(b"N").await?,
-                // A second one would be the client's own, passed on.
+                // A second FORWARDED_BY packet could only come from the client, through the standby, so it is refused.
                 ((FORWARDED_BY, _), _) if standby.is_some() => break,
                 ((FORWARDED_BY, packet), _) => {
                     self.credentials.challenge(&mut client, &self.address).await?;
@@ -99,7 +100,8 @@ impl SqlPort {
         Err(io::ErrorKind::InvalidData.into())
     }
 
-    /// Not for cancel requests, which most clients can only send in the clear.
+    /// Refuses an unencrypted connection if the cluster requires TLS. Cancel requests are not checked, because most
+    /// clients can only send them in the clear.
     pub(crate) fn check_encryption(&self, channel: &Channel) -> Result<()> {
         if self.tls.is_some() && matches!(channel, Either::Left(_)) {
             let refusal = SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, "this cluster requires SSL");

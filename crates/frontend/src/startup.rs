@@ -33,7 +33,8 @@ pub struct Greeted {
     standby: Option<CoordinatorId>,
 }
 
-/// Without a warehouse, the client is told why not.
+/// Logs a client in, or carries out its cancel request. Returns `None` if no session results. If `warehouse` is an
+/// error, a client that wants a session is refused with that error.
 pub async fn greet(
     arrival: Arrival,
     sql_port: &SqlPort,

@@ -145,7 +145,8 @@ pub fn is_client_message(kind: u8, body: &[u8]) -> bool {
 pub struct Outgoing {
     socket: WriteHalf<Channel>,
     pub buffer: Vec<u8>,
-    /// Once there is one, terminating it ends a wait for a client that does not read.
+    /// The client's session, once it is open. Terminating the session ends any wait to write to a client that is not
+    /// reading.
     pub session: Option<Arc<Handle>>,
 }
 

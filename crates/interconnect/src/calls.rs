@@ -70,7 +70,8 @@ impl Network {
         self.handlers.0.write().insert(C::NAME, Handler { answer, runtime, cancellable: C::CANCELLABLE });
     }
 
-    /// Has no time limit but on connecting: a caller that needs one drops the future. At most 64 MiB each way.
+    /// Sends a call to `to` and waits for the reply. Only connecting has a time limit, so a caller that needs one drops
+    /// the future. The call and the reply may each be 64 MiB at most.
     pub async fn call<C: Call>(self: &Arc<Self>, to: &str, call: &C) -> Result<C::Reply, CallError> {
         self.call_on(C::LANE, to, call).await
     }

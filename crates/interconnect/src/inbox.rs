@@ -168,7 +168,8 @@ impl<T> Inbox<T> {
         self.ended_streams == self.streams.len()
     }
 
-    /// Whether the reader picks its senders. Any other is concerned only with rows, and with the last end.
+    /// Whether the reader asks for particular senders, as a merge does. Any other reader needs waking only when rows
+    /// arrive or the last stream ends.
     pub fn is_read_by_sender(&self) -> bool {
         self.is_read_by_sender
     }

@@ -78,7 +78,8 @@ impl Default for Arrivals {
 }
 
 impl Arrivals {
-    /// Admission and credit have made room for an honest peer's frame. For any other, the cap comes before the link.
+    /// Waits for room to receive a frame of `length` bytes. Admission and credit leave room for a well-behaved peer's
+    /// frames. If no memory comes free in time, the link fails so that the process stays under its cap.
     async fn make_room(&self, length: usize) -> io::Result<SemaphorePermit<'_>> {
         let permit = self.0.acquire_many(length as u32).await.map_err(io::Error::other)?;
         let deadline = Instant::now() + SILENCE / 2;

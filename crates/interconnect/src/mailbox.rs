@@ -163,7 +163,8 @@ pub type MailboxKey = (QueryId, Site);
 #[derive(Default)]
 pub struct Mailboxes(Mutex<Register>);
 
-/// Each set has two generations, and [`Mailboxes::sweep`] forgets the older.
+/// The live mailboxes and the recently ended ones. `ended` has two generations, and [`Mailboxes::sweep`] forgets the
+/// older.
 #[derive(Default)]
 struct Register {
     live: HashMap<MailboxKey, Arc<Mailbox>>,

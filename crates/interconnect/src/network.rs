@@ -56,7 +56,7 @@ pub struct Network {
     /// For dials from threads that belong to no runtime, as the executor's do.
     runtime: OnceLock<Handle>,
     dials: Mutex<HashMap<Lane, HashMap<Address, Dialled>>>,
-    /// The peers that would not have us when last dialled, so that the log says so only once.
+    /// The peers whose last handshake failed authentication, remembered so that each failure is logged only once.
     estranged: Mutex<HashSet<Address>>,
     pub(crate) handlers: Handlers,
     pub(crate) mailboxes: Arc<Mailboxes>,

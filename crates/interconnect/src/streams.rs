@@ -236,12 +236,12 @@ impl MotionSender {
     }
 }
 
-/// Shared by a site's workers. Its futures are safe to drop.
+/// The receiving end of a motion, shared by a site's workers. Dropping one of its futures loses no rows.
 pub struct MotionReceiver {
     ends: Arc<Ends>,
     channel: Channel,
     senders: Vec<Site>,
-    /// From the first read. Until then nothing is granted, so a later stage's motion holds next to nothing.
+    /// Set by the first read. No credit is granted before then, so a later stage's motion buffers very little.
     is_open: Mutex<bool>,
 }
 

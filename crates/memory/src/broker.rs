@@ -29,7 +29,7 @@ pub fn lendable_bytes(cap_bytes: usize) -> usize {
     cap_bytes.saturating_sub(guard::margin(cap_bytes) + (56 << 20)).max(cap_bytes / 8)
 }
 
-/// One for each process.
+/// Lends memory to the queries and clients of a process. Each process has one broker.
 pub struct Broker {
     /// How far into the guard's margin the process may go before a query is cancelled.
     tolerance: usize,
@@ -45,7 +45,8 @@ struct AccountRegistry {
 
 struct Line {
     holding: Holding,
-    /// Whoever awaits [`Account::cancelled`]. Without one, cancelling would free nothing.
+    /// Wakes the task that awaits [`Account::cancelled`]. An account without such a task is not chosen for
+    /// cancellation, because that would free nothing.
     canceller: Option<Waker>,
     allocations: Arc<QueryAllocations>,
 }
@@ -110,7 +111,7 @@ impl Broker {
         self.open(Holding { minimum, ..Holding::default() }, stingy)
     }
 
-    /// Opens one for what a client's session holds outside the executor: messages, trees, cursors and results.
+    /// Opens an account for what a client's session holds outside the executor: messages, trees, cursors and results.
     pub fn client_account(self: &Arc<Self>) -> Account {
         self.open(Holding { is_client: true, ..Holding::default() }, false)
     }
@@ -151,7 +152,8 @@ struct Holder {
     broker: Arc<Broker>,
     id: u64,
     stingy: bool,
-    /// A client has none: it may fall idle, and then nothing would report that its blocks had been freed.
+    /// The allocator's count for the query. It is `None` for a client, which may fall idle, and then nothing would
+    /// report that its blocks had been freed.
     allocations: Option<Arc<QueryAllocations>>,
     /// What the ledger last heard of the query's allocations.
     reported: AtomicUsize,
@@ -169,7 +171,8 @@ impl Holder {
         (registry.line(self.id).holding, registry.ledger)
     }
 
-    /// Makes a change, unless it is for some purpose that cannot be afforded. Either way the allocations are reported.
+    /// Applies `change` to the account's holding, and returns whether it was granted. A change without a `purpose`
+    /// always is. Either way, the ledger is told what the query has allocated.
     fn change(&self, purpose: Option<Purpose>, change: impl FnOnce(&mut Holding)) -> bool {
         let is_pressed = purpose == Some(Purpose::Borrow) && guard::excess() > 0;
         let mut registry = self.broker.registry.lock();
@@ -306,7 +309,7 @@ impl Account {
         Reservation { account: self.clone(), size: 0, required: 0 }
     }
 
-    /// A reservation that [`Reservation::require`]s so much.
+    /// Makes a new reservation of `bytes` that cannot be spilled. It fails as [`Reservation::require`] does.
     pub fn require(&self, bytes: usize) -> Result<Reservation> {
         let mut reservation = self.reservation();
         reservation.require(bytes).map(|()| reservation)
@@ -362,7 +365,8 @@ impl Reservation {
         self.size
     }
 
-    /// For memory that could be spilled instead. If the answer is no, nothing changed: spill. Shrinking always works.
+    /// Tries to resize to `bytes`, for memory that could be spilled instead. If it returns false, the reservation is
+    /// unchanged and the caller should spill. Shrinking always succeeds.
     #[must_use]
     pub fn try_resize(&mut self, bytes: usize) -> bool {
         (bytes <= self.size || !self.account.holder.stingy) && self.resize(bytes, Purpose::Borrow)

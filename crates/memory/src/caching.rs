@@ -13,7 +13,8 @@ pub struct CacheRoom {
     _reservation: Option<Reservation>,
 }
 
-/// Asks on behalf of the query whose step this is. Outside a step the answer is yes.
+/// Reserves `bytes` of cache for the query that this thread is running, or returns `None` if they are refused. Outside
+/// [`crate::Account::step`] it always succeeds.
 pub fn room_to_cache(bytes: usize) -> Option<CacheRoom> {
     let reservation = match (bytes > NEGLIGIBLE_BYTES).then(step::account).flatten() {
         Some(account) => Some(account.reserve_cache(bytes)?),

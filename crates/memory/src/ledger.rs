@@ -1,4 +1,5 @@
-//! Who holds what, who may have more, and who is at fault. Pure: the [`crate::Broker`] drives it.
+//! Tracks the memory that each query and client holds, and decides which may have more and which to cancel first. These
+//! are pure calculations, which the [`crate::Broker`] drives.
 //!
 //! A query is sure of its minimum. Beyond that it may borrow at most [`APPETITE`] times what would then be left
 //! free, which is the "dynamic threshold" by which switches share a packet buffer. One query alone gets three
@@ -10,13 +11,14 @@
 use std::cmp::Reverse;
 
 const APPETITE: usize = 3;
-/// So much more than its minimum, a query may always require: estimates of minimums are not exact.
+/// A query may always require this much more than its minimum, because minimums are only estimates.
 const BENEFIT_OF_THE_DOUBT: usize = 4 << 20;
 /// A client that runs ordinary statements, one at a time, holds no more.
 const MODEST_CLIENT_BYTES: usize = 4 << 20;
-/// One long statement may need nearly all that immodest clients may have.
+/// Replaces [`APPETITE`] for a client that holds more than [`MODEST_CLIENT_BYTES`]. It is high because one long
+/// statement may need nearly all of the memory that such clients share.
 const HOARDERS_APPETITE: usize = 15;
-/// Less than this is not worth a file.
+/// A client's result up to this size is not worth spilling to a file.
 const SMALL_RESULT_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,15 +26,15 @@ pub(crate) struct Holding {
     /// A client's session rather than a query. Nothing admitted it, and it can be neither spilled nor cancelled.
     pub is_client: bool,
     pub minimum: usize,
-    /// Reserved, and could be spilled.
+    /// Reserved bytes that could be spilled.
     pub borrowed: usize,
-    /// Reserved, and could not.
+    /// Reserved bytes that cannot be spilled.
     pub required: usize,
     /// What the allocator has seen it take, reserved or not.
     pub seen: usize,
-    /// For the copies that its running threads are about to make.
+    /// Bytes set aside for the copies of oversize values that the query's running threads are about to make.
     pub scratch: usize,
-    /// The most that that has been. Its next oversize row will need as much.
+    /// The peak of `scratch`. The query's next oversize row is expected to need as much.
     pub most_scratch: usize,
 }
 
@@ -49,7 +51,7 @@ impl Holding {
         self.held().max(self.minimum)
     }
 
-    /// The guard holds only what the allocator has seen beyond this against it.
+    /// The bytes that the query may allocate before the guard counts it as overdrawn.
     pub fn allowance(self) -> usize {
         self.reserved().max(self.minimum) + self.scratch + BENEFIT_OF_THE_DOUBT
     }
@@ -59,7 +61,8 @@ impl Holding {
         (self.held() - self.borrowed).saturating_sub(self.minimum + BENEFIT_OF_THE_DOUBT)
     }
 
-    /// The least is cancelled first. A borrower has done nothing wrong, so it goes only when no culprit is left.
+    /// The query with the lowest rank is cancelled first. Queries that hold unspillable memory well beyond their
+    /// minimum go before those that have only borrowed memory that they could spill.
     pub fn cancellation_rank(self) -> impl Ord {
         Reverse((self.blame(), self.held().saturating_sub(self.minimum)))
     }
@@ -104,7 +107,7 @@ impl Ledger {
         self.pool.saturating_sub(self.claimed)
     }
 
-    /// Whether a holding may have grown to this. The ledger already includes it.
+    /// Whether an account may grow to `holding`. The ledger's sums must already include the growth.
     pub fn allows(self, holding: Holding, purpose: Purpose) -> bool {
         if holding.is_client && !self.has_room_for_client(holding, purpose) {
             return false;
@@ -119,8 +122,8 @@ impl Ledger {
         }
     }
 
-    /// Nothing can be taken back from a client, so hoarders that come one by one would leave nothing in the end.
-    /// They are kept from a quarter of the pool, and what could go to disk is kept from three.
+    /// Memory cannot be taken back from a client, so a series of large clients would otherwise use up the pool. Large
+    /// clients may grow only within three quarters of the pool, and results that could spill within one quarter.
     fn has_room_for_client(self, holding: Holding, purpose: Purpose) -> bool {
         let free_of = |part: usize| part.saturating_sub(self.claimed_by_clients);
         holding.held()
@@ -138,7 +141,8 @@ impl Ledger {
         (holding.claim() + self.free()) / (APPETITE + 1) * APPETITE
     }
 
-    /// Well above the limit on borrowing, or each newcomer would make the largest borrower spill at once.
+    /// Whether `holding` is so large that its query should be asked to spill. The threshold is well above the limit on
+    /// borrowing, or each new query would make the largest borrower spill at once.
     pub fn is_crowded_by(self, holding: Holding) -> bool {
         holding.held() > self.free().saturating_mul(4 * APPETITE) && holding.held() > self.pool / 8
     }

@@ -23,7 +23,7 @@ const SAMPLE_BYTES: usize = 64 << 10;
 static OWNERS: [AtomicPtr<QueryAllocations>; 1 << 20] = [const { AtomicPtr::new(null_mut()) }; 1 << 20];
 
 thread_local! {
-    /// Null, or from an `Arc` that outlives its time here.
+    /// The query that this thread's allocations are charged to, or null. `charging` keeps its `Arc` alive meanwhile.
     static PAYER: Cell<*const QueryAllocations> = const { Cell::new(null()) };
     static ROOM: Cell<Room> = const { Cell::new(Room::NONE) };
 }

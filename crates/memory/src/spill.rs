@@ -113,7 +113,7 @@ impl SpillWriter {
         self.write_coded(&batch.flatten()?)
     }
 
-    /// The same, but small dictionaries come back as dictionaries.
+    /// Writes a batch without flattening it first, so that small dictionaries are read back as dictionaries.
     pub fn write_coded(&mut self, batch: &Batch) -> Result<()> {
         let mut block = vec![0; HEADER_BYTES];
         let may_reach_disk = self.contents.area.used() > CACHED_BYTES;
@@ -162,6 +162,7 @@ impl SpillFile {
 
     /// Reads on from a [`SpillWriter::position`].
     pub fn reader_at(&self, position: u64) -> SpillReader {
+        debug_assert!(position <= self.0.bytes, "a reader must start within its spill file");
         SpillReader { contents: self.0.clone(), offset: position, header: None }
     }
 }

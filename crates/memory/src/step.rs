@@ -4,7 +4,7 @@
 //! So a thread knows whose work it is doing. Whatever is about to make or pass on an oversize value calls
 //! [`make_room`], which reserves for all of those copies, or fails that query alone.
 //!
-//! Invariant: room is held only while the thread is, so there is never more of it than there are threads to use it.
+//! Invariant: what [`make_room`] reserves is released when the step ends, so only running threads hold any.
 
 use std::cell::RefCell;
 

@@ -1,4 +1,4 @@
-//! Reserves for a tree by weighing it as it is built.
+//! Reserves memory for a syntax tree or a plan by measuring ("weighing") what is allocated while it is built.
 //!
 //! A plan is made of many small blocks, by code that copies subtrees freely, and a short statement can make a huge
 //! one. So nobody estimates: jemalloc counts what each thread takes and frees, and at each [`checkpoint`] the

@@ -22,7 +22,7 @@ pub const BATCH_BYTES: usize = 512 << 10;
 #[derive(Clone, Debug)]
 pub struct Batch {
     columns: Vec<ArrayRef>,
-    /// Kept apart, because `count(*)` reads rows without columns.
+    /// The row count is stored separately because a batch may have no columns, as for `count(*)`.
     rows: usize,
 }
 
@@ -84,6 +84,7 @@ impl Batch {
 
     /// Keeps the rows for which `keep` is true, and neither false nor NULL.
     pub fn filter(&self, keep: &BooleanArray) -> Result<Self> {
+        debug_assert_eq!(keep.len(), self.rows, "a filter must have one entry for each row");
         let kept = keep.nulls().map_or_else(|| keep.values().clone(), |nulls| keep.values() & nulls.inner());
         if kept.count_set_bits() == self.rows { Ok(self.clone()) } else { self.take(&positions_of(&kept).into()) }
     }
@@ -114,7 +115,7 @@ impl Batch {
         Self::concat_coded(batches)?.flatten()
     }
 
-    /// The same, but text stays a dictionary where [`concat`] leaves it one.
+    /// Joins one or more batches end to end. A text column stays a dictionary wherever [`concat`] keeps it as one.
     pub fn concat_coded(batches: &[Batch]) -> Result<Self> {
         let column = |i: usize| concat(&batches.iter().map(|batch| batch.columns[i].clone()).collect::<Vec<_>>());
         let columns = (0..batches[0].columns.len()).map(column).collect::<Result<_>>()?;

@@ -19,6 +19,10 @@ pub fn packed_bytes(count: usize, width: usize) -> usize {
 
 /// Appends each number less `base`.
 pub fn pack(numbers: &[u64], base: u64, width: usize, out: &mut Vec<u8>) {
+    debug_assert!(
+        numbers.iter().all(|&number| number >= base && (number - base).unbounded_shr(width as u32) == 0),
+        "every number, less the base, must fit in the width"
+    );
     match width {
         0 => {}
         // Joining neighbours first is vectorised, and leaves fewer trips through the serial loop.

@@ -14,6 +14,7 @@ use crate::dictionary::TextDictionary;
 use crate::{Layout, Numeric, Result, SegmentId, Type, Value};
 
 pub fn hash_rows(keys: &[(ArrayRef, Type)], rows: usize) -> Result<Vec<u64>> {
+    debug_assert!(keys.iter().all(|(array, _)| array.len() == rows), "each key must have one value for each row");
     let mut hashes = vec![0; rows];
     for (array, ty) in keys {
         hash_column(array, *ty, &mut hashes)?;

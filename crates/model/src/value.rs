@@ -31,7 +31,7 @@ impl Numeric {
         Self { is_approximate: true, ..self }
     }
 
-    /// All but the mantissa.
+    /// Packs the scale and the `is_approximate` flag into one byte.
     pub fn header(self) -> u8 {
         self.scale | u8::from(self.is_approximate) << Self::APPROXIMATE_BIT
     }

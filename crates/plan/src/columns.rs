@@ -11,7 +11,8 @@ use crate::logical::CteId;
 #[derive(Clone, Debug, Default)]
 pub struct Columns {
     names: Vec<String>,
-    /// The column of a table or view that each merely repeats. Drivers are told, and ask the catalog about it.
+    /// Maps each column that only repeats a column of a table or view to that column. Drivers are told these origins,
+    /// and look them up in the catalog.
     pub origins: HashMap<ColumnId, (ObjectId, ColumnNumber)>,
     ctes: u32,
 }

@@ -70,7 +70,7 @@ pub struct LoadFile {
     pub version: FileVersion,
     /// The only host that has it, unless all do.
     pub host: Option<HostId>,
-    /// They take turns at a Parquet file's row groups. Any other file has one.
+    /// The segments that read this file. They take turns at a Parquet file's row groups; any other file has one reader.
     pub readers: Vec<SegmentId>,
 }
 
@@ -88,7 +88,8 @@ pub enum RejectLimit {
 }
 
 impl RejectLimit {
-    /// `loaded` is known only at the end, and a percentage cannot be judged before then.
+    /// Fails if the rejected rows have reached the limit. `loaded` is known only at the end of the load, so a
+    /// percentage is not checked before then.
     pub fn check(self, rejected: u64, loaded: Option<u64>) -> Result<()> {
         let is_reached = match self {
             RejectLimit::Rows(limit) => rejected >= limit,

@@ -69,7 +69,8 @@ impl Grid {
         self.width > 1
     }
 
-    /// No site hears from more than so many in one leg. A relay may have one sender from a short last row.
+    /// Returns the most sites from which any site receives in one leg of a motion. A relay may also serve senders from
+    /// a short last row.
     pub fn most_senders(self) -> usize {
         let adopted = (self.segments % self.width).div_ceil(self.segments / self.width);
         usize::from(self.height().max(self.width + adopted))
@@ -102,7 +103,7 @@ impl Grid {
         }
     }
 
-    /// Whether a motion has two legs. One to the hubs needs no second.
+    /// Whether a motion passes through relays, and so has two legs. A motion to the hubs never needs a second leg.
     pub fn is_relayed(self, senders: Gang, receivers: Gang) -> bool {
         self.has_relays() && receivers != Gang::Hubs && (senders == Gang::All || receivers == Gang::All)
     }
@@ -185,7 +186,8 @@ impl Grid {
         (self.column(segment)..self.segments).step_by(self.width.into()).map(SegmentId)
     }
 
-    /// Where a short last row has nobody in that column, each of its senders borrows a different full row.
+    /// Returns the segment in `column` that forwards the rows of `sender`, normally the one in the sender's own row. If
+    /// a short last row has no segment in that column, its senders are spread over the full rows.
     fn relay(self, sender: SegmentId, column: u16) -> SegmentId {
         let row_start = sender.0 - self.column(sender);
         if column < self.segments - row_start {

@@ -161,7 +161,8 @@ pub struct CopyIn {
     pub columns: Vec<(Column, String)>,
     /// The positions of those that are NOT NULL. The insert checks that too, but no longer knows a row's line.
     pub not_null: Vec<usize>,
-    /// For each, the digits of a second that it keeps, if it is declared to keep fewer than all.
+    /// For each column, the number of fractional digits of a second that it keeps, if it is declared to keep fewer than
+    /// all.
     pub second_digits: Vec<Option<u8>>,
     pub options: CopyOptions,
     pub origin: CopyOrigin,
@@ -176,7 +177,8 @@ pub struct Series {
     pub stop: Expr,
     /// Of the column's type too, or an interval.
     pub step: Expr,
-    /// `unnest`: further columns, each with an array. The series counts from 1, and they get the elements at that place.
+    /// For `unnest`, the further output columns, each with the array that it comes from. The series counts from 1, and
+    /// each column gets its array's element at that index.
     pub elements: Vec<(Column, Expr)>,
 }
 

@@ -30,7 +30,8 @@ pub struct Node {
     pub id: NodeId,
     pub operator: Operator,
     pub inputs: Vec<Node>,
-    /// What it outputs: any of the columns that its operator has, in any order. The rest it need not produce.
+    /// The columns that the node outputs: any subset of its operator's columns, in any order. The operator need not
+    /// compute the others.
     pub columns: Vec<Column>,
     /// Over all the sites that run it.
     pub estimated_rows: f64,
@@ -60,7 +61,7 @@ pub enum Operator {
     },
     /// Turns such pieces into rows.
     ParseCopy(CopyIn),
-    /// Each segment decodes its turns at the files' row groups.
+    /// Each segment decodes its share of the Parquet files' row groups.
     ReadParquet {
         files: Vec<LoadFile>,
         copy: CopyIn,
@@ -137,7 +138,7 @@ pub enum Operator {
 pub struct TableRef {
     pub name: String,
     pub partitioning: Partitioning,
-    /// It lies on the first so many segments. The others have none of its rows, and take none.
+    /// The table is stored on this many segments, counting from segment 0. The others hold none of its rows.
     pub segments: u16,
     pub is_replicated: bool,
 }
@@ -197,12 +198,14 @@ pub struct RuntimeFilter {
 pub enum FilterBasis {
     /// These of the join's keys, taken together. NULLs match in none of them.
     Keys(Vec<usize>),
-    /// The residual holds only if `probe` is at least `build`, if that is a floor, or else at most `build`.
+    /// A range filter. The join's residual can hold only if `probe >= build` when `is_floor` is set, and only if
+    /// `probe <= build` when it is not.
     Bound { probe: Expr, build: Expr, is_floor: bool },
 }
 
 impl FilterBasis {
-    /// What it tests of a probe row, and against what of the build rows.
+    /// Returns pairs of a probe-side expression that the filter tests and the build-side expression that it is tested
+    /// against.
     pub fn operands<'a>(&'a self, keys: &'a [JoinKey]) -> Vec<[&'a Expr; 2]> {
         match self {
             FilterBasis::Keys(positions) => positions.iter().map(|&key| [&keys[key].probe, &keys[key].build]).collect(),
@@ -219,11 +222,12 @@ pub struct Join {
     /// What a pair with equal keys must also satisfy to match.
     pub residual: Option<Expr>,
     pub runtime_filters: Vec<RuntimeFilter>,
-    /// If it is set, the sites find out by this motion whether none has a build row, and then skip the probe side.
+    /// If this is set, the sites use this motion to learn whether the build side is empty on all of them. If it is,
+    /// they skip the probe side.
     pub emptiness_exchange: Option<MotionId>,
 }
 
-/// Both sides have one layout.
+/// One equality of a hash join. Its two expressions have the same layout.
 #[derive(Clone, Debug)]
 pub struct JoinKey {
     pub probe: Expr,
@@ -258,7 +262,8 @@ impl JoinKind {
 pub enum Gang {
     Coordinator,
     One(SegmentId),
-    /// One segment for each row of the [`Grid`]. A gather to them brings each the rows of its own.
+    /// One segment from each row of the [`Grid`]. In a gather to the hubs, each receives from the segments of its own
+    /// grid row.
     Hubs,
     All,
 }
@@ -389,7 +394,7 @@ impl Plan {
         }
     }
 
-    /// Those of all the stages beneath the root.
+    /// Returns the distinct gangs that run the stages beneath the root.
     fn gangs(&self) -> Vec<Gang> {
         let mut gangs = Vec::new();
         self.root.visit(&mut |node| {

@@ -16,7 +16,7 @@ pub struct Volume {
 
 /// What one operator can count on holding while other queries run. Beyond it, it spills.
 const MEMORY_BYTES: f64 = 32e6;
-/// A partial aggregate that would outgrow this starts again, and so hardly reduces.
+/// A partial aggregate whose table would outgrow this size empties it and starts again, so it hardly reduces its input.
 const PARTIAL_BYTES: f64 = 12e6;
 /// The groups that a partial aggregate holds when growing does not help it.
 pub const CACHED_GROUPS: f64 = 16e3;
@@ -24,7 +24,8 @@ pub const CACHED_GROUPS: f64 = 16e3;
 const CACHE_BYTES: f64 = 256e3;
 /// What a hash table adds to each row.
 const ENTRY_BYTES: f64 = 12.0;
-/// Memory that one query holds is memory that makes another spill or wait; the more so, the more it holds.
+/// The charge for each byte that an operator holds, since that memory makes other queries spill or wait. The charge per
+/// byte grows with the amount held.
 const HOLD_PER_BYTE: f64 = 0.3;
 const CROWDING_BYTES: f64 = 5e6;
 const SPILL_PER_BYTE: f64 = 1.5;
@@ -92,7 +93,7 @@ pub fn motion(sent: Volume, received: Volume, streams: f64) -> f64 {
     MOTION_START + STREAM_START * streams + sent.rows * 0.5 * sent.width + received.rows * (1.0 + 0.5 * received.width)
 }
 
-/// What rows cost besides, if they change machines.
+/// Returns the extra cost of sending rows to another machine.
 pub fn crossing(rows: Volume) -> f64 {
     CROSSING_PER_BYTE * rows.bytes()
 }

@@ -5,7 +5,8 @@ use plan::physical::{JoinKind, Operator, Routing};
 
 use crate::scalar::{ColumnSet, columns_of};
 
-/// `ClientData` and `SplitFiles` are missing here: their columns are whichever their node lists.
+/// Returns the columns that an operator can output, given those of its inputs. The list is empty for `ClientData` and
+/// `SplitFiles`, whose columns are whichever their node lists.
 pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
     fn firsts<T>(pairs: &[(Column, T)]) -> Vec<Column> {
         pairs.iter().map(|(column, _)| *column).collect()
@@ -42,7 +43,7 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
     }
 }
 
-/// The columns that it names. Those that it takes by position are not among them.
+/// Returns the input columns that an operator refers to by id. Columns that it takes by position are not included.
 pub fn read(operator: &Operator) -> ColumnSet {
     match operator {
         Operator::Series { series, .. } => columns_of(series.exprs()),

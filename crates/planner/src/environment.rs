@@ -42,8 +42,8 @@ pub struct Options {
     pub exact_subqueries: bool,
     /// Moves rows even where they already lie as they should.
     pub force_motions: bool,
-    /// Unless zero, seeds an exaggeration of each table's size, so that small tables get the plans of large ones.
-    /// If it is odd, every possible run-time filter is also thought worth making.
+    /// If this is not zero, it seeds a random inflation of each table's estimated size, so that small tables get the
+    /// plans of large ones. An odd value also makes the planner add every possible run-time filter.
     pub exaggeration: u32,
     /// See [`Grid`]. At 1 nothing is relayed.
     pub grid_width: Option<u16>,

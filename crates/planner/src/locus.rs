@@ -92,7 +92,7 @@ impl Sites {
     }
 }
 
-/// Terms that are equal in every row, in order.
+/// A sorted set of terms that have the same value in every row.
 type Equals = ArrayVec<[Term; 6]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,7 +100,8 @@ pub struct Locus {
     pub sites: Sites,
     /// If there are any, each row is on the segment that they hash to. Rows that are spread without keys are *strewn*.
     keys: ArrayVec<[Equals; MAX_KEYS]>,
-    /// If the keys hash over fewer segments than the cluster has, how many. A redistribution does not meet such rows.
+    /// The number of segments over which the keys are hashed, if that is fewer than the cluster has. Such rows are not
+    /// co-located with rows that a motion redistributes on the same keys.
     narrow_segments: Option<u16>,
 }
 
@@ -183,7 +184,7 @@ impl Locus {
         )
     }
 
-    /// What is true of these rows and those together.
+    /// Returns the locus of the union of two results on the same sites. It keeps only the hash terms that both have.
     #[must_use]
     pub fn shared_with(&self, other: &Locus) -> Self {
         if self.keys.len() != other.keys.len() || self.narrow_segments != other.narrow_segments {

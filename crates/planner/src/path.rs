@@ -23,11 +23,12 @@ pub struct Path {
     pub locus: Locus,
     /// The order of each site's rows, which a gather will keep.
     pub order: Vec<SortKey>,
-    /// The columns that hold row ids which have not left the segment where they mean something.
+    /// The columns whose row ids are still on the segment that stores the row. A row id means nothing on any other
+    /// segment.
     pub resident_row_ids: Vec<ColumnId>,
     /// Counting each row once, however many sites have a copy.
     pub rows: f64,
-    /// Its inputs' included. See [`crate::cost`].
+    /// The cost of this operator and all of its inputs. See [`crate::cost`].
     pub cost: f64,
     /// The rules that put this operator here. They count as fired only if the path wins.
     pub rules: RuleSet,
@@ -85,7 +86,8 @@ impl Path {
     }
 }
 
-/// The paths for one result that are worth keeping, cheapest first: a dearer one may lie where it saves a motion.
+/// The paths for one result that are worth keeping, cheapest first. A costlier path is kept if it has a different
+/// locus, which may save a motion later.
 pub struct Choices {
     pub profile: Profile,
     pub paths: Vec<Path>,

@@ -152,7 +152,8 @@ fn sources(node: &Node, column: Column, parts: usize) -> Vec<(usize, Column)> {
             if is_null_extended {
                 return Vec::new();
             }
-            // The other side's rows with a key that is filtered out could only match rows that are.
+            // The filter also applies to the other side's join key: a row that it drops there could only have matched
+            // rows that it drops on this side.
             let partners = join.keys.iter().filter_map(|key| {
                 let operands = [widened_column(&key.probe)?, widened_column(&key.build)?];
                 let fits = operands[1 - side].ty.layout().width() <= column.ty.layout().width();

@@ -14,7 +14,8 @@ use model::{CommitNumber, HostId, SegmentId, Term, TxnId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Watermark {
     pub applied: CommitNumber,
-    /// The newest that it has applied or prepared. A prepared one may have committed, and been acknowledged.
+    /// The newest transaction that the copy has applied or prepared. A prepared transaction counts because it may have
+    /// committed and been acknowledged to a client.
     pub txn: TxnId,
 }
 

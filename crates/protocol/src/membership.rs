@@ -32,9 +32,9 @@ pub struct Membership {
     pub primary: Option<Member>,
     /// The epoch since which `primary` has been the primary without a break.
     pub tenure: Epoch,
-    /// It may still lack old files. With `None` nothing can commit.
+    /// The mirror, which may still lack old files. While there is none, no write to the segment can commit.
     pub mirror: Option<Member>,
-    /// If the mirror handed over to the present primary, the tenure that it had.
+    /// If the mirror was the primary until a switchover, this is the tenure that it had as primary.
     pub mirrors_tenure: Option<Epoch>,
     /// Every copy that is kept, member or not. The first two are home: the primary's, then the mirror's.
     pub copies: Vec<Place>,

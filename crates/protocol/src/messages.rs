@@ -19,13 +19,14 @@ use crate::{Incarnation, Membership, ProbePlan, TermRecord, Watermark};
 pub struct Heartbeat {
     pub segment: SegmentId,
     pub membership: Membership,
-    /// The link of the segment's chain that comes just before `commits`.
+    /// The commit in the segment's chain that comes just before `commits`.
     pub after: CommitNumber,
     /// The rest of the chain, to its end.
     pub commits: Vec<(CommitNumber, TxnId)>,
     /// The copy follows only if one of these covers its watermark.
     pub terms: Vec<TermRecord>,
-    /// Noted before the chain was read, so a transaction that is in neither will never commit here.
+    /// The open transactions. They were listed before the chain was read, so a transaction that had begun, and is
+    /// neither open nor in the chain, will never commit on this segment.
     pub open: OpenTransactions,
     /// No snapshot is older than this.
     pub horizon: CommitNumber,
@@ -88,9 +89,9 @@ pub struct LiveStorages {
 pub struct Report {
     pub incarnation: Incarnation,
     pub epoch: Epoch,
-    /// Its manifest holds the chain up to here.
+    /// The last commit that the copy has applied to its manifest.
     pub applied: CommitNumber,
-    /// The same, of what it has flushed.
+    /// The last commit that the copy has flushed to its disk.
     pub durable: CommitNumber,
     /// Files that its manifest names and its disk lacks.
     pub missing_files: u64,
@@ -102,18 +103,18 @@ pub struct Report {
     pub disk_stall: Duration,
     /// How long its flushes have all been slow, by their sum. One that is under way counts.
     pub slow_streak: Duration,
-    /// `None` if it has not flushed lately.
+    /// The duration of the copy's slowest recent flush, or `None` if it has not flushed lately.
     pub slowest_flush: Option<Duration>,
     /// How long commits have been waiting for a mirror that fetches more slowly than a sound network allows.
     pub mirror_lag: Duration,
-    /// How long they have been waiting for one that receives nothing at all.
+    /// How long commits have been waiting for a mirror that receives no data at all.
     pub mirror_stall: Duration,
-    /// That of the [`ProbePlan`] that it follows, or 0 if it has none yet.
+    /// The layout version of the [`ProbePlan`] that the copy follows, or 0 if it has no plan yet.
     pub layout_version: u64,
     /// The hosts that it probes, and that have not answered for [`PROBE_SILENCE`](crate::PROBE_SILENCE).
     pub unreachable: Vec<HostId>,
-    /// How well it can send to those of them that are its host's
-    /// [neighbours](crate::ProbeTarget::bandwidth_probe_interval).
+    /// The speed at which the copy can send to each [neighbour](crate::ProbeTarget::bandwidth_probe_interval) that it
+    /// probes.
     pub links: Vec<(HostId, LinkSpeed)>,
     /// Whether its host is sending and receiving more than a slow network could.
     pub is_network_busy: bool,
@@ -134,7 +135,7 @@ pub enum LinkSpeed {
 pub struct Prepare {
     pub segment: SegmentId,
     pub epoch: Epoch,
-    /// Conflicts are judged once the primary has applied this.
+    /// The segment's last commit. The primary must apply it before checking the transaction for conflicts.
     pub last_commit: CommitNumber,
     pub txn: TxnId,
     /// The statements whose writes count.
@@ -163,7 +164,7 @@ impl Call for Prepare {
 #[derive(Clone, Debug)]
 pub struct Compact {
     pub table: Arc<Table>,
-    /// That of the partition to compact. Rows never move between partitions.
+    /// The storage of the partition to compact. Rows never move between partitions.
     pub storage: StorageId,
     pub stamp: SegmentStamp,
     /// Whether to take whatever can be improved, as VACUUM does, rather than only what repays the work.

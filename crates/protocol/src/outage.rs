@@ -12,7 +12,7 @@ use crate::{ClusterState, Member, Place, Report};
 pub struct Outage {
     /// The segments of which no whole copy answers.
     pub unreadable: u16,
-    /// Those, and the segments with no second copy to be the mirror.
+    /// The number of segments that are unreadable, or that have no second answering copy to be the mirror.
     pub unwritable: u16,
 }
 

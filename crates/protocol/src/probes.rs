@@ -1,8 +1,8 @@
 //! Shares out the probing of links between hosts. The leader works out each copy's share from the layout, and sends it
 //! in a heartbeat.
 //!
-//! Invariant: each pair of hosts falls to one home on each, which probe each other. So the work is shared, and its
-//! processes are always meant to be running.
+//! Invariant: the link between two hosts is probed by one home copy on each, and those two copies probe each other.
+//! This spreads the work over a host's copies, and gives it only to processes that should always be running.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::{ClusterLayout, HEARTBEAT, Place};
 /// In a larger cluster only neighbours probe each other: a connection for every pair would keep it from starting.
 const MOST_HOSTS_ALL_PROBED: u16 = 256;
 const PROBES_A_HEARTBEAT: u16 = 8;
-/// Leaves most of the minute within which service must resume.
+/// This limit leaves most of the minute within which service must resume after a link fails.
 const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(15);
 const BANDWIDTH_PROBE_EVERY: Duration = Duration::from_secs(2);
 /// Larger clusters send bandwidth probes less often, by up to the second factor, so that they stay cheap when idle.

@@ -1,7 +1,7 @@
 //! What one copy of a segment applies, refuses and acknowledges.
 //!
-//! A copy decides nothing about its own standing. It starts as nobody, however complete its folder looks, and is a
-//! member only once a [`Heartbeat`] names this very process.
+//! A copy never chooses its own role. It starts without one, however complete its folder looks, and becomes a member
+//! only when a [`Heartbeat`] names its current incarnation.
 //!
 //! Invariant: a copy applies the segment's chain in order and without gaps, and lets go of a prepared transaction only
 //! after learning that it has ended and applying every commit that it could have been.
@@ -31,8 +31,8 @@ pub enum Readiness {
     Refused,
 }
 
-/// A deposed leader's heartbeats come between its successor's. So many in a row, over five seconds or more, mean that
-/// there is no successor to be heard from.
+/// A deposed leader's heartbeats are normally interleaved with its successor's. This many outdated heartbeats in a row,
+/// which take five seconds or more, mean that no successor is calling.
 const MOST_OUTDATED_IN_A_ROW: u32 = 50;
 
 #[derive(Clone, Debug)]
@@ -100,7 +100,7 @@ impl Replica {
             }
             previous = commit;
         }
-        // Short of the end, an ended transaction may be one whose commit this copy has yet to apply.
+        // Until the copy has applied the whole chain, an ended transaction may be a commit that it still needs.
         if store.applied() >= heartbeat.last_commit() {
             store.discard_ended(&heartbeat.open);
         }
@@ -181,12 +181,13 @@ impl Preparation {
         Preparation { epoch, waiting_for: vec![primary, mirror] }
     }
 
-    /// A late reply from a replaced or restarted mirror says nothing about today's, and is ignored.
+    /// Records that `process` has flushed the transaction. A late reply from a replaced or restarted mirror says
+    /// nothing about the current mirror, and is ignored.
     pub fn flushed_by(&mut self, process: Member) {
         self.waiting_for.retain(|member| *member != Some(process));
     }
 
-    /// `None` means keep waiting.
+    /// Returns the vote, or `None` while the epoch is unchanged and a member has yet to flush.
     pub fn vote(&self, replica: &Replica) -> Option<Vote> {
         if replica.membership.epoch != self.epoch {
             return Some(Vote::Superseded);

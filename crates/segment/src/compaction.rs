@@ -39,7 +39,7 @@ pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) ->
     .await
 }
 
-/// Follows each statement that wrote.
+/// Merges a transaction's tiny files if too many have piled up. It runs after each statement that wrote.
 pub async fn bundle_if_crowded(server: &Arc<Server>, broker: Arc<Broker>, stamp: SegmentStamp) -> Result<()> {
     let tables = SegmentTables::at(server, stamp).await?;
     let Some((storage, files)) = tables.statement.begin_bundling()? else { return Ok(()) };

@@ -26,7 +26,7 @@ const TRANSFERS_AT_ONCE: usize = 3;
 /// Files up to this size take turns of their own, so that a small commit never queues behind a load.
 const SMALL_FILE_BYTES: u64 = 4 << 20;
 
-/// Carries on if it is dropped.
+/// The result of a file transfer. The transfer continues even if this future is dropped.
 pub type Transfer = Shared<BoxFuture<'static, Result<()>>>;
 
 #[derive(Clone, Copy, PartialEq)]

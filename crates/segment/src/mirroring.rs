@@ -96,6 +96,10 @@ pub async fn prepare(server: Arc<Server>, call: Prepare) -> Result<Vote> {
 
     let request = Mirror { segment: server.segment, epoch: call.epoch, writes };
     let both = async { tokio::try_join!(server.store.flushed(), send_to_mirror(&server, mirror, &request)) };
+    debug_assert!(
+        replica.membership().epoch == call.epoch && replica.tenure().is_some(),
+        "only the primary of the epoch that a prepare names may vote on it"
+    );
     let mut preparation = Preparation::new(&replica);
     let mut changes = server.replica.subscribe();
     tokio::select! {

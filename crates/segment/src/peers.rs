@@ -155,8 +155,9 @@ impl Peers {
         (bytes.len() == length).then(|| bytes.into())
     }
 
-    /// Returns if the copy there is the primary now, once it has no role. It is then likely to be slow or silent, and a
-    /// commit under its successor may be waiting for this very transfer.
+    /// Waits until the copy at `place`, if it is the primary now, is no longer a member. For any other copy it never
+    /// returns. A replaced primary is likely to be slow or silent, and a commit under its successor may be waiting for
+    /// the transfer that is reading from it.
     async fn dismissal(&self, place: Place) {
         let is_there = |member: Option<Member>| member.is_some_and(|member| member.place == place);
         let has_role =

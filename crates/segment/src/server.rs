@@ -23,7 +23,8 @@ use crate::traffic::Traffic;
 pub struct Server {
     pub segment: SegmentId,
     pub store: Arc<Store>,
-    /// Its lock also orders changes to the store's chain. Its watchers wake at each heartbeat and adopted manifest.
+    /// The copy's protocol state. The lock on it also orders changes to the store's chain. Watchers wake at each
+    /// heartbeat that is followed and at each manifest that is adopted.
     pub replica: watch::Sender<Replica>,
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
@@ -40,9 +41,9 @@ pub struct Server {
     pub scrub_rate: ByteSize,
     /// Whether so many files have been verified, without a fault, that the rest need not be waited for.
     pub sample_is_sound: AtomicBool,
-    /// As the last heartbeat said.
+    /// Whether the last heartbeat told this copy not to fetch old files yet.
     pub defers_backfill: AtomicBool,
-    /// Kept up to date in the background.
+    /// Some of the storages that compaction would improve. A background task refreshes the list.
     pub untidy: Mutex<Vec<StorageId>>,
 }
 

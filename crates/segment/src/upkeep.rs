@@ -190,8 +190,9 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
     }
 }
 
-/// A copy without a role has nothing to flush, and to learn that its disk is better by giving it one would hold up commits.
-/// A member tries too after a slow flush, so that it soon shows whether that was the first of many.
+/// Makes trial flushes to measure the disk. A copy without a role has nothing else to flush, and giving it a role to
+/// find out whether its disk has recovered would hold up commits. A member also makes trial flushes after a slow one,
+/// to show quickly whether the slowness persists.
 async fn try_the_disk(server: &Server) -> Infallible {
     loop {
         sleep(LOOK_EVERY).await;

@@ -30,7 +30,7 @@ impl Census {
     }
 }
 
-/// It must be dropped when the manifest gains a file that is not sound.
+/// A cached census. The store must discard it when the manifest gains a file that is not sound.
 pub(crate) struct LastCensus {
     pub census: Census,
     /// [`Files::doubts`] before it was taken.

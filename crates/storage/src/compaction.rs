@@ -12,7 +12,7 @@ use crate::manifest::Entry;
 
 /// A file this large is left alone until many of its rows are deleted.
 const LARGE_BYTES: u64 = 4 << 20;
-/// In a table of many files, each of which takes some memory, only a larger one is.
+/// Replaces `LARGE_BYTES` in a table of `MANY_FILES` or more, because each file takes some memory.
 const LARGE_AMONG_MANY_BYTES: u64 = 16 << 20;
 const MANY_FILES: usize = 256;
 /// A file this small costs more to open than to rewrite.

@@ -25,7 +25,7 @@ pub(crate) struct Move {
     pub(crate) left_behind: Option<Arc<RoaringBitmap>>,
     /// The position of its first live row in `outputs`, taken end to end.
     pub(crate) start: u64,
-    /// With the number of rows of each.
+    /// The files that the compaction wrote, in order, each with its number of rows.
     pub(crate) outputs: Arc<[(FileId, u32)]>,
 }
 
@@ -42,7 +42,7 @@ impl Move {
         if start == written { Ok(moves) } else { Err(SqlError::internal("compaction changed the number of rows")) }
     }
 
-    /// Where these rows are now, but for those that were left behind.
+    /// Maps rows of the replaced file to their places in the new files. Rows that were not copied are left out.
     fn follow(&self, rows: &RoaringBitmap) -> Rows {
         let none = RoaringBitmap::new();
         let left_behind = self.left_behind.as_deref().unwrap_or(&none);

@@ -43,7 +43,7 @@ pub enum Condition {
 pub struct Files {
     dir: PathBuf,
     incoming: PathBuf,
-    /// With the length of each.
+    /// The files that are on the disk, each with its length and its condition.
     present: Mutex<HashMap<FileId, (u64, Condition)>>,
     /// Rises after any file has stopped being sound.
     doubts: AtomicU64,
@@ -114,7 +114,8 @@ impl Files {
         is_sound
     }
 
-    /// Does the same slowly, and bypasses the page cache: that would hide the disk, and its room belongs to queries.
+    /// Verifies a file like [`Files::verify`], but calls `pace` after each read. It bypasses the page cache, because
+    /// cached pages would hide damage on the disk and because queries need the cache's room.
     pub(crate) fn scrub(&self, record: &FileRecord, pace: &mut dyn FnMut(u64)) {
         let path = self.path(record.id);
         let inode = || path.metadata().ok().map(|metadata| metadata.ino());
@@ -132,7 +133,7 @@ impl Files {
         }
     }
 
-    /// Sorted.
+    /// Returns the ids of the files that are known to be damaged, in ascending order.
     pub(crate) fn damaged(&self) -> Vec<FileId> {
         let is_damaged =
             |(id, (_, condition)): (&FileId, &(u64, Condition))| (*condition == Condition::Damaged).then_some(*id);
@@ -268,12 +269,12 @@ impl Draft {
         self.hasher.clone().finalize()
     }
 
-    /// Gives it its final name, in place of any damaged file that had it.
+    /// Flushes the draft and renames it to its final name, replacing any damaged file of that name.
     pub fn publish(self, id: FileId) -> io::Result<()> {
         // Without this, a power cut could leave the name on a file that lacks its bytes.
         self.files.disk.flush(&self.file)?;
         self.files.disk.observe(fs::rename(&self.path, self.files.path(id)))?;
-        // Without this, it could leave a prepared transaction in the log and its file gone.
+        // Without this flush, a power cut could leave a prepared transaction in the log but lose its file.
         self.files.disk.flush_folder(&self.files.dir)?;
         self.files.present.lock().insert(id, (self.length, Condition::Sound));
         self.files.forget_descriptor(id);

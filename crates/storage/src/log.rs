@@ -24,7 +24,7 @@ const FRAME_HEADER_BYTES: u64 = 12;
 const LONGEST_APPENDED_BYTES: u64 = 2 * LARGEST_WRITE_SET_BYTES as u64;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
-/// Whose folder this is.
+/// The cluster and the segment to which a copy's folder belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Identity {
     pub cluster: ClusterId,
@@ -48,7 +48,7 @@ pub(crate) enum Record {
     Committed {
         commit: CommitNumber,
         txn: TxnId,
-        /// So that a replay need not hold what had already been reclaimed or settled.
+        /// The horizon at this commit. It lets a replay drop what had already been reclaimed or settled.
         horizon: CommitNumber,
     },
     Dropped {
@@ -92,7 +92,7 @@ pub(crate) enum Tail {
 pub(crate) struct Reader {
     input: BufReader<File>,
     pub length: u64,
-    /// Of the records read so far.
+    /// The end of the last sound record that has been read.
     pub end: End,
 }
 

@@ -45,7 +45,7 @@ pub(crate) struct Progress {
     pub flushed: (u64, End),
     pub busy_since: Option<Instant>,
     pub is_due_for_rewrite: bool,
-    /// A full disk, until it has room again. After any other error the thread has ended.
+    /// The last write's error. A full disk is retried, and success clears the error. Any other error ends the thread.
     pub error: Option<SqlError>,
 }
 
@@ -77,7 +77,7 @@ impl LogWriter {
         Ok((LogWriter { queue: Some(queue), thread: Some(thread), jobs_queued: 0 }, watcher))
     }
 
-    /// `applied` is how far the chain is durable once this is.
+    /// Queues work for the log's thread. Once the work is flushed, every commit up to `applied` is durable.
     pub fn queue(&mut self, work: Work, applied: CommitNumber) {
         self.jobs_queued += 1;
         // If the thread has ended, `Progress` tells those who wait.
@@ -119,6 +119,10 @@ impl OpenLog {
 
     fn run(&mut self, jobs: &mpsc::Receiver<Job>, progress: &watch::Sender<Progress>, files: &Files) {
         while let Some(batch) = next_batch(jobs) {
+            debug_assert!(
+                batch.iter().all(|job| job.applied >= progress.borrow().durable),
+                "the last durable commit never moves backwards"
+            );
             progress.send_modify(|progress| progress.busy_since = Some(Instant::now()));
             while let Err(error) = self.write(&batch, files) {
                 let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);

@@ -27,7 +27,7 @@ pub(crate) struct Entry {
     /// Where its rows went, if it was replaced.
     pub moved: Option<Box<Move>>,
     pub settled: Option<Box<Settled>>,
-    /// The deletes after those. Oldest first, and disjoint.
+    /// The deletes that are newer than `settled`, oldest first. No row appears in two of them.
     pub deletes: Vec<(CommitNumber, Arc<RoaringBitmap>)>,
 }
 
@@ -49,7 +49,8 @@ impl Entry {
         &self.deletes[..self.deletes.partition_point(|(deleted, _)| *deleted <= commit)]
     }
 
-    /// The snapshot is no older than the horizon.
+    /// Returns the rows that are deleted as of `snapshot`. All settled deletes are included, so the answer is exact
+    /// only if the snapshot is no older than the horizon.
     pub fn deleted_at(&self, snapshot: CommitNumber) -> Deleted {
         let recent = match self.deletes_through(snapshot) {
             [] => None,
@@ -78,7 +79,7 @@ pub(crate) struct Listing {
 #[derive(Default)]
 struct Table {
     entries: Vec<Entry>,
-    /// Where each file is among those, so that a small commit costs the same in any table.
+    /// The index of each file in `entries`, so that the cost of a small commit does not grow with the table.
     positions: HashMap<FileId, u32>,
     last_change: CommitNumber,
     /// What every snapshot since `last_change` sees.

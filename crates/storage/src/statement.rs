@@ -53,7 +53,7 @@ impl Statement {
         Ok(Arc::new(Statement { store: store.clone(), stamp, listings, writes, purpose }))
     }
 
-    /// The same list each time, oldest first.
+    /// Returns the files of `storage` that this statement sees, oldest first. Every call returns the same list.
     pub fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
         Ok(self.listing(storage)?.files)
     }
@@ -125,7 +125,8 @@ impl Statement {
         }
         let current = self.own()?.current;
         self.with_transaction(|transaction, manifest| {
-            // Preparing decides. Looking now as well puts most conflicts on the statement, where PostgreSQL puts them.
+            // The deciding check for conflicts runs at prepare. Checking here too makes most conflicts fail the
+            // statement instead of the commit, as they do in PostgreSQL.
             tables.iter().try_for_each(|(storage, writes)| conflicts::check(manifest, *storage, writes))?;
             transaction.add(current, tables);
             Ok(true)
@@ -173,7 +174,8 @@ impl Statement {
                 file.deleted.add(rows);
             }
         }
-        // The rows would come back, in whichever file replaced theirs.
+        // The transaction deleted rows from a file that this snapshot no longer lists. If the file was compacted, those
+        // rows would reappear in its replacement.
         if !own.deleted.is_empty() {
             return Err(conflicts::concurrent_update());
         }

@@ -65,7 +65,7 @@ struct State {
     refreshed_at: Option<Instant>,
     tenure: Option<Epoch>,
     work: BTreeMap<TxnId, Transaction>,
-    /// As last told, at a moment when the manifest held every commit.
+    /// The open transactions, as the leader last reported them at a moment when the manifest held every commit.
     open: OpenTransactions,
     sweep: u64,
     inline_bytes: usize,
@@ -161,7 +161,7 @@ impl Store {
         stuck_for.max(self.files.disk().unfit_for())
     }
 
-    /// Of the files that the manifest names.
+    /// Counts the files in the manifest that are missing, unverified or damaged. The counts may be cached.
     pub fn census(&self) -> Census {
         let state = &mut *self.state.lock();
         state.last_census.take_if(|last| !last.will_do(&self.files));
@@ -173,7 +173,7 @@ impl Store {
         self.state.lock().logged.manifest.files().map(|file| file.length).sum()
     }
 
-    /// Oldest first within a table.
+    /// Lists the manifest's files that are in the `wanted` condition, oldest first within each table.
     pub fn files_that_are(&self, wanted: Condition) -> Vec<Arc<FileRecord>> {
         if self.census().rules_out(wanted) {
             return Vec::new();
@@ -245,7 +245,8 @@ impl Store {
         self.progress.borrow().error.clone().map_or(Ok(()), Err)
     }
 
-    /// Fails if the transaction's earlier statements are not all here.
+    /// Runs `action` on a transaction's unprepared work, under the store's lock. Fails if the tenure has changed, or if
+    /// any of the transaction's earlier statements is missing.
     pub(crate) fn with_transaction<T>(
         &self,
         tenure: Epoch,
@@ -320,7 +321,8 @@ impl Store {
         }
     }
 
-    /// `live` may be given only if the manifest stands exactly at the commit from which it was listed.
+    /// Forgets what no snapshot at or after `horizon` can see, and any storage that `live` does not list. `live` may be
+    /// given only if the manifest stands exactly at the commit from which it was listed.
     pub fn reclaim(&self, horizon: CommitNumber, live: Option<&LiveStorages>) {
         let mut state = self.state.lock();
         let mut dropped = Vec::new();
@@ -443,7 +445,7 @@ impl Store {
         self.state.lock().logged.manifest.entry(storage, file).cloned()
     }
 
-    /// If the disk will not take it, the next call tries again.
+    /// Saves the scrub's state if it has changed. If the write fails, the next call tries again.
     fn save_scrub_state(&self) {
         let damaged = self.files.damaged();
         let current = ScrubState { damaged, ..self.scrub.lock().clone() };

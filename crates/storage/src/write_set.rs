@@ -18,7 +18,8 @@ pub(crate) const LARGEST_WRITE_SET_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FileId {
-    /// Belongs to one process, which counts its files. That makes the name unique.
+    /// The tenure in which the file was written. Only one process writes in a tenure, and it numbers its files, so
+    /// `tenure` and `number` together are unique.
     pub tenure: Epoch,
     pub number: u32,
     /// Who wrote it. Once that transaction has ended, a file that the manifest does not name is garbage.
@@ -97,7 +98,8 @@ pub struct WriteSet {
 }
 
 impl WriteSet {
-    /// It travels as one message and is held whole. The limit is a few hundred million scattered deletes.
+    /// Fails if the write set is too large to send as one message and hold in memory. The limit allows a few hundred
+    /// million scattered deletes.
     pub(crate) fn check_size(&self) -> Result<()> {
         if codec::encoded_size(self) <= LARGEST_WRITE_SET_BYTES {
             return Ok(());

@@ -31,7 +31,7 @@ const STEPS_PER_CALL: usize = 32;
 
 pub struct ScanCursor {
     scan: Arc<Scan>,
-    /// If it has one, it reads that, and takes no morsels from the scan.
+    /// If set, the cursor reads only this range of keys, and takes no morsels from the scan's shared queue.
     range: Option<KeyRange>,
     morsel: Option<Morsel>,
     /// How many of the morsel's blocks are done.
@@ -173,6 +173,10 @@ impl ScanCursor {
             }
             let before = selection.count();
             let input = place.decode(&mut self.columns, &filter.columns, &selection)?;
+            debug_assert!(
+                filter.movable || input.rows() == before,
+                "a filter that can fail or is volatile sees only live rows that passed the earlier filters"
+            );
             selection.keep(state.select(filter, &input, &scan.rules)?);
             state.record(filter, before, selection.count());
         }

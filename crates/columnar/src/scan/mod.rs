@@ -73,7 +73,7 @@ struct LoadedDeletes {
 }
 
 enum ColumnOrigin {
-    /// With the value that it has in files that lack it.
+    /// A stored column, with the value to use for files that were written before the column was added.
     Stored(ColumnNumber, Value),
     Constant(Value),
     RowId,
@@ -177,7 +177,7 @@ impl Scan {
         self.queue.lock().rows
     }
 
-    /// The same, with those that cursors have taken and not yet come to. It never waits.
+    /// Returns [`Scan::rows_left`] plus the rows that cursors have taken but not yet read. It takes no lock.
     pub fn rows_unread(&self) -> u64 {
         self.rows_unread.load(Relaxed)
     }
@@ -187,7 +187,7 @@ impl Scan {
         self.rows_left().div_ceil(MORSEL_ROWS) as usize
     }
 
-    /// One for each worker. It holds no buffers until its first `next`.
+    /// Creates a cursor for one worker. The cursor holds no buffers until its first call of `next`.
     pub fn cursor(self: &Arc<Self>) -> ScanCursor {
         ScanCursor::new(self.clone(), None)
     }
@@ -211,6 +211,10 @@ impl Scan {
         let deleted = if blocks.is_empty() { None } else { self.deleted_in(queued.position)? };
         let morsel = Morsel { file: queued.position, footer, stored, deleted, blocks };
         if queued.rows == 0 {
+            debug_assert!(
+                queued.blocks.iter().all(|left| left.is_empty()),
+                "a file leaves the queue only when all its blocks have been handed out"
+            );
             queue.files.pop_front();
         }
         Ok(Some(morsel))

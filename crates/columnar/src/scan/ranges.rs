@@ -24,13 +24,13 @@ use crate::zone::{Zone, order_keys};
 
 /// A range has about this many rows, so that they are grouped or sorted in the second cache.
 const RANGE_ROWS: u64 = 24 << 10;
-/// A range is one worker's, who should not need the disk for it.
+/// The most rows in a range. One worker processes a whole range, and should not have to spill to do so.
 const MOST_RANGE_ROWS: u64 = 256 << 10;
 /// Reading a block costs as much as this many rows, however few it has.
 const LEAST_BLOCK_ROWS: u64 = 256;
 /// What a block takes while ranges are cut, and in the ranges that it is in.
 const BYTES_PER_BLOCK: usize = 64;
-/// What they may take even if nothing is lent, which is when they save most.
+/// The memory that ranges may take even when the broker has none to lend, which is when they help most.
 const LEAST_BYTES: usize = 512 << 10;
 
 /// Shared by the workers of a pipeline, who take one range at a time.
@@ -146,6 +146,10 @@ fn cut(column: usize, mut blocks: Vec<Block>) -> Option<VecDeque<KeyRange>> {
         (own_rows, reaching_rows) = (own_rows + block.rows, reaching_rows + block.rows);
     }
     add(Some(start..=i64::MAX), &members)?;
+    debug_assert!(
+        ranges.iter().filter_map(|range: &KeyRange| range.keys.clone()).is_sorted_by(|a, b| *a.end() + 1 == *b.start()),
+        "ranges of keys neither overlap nor leave a gap"
+    );
     Some(ranges)
 }
 

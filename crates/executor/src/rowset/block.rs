@@ -9,7 +9,7 @@ use model::batch::{BATCH_ROWS, flat_bytes};
 use model::dictionary::TextDictionary;
 use model::{Batch, Result};
 
-/// The size of what is written to be read back beside many others, as a merge reads its runs.
+/// The target size of a spilled block. It is small because a merge holds one block of each run in memory at once.
 pub const BLOCK_BYTES: usize = 64 << 10;
 
 /// A column with no string longer than this is counted as if all were as long as its longest.
@@ -101,7 +101,8 @@ pub fn pieces(batch: &Batch, bytes: usize) -> Vec<Batch> {
     pieces
 }
 
-/// The same rows, flat, and keeping alive little more than themselves.
+/// Flattens a batch, and copies any column whose buffers are much larger than its rows need, so that holding the result
+/// does not keep those buffers alive.
 pub fn owned(batch: &Batch) -> Result<Batch> {
     let own = |column: &ArrayRef| {
         if column.get_buffer_memory_size() <= flat_bytes(column) * 5 / 4 + 256 {

@@ -25,7 +25,8 @@ use crate::rowset::spool::compact;
 
 const FAN_OUT_BITS: u32 = 6;
 const FAN_OUT: usize = 1 << FAN_OUT_BITS;
-/// What a [`Distributor`] gathers when it is lent nothing, and when it is lent all that it asks for.
+/// A [`Distributor`] may buffer this many bytes even if the broker lends it no memory. With spare memory it buffers up
+/// to `MOST_GATHERED`.
 pub const LEAST_GATHERED: usize = 256 << 10;
 const MOST_GATHERED: usize = 1 << 20;
 
@@ -135,7 +136,8 @@ impl Bucket {
     }
 }
 
-/// What a batch that owns its rows takes, with its arrays' own few words. A dictionary is shared by many.
+/// Estimates the memory of a batch that owns its buffers, including array headers. Many batches share a dictionary, so
+/// each is charged an eighth of the dictionary's values.
 fn charge(batch: &Batch) -> usize {
     let bytes = |column: &ArrayRef| match TextDictionary::of(column) {
         Some(text) => flat_bytes(text.keys()) + flat_bytes(text.values()) / 8,

@@ -16,7 +16,8 @@ use crate::rowset::block::widest_value;
 /// A batch of long strings has few rows, and then even its dictionaries are cheap to measure.
 const FEW_ROWS: usize = 64;
 
-/// Applies `step` to some of the first rows that are `pending`, a stack.
+/// Pops the next non-empty batch from the stack `pending` and applies `step` to it. If `step` runs out of memory on
+/// several rows, the pending batches are cut smaller and it is tried again. Returns `None` when no rows are left.
 pub fn apply_to_next<T>(pending: &mut Vec<Batch>, step: impl Fn(&Batch) -> Result<T>) -> Result<Option<T>> {
     while let Some(batch) = pending.pop() {
         match (batch.rows() > 0).then(|| step(&batch)) {
@@ -36,7 +37,8 @@ pub fn apply_to_next<T>(pending: &mut Vec<Batch>, step: impl Fn(&Batch) -> Resul
     Ok(None)
 }
 
-/// Lets a batch pass, or fails with 53200. The maker of a dictionary has already bounded what its rows spell out.
+/// Fails with SQLSTATE 53200 if the batch is too large to pass between operators. Unless the batch has few rows, only
+/// the keys of a dictionary column count, because the operator that made the column has bounded its decoded size.
 pub fn admit(batch: &Batch) -> Result<()> {
     let bytes = |column: &ArrayRef| match TextDictionary::of(column) {
         Some(dictionary) if batch.rows() > FEW_ROWS => flat_bytes(dictionary.keys()),

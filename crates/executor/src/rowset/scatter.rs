@@ -25,17 +25,18 @@ struct Sorted {
 }
 
 impl Scatter {
-    /// Targets are below `ways`. What comes out is flat.
+    /// Makes a buffer for the targets `0..ways`. The batches that it outputs have no dictionary columns.
     pub fn new(ways: usize) -> Self {
         Self { ways, batches: Vec::new(), bytes: 0, vocabularies: None }
     }
 
-    /// The same, but text with few values stays a dictionary.
+    /// Makes a buffer as [`Scatter::new`] does, except that text with few distinct values stays dictionary-encoded.
     pub fn keeping_dictionaries(ways: usize) -> Self {
         Self { vocabularies: Some(Vec::new()), ..Self::new(ways) }
     }
 
     pub fn push(&mut self, batch: &Batch, targets: &[u16]) -> Result<()> {
+        debug_assert_eq!(targets.len(), batch.rows(), "every row must have exactly one target");
         // A counting sort. Each target's count becomes its start, and moves on to its end as its rows are placed.
         let mut ends = vec![0u32; self.ways];
         targets.iter().for_each(|&target| ends[usize::from(target)] += 1);
@@ -77,7 +78,7 @@ impl Scatter {
         self.drain_in_order(0..self.ways, most_rows)
     }
 
-    /// The same, for `targets` that name each target once.
+    /// Empties the buffer as [`Scatter::drain`] does, in the order of `targets`, which must name each target once.
     pub fn drain_in_order<T: Iterator<Item = usize>>(
         &mut self,
         targets: T,

@@ -52,7 +52,7 @@ impl SpoolWriter {
         Self(Arc::new(Mutex::new(Filling { spool, memory: memory.clone(), file: None })))
     }
 
-    /// Call it on the last clone.
+    /// Finishes writing and returns the readable spool. It panics if another clone of this writer still exists.
     pub fn into_spool(self) -> Arc<Spool> {
         let Filling { spool, file, .. } = Arc::into_inner(self.0).expect("every writer has finished").into_inner();
         Arc::new(Spool { file: file.map(SpillWriter::finish), ..spool })

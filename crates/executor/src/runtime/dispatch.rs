@@ -36,7 +36,7 @@ impl Call for RunJob {
 /// Calls that have yet to be made, and where to.
 pub struct JobCalls(Vec<(Address, RunJob)>);
 
-/// For these, a job must have the routes of all the sites that take part, in order.
+/// These methods require `routes` to list every site that takes part in the query, sorted by site.
 impl Job {
     /// A call to each of these segments.
     pub fn calls_for(&self, recipients: Vec<Recipient>) -> Result<JobCalls> {

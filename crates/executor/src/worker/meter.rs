@@ -39,7 +39,8 @@ impl Meter {
         Self { memory: query.metered(), sleep, rows: AtomicU64::new(0), busy_nanos: AtomicU64::new(0) }
     }
 
-    /// For an operator's work on its own state, which the memory guard may unwind.
+    /// Runs `work` and adds its duration to this node's busy time. The memory guard may unwind `work` at any
+    /// allocation, so it must change only the operator's own state.
     pub fn time<T>(&self, work: impl FnOnce() -> T) -> T {
         self.time_from(Instant::now(), || memory::refusable(work))
     }

@@ -37,7 +37,7 @@ pub fn slice_is_over(now: Instant) -> bool {
     SLICE_END.get().is_some_and(|end| now >= end)
 }
 
-/// Dropping it cancels the task.
+/// A handle to a spawned task. Dropping the handle cancels the task.
 pub type Task<T> = async_task::Task<Result<T>, Arc<Usage>>;
 type Runnable = async_task::Runnable<Arc<Usage>>;
 

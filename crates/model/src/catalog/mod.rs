@@ -45,7 +45,8 @@ pub struct Table {
     /// The number that the next added column gets.
     pub next_column: ColumnNumber,
     pub distribution: Distribution,
-    /// Its rows lie on the cluster's first so many segments. That is all of them, unless the cluster has grown since.
+    /// The table's rows are stored on segments `0..segments`. That is every segment, unless the cluster has grown since
+    /// the table was created.
     pub segments: u16,
     pub checks: Vec<CheckConstraint>,
     /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
@@ -184,7 +185,7 @@ pub enum CatalogChange {
     },
     Drop(ObjectId),
     CreateRole(Arc<Role>),
-    /// This and the next two also apply only to `old`.
+    /// Like `Replace`, this change and the next two apply only while the current value is still `old`.
     ReplaceRole {
         old: Arc<Role>,
         new: Arc<Role>,
@@ -277,7 +278,7 @@ impl Catalog {
         &self.roles
     }
 
-    /// Of the database, a schema or a relation.
+    /// The owner and grants of the database, a schema or a relation.
     pub fn access(&self, object: ObjectId) -> Option<&Access> {
         self.access.get(&object)
     }

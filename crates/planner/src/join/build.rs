@@ -147,6 +147,7 @@ fn needs_a_match(split: &Split, side: usize) -> bool {
 }
 
 fn join(split: &Split, build: usize, runtime_filters: Vec<RuntimeFilter>) -> Join {
+    debug_assert!(build_sides(split).contains(&build), "a join builds on a side that its kind allows");
     let kind = match (split.kind, build) {
         (JoinKind::Inner, _) => physical::JoinKind::Inner,
         (JoinKind::Full, _) => physical::JoinKind::Full,
@@ -205,6 +206,10 @@ fn moved(
         Move::RoundRobin => planner.round_robin(path, width),
         Move::Broadcast => planner.broadcast(path, width),
         Move::Redistribute => {
+            debug_assert!(
+                placement.hot.is_none() || placement.keys.len() == 1,
+                "hot keys are hashes of a single join key"
+            );
             let hot = match placement.hot.and_then(|hot| Some((hot, operands(hot).next()?))) {
                 None => HotKeys::None,
                 Some((hot, operand)) => {

@@ -57,7 +57,8 @@ fn join_greedily(graph: &Graph, search: &mut Search, parts: &mut Vec<Set>) {
     parts.push(a | b);
 }
 
-/// Smaller unions come first. `None` if there are more than the budget.
+/// Lists the pairs of connected sets that a condition joins, those with smaller unions first. Returns `None` if there
+/// are more pairs than `budget`.
 fn connected_pairs(graph: &Graph, parts: &[Set], budget: usize) -> Option<Vec<(Set, Set)>> {
     let touched = |reach: Set| parts.iter().positions(|part| part & reach != 0).fold(0, |all, index| all | 1 << index);
     let walk = Walk { neighbours: parts.iter().map(|part| touched(graph.neighbours(*part))).collect() };

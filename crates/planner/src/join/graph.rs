@@ -45,7 +45,7 @@ pub struct Relation {
 
 pub struct Attachment {
     pub kind: JoinKind,
-    /// What the left side must hold.
+    /// The relations that the join's left side must contain before this relation can be joined to it.
     pub requires: Set,
     /// The fraction of the left rows that find a match, judging by the keys seen so far.
     matched: f64,
@@ -53,7 +53,7 @@ pub struct Attachment {
 
 pub struct Condition {
     pub expr: Expr,
-    /// It is tested by the first join that has all of these.
+    /// The relations that the condition needs. It is evaluated by the first join that contains all of them.
     pub relations: Set,
     /// The attached relation whose ON clause it is part of.
     pub owner: Option<usize>,
@@ -185,7 +185,8 @@ impl Graph {
         Ok(())
     }
 
-    /// Finds how little of `left`, all that the query joined before it, an attached relation can be joined to.
+    /// Works out which relations an attached relation needs on its left. They are a subset of `left`, which holds all
+    /// that the query joined before it.
     fn attach(&self, index: usize, kind: JoinKind, left: Set, conditions: &[(Expr, Option<usize>)]) -> Attachment {
         let owned_by =
             |wanted| conditions.iter().filter(move |(_, owner)| *owner == wanted).map(|(condition, _)| condition);

@@ -21,9 +21,10 @@ use crate::scalar::{filtered_column, widened_column};
 
 /// A run-time filter that would keep more than this fraction of the rows is not worth testing.
 const USEFUL_FILTER: f64 = 0.6;
-/// Hashes of more keys than this would fill a filter.
+/// A run-time filter on several keys is made only for fewer build rows than this, since more hashes would saturate it.
 const MOST_COMPOSITE_KEYS: f64 = 1e6;
-/// The least of more values than this is seldom much of a bound.
+/// A range filter is made only for at most this many build rows, since the minimum or maximum of more values seldom
+/// excludes much.
 const MOST_BOUNDS: f64 = 1000.0;
 /// The fraction of other keys that a run-time filter lets through.
 const FALSE_POSITIVES: f64 = 0.02;
@@ -261,7 +262,8 @@ impl Placer {
         let alone = keys.clone().map(|(position, key)| (position, key.coverage(build, rows)));
         let useful = alone.filter(|(_, kept)| *kept < USEFUL_FILTER || is_forced);
         let mut filters: Vec<_> = useful.map(|(position, kept)| (vec![position], kept)).collect();
-        // A few accounts in a hundred have between them every branch and every number, but not every pair.
+        // A filter on all the keys together can be selective where no single key is: a few accounts may cover every
+        // branch and every account number, but not every pair of the two.
         let keys = keys.filter(|(_, key)| widened_column(&key.operands[1 - build].expr).is_some());
         if keys.clone().count() > 1 {
             let parts = keys.clone().map(|(_, key)| &key.operands[build].profile);

@@ -27,7 +27,8 @@ pub struct Candidate {
     pub set: Set,
     pub step: Step,
     pub locus: Locus,
-    /// Fewer than the set has, if it was aggregated or rid of duplicates.
+    /// The estimated rows. They are fewer than the set's own estimate if the candidate aggregates early or removes
+    /// duplicates.
     pub rows: f64,
     pub cost: f64,
     pub is_aggregated: bool,
@@ -143,6 +144,7 @@ impl<'a> Search<'a> {
 
     /// Tries every method of joining two sets, if both have been planned and they may be joined.
     pub fn join(&mut self, a: Set, b: Set) {
+        debug_assert!(a & b == 0, "the two sides of a join share no relation");
         if !self.is_planned(a) || !self.is_planned(b) {
             return;
         }
@@ -193,7 +195,8 @@ impl<'a> Search<'a> {
                 let volume = Volume { rows: candidate.rows * share, width };
                 let before = candidate.cost + volume.rows * early_aggregation.key_cost(point);
                 let key = key.filter(|key| !candidate.locus.keeps_together(&[key.id.into()]));
-                // Among other queries a large table is emptied too often to reduce much, and completing insures against that.
+                // When other queries compete for memory, a large partial aggregate is emptied too often to reduce much.
+                // So if the groups can be completed by a motion instead, only a small partial aggregate is considered.
                 let local = local.filter(|groups| key.is_none() || cost::is_safe_partial_aggregate(*groups));
                 if let Some(groups) = local {
                     let step = Step::EarlyAggregate { input, point, groups, completed_by: None };
@@ -232,7 +235,8 @@ impl Memo<'_> {
         placements: &mut Vec<Placement>,
     ) {
         let candidates = ids.map(|id| self.candidates[id.0 as usize]);
-        // Each side may stand for many rows only if the other does not.
+        // At most one side of a join may be aggregated early, since partial results are not scaled by the sizes of the
+        // other side's groups.
         if candidates[LEFT].is_aggregated && candidates[RIGHT].is_aggregated {
             return;
         }

@@ -157,7 +157,8 @@ impl Planner<'_> {
         ways
     }
 
-    /// A few groups keep a few segments busy. Hashed with this, they are at least other segments for each query.
+    /// Returns a constant to add to the hash keys when there are fewer groups than segments. It varies between queries,
+    /// so that they do not all send their groups to the same few segments.
     fn salt(&self) -> Expr {
         Expr::bigint(self.environment.any_segment.0.into())
     }
@@ -192,7 +193,8 @@ impl Planner<'_> {
         LocalGroups { output, table: Volume { rows: held, width } }
     }
 
-    /// Makes whole groups, so many on each segment, of rows that are spread. The motion hashes `key`, one of the `keys`.
+    /// Aggregates spread rows in two stages, with a redistribution between them on `key`, which is one of `keys`.
+    /// `groups` estimates the complete groups on each segment.
     pub fn completed_groups(
         &mut self,
         input: Path,

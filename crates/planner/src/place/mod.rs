@@ -50,7 +50,8 @@ pub struct Planner<'a> {
     definitions: Vec<cte::Definition>,
     /// The CTEs whose rows change with each round of a recursion that is being planned.
     changing: Vec<CteId>,
-    /// Whether the windows that are being planned came of dividing one: see [`running`].
+    /// Whether the planner is inside a window that was already cut into pieces, and must not cut it again. See
+    /// [`running`].
     is_in_pieces: bool,
     /// Whether rows are deleted from a narrow replicated table, so that some copies of a replicated result are wrong.
     has_partial_copies: bool,
@@ -98,7 +99,8 @@ impl<'a> Planner<'a> {
         self.plan_towards(node, self.cluster.worker)
     }
 
-    /// `home` is where to merge what must come together: the coordinator, if nothing but merging remains above.
+    /// Plans a node. `home` is the site to which rows are gathered when an operator needs them all in one place. It is
+    /// the coordinator if the operators above do little but pass the result to the client.
     fn plan_towards(&mut self, node: Logical, home: Sites) -> Result<Choices> {
         if is_join_tree(&node) {
             let wanted = ids(&node.outputs());
@@ -149,7 +151,8 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Chooses one of the copies of a result, if it has any.
+    /// If several sites could each supply the whole result, restricts the path to one of them. Other paths are
+    /// unchanged.
     pub fn pin(&self, path: Path) -> Path {
         if path.locus.sites.has_copies() { path.at(self.cluster.worker) } else { path }
     }

@@ -76,6 +76,7 @@ impl Planner<'_> {
             sites if sites == to => path,
             sites if sites.is_whole_at(to) => path.at(to),
             _ => {
+                debug_assert!(to.is_single(), "a gather has one receiver");
                 let order = path.order.clone();
                 let routing = Routing::Gather { merge: order.clone() };
                 Path { order, ..self.motion(path, routing, Move::Gather, to.into(), width) }
@@ -126,6 +127,7 @@ impl Planner<'_> {
 
     /// Runs a replicated path on every segment, and keeps the rows of one.
     pub fn one_copy(&self, path: Path) -> Path {
+        debug_assert!(path.locus.sites.has_copies(), "the segment whose rows are kept has all of them");
         let rows = path.rows;
         path.then(Operator::OnlyOn(self.environment.any_segment), rows, 0.0).at(Sites::Spread)
     }

@@ -70,6 +70,7 @@ impl Planner<'_> {
                 }
                 path = self.gather(path, home, profile.width());
             }
+            debug_assert!(path.locus.sites.is_single(), "the final limit counts all rows on one site");
             path.then(Operator::Limit { offset, limit }, profile.rows, 0.0)
         });
         let limited = limited.collect();
@@ -77,7 +78,7 @@ impl Planner<'_> {
     }
 }
 
-/// A limit stops its input early, which a write must never be.
+/// Whether a path changes a table. Such a path must not be put under a limit, which stops its input early.
 fn writes(path: &Path) -> bool {
     path.operator.properties().writes || path.inputs.iter().any(|input| writes(input))
 }

@@ -94,7 +94,8 @@ fn piece_of(key: Column, profile: &ColumnProfile, wanted: f64) -> Option<Expr> {
     }
 }
 
-/// What the rows of one piece add to a call's result in every later piece, if that is all that they do to it.
+/// Returns the aggregate over one piece that must be added to the call's result in every later piece, or `None` if the
+/// call cannot be computed in that way.
 fn total_of(call: &WindowCall) -> Option<Aggregate> {
     use AggregateFunction::{Count, Sum};
     let Frame { start, end, exclusion, .. } = &call.frame;

@@ -16,7 +16,7 @@ use crate::path::Choices;
 use crate::rewrite::rewrite;
 use crate::scalar::{ids, rename};
 
-/// Fewer rows are sorted sooner than another stage could start.
+/// With fewer input rows than this, sorting them is quicker than starting another stage.
 const LEAST_ROWS: f64 = 200e3;
 const LEAST_PARTITION_ROWS: f64 = 64.0;
 /// Every segment gets all the totals.

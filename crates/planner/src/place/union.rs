@@ -50,6 +50,7 @@ impl Planner<'_> {
             _ => self.gather(path, sites, profile.width()),
         };
         let paths = paths.into_iter().map(place).map(Rc::new).collect_vec();
+        debug_assert!(paths.iter().all(|path| path.locus.sites == sites), "a union's inputs all run on the same sites");
         let loci = paths
             .iter()
             .zip(input_columns)

@@ -35,8 +35,9 @@ use crate::{
     Watermark, WriteGate,
 };
 
-/// With a heartbeat to report it, this is no more than a mirror may stall. So a cut is known as such before the mirror
-/// beyond it is given up, which may be the only copy that can take over.
+/// How long probes must go unanswered before a host is reported unreachable. Even with one heartbeat's delay in
+/// reporting, this is no longer than a mirror may stall. So the leader learns of a network partition before it replaces
+/// the mirror on the far side, which may be the only copy that can take over.
 pub const PROBE_SILENCE: Duration = Duration::from_secs(2);
 /// A longer gap between decisions means that the leader itself was held up, and the silence was its own.
 const LONGEST_ATTENTIVE_GAP: Duration = Duration::from_millis(1500);
@@ -77,8 +78,9 @@ impl FailureDetector {
         }
     }
 
-    /// The first such copy. Either this leader has been deposed or its log has lost commits, so for the rest of its
-    /// term it proposes nothing and must answer no statement.
+    /// Returns the first copy that was found to hold something which the log does not know. If there is one, either
+    /// this leader has been deposed or its log has lost commits. For the rest of its term the leader then proposes
+    /// nothing and must answer no statement.
     pub fn copy_ahead(&self) -> Option<CopyAhead> {
         self.copy_ahead
     }
@@ -101,7 +103,8 @@ impl FailureDetector {
         Heartbeat { probes, defers_backfill, ..state.heartbeat(segment, open, last, declined) }
     }
 
-    /// Called before each decision during a drain, with what was noted after that decision's state was read.
+    /// Records the tenures that running statements still use. During a drain this is called before each decision, with
+    /// tenures that were listed after that decision's state was read.
     pub fn note_tenures_in_use(&mut self, tenures: BTreeSet<(SegmentId, Epoch)>) {
         self.tenures_in_use = tenures;
     }

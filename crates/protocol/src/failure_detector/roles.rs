@@ -1,7 +1,7 @@
 //! Chooses one segment's next step: first a primary that works, then a mirror that works, then a drain, then balance.
 //!
-//! Invariant: a copy is proposed as primary only on its own word that it lacks nothing, and a copy is dropped only
-//! while two others say the same.
+//! Invariant: a copy is proposed as primary only if it has itself reported that it is whole, and a copy is dropped only
+//! while two other copies report that they are whole.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -68,8 +68,8 @@ impl<'a> Roles<'a> {
             // It does not stay on as the mirror yet, or statements that wait across the cut would be left to finish.
             return Some(self.reconfigure(Some(successor), None));
         }
-        // A stall is noticed before degradation is. Any mirror would have stalled, and the first may be the only whole
-        // one.
+        // A stall is noticed sooner than a degraded primary is. Any mirror would have stalled behind this primary, so
+        // the mirrors that were blamed are pardoned. The first of them may be the only other whole copy.
         if self.is_degraded(primary) {
             std::mem::take(&mut self.trouble.blamed).into_iter().for_each(|it| self.sightings.pardon(self.segment, it));
         }
@@ -228,7 +228,7 @@ impl<'a> Roles<'a> {
         whole.map(|(process, _)| process).min_by_key(|process| (self.is_benched(*process), !self.is_trusted(*process)))
     }
 
-    /// The copy that has least to fetch, but last any whose disk is slow.
+    /// Chooses the copy with the least to fetch as the mirror. A copy with a slow disk is the last choice.
     fn mirror_candidate(&self, primary: Member, is_allowed: impl Fn(Member) -> bool) -> Option<Member> {
         let others = self.answers().filter(|(other, _)| self.can_pair(primary, *other) && is_allowed(*other));
         let cost = |its: &Report| (its.slow_streak > SLOW_STREAK, its.missing_files, Reverse(its.applied));
@@ -236,6 +236,11 @@ impl<'a> Roles<'a> {
     }
 
     fn reconfigure(&self, primary: Option<Member>, mirror: Option<Member>) -> Command {
+        debug_assert!(
+            primary == self.membership().primary
+                || primary.is_none_or(|new| self.answer_of(new).is_some_and(|report| report.missing_files == 0)),
+            "a new primary must have reported that it lacks no file"
+        );
         let whole_at = primary.and_then(|primary| self.answer_of(primary)).map(|report| report.applied);
         Command::Reconfigure { segment: self.segment, from: self.membership().epoch, primary, whole_at, mirror }
     }
@@ -299,7 +304,8 @@ impl<'a> Roles<'a> {
     }
 }
 
-/// Trouble that both copies have, as when one machine plays many hosts, is no reason to move.
+/// Whether `copy` has a stuck or slow disk while `other` does not. Trouble that both copies share, as when one machine
+/// runs many hosts, is no reason to move a role.
 fn has_worse_disk(copy: &Report, other: &Report) -> bool {
     let is_too_slow = copy.slow_streak > SLOW_STREAK && has_quick_disk(other);
     (copy.disk_stall > DISK_STALL || is_too_slow) && has_working_disk(other)

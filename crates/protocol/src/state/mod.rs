@@ -48,7 +48,7 @@ pub enum Command {
         epoch: Epoch,
         place: Place,
     },
-    /// Raises the horizon, and forgets the links up to `settled` of every chain but those in `except`.
+    /// Raises the horizon, and trims the commits up to `settled` from the chain of each segment not in `except`.
     Tidy {
         horizon: CommitNumber,
         settled: CommitNumber,
@@ -67,7 +67,8 @@ pub enum Command {
     ChangeLayout(LayoutChange),
 }
 
-/// A few dozen bytes besides any DDL, whether it touches one segment or all of them.
+/// The log entry that commits a transaction. Apart from any DDL it takes a few dozen bytes, whether the transaction
+/// touches one segment or all of them.
 #[derive(Clone, Debug, PartialEq)]
 pub struct CommitRecord {
     pub txn: TxnId,
@@ -90,7 +91,7 @@ pub enum Rejection {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Segment {
     pub(crate) membership: Membership,
-    /// The last link of the chain that was forgotten.
+    /// The latest commit that has been trimmed from the front of `chain`.
     pub(crate) settled: CommitNumber,
     pub(crate) chain: Vector<(CommitNumber, TxnId)>,
 }
@@ -205,8 +206,9 @@ impl ClusterState {
         SegmentStamp { term, epoch: tenure, snapshot: self.commit, last_commit: self.last_commit(segment), own }
     }
 
-    /// `open` must have been noted before this state was read. `last` is the copy's last report, to save repeating.
-    /// `declined` is the watermark with which it last declined a heartbeat.
+    /// Builds a heartbeat for a copy of `segment`. `open` must have been listed before this state was read. `last` is
+    /// the copy's last report, which lets the heartbeat omit what the copy already has. `declined` is the watermark
+    /// with which the copy last declined a heartbeat.
     pub fn heartbeat(
         &self,
         segment: SegmentId,

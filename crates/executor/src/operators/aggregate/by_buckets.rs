@@ -16,7 +16,8 @@ use crate::rowset::block::no_rows;
 use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 use crate::rowset::columns::positions;
 
-/// With fewer on a site, the buckets are no smaller than the input, and one more copy of it.
+/// The fewest groups per site for which buckets pay. With fewer, a bucket is hardly smaller than the whole input, and
+/// filling the buckets only copies the rows once more.
 pub const LEAST_GROUPS: f64 = 8.0;
 
 pub struct ByBuckets {

@@ -28,9 +28,9 @@ pub trait Fold: Send + 'static {
 
     fn values(&self, array: Option<&ArrayRef>) -> Self::Values;
     fn empty(&self) -> Self::State;
-    /// The row is not NULL.
+    /// Adds the value at `row` to `state`. The caller must skip NULL values.
     fn add(&self, state: &mut Self::State, values: &Self::Values, row: usize);
-    /// Both states have had a value.
+    /// Merges `later`, the state of later rows, into `state`. Each must already have had a value added.
     fn merge(&self, state: &mut Self::State, later: &Self::State);
     fn finish(&self, states: Vec<Self::State>, nulls: Option<NullBuffer>) -> Result<ArrayRef>;
 

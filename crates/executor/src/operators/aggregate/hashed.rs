@@ -198,6 +198,7 @@ impl InParts for HashedParts {
     }
 
     fn end_part(&mut self) -> Result<()> {
+        debug_assert!(self.reader.output.is_empty(), "the previous part's groups must all have been read");
         self.reader.output = self.part.conclude(&mut self.reader.levels)?;
         Ok(())
     }

@@ -81,7 +81,7 @@ pub fn are_folds(aggregates: &Aggregates) -> bool {
     aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable())
 }
 
-/// What it needs in order to finish by spilling.
+/// Returns the least memory, in bytes, with which an aggregation can finish by spilling.
 pub fn minimum_memory(node: &Node) -> usize {
     let Ok((keys, aggregates)) = parts(node) else { return 0 };
     match aggregates.iter().filter(|(_, aggregate)| !aggregate.is_decomposable()).count() {
@@ -121,7 +121,8 @@ fn filtered(argument: &Expr, filter: Option<&Expr>) -> Expr {
     )
 }
 
-/// The same, but only if evaluating it for those rows could do harm. The filter must still be applied.
+/// Wraps an aggregate's argument so that it is not evaluated for rows that the FILTER rejects, but only if evaluating
+/// it can fail. The caller must still apply the filter.
 pub(crate) fn guarded(argument: &Expr, filter: Option<&Expr>) -> Expr {
     filtered(argument, filter.filter(|_| argument.can_fail()))
 }

@@ -29,7 +29,7 @@ struct Search {
 }
 
 pub struct Narrowing {
-    /// For each group.
+    /// The unfinished searches, indexed by group.
     searches: Vec<Vec<Search>>,
     is_collecting: bool,
     answers: Vec<i64>,

@@ -128,7 +128,8 @@ impl Table {
         Ok(())
     }
 
-    /// Accounts for the table, as one of `sharers`. If the answer is no, it must be [drained](Table::drain) now.
+    /// Tries to reserve the table's memory, given that `sharers` tables divide the query's share. If this returns
+    /// false, the caller must [drain](Table::drain) the table now.
     pub fn may_keep(&mut self, sharers: usize) -> Result<bool> {
         let bytes = self.held_bytes();
         // Draining a single group frees nothing for long.

@@ -34,7 +34,7 @@ pub struct Builder {
 }
 
 struct Collected {
-    /// Stands in for `rows` while it can.
+    /// A bitmap of the build keys, which is used instead of `rows` until it cannot take a batch.
     key_set: Option<KeySet>,
     rows: BuildRows,
     /// If only keys matter, repeats are dropped when there are this many rows.
@@ -91,6 +91,7 @@ impl Builder {
         collected.flush(&spec)?;
         collected.fit(&spec, &memory)?;
         let Collected { key_set, rows, held, resident, splitter, filters: gathered, .. } = collected;
+        debug_assert!(key_set.is_none() || rows.rows() == 0, "a key set must stand for all of the build rows");
         let table = match key_set {
             Some(set) => Table::of_key_set(set, held),
             None => rows.into_table(&spec, held)?,

@@ -61,7 +61,7 @@ struct Spilled {
 }
 
 impl Built {
-    /// Whether probing leaves it as it was.
+    /// Whether probing leaves this build side unchanged, so that it can be probed again.
     pub fn is_reusable(&self) -> bool {
         self.spilled.is_none() && !self.spec.tracks_build_rows()
     }

@@ -55,7 +55,7 @@ impl PartitionFiles {
     }
 }
 
-/// One worker's way into [`PartitionFiles`].
+/// Buffers one worker's rows, splits them by the hash of their keys, and writes them to [`PartitionFiles`].
 pub struct Splitter {
     files: Arc<PartitionFiles>,
     buffer: Scatter,
@@ -97,6 +97,7 @@ impl Splitter {
 
     /// Call it after the last flush.
     pub fn into_files(self) -> Arc<PartitionFiles> {
+        debug_assert_eq!(self.buffer.bytes(), 0, "every buffered row must be flushed before the files are used");
         self.files
     }
 }
@@ -118,6 +119,7 @@ fn batches(file: &Option<SpillFile>) -> impl Iterator<Item = Result<Batch>> + us
 }
 
 fn partitions(build: &PartitionFiles, probe: &PartitionFiles, parent_bytes: u64) -> Vec<Partition> {
+    debug_assert_eq!(build.depth, probe.depth, "both sides must be partitioned by the same hash");
     let depth = build.depth + 1;
     (0..PARTITIONS).map(|p| Partition { build: build.take(p), probe: probe.take(p), depth, parent_bytes }).collect()
 }

@@ -17,12 +17,13 @@ use model::{Batch, Result};
 const PATIENCE: Duration = Duration::from_millis(100);
 /// Behind a relay is a whole row of senders, and the slowest of them all sets the pace.
 const RELAYED_PATIENCE: Duration = Duration::from_millis(1000);
-/// So many waits may be in vain, and besides them as many as take a quarter of the load's time.
+/// The receiver gives up on order once its timed-out waits add up to more than this many timeouts plus a quarter of the
+/// load's elapsed time.
 const SPARE_WAITS: u32 = 5;
 
 pub struct InStep {
     receiver: MotionReceiver,
-    /// Those that have not ended.
+    /// The senders whose streams have not ended.
     senders: Vec<Sender>,
     patience: Duration,
     began: Instant,
@@ -34,7 +35,8 @@ pub struct InStep {
 struct Sender {
     position: usize,
     messages: usize,
-    /// It has sent nothing since the last wait in vain, and is not waited for.
+    /// Whether this sender has sent nothing since a wait last timed out. The receiver waits for a silent sender only
+    /// when all senders are silent.
     is_silent: bool,
 }
 

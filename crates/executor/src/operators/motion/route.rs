@@ -17,15 +17,16 @@ use crate::rowset::columns::position;
 use crate::rowset::oversize::{self, BatchSizeCheck};
 
 pub enum Router {
-    /// Straight to the segment. `sent` has the positions of the columns that travel.
+    /// Sends each row straight to its segment. `sent` holds the positions of the columns to send.
     Direct { destination: Destination, sent: Vec<usize> },
-    /// To the relay in the segment's column. The segment's row goes along as a last column, so nothing is hashed twice.
+    /// Sends each row to the relay in its target segment's grid column. The target's grid row is appended to the batch
+    /// as an extra column, so that the relay need not hash the keys again.
     ToRelay { destination: Destination, sent: Vec<usize>, grid: Grid },
-    /// By that column, to one of so many segments.
+    /// Forwards each row from a relay to one of `receivers` segments, as named by the column that `ToRelay` appended.
     FromRelay { receivers: u16 },
 }
 
-/// Which segment a row is for. Here too, one past the last means all.
+/// Computes each row's target segment. A target equal to the number of segments means all segments.
 pub struct Destination {
     rule: Rule,
     segments: u16,
@@ -46,7 +47,7 @@ enum Rule {
     },
 }
 
-/// In place of a row of the grid: every one.
+/// The grid row number that tells a relay to forward a row to all of its receivers.
 const EVERY_ROW: i16 = -1;
 
 impl Router {

@@ -61,7 +61,7 @@ struct Outlet {
 }
 
 enum Payload {
-    /// Rows that each go their own way.
+    /// The router chooses a receiver for each row.
     Rows(Router),
     /// Whole batches: the columns at these positions, or else all.
     Batches(Option<Vec<usize>>),
@@ -196,7 +196,7 @@ impl Outlet {
         self.flush(&mut buffer, self.is_alone()).await
     }
 
-    /// Borrows as much again as the buffer is sure of.
+    /// Tries to enlarge the buffer by another `buffer_bytes` of spare memory, and returns whether it succeeded.
     fn stretch(&self, borrowed: &mut Reservation) -> bool {
         let wanted = borrowed.size() + self.buffer_bytes;
         self.uses_large_buffers

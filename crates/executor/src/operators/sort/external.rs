@@ -37,7 +37,7 @@ pub struct Sorter {
     rows: usize,
     bytes: usize,
     reservation: Reservation,
-    /// The keys of a row that at least `limit` rows are no later than.
+    /// The sort keys of the last of `limit` rows already kept. A new row is dropped unless it sorts before these keys.
     threshold: Option<Vec<Key>>,
     writer: RunWriter,
     runs: Vec<Run>,

@@ -58,6 +58,7 @@ impl Merge {
     }
 
     pub fn feed(&mut self, input: usize, batch: Option<Batch>) -> Result<()> {
+        debug_assert!(matches!(self.inputs[input], Input::Hungry), "only an input that needs rows may be fed");
         self.inputs[input] = match batch {
             None => Input::Ended,
             Some(batch) if batch.rows() == 0 => Input::Hungry,

@@ -32,7 +32,7 @@ pub fn sort(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
     Ok(Arc::new(Sort { projection, outputs, order, limit, setup: setup.clone(), finished: Mutex::default() }))
 }
 
-/// What it needs in order to finish by spilling.
+/// Returns the least memory, in bytes, with which a sort can finish by spilling.
 pub fn minimum_memory(_node: &Node) -> usize {
     LEAST_MERGE_BYTES.max(3 * LEAST_RUN_BYTES)
 }

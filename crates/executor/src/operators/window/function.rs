@@ -166,7 +166,7 @@ impl Call {
     }
 }
 
-/// A call on its way along one tape.
+/// The state of one window function call while it is evaluated over the rows of one tape.
 pub struct Evaluation {
     call: Call,
     frames: Option<FrameFinder>,

@@ -33,7 +33,7 @@ pub fn window(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
     Ok(prepare(node, setup)?)
 }
 
-/// One worker's window. Each part is sorted as a bucket is.
+/// Makes one worker's window operator for input that arrives in parts of whole partitions. It sorts each part alone.
 pub fn in_parts(node: &Node, setup: &Setup) -> Result<Box<dyn InParts>> {
     let window = prepare(node, setup)?;
     Ok(Box::new(WindowParts { sorter: window.sorter(), reader: WindowReader { window, bucket: None, pass: None } }))
@@ -76,7 +76,7 @@ fn prepare(node: &Node, setup: &Setup) -> Result<Arc<Window>> {
     }))
 }
 
-/// What it needs in order to finish by spilling.
+/// Returns the least memory, in bytes, with which a window operator can finish by spilling.
 pub fn minimum_memory(_node: &Node) -> usize {
     LEAST_MERGE_BYTES + 4 * LEAST_TAPE_BYTES
 }
@@ -207,6 +207,7 @@ impl InParts for WindowParts {
     }
 
     fn end_part(&mut self) -> Result<()> {
+        debug_assert!(self.reader.bucket.is_none(), "the previous part's rows must all have been read");
         let window = &self.reader.window;
         self.reader.bucket = Some(window.split(std::mem::replace(&mut self.sorter, window.sorter()))?);
         Ok(())
