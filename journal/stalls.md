@@ -95,6 +95,24 @@ How long commits stop in the scenario depends on whether the manifests get throu
 Commits get a connection's fair share and no priority, and backfill does not yield beyond its rate. Marking packets would do nothing in a plain first-in, first-out queue such as this one, and backfill was about 4 flows in 20, so neither was built.
 So a manifest of several megabytes on such a link would still hold commits for over a minute. The other price is that a query whose last message is really lost may take 60 s to fail on a busy cluster, where it took 10.
 
+## A link that dies after its partition has healed
+
+An independent check on 6 VMs cut a host off for 7.1 s. Its roles went home 3 s after the heal, and half a second later a COPY and a
+streamed SELECT got `40001`, 10.0 s after the cut began. The kernel doubles its wait between retransmissions, so it tries at 6 s and
+next at 13. A link with rows in flight therefore stayed silent after the heal, was handed to new queries, and died at its 10 s limit.
+
+| Option | Judgement |
+| --- | --- |
+| A limit just after the fifth retransmission | It works only while the first wait is the kernel's least, 200 ms. |
+| Hand out no link that is backing off | The dialler cannot see that the other end is the one that waits. |
+| **Cap the wait at 1.5 s** (`TCP_RTO_MAX_MS`) | Built. A healed link is working or closed before any role goes home. It needs Linux 6.15. |
+
+My first test only watched for failed statements, and passed three times out of three without the fix, since on one machine it
+missed the moment. It now also counts the connections that time out over 2 s after the heal: 12 to 14 before, and none in four runs after.
+So the test shows the cause gone; the failed statement itself was seen only on the VMs.
+
+    python bench/robustness/faults --stalls short_partition
+
 ## Not changed: a full disk
 
 One full disk fails small writes with `53100` until its roles have moved, which takes at least the 5 s for which a disk must have been unfit. That is by reading. The transaction is rolled back, as the code promises, but a

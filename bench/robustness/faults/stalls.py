@@ -8,6 +8,7 @@ import itertools
 import json
 import os
 import re
+import subprocess
 import threading
 import time
 from collections import Counter
@@ -28,6 +29,7 @@ NOT_READING_SECONDS = 30
 # What a former leader may keep. With the code that it has run, this is about the soak's allowance.
 KEPT_MEBIBYTES = 8
 CONGESTED_SECONDS = 45
+HEALED_AFTER_SECONDS = 6.7
 # By then, every statement that the failure itself interrupted has been started again.
 FAILOVER_SECONDS = 10
 LARGE_RESULT = "SELECT n, repeat('x', 1000) FROM generate_series(1, 100000) n"
@@ -224,6 +226,45 @@ def roles_go_home_under_writers(rig):
     require(connect(rig).execute("SELECT count(*) FROM t").fetchone() == (200 * len(committed),), "rows are missing")
 
 
+def roles_go_home_after_a_short_partition(rig):
+    """The partition heals just after the kernel's fifth retransmission, so rows are left waiting on links that look open."""
+    home, done = roles(rig), threading.Event()
+    connect(rig).execute("CREATE TABLE t AS SELECT n FROM generate_series(1, 2000) n DISTRIBUTED BY (n); CREATE TABLE copies (n int) DISTRIBUTED BY (n)")
+
+    def repeat(statement):
+        session = connect(rig, HOSTS[0])
+        while not done.is_set():
+            session.execute(statement)
+
+    victim = HOSTS[-1]
+    workers = [in_background(repeat, "SELECT count(*) FROM t a JOIN t b ON a.n + 1 = b.n - 1") for _ in range(6)]
+    time.sleep(2)
+    with rig.cut([pair for other in HOSTS[:-1] for pair in ((victim, other), (other, victim))]):
+        time.sleep(HEALED_AFTER_SECONDS)
+    workers += [in_background(repeat, "INSERT INTO copies SELECT n + 1 FROM t WHERE n < 200") for _ in range(4)]
+    # No role goes home sooner than this. A link that times out later would fail whatever had been sent on it.
+    time.sleep(2)
+    timed_out = connections_timed_out()
+    is_home = wait_for(lambda: roles(rig) == home, PROMISED_RECOVERY, every=0.3)
+    time.sleep(5)
+    timed_out = connections_timed_out() - timed_out
+    done.set()
+    errors = [f"{error.sqlstate} {error}" for error in map(Future.exception, workers) if error]
+    require(not errors, f"statements failed after the partition had healed: {errors}")
+    require(is_home, "the roles never went home")
+    require(not timed_out, f"{timed_out} connections timed out well after the partition had healed")
+
+
+def connections_timed_out():
+    """Returns the sum of the hosts' kernels' counts."""
+    total = 0
+    for host in HOSTS:
+        counters = subprocess.check_output(["ip", "netns", "exec", host, "cat", "/proc/net/netstat"], text=True)
+        names, values = (line.split() for line in counters.splitlines() if line.startswith("TcpExt:"))
+        total += int(values[names.index("TCPAbortOnTimeout")])
+    return total
+
+
 def host_dies_while_every_link_is_full(rig):
     """The close fills the links. Commits and reads of every segment are timed from the failure, and no mirror is to blame."""
     office, finished = Office(rig), {"commits": [], "reads": []}
@@ -320,6 +361,7 @@ SCENARIOS = {
         leader_is_cut_from_a_segment,
         clients_vanish,
         roles_go_home_under_writers,
+        roles_go_home_after_a_short_partition,
         host_dies_while_every_link_is_full,
         a_former_leader_gives_back_its_connections,
         a_former_leader_gives_back_its_memory,

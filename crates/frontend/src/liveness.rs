@@ -25,8 +25,6 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 const UNANSWERED: u8 = 3;
 const SILENCE: Duration = Duration::from_secs(20);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// From `linux/tcp.h`, since Linux 6.15.
-const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// From `netinet/tcp.h`: the state of a connection that was reset or has timed out.
 const TCP_CLOSE: u8 = 7;
 
@@ -35,15 +33,8 @@ pub fn keep_probing(socket: SockRef) -> io::Result<()> {
     let retries = SILENCE.div_duration_f32(PROBE_INTERVAL) as u32 - 1;
     let keepalive = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL).with_retries(retries);
     socket.set_tcp_keepalive(&keepalive)?;
-    let longest_backoff = PROBE_INTERVAL.as_millis() as libc::c_int;
-    // An older kernel refuses this, and spaces its window probes up to two minutes apart. It then takes longer to find
-    // a client that stopped reading well before it vanished. Nothing else changes.
-    // SAFETY: the pointer and the length describe one live integer.
-    let _refused = unsafe {
-        let length = size_of_val(&longest_backoff) as libc::socklen_t;
-        let value = (&raw const longest_backoff).cast();
-        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length)
-    };
+    // Before Linux 6.15 this has no effect, and it takes longer to find a client that stopped reading before it vanished.
+    interconnect::limit_backoff(&socket, PROBE_INTERVAL);
     Ok(())
 }
 

@@ -4,6 +4,7 @@
 //! uses. However many queries and motions there are, they share those connections, so sockets and tasks grow
 //! with the cluster and never with the load. A connection that has not been used for half a minute is closed.
 
+mod backoff;
 mod calls;
 mod cipher;
 mod format;
@@ -16,6 +17,7 @@ mod network;
 mod streams;
 mod watchdog;
 
+pub use backoff::limit_backoff;
 pub use calls::CallError;
 pub use network::Network;
 pub use streams::{Channel, Leg, MotionReceiver, MotionSender, Streams};

@@ -37,6 +37,9 @@ const ROOM_POLL: Duration = Duration::from_millis(10);
 pub const PREFIX_BYTES: usize = 8;
 /// The kernel gives up on a peer that has acknowledged nothing for this long.
 const SILENCE: Duration = Duration::from_secs(10);
+/// Left to itself, the kernel retransmits 6 s into a partition and next at 13. A link would then die at [`SILENCE`] though the
+/// partition had healed, and take new work with it. This is shorter than the 2 s that a copy waits to get its role back.
+const LONGEST_BACKOFF: Duration = Duration::from_millis(1500);
 
 #[derive(Debug)]
 pub enum Header {
@@ -163,6 +166,7 @@ impl Link {
         options.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(SILENCE / 2).with_interval(SILENCE / 10))?;
         #[cfg(target_os = "linux")]
         options.set_tcp_user_timeout(Some(SILENCE))?;
+        crate::limit_backoff(&options, LONGEST_BACKOFF);
         let (reader, socket) = stream.into_split();
         let source: Box<dyn AsyncRead + Send + Unpin> = match &cipher {
             Some(cipher) => Box::new(cipher.reader(reader)),
