@@ -263,3 +263,22 @@ being checked, so they show the caps only.
 
 TPC-H at scale 10 took 1.4 s against DuckDB's 2.2 (worst ratio 1.8), and TPC-DS 2.7 s against 3.6 (worst 2.2), each alone
 and with every answer right.
+
+## Release 0.1 against `2ae11d2`
+
+The release changed the parser, every format and the memory guard, and added a scrub, with no work on speed. These runs ask only whether
+that slowed the close. Each pair ran alternately on 32 quiet threads. All twelve had no wrong answer, no failure and no process over its cap.
+
+| Queries an hour, in order | `2ae11d2` | New |
+| --- | --- | --- |
+| 100 million events, 2,500 queries, at `e886dbc` | 196,745; 233,412; 230,905 | 255,540; 287,771; 233,298 |
+| Short queries' p95 in those, seconds | 0.047; 0.044; 0.046 | 0.043; 0.043; 0.045 |
+| The p99 of all, seconds | 6.6; 5.8; 6.0 | 5.7; 5.3; 6.4 |
+| 50 million events, 1,500 queries, at `fb98f69`, before the formats changed | 486,741; 503,585; 507,164 | 511,731; 501,771; 488,942 |
+
+The close is no slower. We do not claim that it is quicker: the medians differ by less than the old build's own spread, and its slowest run
+waited 54 processor seconds for the VM's host. A run lasts only some 40 seconds. DuckDB was not run again, and `eaae187`, which adds a socket option, was not timed.
+
+```sh
+bench/benchmarks/close.py --rows 100000000 --via sql --decks 25 --idle-sessions 260 --seed 73 --draw 873
+```
