@@ -179,3 +179,10 @@ No finding was a wrong row of Ledgerline's. Six shards of the first run did not 
   The first of those computes a CTE that nothing turns out to read, and the fourth estimates a skewed join at 3 rows. CTEs that are computed on demand would help; they were not built.
 - **An overflow in rows that the result does not need** (seeds 1126084, 1303053, 1304027 and 1505077). SQL leaves open whether they are computed, so these have no single answer.
 - **A product of over 38 digits** (seeds 1413012 and 1521051), which is Ledgerline's documented limit.
+
+### A sixth run, on nearly the last code
+
+A release build of `e886dbc` ran 110 rounds on each of 6 VMs of 8 cores, from seed 5000000. No more machines could be had, so **this is a third of a million, and it failed too**.
+329,320 statements agreed, of which 271,979 were queries, and none gave other rows. The one finding was a timeout, in seed 5005031, which has not been looked into.
+One error of Ledgerline's alone was tolerated, and 137 statements depended on the order of evaluation or analysis. A second batch, from seed 5100000, was stopped
+within about a minute to free the machines, with no finding, and is not counted. The cap on a link's back-off (`eaae187`) came later and was not fuzzed.
