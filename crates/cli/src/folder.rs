@@ -7,6 +7,7 @@
 //!        format-version-1          which builds may run on it
 //!        cluster.toml              the configuration with which the host last started
 //!        secrets/member.toml       and the secrets
+//!        witness                   a recent commit, which a log from an old backup would not know
 //!        coordinator-0/  segment-3/
 //!        logs/segment-3.log
 //!        run/segment-3.lock
@@ -245,7 +246,10 @@ impl HostFolder {
     pub fn notes(&self) -> Vec<(Process, Notes)> {
         let notes_of = |process| Notes {
             error: fs::read_to_string(self.error_path(process)).ok().filter(|error| !error.is_empty()),
-            last_scrub: segment::last_scrub(&self.dir_of(process)),
+            last_scrub: match process {
+                Process::Coordinator(_) => coordinator::last_scrub(&self.dir_of(process)),
+                _ => segment::last_scrub(&self.dir_of(process)),
+            },
         };
         let names = names_in(&self.0).unwrap_or_default();
         names.iter().filter_map(|name| Process::parse(name)).map(|process| (process, notes_of(process))).collect()

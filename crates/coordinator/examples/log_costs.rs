@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use interconnect::Credentials;
-use ledgerline_coordinator::{Changes, Coordinator, Leader, Leadership};
+use interconnect::{Credentials, Network};
+use ledgerline_coordinator::{Changes, Coordinator, Leader, Leadership, serve_as_witness};
 use model::ClusterId;
 use model::config::ClusterConfig;
 use tokio::runtime::Builder;
@@ -27,6 +27,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         coordinators.push((coordinator, runtime));
     }
     Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut hosts = Vec::new();
+        for host in config.host_ids() {
+            let network = Network::new(Credentials::new(config.cluster_id, b"key", None));
+            let host_dir = tempfile::tempdir()?;
+            serve_as_witness(&network, config.digest(), host_dir.path())?;
+            network.listen(&config.host_process_address(host)).await?;
+            hosts.push((network, host_dir));
+        }
         let leader = loop {
             match coordinators[0].0.leadership() {
                 Leadership::Here(leader) => break leader,
@@ -42,7 +50,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             })
             .await;
         }
-    });
+        std::io::Result::Ok(())
+    })?;
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use imbl::Vector;
 use model::config::ConfigDigest;
 use model::{CoordinatorId, Epoch, HostId, SegmentId, Slot, SqlError, Term};
-use protocol::{ClusterLayout, Heartbeat, Place, Watermark};
+use protocol::{ClusterLayout, Heartbeat, Place, Watermark, WitnessUpdate};
 
 use crate::cluster_status::Assignment;
 use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster};
@@ -14,6 +14,8 @@ use crate::drain::{Drain, Undrain};
 use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
 use crate::version::{PinFolder, RaiseVersion, SupportedVersions};
+use crate::vouching::ShareContinuity;
+use crate::witness_file::AskWitness;
 use model::version::FormatVersion;
 
 model::formats! {
@@ -78,5 +80,7 @@ model::formats! {
     struct Assignment { 0 => copies: Vec<(SegmentId, Slot)>, 1 => version: FormatVersion }
     call RaiseVersion { 0 => config_digest: ConfigDigest, 1 => to: FormatVersion }
     call SupportedVersions {}
+    call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
+    call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool> }
     call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }
 }

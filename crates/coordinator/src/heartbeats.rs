@@ -5,7 +5,7 @@
 //! same call carries outcomes and memberships, and goes out at once when either changes, since reads wait for it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
@@ -31,7 +31,8 @@ const SETTLING_TIME: Duration = Duration::from_secs(4);
 type CopyId = (SegmentId, Place);
 
 pub struct HeartbeatDriver {
-    elected_at: Instant,
+    /// When the log was vouched for, and the calls began.
+    started_at: OnceLock<Instant>,
     detector: Mutex<FailureDetector>,
     pub gate: Mutex<WriteGate>,
     contacts: Mutex<HashMap<CopyId, Contact>>,
@@ -49,11 +50,15 @@ struct Contact {
 impl HeartbeatDriver {
     pub fn new() -> HeartbeatDriver {
         HeartbeatDriver {
-            elected_at: Instant::now(),
+            started_at: OnceLock::new(),
             detector: Mutex::default(),
             gate: Mutex::default(),
             contacts: Mutex::default(),
         }
+    }
+
+    pub fn start_clock(&self) {
+        self.started_at.get_or_init(Instant::now);
     }
 
     pub fn has_only_just_begun(&self) -> bool {
@@ -118,7 +123,7 @@ impl HeartbeatDriver {
 
     /// The time as the failure detector and the gate count it.
     pub fn now(&self) -> Duration {
-        self.elected_at.elapsed()
+        self.started_at.get().map_or(Duration::ZERO, Instant::elapsed)
     }
 }
 
@@ -200,6 +205,9 @@ impl Leader {
     pub(crate) async fn act_on_reports(&self) {
         loop {
             sleep(DECISION_INTERVAL).await;
+            if self.has_met_unknown_commit() {
+                continue;
+            }
             let applied = self.applied();
             let oldest_snapshot = self.pins.oldest();
             let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;

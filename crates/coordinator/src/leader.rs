@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use model::catalog::Numbering;
 use model::version::SUPPORTED;
-use model::{CoordinatorId, Epoch, Site, SqlError, SqlState, Term, TxnId};
-use protocol::{ClusterLayout, Command, CopyAhead, LayoutChange};
+use model::{CoordinatorId, Epoch, Site, SqlError, Term, TxnId};
+use protocol::{ClusterLayout, Command, LayoutChange};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -26,6 +26,7 @@ use crate::raft::{Applied, ReplicatedLog, Verdict};
 use crate::routes::RoutesInUse;
 use crate::snapshot::Pins;
 use crate::transaction::OpenSet;
+use crate::vouching::{Continuity, Vouching};
 
 /// The low bits of a fresh id count, and the high ones are the term.
 const ID_COUNTER_BITS: u32 = 40;
@@ -41,6 +42,7 @@ pub struct Leader {
     pub(crate) log: ReplicatedLog,
     pub(crate) runtime: Handle,
     pub(crate) heartbeats: HeartbeatDriver,
+    pub(crate) vouching: Vouching,
     pub(crate) pins: Pins,
     pub(crate) routes_in_use: RoutesInUse,
     /// The connected clients. The coordinator owns this registry, because a session can outlast a term.
@@ -66,6 +68,7 @@ impl Leader {
         term: Term,
         handovers: &Handovers,
         clients: Arc<Clients>,
+        continuity: Continuity,
         announce: impl Fn(&Arc<Leader>, bool),
     ) {
         let nonce = rand::random_range(0..1 << TxnId::NONCE_BITS);
@@ -83,11 +86,13 @@ impl Leader {
         }
         let (confirmations, requests) = mpsc::unbounded_channel();
         let epoch = watch::Sender::new(log.applied.borrow().state.epoch());
+        let vouching = Vouching::new(&log.applied.borrow().state, continuity);
         let leader = Arc::new(Leader {
             term,
             log,
             runtime: Handle::current(),
             heartbeats: HeartbeatDriver::new(),
+            vouching,
             pins: Pins::default(),
             routes_in_use: RoutesInUse::default(),
             clients,
@@ -105,13 +110,23 @@ impl Leader {
         announce(&leader, true);
         tokio::select! {
             () = leader.confirm_in_batches(requests, |has_majority| announce(&leader, has_majority)) => {}
-            () = leader.direct_copies() => {}
-            () = leader.act_on_reports() => {}
-            never = leader.hand_over_if_cut_off() => match never {},
-            never = leader.hand_over_if_degraded(handovers) => match never {},
-            never = leader.drain_coordinators() => match never {},
-            () = leader.compact_untidy_tables() => {}
-            () = leader.reclaim_dropped_columns() => {}
+            never = leader.consult_witnesses() => match never {},
+            () = leader.run_cluster(handovers) => {}
+        }
+    }
+
+    /// Everything that acts on the log's word. Returns when the term is over.
+    async fn run_cluster(self: &Arc<Self>, handovers: &Handovers) {
+        self.vouching.vouched_for().await;
+        self.heartbeats.start_clock();
+        tokio::select! {
+            () = self.direct_copies() => {}
+            () = self.act_on_reports() => {}
+            never = self.hand_over_if_cut_off() => match never {},
+            never = self.hand_over_if_degraded(handovers) => match never {},
+            never = self.drain_coordinators() => match never {},
+            () = self.compact_untidy_tables() => {}
+            () = self.reclaim_dropped_columns() => {}
         }
     }
 
@@ -156,9 +171,7 @@ impl Leader {
     /// Appends a command that an operator asked for, and waits until it has been applied. It fails with 40001 if the
     /// term ends or the command is overtaken, and may then be asked for again.
     pub(crate) async fn decree(&self, command: Command) -> model::Result<()> {
-        if let Some(lost_commits) = self.confirm_and_check_log().await? {
-            return Err(lost_commits);
-        }
+        self.require_current_log().await?;
         tracing::info!("proposing {command:?}");
         match self.log.propose(self.term, vec![command]).await.as_deref() {
             Some([Ok(_)]) => Ok(()),
@@ -185,24 +198,6 @@ impl Leader {
         // The receiver goes only with the term, which the wait below reports.
         let _ = self.confirmations.send(confirmed);
         self.while_leading(async { confirmation.await.map_err(|_| SqlError::interrupted("the term has ended")) }).await
-    }
-
-    /// Does what [`Leader::confirm`] does, and returns an error to give clients if the log is known to have lost commits.
-    pub(crate) async fn confirm_and_check_log(&self) -> model::Result<Option<SqlError>> {
-        // A deposed leader also meets commits that it does not know. So a copy that is ahead proves that the log has
-        // lost commits only if the leadership is confirmed after that copy was found.
-        let unknown = self.heartbeats.copy_ahead();
-        self.confirm().await?;
-        Ok(unknown.map(|CopyAhead { segment, host, watermark }| {
-            let host = self.layout().host(host).name.clone();
-            let problem = format!(
-                "the coordinators' log has lost commits: segment {segment} on {host} is ahead of it, at commit {} and transaction {}",
-                watermark.applied, watermark.txn
-            );
-            SqlError::new(SqlState::CANNOT_CONNECT_NOW, problem).hint(
-                "Stop all the hosts and put the latest raft.redb files back; see \"Damage\" in docs/operating.md.",
-            )
-        }))
     }
 
     /// One round trip confirms everyone who asked before it began. Returns when the term is over.

@@ -17,6 +17,7 @@ use tokio::sync::{SetOnce, watch};
 use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::raft::{Joining, Peers, ReplicatedLog};
+use crate::vouching::Continuity;
 use crate::{ClientLease, Leader, cluster_status, drain, handover, version};
 
 /// One of the three coordinators, leading or not.
@@ -123,23 +124,36 @@ impl Coordinator {
     async fn run(self: Arc<Self>, joining: Joining, dir: PathBuf) -> io::Result<Infallible> {
         let log = joining.join().await?;
         tracing::info!("joined the other coordinators");
-        tokio::spawn(cluster_status::keep_roster_on_disk(log.clone(), dir));
+        tokio::spawn(cluster_status::keep_roster_on_disk(log.clone(), dir.clone()));
+        tokio::select! {
+            failure = self.follow_elections(&log) => failure,
+            failure = log.keep_scrubbing(&dir) => failure,
+        }
+    }
+
+    async fn follow_elections(&self, log: &ReplicatedLog) -> io::Result<Infallible> {
+        let continuity = Continuity::serve(&self.peers);
         let mut elected = None;
         loop {
             elected = tokio::select! {
                 next = log.next_election(elected) => next?,
-                never = self.act_on(&log, elected) => match never {},
+                never = self.act_on(log, &continuity, elected) => match never {},
             };
             self.leadership.send_replace(Leadership::Unknown);
         }
     }
 
     /// Runs until the next election drops it.
-    async fn act_on(&self, log: &ReplicatedLog, elected: Option<(Term, CoordinatorId)>) -> Infallible {
+    async fn act_on(
+        &self,
+        log: &ReplicatedLog,
+        continuity: &Continuity,
+        elected: Option<(Term, CoordinatorId)>,
+    ) -> Infallible {
         if let Some((term, winner)) = elected {
             tracing::info!("coordinator {winner} leads term {term}");
             if winner == self.peers.me {
-                self.lead(log, term).await;
+                self.lead(log, continuity, term).await;
             } else {
                 self.leadership.send_replace(Leadership::Elsewhere(self.config().sql_address(winner)));
             }
@@ -147,7 +161,7 @@ impl Coordinator {
         std::future::pending().await
     }
 
-    async fn lead(&self, log: &ReplicatedLog, term: Term) {
+    async fn lead(&self, log: &ReplicatedLog, continuity: &Continuity, term: Term) {
         if log.applied.clone().wait_for(|applied| applied.term == term).await.is_err() {
             return;
         }
@@ -159,7 +173,8 @@ impl Coordinator {
                 Leadership::Unknown
             });
         };
-        Leader::serve_term(log.clone(), term, &self.handovers, self.clients.clone(), announce).await;
+        Leader::serve_term(log.clone(), term, &self.handovers, self.clients.clone(), continuity.clone(), announce)
+            .await;
         self.leadership.send_replace(Leadership::Unknown);
     }
 }

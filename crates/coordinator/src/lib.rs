@@ -8,6 +8,7 @@
 //! | `snapshot` | gives each statement a pinned, confirmed view of the state |
 //! | `locks`, `transaction` | order conflicting writers, and drive commits |
 //! | `heartbeats` | tells the copies what the log says, and proposes what [`protocol::FailureDetector`] makes of their answers |
+//! | `vouching` | waits until the log is known to be current, and has the hosts record commits in their `witness_file` |
 //! | `handover` | gives up the leadership if its own host is degraded, or a standby reaches more segments |
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
 //! | `version` | raises the cluster version |
@@ -38,6 +39,8 @@ mod routes;
 mod snapshot;
 mod transaction;
 mod version;
+mod vouching;
+mod witness_file;
 
 pub use clients::ClientLease;
 pub use cluster_status::{
@@ -48,10 +51,11 @@ pub use history::{Change, Event, Fate, History};
 pub use leader::Leader;
 pub use leadership::{Coordinator, Leadership};
 pub use locks::HeldLocks;
-pub use raft::DeclareLost;
 #[doc(hidden)]
 pub use raft::fuzzing;
+pub use raft::{DeclareLost, last_scrub};
 pub use routes::Route;
 pub use snapshot::Snapshot;
 pub use transaction::{Changes, Transaction};
 pub use version::{PinFolder, RaiseVersion, SupportedVersions};
+pub use witness_file::serve_as_witness;

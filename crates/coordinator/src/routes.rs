@@ -46,6 +46,7 @@ impl RoutesInUse {
 impl Leader {
     /// Waits out a failover. Fails with 57P03, naming the segment, when no whole copy is up.
     pub async fn route(&self, segment: SegmentId) -> Result<Route> {
+        self.refuse_if_log_has_lost_commits().await?;
         if let Some(route) = self.route_now(segment)? {
             return Ok(route);
         }
@@ -74,19 +75,26 @@ impl Leader {
     /// Returns when the primary that `route` names has been replaced, restarted or given up on; a new mirror alone
     /// does not count. A statement races this, so that it never waits for ever on a paused or cut-off process.
     pub async fn route_lost(&self, segment: SegmentId, route: &Route) {
-        let lost = self.membership_where(|state| !state.membership(segment).still_serves(route.epoch));
-        let _either_way = self.while_leading(lost).await;
+        self.serve_until(|state| !state.membership(segment).still_serves(route.epoch)).await;
     }
 
     /// Like [`Leader::route_lost`], for many routes at once. Returns the segment whose route was lost, or `None` if
-    /// instead this leader was deposed or lost its majority.
+    /// instead this leader was deposed, lost its majority or found that its log has lost commits.
     pub async fn any_route_lost(&self, segments: &[SegmentId], routes: &[Route]) -> Option<SegmentId> {
         let lost_in = |state: &protocol::ClusterState| {
             let mut routes = segments.iter().zip(routes);
             routes.find(|(segment, route)| !state.membership(**segment).still_serves(route.epoch)).map(|(it, _)| *it)
         };
-        let _either_way = self.while_leading(self.membership_where(|state| lost_in(state).is_some())).await;
+        self.serve_until(|state| lost_in(state).is_some()).await;
         lost_in(&self.applied().state)
+    }
+
+    /// Returns when the memberships meet a condition, or when this leader can serve no statement any more.
+    async fn serve_until(&self, condition: impl Fn(&protocol::ClusterState) -> bool) {
+        tokio::select! {
+            _either_way = self.while_leading(self.membership_where(condition)) => {}
+            () = self.vouching.alarm() => {}
+        }
     }
 
     pub fn is_up(&self, segment: SegmentId) -> bool {

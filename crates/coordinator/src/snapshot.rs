@@ -46,9 +46,7 @@ impl Drop for Pinned {
 impl Leader {
     /// Confirms with a majority that it still leads, then pins every commit acknowledged before the call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
-        if let Some(lost_commits) = self.confirm_and_check_log().await? {
-            return Err(lost_commits);
-        }
+        self.require_current_log().await?;
         let mut pins = self.pins.0.lock();
         let applied = self.applied();
         *pins.entry(applied.state.commit()).or_default() += 1;

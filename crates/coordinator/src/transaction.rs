@@ -17,7 +17,9 @@ use model::catalog::CatalogChange;
 use model::{CommitNumber, Epoch, LockMode, ObjectId, Result, SegmentId, Site, SqlError, SqlState};
 use model::{StorageId, Term, TxnId};
 use parking_lot::Mutex;
-use protocol::{ClusterState, Command, CommitRecord, OpenTransactions, Place, Prepare, Rejection, TxnStatus, Vote};
+use protocol::{
+    ClusterState, Command, CommitRecord, OpenTransactions, Place, Prepare, Rejection, TxnStatus, Vote, Watermark,
+};
 use roaring::RoaringBitmap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -151,12 +153,26 @@ impl Transaction {
     /// Dropping the future does not stop the commit.
     pub async fn commit(mut self, changes: Changes) -> Result<CommitNumber> {
         check_size(self.leader.applied().state.catalog(), &changes.catalog)?;
-        let (id, (answer, outcome)) = (self.id, oneshot::channel());
+        let id = self.id;
+        let (answer, outcome) = oneshot::channel();
+        let leader = self.leader.clone();
         self.leader.runtime.clone().spawn(async move {
             let mut answer = Some(answer);
             let outcome = self.drive_commit(&changes, &mut answer).await;
             // The client's next statement must find the locks free.
             drop(self);
+            let outcome = match outcome {
+                Ok(commit) if !changes.writes.is_empty() || !changes.catalog.is_empty() => {
+                    let watermark = Watermark { applied: commit, txn: id };
+                    let is_witnessed = leader.have_witnessed(watermark, !changes.writes.is_empty()).await;
+                    if is_witnessed {
+                        Ok(commit)
+                    } else {
+                        Err(in_doubt(id, "too few hosts recorded the COMMIT before a failover or a time-out"))
+                    }
+                }
+                nothing_changed => nothing_changed,
+            };
             answer.map(|answer| answer.send(outcome))
         });
         outcome.await.unwrap_or_else(|_| Err(outcome_unknown(id)))
@@ -177,11 +193,7 @@ impl Transaction {
                 storages: changes.storages.clone(),
                 catalog: changes.catalog.clone(),
             };
-            if leader.heartbeats.copy_ahead().is_some()
-                && let Some(lost_commits) = leader.confirm_and_check_log().await?
-            {
-                return Err(lost_commits);
-            }
+            leader.refuse_if_log_has_lost_commits().await?;
             debug_assert!(
                 leader.open.0.lock().open.contains(&self.id.sequence),
                 "a transaction must still be open when its commit record is proposed"
@@ -260,7 +272,11 @@ impl Drop for Transaction {
 }
 
 fn outcome_unknown(txn: TxnId) -> SqlError {
-    SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "the coordinator failed over during COMMIT")
+    in_doubt(txn, "the coordinator failed over during COMMIT")
+}
+
+fn in_doubt(txn: TxnId, reason: &str) -> SqlError {
+    SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, reason)
         .detail(format!("Transaction {txn} may or may not have committed."))
         .hint("Before running it again, look for its rows, or give pg_xact_status the id from pg_current_xact_id.")
 }

@@ -18,7 +18,9 @@ use crate::outcomes::Outcomes;
 use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
-use crate::{ClusterLayout, Host, Incarnation, Member, Membership, Place, ProbePlan, TermRecord, Watermark};
+use crate::{
+    ClusterLayout, Host, Incarnation, Member, Membership, Place, ProbePlan, TermRecord, Watermark, WitnessUpdate,
+};
 
 model::formats! {
     struct ClusterLayout {
@@ -36,6 +38,7 @@ model::formats! {
     }
 
     struct Watermark { 0 => applied: CommitNumber, 1 => txn: TxnId }
+    struct WitnessUpdate { 0 => expected: Option<Watermark>, 1 => new: Watermark }
     struct TermRecord { 0 => term: Term, 1 => nonce: u32, 2 => last_commit: CommitNumber }
     struct Place { 0 => host: HostId, 1 => slot: Slot }
     newtype Incarnation(u64)

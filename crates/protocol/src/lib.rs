@@ -10,6 +10,7 @@
 //! | [`FailureDetector`] | the leader | which entries to propose, given who has answered and when |
 //! | [`WriteGate`] | the leader | when a healthy primary may give its role back, so that no write is lost |
 //! | [`Outage`] | the leader | whether a standby could serve more segments |
+//! | [`Witnesses`] | the leader | whether the log is current, and when an older one would be noticed |
 //! | [`Replica`] | every copy of a segment | what to apply, refuse and acknowledge |
 //!
 //! `failure_detector` is the top layer: it reads the state and the messages, and no other module imports it.
@@ -28,6 +29,7 @@ mod probes;
 mod replica;
 mod state;
 mod timing;
+mod witnesses;
 mod write_gate;
 
 pub use failure_detector::{FailureDetector, PROBE_SILENCE, Penalty};
@@ -41,4 +43,5 @@ pub use probes::{ProbePlan, ProbeTarget};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
 pub use timing::HEARTBEAT;
+pub use witnesses::{WITNESS_PATIENCE, WitnessUpdate, Witnesses};
 pub use write_gate::WriteGate;

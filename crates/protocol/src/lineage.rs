@@ -10,7 +10,7 @@
 use imbl::OrdMap;
 use model::{CommitNumber, HostId, SegmentId, Term, TxnId};
 
-/// How far a copy has got.
+/// How far a copy has got, or the last commit that a host has [witnessed](crate::Witnesses).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Watermark {
     pub applied: CommitNumber,

@@ -97,6 +97,8 @@ pub async fn run(options: Options) -> Result<()> {
         std::future::ready(Ok((listed.clone(), processes, listed.notes())))
     });
     answer_about_versions(&network, &config, &folder);
+    let witness = coordinator::serve_as_witness(&network, config.digest(), &folder.0);
+    witness.with_context(|| format!("cannot read the witness file in {}", folder.0.display()))?;
     let address = config.host_process_address(host);
     network.listen(&address).await.with_context(|| format!("host {name} cannot listen on {address}"))?;
 

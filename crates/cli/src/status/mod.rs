@@ -70,7 +70,7 @@ pub struct ProcessStatus {
     /// Why a process that is not working last stopped.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
-    /// When a copy last finished reading back all that it stores.
+    /// When a copy or a coordinator last finished reading back all that it stores.
     #[serde(serialize_with = "as_rfc_3339")]
     last_scrub: Option<SystemTime>,
     /// How many of a copy's files await repair, if any do.

@@ -6,6 +6,7 @@ use model::version::SUPPORTED;
 use monitor::LiveStatus;
 
 use super::{ProcessStatus, State, Status};
+use crate::folder::Process;
 
 const HEADINGS: [&str; 7] = ["HOST", "STATE", "COORDINATOR", "PRIMARIES", "MIRRORS", "FULLEST SEGMENT", "LAST SCRUB"];
 /// The table marks every one of them.
@@ -92,11 +93,16 @@ fn host_row(processes: &[ProcessStatus]) -> [String; 7] {
     ]
 }
 
-/// A copy's segment, and how long ago it finished a scrub.
-fn last_scrub(copy: &ProcessStatus) -> Option<String> {
-    let age = copy.last_scrub.map(|at| at.elapsed().unwrap_or_default());
+/// A copy's segment, or `log` for a coordinator, and how long ago it finished a scrub.
+fn last_scrub(status: &ProcessStatus) -> Option<String> {
+    let name = match status.process {
+        Process::Host => return None,
+        Process::Coordinator(_) => "log".to_owned(),
+        Process::Segment(segment) => segment.to_string(),
+    };
+    let age = status.last_scrub.map(|at| at.elapsed().unwrap_or_default());
     let age = age.map_or("never".to_owned(), |age| format!("{:#}", HumanDuration(age)));
-    Some(format!("{}:{age}", copy.segment?))
+    Some(format!("{name}:{age}"))
 }
 
 fn trouble(process: &ProcessStatus) -> Option<String> {

@@ -53,6 +53,41 @@ async fn a_member_that_forgot_a_commit_does_not_outvote_the_one_that_has_it() {
 }
 
 #[tokio::test]
+async fn a_member_with_an_old_disk_waits_for_the_one_that_has_a_commit_though_that_disk_calls_it_lost() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let status = cluster.status().await;
+    let [holder, forgetful, laggard] = ["h0", "h1", "h2"];
+    status.on_host(holder).kill();
+    let declare = async || cluster.ledgerline(&["declare-lost", "--host=h0"]).await.ok();
+    eventually("h0 is declared lost", declare).await;
+    cluster.down().await;
+    cluster.back_up(&coordinator_on(&status, forgetful).dir, "old");
+    cluster.up().await;
+    let status = cluster.await_health().await;
+
+    let laggards_supervisor = status.select(|process| process.host == laggard && process.role == Role::Host);
+    laggards_supervisor.pause();
+    coordinator_on(&status, laggard).alone().kill();
+    let create =
+        async || cluster.connect().await.try_rows("CREATE OR REPLACE VIEW only_two_know AS SELECT 1").await.ok();
+    eventually("the two that are left commit", create).await;
+
+    // The laggard answers from its disk. Had it only been cut off, the old disk would now make a majority with it.
+    let slow = coordinator_on(&status, holder).alone();
+    slow.pause();
+    tamper_with_coordinator(&status, forgetful, |dir| cluster.restore(dir, "old"));
+    laggards_supervisor.resume();
+    tokio::time::sleep(TWO_ELECTIONS).await;
+    let log = fs::read_to_string(cluster.dir().join("h1/logs/coordinator-1.log")).unwrap();
+    assert_eq!(log.matches("joined the other coordinators").count(), 2, "it took part in Raft without the commit");
+    assert_eq!(cluster.status().await.term, None);
+
+    slow.resume();
+    cluster.await_health().await;
+    assert_eq!(cluster.connect().await.value("TABLE only_two_know").await, "1");
+}
+
+#[tokio::test]
 async fn a_restart_beside_a_dead_member_waits_until_that_is_declared_lost() {
     let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
     cluster.connect().await.run("CREATE TABLE t AS SELECT generate_series(1, 100) AS n").await;

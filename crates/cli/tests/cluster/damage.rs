@@ -43,6 +43,11 @@ fn raft_file(cluster: &Cluster, id: usize) -> PathBuf {
     cluster.dir().join(format!("h{id}/coordinator-{id}/raft.redb"))
 }
 
+/// Leaves it to the copies to expose an old log.
+fn forget_witness_files(cluster: &Cluster) {
+    (0..3).for_each(|id| drop(fs::remove_file(cluster.dir().join(format!("h{id}/witness")))));
+}
+
 /// Starts the hosts of a cluster that will not come to take writes.
 async fn start_hosts(cluster: &Cluster) {
     let _up = cluster.command(&cluster.dir(), &["up", "--detach"]).spawn().unwrap();
@@ -224,6 +229,7 @@ async fn a_host_with_data_does_not_follow_a_cluster_that_was_founded_anew() {
     cluster.down().await;
     let logs = contents((0..3).map(|id| raft_file(&cluster, id)));
     logs.keys().for_each(|log| fs::remove_dir_all(log.parent().unwrap()).unwrap());
+    forget_witness_files(&cluster);
     // An empty copy would be whole in the new cluster, and the full one would become its mirror.
     fs::remove_dir_all(&copies[0].dir).unwrap();
     let stored = || contents(data_files(&copies[1]).into_iter().chain([copies[1].dir.join("log")]));
@@ -266,6 +272,7 @@ fn restore_from_old(cluster: &Cluster, dir: &Path) {
 async fn assert_old_log_is_refused(cluster: &Cluster, witnesses: &[PathBuf]) {
     let logs = contents((0..3).map(|id| raft_file(cluster, id)));
     logs.keys().for_each(|log| restore_from_old(cluster, log.parent().unwrap()));
+    forget_witness_files(cluster);
     let files = |dir: &PathBuf| fs::read_dir(dir.join("files")).unwrap().map(|file| file.unwrap().path());
     let stored = || contents(witnesses.iter().flat_map(|dir| files(dir).chain([dir.join("log")])));
     let before = stored();
@@ -307,6 +314,119 @@ async fn a_copy_that_an_old_log_never_heard_of_is_kept_and_without_it_the_whole_
     assert_old_log_is_refused(&cluster, &[stand_in]).await;
 
     cluster.restore(&cluster.dir(), "old");
+    cluster.up().await;
+    assert_all_rows_return(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_log_that_lacks_only_a_change_to_the_catalog_is_refused_though_it_is_of_the_same_term() {
+    let (cluster, session) = loaded_cluster(3).await;
+    let coordinators = cluster.status().await.select(|it| matches!(it.role, Role::Coordinator | Role::Standby));
+    coordinators.pause();
+    let old = contents((0..3).map(|id| raft_file(&cluster, id)));
+    coordinators.resume();
+    let everything = cluster.status().await.select(|_| true);
+    session.run("CREATE VIEW later AS SELECT 1").await;
+    everything.kill();
+    cluster.down().await;
+    let latest = contents(old.keys().cloned());
+
+    put_back(&old);
+    start_hosts(&cluster).await;
+    let refusal = Session::open(&cluster.dsn()).await.err().expect("a client was let in");
+    assert!(refusal.contains(LOST_COMMITS), "{refusal}");
+    cluster.down().await;
+
+    put_back(&latest);
+    cluster.up().await;
+    assert_eq!(cluster.connect().await.value("TABLE later").await, "1");
+}
+
+/// Starts only these hosts, and waits until they have a leader.
+async fn start_only(cluster: &Cluster, hosts: &[&str]) -> Vec<tokio::process::Child> {
+    let config = format!("--config={}", cluster.dir().join("cluster.toml").display());
+    let start = |host: &&str| {
+        let mut command =
+            cluster.command(&cluster.dir().join(host), &["host", "--overcommit", "--name", host, &config]);
+        command.stdout(std::process::Stdio::null()).spawn().unwrap()
+    };
+    let running = hosts.iter().map(start).collect();
+    cluster.await_status("there is a leader", |status| status.term.is_some()).await;
+    running
+}
+
+#[tokio::test]
+async fn restored_hosts_answer_nothing_until_most_hosts_have_vouched_for_their_log() {
+    let cluster = Cluster::start(crate::LEDGERLINE, 6, 1).await;
+    cluster.connect().await.run("CREATE VIEW v AS SELECT 'old'").await;
+    cluster.down().await;
+    cluster.back_up(&cluster.dir(), "old");
+    cluster.up().await;
+    cluster.connect().await.run("CREATE OR REPLACE VIEW v AS SELECT 'new'").await;
+    let witness = |host: &str| fs::read(cluster.dir().join(host).join("witness")).ok();
+    eventually("h5 has caught up", async || (witness("h5") == witness("h0")).then_some(())).await;
+    cluster.down().await;
+    let restored = ["h0", "h1", "h2"];
+    restored.iter().for_each(|host| restore_from_old(&cluster, &cluster.dir().join(host)));
+
+    let _restored = start_only(&cluster, &restored).await;
+    tokio::time::sleep(protocol::WITNESS_PATIENCE).await;
+    assert!(Session::open(&cluster.dsn()).await.is_err(), "a client was let in");
+    await_report(&cluster, "vouch for their log: h3, h4, h5").await;
+    let _ahead = start_only(&cluster, &["h5"]).await;
+    await_report(&cluster, "has lost commits: the witness file on h5").await;
+}
+
+#[tokio::test]
+async fn a_running_statement_ends_when_a_late_host_shows_that_the_log_has_lost_commits() {
+    let cluster = Cluster::start(crate::LEDGERLINE, 4, 1).await;
+    cluster.connect().await.run("CREATE TABLE t AS SELECT generate_series(1, 20) AS n").await;
+    cluster.down().await;
+    cluster.back_up(&cluster.dir(), "old");
+    cluster.up().await;
+    cluster.await_health().await;
+    cluster.connect().await.run("DELETE FROM t").await;
+    cluster.await_health().await;
+    cluster.down().await;
+    let restored = ["h0", "h1", "h2"];
+    restored.iter().for_each(|host| restore_from_old(&cluster, &cluster.dir().join(host)));
+
+    // Nothing tells this from a cluster that was restored whole and has one host down, so it must start.
+    let _restored = start_only(&cluster, &restored).await;
+    cluster.await_status("writes are taken", |status| status.takes_writes).await;
+    let reader = cluster.connect().await;
+    let observer = cluster.connect().await;
+    let start_late_host = async {
+        let running = "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query LIKE 'SELECT n,%'";
+        eventually("the statement runs", async || (observer.value(running).await == "1").then_some(())).await;
+        start_only(&cluster, &["h3"]).await
+    };
+    let (refusal, _ahead) = tokio::join!(reader.error("SELECT n, pg_sleep(n / 2.0) FROM t"), start_late_host);
+    assert!(refusal.contains(LOST_COMMITS), "{refusal}");
+}
+
+#[tokio::test]
+async fn damage_to_the_files_of_running_coordinators_is_found_and_repaired() {
+    let (cluster, _) = loaded_cluster(3).await;
+    let standbys = cluster.status().await.select(|process| process.role == Role::Standby).0;
+    for standby in &standbys {
+        let file = fs::File::options().write(true).open(standby.dir.join("raft.redb")).unwrap();
+        let snapshot = fs::read(standby.dir.join("raft.redb")).unwrap();
+        // The cluster's id is in a page that no append rewrites.
+        for (position, _) in snapshot.windows(5).enumerate().filter(|(_, bytes)| bytes == b"owner") {
+            std::os::unix::fs::FileExt::write_all_at(&file, b"stray", position as u64).unwrap();
+        }
+    }
+    let damaged_at = jiff::Timestamp::now();
+    for standby in &standbys {
+        let is_repaired = async || {
+            let last_scrub: jiff::Timestamp = reported(&cluster, standby, "last_scrub").await.as_str()?.parse().ok()?;
+            (last_scrub > damaged_at && standby.dir.join("raft.redb.damaged-1").exists()).then_some(())
+        };
+        eventually("the standby's file is repaired", is_repaired).await;
+    }
+    // With two damaged files the cluster would not start again.
+    cluster.down().await;
     cluster.up().await;
     assert_all_rows_return(&cluster).await;
 }

@@ -9,6 +9,8 @@
 //! cannot be decoded, stays where it is and stops the coordinator.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
@@ -21,7 +23,9 @@ use super::Entry;
 use super::format::{EntryId, EntryRecord, SnapshotRecord, VoteRecord};
 use super::store::{Change, Image};
 
-const FILE: &str = "raft.redb";
+pub(super) const FILE: &str = "raft.redb";
+/// A replacement for a damaged file, until it is complete.
+const DRAFT_FILE: &str = "raft.redb.new";
 /// Damaged files get this name and a rising number.
 const DAMAGED_FILE: &str = "raft.redb.damaged-";
 /// So many are kept for diagnosis once the coordinator has a log again.
@@ -34,8 +38,15 @@ pub(super) const FIELDS: TableDefinition<&str, &[u8]> = TableDefinition::new("fi
 
 pub type OnFlush = Box<dyn FnOnce(io::Result<()>) + Send>;
 
+pub enum Job {
+    Write(Change),
+    CopyTo(PathBuf),
+    /// Sets the file aside as damaged, and puts one with these contents in its place.
+    Rewrite(Box<Image>),
+}
+
 pub struct Disk {
-    queue: mpsc::Sender<(Change, OnFlush)>,
+    queue: mpsc::Sender<(Job, OnFlush)>,
 }
 
 impl Disk {
@@ -43,12 +54,10 @@ impl Disk {
     pub fn open(dir: &Path, cluster: ClusterId) -> io::Result<(Disk, Image)> {
         std::fs::create_dir_all(dir)?;
         let path = dir.join(FILE);
-        // redb may panic on a page that is not what it wrote.
-        let attempt = std::panic::catch_unwind(|| load(&path, cluster));
-        let (database, image) = match attempt.unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into()))) {
+        let (database, image) = match load_guarded(&path, cluster) {
             Ok(loaded) => loaded,
             Err(error) if is_damage(&error) => {
-                let kept = damaged_path(dir, damaged_numbers(dir)?.last().map_or(1, |last| last + 1));
+                let kept = next_damaged_path(dir)?;
                 tracing::error!("the log is damaged ({error}); it is kept as {}", kept.display());
                 std::fs::rename(&path, kept)?;
                 load(&path, cluster).map_err(io::Error::other)?
@@ -64,7 +73,8 @@ impl Disk {
         // Without this, a power cut could take the file's name, and every flushed entry with it.
         std::fs::File::open(dir)?.sync_all()?;
         let (queue, queued) = mpsc::channel();
-        std::thread::Builder::new().name("raft-disk".into()).spawn(move || write_until_closed(&database, &queued))?;
+        let writer = Writer { database, inode: path.metadata()?.ino(), dir: dir.to_owned(), cluster };
+        std::thread::Builder::new().name("raft-disk".into()).spawn(move || writer.work_until_closed(&queued))?;
         Ok((Disk { queue }, image))
     }
 
@@ -79,8 +89,8 @@ impl Disk {
         old.try_for_each(|number| std::fs::remove_file(damaged_path(dir, *number)))
     }
 
-    pub fn write(&self, change: Change, on_flush: OnFlush) {
-        if let Err(mpsc::SendError((_, on_flush))) = self.queue.send((change, on_flush)) {
+    pub fn submit(&self, job: Job, on_flush: OnFlush) {
+        if let Err(mpsc::SendError((_, on_flush))) = self.queue.send((job, on_flush)) {
             on_flush(Err(io::Error::other("an earlier write to the log failed")));
         }
     }
@@ -88,6 +98,10 @@ impl Disk {
 
 fn damaged_path(dir: &Path, number: u64) -> PathBuf {
     dir.join(format!("{DAMAGED_FILE}{number}"))
+}
+
+fn next_damaged_path(dir: &Path) -> io::Result<PathBuf> {
+    Ok(damaged_path(dir, damaged_numbers(dir)?.last().map_or(1, |last| last + 1)))
 }
 
 /// Oldest first.
@@ -102,13 +116,18 @@ fn damaged_numbers(dir: &Path) -> io::Result<Vec<u64>> {
 }
 
 /// Whether redb found bytes that it cannot have written. No other failure says anything about the file.
-fn is_damage(error: &redb::Error) -> bool {
+pub(super) fn is_damage(error: &redb::Error) -> bool {
     match error {
         redb::Error::Io(error) => matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof),
         // No build has written an earlier format of redb, so that is a damaged version byte.
         redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_) => true,
         _ => false,
     }
+}
+
+/// redb may panic on a page that is not what it wrote.
+pub(super) fn load_guarded(path: &Path, cluster: ClusterId) -> Result<(Database, Image), redb::Error> {
+    catch_unwind(|| load(path, cluster)).unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into())))
 }
 
 pub(super) fn load(path: &Path, cluster: ClusterId) -> Result<(Database, Image), redb::Error> {
@@ -147,16 +166,74 @@ fn claim(database: &Database, cluster: ClusterId) -> Result<(), redb::Error> {
     Ok(transaction.commit()?)
 }
 
-/// Stops at the first failure, since a later write must not land without an earlier one.
-fn write_until_closed(database: &Database, queued: &mpsc::Receiver<(Change, OnFlush)>) {
-    while let Ok(first) = queued.recv() {
-        let (changes, callbacks): (Vec<_>, Vec<_>) = std::iter::once(first).chain(queued.try_iter()).unzip();
-        let outcome = flush(database, &changes).map_err(|error| error.to_string());
-        callbacks.into_iter().for_each(|on_flush| on_flush(outcome.clone().map_err(io::Error::other)));
-        if outcome.is_err() {
-            return;
+struct Writer {
+    database: Database,
+    /// That of the file which `database` has open.
+    inode: u64,
+    dir: PathBuf,
+    cluster: ClusterId,
+}
+
+impl Writer {
+    /// Stops at the first failed write, since a later write must not land without an earlier one.
+    fn work_until_closed(mut self, queued: &mpsc::Receiver<(Job, OnFlush)>) -> Result<(), String> {
+        while let Ok(first) = queued.recv() {
+            let mut writes = Vec::new();
+            for (job, on_done) in std::iter::once(first).chain(queued.try_iter()).collect::<Vec<_>>() {
+                match job {
+                    Job::Write(change) => writes.push((change, on_done)),
+                    Job::CopyTo(path) => {
+                        self.flush_together(&mut writes)?;
+                        on_done(std::fs::copy(self.dir.join(FILE), path).map(drop));
+                    }
+                    Job::Rewrite(image) => {
+                        self.flush_together(&mut writes)?;
+                        report(self.rewrite(image), [on_done])?;
+                    }
+                }
+            }
+            self.flush_together(&mut writes)?;
         }
+        Ok(())
     }
+
+    fn flush_together(&self, writes: &mut Vec<(Change, OnFlush)>) -> Result<(), String> {
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let (changes, callbacks): (Vec<_>, Vec<_>) = writes.drain(..).unzip();
+        report(flush(&self.database, &changes), callbacks)
+    }
+
+    /// A crash leaves either the old file or the new one.
+    fn rewrite(&mut self, image: Box<Image>) -> Result<(), redb::Error> {
+        let path = self.dir.join(FILE);
+        let is_present = path.try_exists()?;
+        if is_present && path.metadata()?.ino() != self.inode {
+            return Err(io::Error::other("another file was moved into the place of the log").into());
+        }
+        let draft = self.dir.join(DRAFT_FILE);
+        let inode = std::fs::File::create(&draft)?.metadata()?.ino();
+        let (database, _) = load(&draft, self.cluster)?;
+        flush(&database, &[Change::Lost(image.lost), Change::Replace(image)])?;
+        if is_present {
+            std::fs::hard_link(&path, next_damaged_path(&self.dir)?)?;
+        }
+        std::fs::rename(draft, path)?;
+        // Without this, a power cut could bring back the old file, which lacks whatever is acknowledged from now on.
+        std::fs::File::open(&self.dir)?.sync_all()?;
+        self.inode = inode;
+        let damaged = std::mem::replace(&mut self.database, database);
+        // Closing a database reads its pages, on which redb may panic.
+        let _ = catch_unwind(AssertUnwindSafe(|| drop(damaged)));
+        Ok(Disk::remove_old_damaged_files(&self.dir)?)
+    }
+}
+
+fn report(outcome: Result<(), redb::Error>, callbacks: impl IntoIterator<Item = OnFlush>) -> Result<(), String> {
+    let outcome = outcome.map_err(|error| error.to_string());
+    callbacks.into_iter().for_each(|on_done| on_done(outcome.clone().map_err(io::Error::other)));
+    outcome
 }
 
 pub(super) fn flush(database: &Database, changes: &[Change]) -> Result<(), redb::Error> {

@@ -62,7 +62,14 @@ model::formats! {
     call InstallSnapshot { 0 => vote: VoteRecord, 1 => snapshot: SnapshotRecord }
     call WhichTerm {}
     call Inspect { 0 => from: CoordinatorId, 1 => config_digest: ConfigDigest }
-    struct InspectReply { 0 => vote: Option<VoteRecord>, 1 => last: Option<EntryId>, 2 => has_lost_log: bool }
+
+    struct InspectReply {
+        0 => vote: Option<VoteRecord>,
+        1 => last: Option<EntryId>,
+        2 => has_lost_log: bool,
+        3 => expects_both_peers: Option<bool>,
+    }
+
     call CopyImage {}
 
     struct ImageReply {
@@ -361,17 +368,29 @@ pub struct InspectReply {
     vote: Option<VoteRecord>,
     last: Option<EntryId>,
     has_lost_log: bool,
+    /// Release 0.1 does not say.
+    expects_both_peers: Option<bool>,
 }
 
 impl From<Memory> for InspectReply {
-    fn from(Memory { vote, last, has_lost_log }: Memory) -> Self {
-        InspectReply { vote: vote.map(Into::into), last: last.map(Into::into), has_lost_log }
+    fn from(Memory { vote, last, has_lost_log, expects_both_peers }: Memory) -> Self {
+        InspectReply {
+            vote: vote.map(Into::into),
+            last: last.map(Into::into),
+            has_lost_log,
+            expects_both_peers: Some(expects_both_peers),
+        }
     }
 }
 
 impl From<InspectReply> for Memory {
-    fn from(InspectReply { vote, last, has_lost_log }: InspectReply) -> Self {
-        Memory { vote: vote.map(Into::into), last: last.map(Into::into), has_lost_log }
+    fn from(InspectReply { vote, last, has_lost_log, expects_both_peers }: InspectReply) -> Self {
+        Memory {
+            vote: vote.map(Into::into),
+            last: last.map(Into::into),
+            has_lost_log,
+            expects_both_peers: expects_both_peers.unwrap_or(false),
+        }
     }
 }
 

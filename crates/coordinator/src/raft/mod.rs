@@ -2,7 +2,7 @@
 //!
 //! openraft elects and replicates. We give it a `store` on a `disk`, a `transport` and a state `machine`, and add two
 //! things: `rejoin`, because a disk may go back in time, and `confirm`, the check of leadership that every statement makes.
-//! `bounds` keeps the log and its snapshots small enough to hold in memory and to send whole.
+//! `bounds` keeps the log and its snapshots small enough to hold in memory and to send whole. `scrub` reads the disk back.
 //! The members never change; a replaced machine takes the old one's place.
 
 mod bounds;
@@ -12,10 +12,12 @@ mod format;
 pub mod fuzzing;
 mod machine;
 mod rejoin;
+mod scrub;
 mod store;
 mod transport;
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -35,6 +37,7 @@ use self::disk::Disk;
 pub use self::machine::Applied;
 use self::machine::Machine;
 pub use self::rejoin::DeclareLost;
+pub use self::scrub::last_scrub;
 use self::store::Store;
 
 const HEARTBEAT_MS: u64 = 200;
@@ -174,6 +177,16 @@ impl ReplicatedLog {
         let metrics = metrics.await.map_err(io::Error::other)?;
         metrics.running_state.clone().map_err(io::Error::other)?;
         Ok(elected(&metrics))
+    }
+
+    /// The peer that an operator has declared lost.
+    pub fn declared_lost(&self) -> Option<CoordinatorId> {
+        self.store.image().lost
+    }
+
+    /// Fails if the file in `dir` is damaged and cannot be replaced.
+    pub async fn keep_scrubbing(&self, dir: &Path) -> io::Result<Infallible> {
+        scrub::keep_scrubbing(&self.store, dir, self.peers.config.cluster_id).await
     }
 
     /// Asks a standby to stand for election at once. If it does not, there is an ordinary election soon after.

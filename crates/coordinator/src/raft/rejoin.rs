@@ -10,7 +10,8 @@
 //!
 //! One other would not do: the one left out may be the only other holder of a commit. A peer that is itself waiting
 //! answers from its disk, which is how a wholly stopped cluster starts. The price is that a restart waits while a peer
-//! is dead, until an operator declares that peer lost. The declaration lapses when the peer is next heard from.
+//! is dead, until an operator declares that peer lost. The declaration lapses when the peer is next heard from. An
+//! old disk may hold one that has lapsed, so it counts only if the remaining peer holds it too.
 //!
 //! A coordinator whose log was damaged or removed knows that it has forgotten, and says so. Two that have forgotten do
 //! not rejoin, since the third may lack a commit. Nor is a new cluster founded while any of them remembers an old one.
@@ -47,12 +48,19 @@ pub(super) struct Memory {
     pub(super) last: Option<LogId>,
     /// Whether it has no log, though its folder shows that it once had one.
     pub(super) has_lost_log: bool,
+    /// Whether it holds no declaration that a peer is lost.
+    pub(super) expects_both_peers: bool,
 }
 
 impl Memory {
     fn of(image: &Image, had_a_log: bool) -> Memory {
         let last = last_of(image);
-        Memory { vote: image.vote, last, has_lost_log: had_a_log && last.is_none() }
+        Memory {
+            vote: image.vote,
+            last,
+            has_lost_log: had_a_log && last.is_none(),
+            expects_both_peers: image.lost.is_none(),
+        }
     }
 }
 
@@ -150,12 +158,16 @@ async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result
     let inspect = &inspect;
     let answers = join_all(peers.others().map(async |peer| (peer, peers.call(peer, inspect, INSPECT_TIMEOUT).await)));
     let mut heard = Vec::new();
+    let mut excused = None;
     for (peer, answer) in answers.await {
         match answer {
             Ok(memory) => heard.push((peer, Memory::from(memory))),
-            Err(_) if store.image().lost == Some(peer) => {}
+            Err(_) if store.image().lost == Some(peer) => excused = Some(peer),
             Err(_) => return Err(Obstacle::Silent(peer)),
         }
+    }
+    if let Some(peer) = excused.filter(|_| heard.iter().any(|(_, memory)| memory.expects_both_peers)) {
+        return Err(Obstacle::Silent(peer));
     }
     let mine = Memory::of(&store.image(), had_a_log);
     if would_lose_commits(mine, &heard) {

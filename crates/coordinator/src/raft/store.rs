@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use super::bounds::one_message_of;
-use super::disk::{Disk, OnFlush};
+use super::disk::{Disk, Job, OnFlush};
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
 
 #[derive(Clone, Default)]
@@ -116,9 +116,31 @@ impl Store {
         flushed.await.map_err(io::Error::other)?
     }
 
+    /// Copies the file as it is between two flushes, and returns what the copy should hold.
+    pub async fn copy_to(&self, path: PathBuf) -> io::Result<Image> {
+        self.run_at_current_image(|_| Job::CopyTo(path)).await
+    }
+
+    /// Sets the file aside as damaged, and writes a new one from memory.
+    pub async fn rewrite(&self) -> io::Result<()> {
+        self.run_at_current_image(|image| Job::Rewrite(Box::new(image.clone()))).await.map(drop)
+    }
+
+    /// Has the disk do a job when it holds exactly the image that is returned.
+    async fn run_at_current_image(&self, job: impl FnOnce(&Image) -> Job) -> io::Result<Image> {
+        let (done, outcome) = oneshot::channel();
+        let image = {
+            let image = self.image();
+            self.disk.submit(job(&image), Box::new(|outcome| drop(done.send(outcome))));
+            image.clone()
+        };
+        outcome.await.map_err(io::Error::other)??;
+        Ok(image)
+    }
+
     fn submit(&self, image: &mut Image, change: Change, on_flush: OnFlush) {
         image.apply(&change);
-        self.disk.write(change, on_flush);
+        self.disk.submit(Job::Write(change), on_flush);
     }
 
     /// For a change that nothing waits for. Should it fail, so does the next one that is waited for.

@@ -16,6 +16,7 @@ mod leader;
 mod network;
 mod rewind;
 mod scenarios;
+mod witnesses;
 mod world;
 
 use std::sync::atomic::{AtomicU64, Ordering};

@@ -1,0 +1,266 @@
+//! Drives [`protocol::Witnesses`]: keeps a leader from acting until its log is known to be current, and holds back the
+//! acknowledgement of a commit until an older log would be noticed.
+//!
+//! A disk goes back in time only between two runs of a process, and `raft::rejoin` makes up for one that has. So the
+//! hosts need not be waited for if two coordinators have kept running since the log was last vouched for, as after any
+//! ordinary failover. Each remembers that in its [`Continuity`], which is in memory only.
+//!
+//! Invariant: a leader calls no copy, proposes no change and gives out no snapshot before its log is vouched for.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use model::call::{Call, Lane};
+use model::config::ConfigDigest;
+use model::version::FormatVersion;
+use model::{CommitNumber, CoordinatorId, HostId, Result, SqlError, SqlState};
+use protocol::{ClusterState, CopyAhead, HEARTBEAT, Watermark, Witnesses};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Leader;
+use crate::raft::Peers;
+use crate::routes::{FAILOVER_PATIENCE, RECHECK_INTERVAL};
+use crate::witness_file::AskWitness;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// For a process that refuses connections, as one does that is about to start.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Whether this process has been taking part in Raft since a moment at which the log was vouched for.
+#[derive(Clone, Default)]
+pub(crate) struct Continuity(Arc<AtomicBool>);
+
+/// Asks a standby for its [`Continuity`], after setting it if the leader has a verdict on the log.
+pub(crate) struct ShareContinuity {
+    pub config_digest: ConfigDigest,
+    pub is_log_current: Option<bool>,
+}
+
+impl Call for ShareContinuity {
+    type Reply = bool;
+    const NAME: &'static str = "share_continuity";
+    const LANE: Lane = Lane::Control;
+    const CANCELLABLE: bool = true;
+}
+
+impl Continuity {
+    /// Only for a coordinator that has rejoined, since until then its log may be an old one.
+    pub fn serve(peers: &Peers) -> Continuity {
+        let continuity = Continuity::default();
+        let shared = continuity.clone();
+        let own_digest = peers.config.digest();
+        peers.network.handle(move |ShareContinuity { config_digest, is_log_current }| {
+            std::future::ready(if config_digest == own_digest {
+                Ok(shared.update(is_log_current))
+            } else {
+                Err(SqlError::corrupted("the request is for a cluster of another shape"))
+            })
+        });
+        continuity
+    }
+
+    fn update(&self, is_log_current: Option<bool>) -> bool {
+        is_log_current.inspect(|verdict| self.0.store(*verdict, Ordering::Relaxed));
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+pub(crate) struct Vouching {
+    witnesses: watch::Sender<Witnesses>,
+    /// The latest commit whose acknowledgement has had to wait for the hosts.
+    awaited: watch::Sender<Option<CommitNumber>>,
+    /// Set once the log is proven to have lost commits.
+    alarm: watch::Sender<bool>,
+    continuity: Continuity,
+}
+
+impl Vouching {
+    pub fn new(state: &ClusterState, continuity: Continuity) -> Vouching {
+        let mut witnesses = Witnesses::new(state);
+        if !has_witnesses(state) {
+            witnesses.vouch();
+        }
+        Vouching {
+            witnesses: watch::Sender::new(witnesses),
+            awaited: watch::Sender::new(None),
+            alarm: watch::Sender::new(false),
+            continuity,
+        }
+    }
+
+    pub fn is_vouched_for(&self) -> bool {
+        self.witnesses.borrow().is_vouched_for()
+    }
+
+    pub async fn vouched_for(&self) {
+        let _sender_is_here = self.witnesses.subscribe().wait_for(Witnesses::is_vouched_for).await.is_ok();
+    }
+
+    /// Returns when the log is proven to have lost commits.
+    pub async fn alarm(&self) {
+        let _sender_is_here = self.alarm.subscribe().wait_for(|is_raised| *is_raised).await.is_ok();
+    }
+
+    fn verdict(&self) -> Option<bool> {
+        if *self.alarm.borrow() { Some(false) } else { self.is_vouched_for().then_some(true) }
+    }
+}
+
+/// Hosts of an earlier build do not know the call.
+fn has_witnesses(state: &ClusterState) -> bool {
+    state.version() >= FormatVersion::SECOND
+}
+
+impl Leader {
+    /// Whether some host or copy holds a commit that the log does not know. Either this leader has been deposed, or its
+    /// log has lost commits.
+    pub(crate) fn has_met_unknown_commit(&self) -> bool {
+        self.unknown_commit().is_some()
+    }
+
+    /// Returns the holder's name, and its watermark.
+    fn unknown_commit(&self) -> Option<(String, Watermark)> {
+        let name = |host| self.layout().host(host).name.clone();
+        if let Some(CopyAhead { segment, host, watermark }) = self.heartbeats.copy_ahead() {
+            return Some((format!("segment {segment} on {}", name(host)), watermark));
+        }
+        let (host, watermark) = self.vouching.witnesses.borrow().host_ahead()?;
+        Some((format!("the witness file on {}", name(host)), watermark))
+    }
+
+    /// Does what [`Leader::confirm`] does, and returns an error to give clients if the log is known to have lost
+    /// commits, or has yet to be vouched for.
+    pub(crate) async fn confirm_and_check_log(&self) -> Result<Option<SqlError>> {
+        // A deposed leader also meets commits that it does not know. So one proves that the log has lost commits only
+        // if the leadership is confirmed after it was found.
+        let unknown = self.unknown_commit();
+        self.confirm().await?;
+        if let Some((holder, Watermark { applied, txn })) = unknown {
+            let problem = format!(
+                "the coordinators' log has lost commits: {holder} is ahead of it, at commit {applied} and transaction {txn}"
+            );
+            let hint =
+                "Stop all the hosts and put the latest raft.redb files back; see \"Damage\" in docs/operating.md.";
+            return Ok(Some(SqlError::new(SqlState::CANNOT_CONNECT_NOW, problem).hint(hint)));
+        }
+        Ok((!self.vouching.is_vouched_for()).then(|| self.not_yet_vouched_for()))
+    }
+
+    fn not_yet_vouched_for(&self) -> SqlError {
+        let state = &self.applied().state;
+        let silent = self.vouching.witnesses.borrow().silent_hosts(state);
+        let names: Vec<_> = silent.iter().map(|host| state.layout().host(*host).name.as_str()).collect();
+        let problem = format!("the coordinators are waiting for hosts to vouch for their log: {}", names.join(", "));
+        SqlError::new(SqlState::CANNOT_CONNECT_NOW, problem)
+            .hint("Start those hosts. More than half of all must be up.")
+    }
+
+    /// Confirms the leadership, and fails unless the log is current. It waits for the hosts as long as for a failover.
+    pub(crate) async fn require_current_log(&self) -> Result<()> {
+        if !self.vouching.is_vouched_for() {
+            let verdict = async {
+                tokio::select! {
+                    () = self.vouching.vouched_for() => Ok(()),
+                    () = self.vouching.alarm() => Ok(()),
+                }
+            };
+            timeout(FAILOVER_PATIENCE, self.while_leading(verdict)).await.unwrap_or(Ok(()))?;
+        }
+        self.confirm_and_check_log().await?.map_or(Ok(()), Err)
+    }
+
+    /// For work that already has its snapshot. It costs no round trip unless something is amiss.
+    pub(crate) async fn refuse_if_log_has_lost_commits(&self) -> Result<()> {
+        if self.has_met_unknown_commit() { self.require_current_log().await } else { Ok(()) }
+    }
+
+    /// Returns whether the commit may be acknowledged. It may not if too few hosts have recorded it in time.
+    pub(crate) async fn have_witnessed(&self, commit: Watermark, touches_segments: bool) -> bool {
+        let Vouching { witnesses, awaited, .. } = &self.vouching;
+        let state = &self.applied().state;
+        // Nobody is woken, since most commits reach the hosts with their next regular call.
+        witnesses.send_if_modified(|witnesses| {
+            witnesses.committed(state, commit);
+            false
+        });
+        let required = witnesses.borrow().required_for(commit.applied, touches_segments);
+        let is_recorded = |witnesses: &Witnesses| witnesses.enough_have_recorded(state, required);
+        if !has_witnesses(state) || is_recorded(&witnesses.borrow()) {
+            return true;
+        }
+        awaited.send_modify(|awaited| *awaited = Some(required).max(*awaited));
+        let recorded = async { Ok(witnesses.subscribe().wait_for(is_recorded).await.is_ok()) };
+        timeout(FAILOVER_PATIENCE, self.while_leading(recorded)).await == Ok(Ok(true))
+    }
+
+    pub(crate) async fn consult_witnesses(&self) -> Infallible {
+        let calls = async {
+            let _raised = self.log.applied.clone().wait_for(|applied| has_witnesses(&applied.state)).await.is_ok();
+            let layout = self.layout();
+            let hosts = join_all(layout.host_ids().map(|host| self.keep_asking_witness(host)));
+            let standbys = join_all(self.log.peers.others().map(|standby| self.keep_sharing_continuity(standby)));
+            tokio::join!(hosts, standbys)
+        };
+        tokio::join!(self.reach_verdict(), calls);
+        std::future::pending().await
+    }
+
+    /// Returns when it has raised the alarm.
+    async fn reach_verdict(&self) {
+        let elected_at = Instant::now();
+        while !self.vouching.is_vouched_for() && !self.has_met_unknown_commit() {
+            let state = &self.applied().state;
+            let lost = self.log.declared_lost().map(|lost| state.layout().coordinator_host(lost));
+            self.vouching.witnesses.send_modify(|witnesses| witnesses.review(elected_at.elapsed(), state, lost));
+            sleep(RECHECK_INTERVAL).await;
+        }
+        while !self.has_met_unknown_commit() || self.confirm().await.is_err() {
+            sleep(REDIAL_INTERVAL).await;
+        }
+        self.vouching.alarm.send_replace(true);
+    }
+
+    async fn keep_asking_witness(&self, host: HostId) -> Infallible {
+        let peers = &self.log.peers;
+        let witnesses = &self.vouching.witnesses;
+        let address = self.layout().host_process_address(host, &peers.config);
+        let config_digest = peers.config.digest();
+        let mut awaited = self.vouching.awaited.subscribe();
+        loop {
+            let update = witnesses.borrow().update_for(host).filter(|_| !self.has_met_unknown_commit());
+            let question = AskWitness { config_digest, update };
+            let Ok(Ok(held)) = timeout(CALL_TIMEOUT, peers.network.call(&address, &question)).await else {
+                sleep(REDIAL_INTERVAL).await;
+                continue;
+            };
+            let applied = self.applied();
+            witnesses.send_modify(|witnesses| witnesses.heard(&applied.state, host, held));
+            let is_holding_up_commit = awaited.borrow_and_update().is_some_and(|commit| {
+                let witnesses = witnesses.borrow();
+                !witnesses.has_recorded(host, commit) && witnesses.update_for(host).is_some()
+            });
+            if !is_holding_up_commit || self.has_met_unknown_commit() {
+                let _due = timeout(HEARTBEAT, awaited.changed()).await;
+            }
+        }
+    }
+
+    async fn keep_sharing_continuity(&self, standby: CoordinatorId) -> Infallible {
+        let peers = &self.log.peers;
+        let vouching = &self.vouching;
+        let config_digest = peers.config.digest();
+        loop {
+            let is_log_current = vouching.verdict();
+            let has_continuity = vouching.continuity.update(is_log_current);
+            let answer = peers.call(standby, &ShareContinuity { config_digest, is_log_current }, CALL_TIMEOUT).await;
+            if has_continuity && matches!(answer, Ok(true)) && !vouching.is_vouched_for() {
+                vouching.witnesses.send_modify(Witnesses::vouch);
+            }
+            sleep(if is_log_current.is_some() && answer.is_ok() { HEARTBEAT } else { REDIAL_INTERVAL }).await;
+        }
+    }
+}

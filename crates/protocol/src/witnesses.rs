@@ -1,0 +1,134 @@
+//! The hosts as witnesses of the log: each keeps the [`Watermark`] of a recent commit on its own disk.
+//!
+//! The copies alone cannot show that a log is current. A commit that changed only the catalog is in none of them, and a
+//! log from a backup does not know where the later copies are. It does know the hosts. So a commit is acknowledged only
+//! when half of the hosts hold a watermark that an older log would not know, and a leader whose log may have gone back
+//! in time answers nothing until more than half have shown it theirs. Those two sets share a host.
+//!
+//! Only a term's first commit and the commits that touch no segment wait for the hosts. Any other is on two copies, and
+//! reaches the hosts in the background.
+//!
+//! Invariant: a host's watermark is replaced only by a later one, from a log that knows both.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use model::{CommitNumber, HostId};
+
+use crate::{ClusterState, Watermark};
+
+/// How long a leader waits for every host before it settles for a majority. A host that is late may be the only one
+/// whose disk was not restored along with the coordinators'.
+pub const WITNESS_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A compare-and-swap of a host's watermark, so it does no harm late, twice, or from a log that has gone back in time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct WitnessUpdate {
+    pub expected: Option<Watermark>,
+    pub new: Watermark,
+}
+
+impl WitnessUpdate {
+    /// What a host that holds `held` must flush before it answers, if anything.
+    pub fn applied_to(self, held: Option<Watermark>) -> Option<Watermark> {
+        (held == self.expected).then_some(self.new)
+    }
+}
+
+/// What one leader knows of the hosts' watermarks.
+#[derive(Debug)]
+pub struct Witnesses {
+    /// The number that this term's first commit has, or will have.
+    first_commit: CommitNumber,
+    /// The last answer of each host, if the log knows it.
+    held: BTreeMap<HostId, Option<Watermark>>,
+    latest: Option<Watermark>,
+    is_vouched_for: bool,
+    host_ahead: Option<(HostId, Watermark)>,
+}
+
+impl Witnesses {
+    /// `state` is the one in which the term began.
+    pub fn new(state: &ClusterState) -> Witnesses {
+        Witnesses {
+            first_commit: state.commit().next(),
+            held: BTreeMap::new(),
+            latest: None,
+            is_vouched_for: false,
+            host_ahead: None,
+        }
+    }
+
+    /// Takes a host's answer. `state` must have been read after it came.
+    pub fn heard(&mut self, state: &ClusterState, host: HostId, held: Option<Watermark>) {
+        if let Some(unknown) = held.filter(|watermark| !state.knows(*watermark)) {
+            self.host_ahead.get_or_insert((host, unknown));
+            return;
+        }
+        self.held.insert(host, held);
+        held.into_iter().for_each(|watermark| self.committed(state, watermark));
+    }
+
+    /// Notes a commit that the hosts should come to hold.
+    pub fn committed(&mut self, state: &ClusterState, commit: Watermark) {
+        // A record that is repeated in a later term is answered with a number that is not its own.
+        if state.knows(commit) && self.latest.is_none_or(|latest| latest.applied < commit.applied) {
+            self.latest = Some(commit);
+        }
+    }
+
+    /// Vouches for the log if enough hosts have answered. `now` is the time since the election, and `lost` is a host
+    /// that an operator has declared lost.
+    pub fn review(&mut self, now: Duration, state: &ClusterState, lost: Option<HostId>) {
+        let layout = state.layout();
+        let has_answered = |host: &HostId| self.held.contains_key(host);
+        let all_have_answered = layout.host_ids().filter(|host| Some(*host) != lost).all(|host| has_answered(&host));
+        let most_have_answered = 2 * layout.host_ids().filter(has_answered).count() > usize::from(layout.host_count());
+        if all_have_answered || (most_have_answered && now >= WITNESS_PATIENCE) {
+            self.vouch();
+        }
+    }
+
+    /// For a driver that knows by other means that the log has not gone back in time.
+    pub fn vouch(&mut self) {
+        self.is_vouched_for |= self.host_ahead.is_none();
+    }
+
+    /// Until this is true the leader must call no copy, propose nothing and answer no statement. It then stays true.
+    pub fn is_vouched_for(&self) -> bool {
+        self.is_vouched_for
+    }
+
+    /// The first host that was found to hold a commit which the log does not know. It means the same as
+    /// [`FailureDetector::copy_ahead`](crate::FailureDetector::copy_ahead).
+    pub fn host_ahead(&self) -> Option<(HostId, Watermark)> {
+        self.host_ahead
+    }
+
+    pub fn silent_hosts(&self, state: &ClusterState) -> Vec<HostId> {
+        state.layout().host_ids().filter(|host| !self.held.contains_key(host)).collect()
+    }
+
+    /// What to send with the next question to a host.
+    pub fn update_for(&self, host: HostId) -> Option<WitnessUpdate> {
+        let expected = *self.held.get(&host)?;
+        let new = self.latest.filter(|_| self.is_vouched_for && self.host_ahead.is_none())?;
+        expected.is_none_or(|held| held.applied < new.applied).then_some(WitnessUpdate { expected, new })
+    }
+
+    /// The commit that the hosts must have reached before `commit` may be acknowledged.
+    pub fn required_for(&self, commit: CommitNumber, touches_segments: bool) -> CommitNumber {
+        if touches_segments { self.first_commit } else { commit }
+    }
+
+    pub fn has_recorded(&self, host: HostId, commit: CommitNumber) -> bool {
+        self.held.get(&host).is_some_and(|held| held.is_some_and(|held| held.applied >= commit))
+    }
+
+    /// Whether half of the hosts hold this commit or a later one.
+    pub fn enough_have_recorded(&self, state: &ClusterState, commit: CommitNumber) -> bool {
+        let layout = state.layout();
+        let recorded = layout.host_ids().filter(|host| self.has_recorded(*host, commit)).count();
+        2 * recorded >= usize::from(layout.host_count())
+    }
+}
