@@ -31,7 +31,7 @@ machine returns or someone runs `ledgerline declare-lost`. The declaration is ke
 next asks to rejoin, which it must do before it can vote. It does not change Raft's membership, so a majority is still
 two.
 
-Two disks that go back in time together can still lose a commit. Nothing here detects that.
+Two disks that go back in time together can still lose a commit. Nothing here detects that; [the hosts do](witnesses.md).
 
 ## Confirming leadership for each snapshot
 

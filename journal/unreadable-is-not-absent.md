@@ -117,7 +117,6 @@ The position, and the list of files that await repair, are written to a small fi
 
 ## What is left
 
-- The coordinators' files are checked only at a start. Each running coordinator has the whole log in memory, and there are three.
-- An old log goes unnoticed while every copy that is ahead of it is down, and [in two narrower cases](../docs/protocol.md#what-is-not-promised). Waiting for every host at each start would close the first gap, but one dead host would then stop the cluster.
+- The coordinators' files were checked only at a start, and an old log went unnoticed while every copy that was ahead of it was down. [Both were mended later](witnesses.md).
 - A file that is damaged on both copies, in different blocks, is still not repaired.
 - The cost of the scrub to queries on a disk that is already saturated was not measured.

@@ -7,6 +7,7 @@
 //!
 //! Invariant: a leader calls no copy, proposes no change and gives out no snapshot before its log is vouched for.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,6 +18,7 @@ use model::call::{Call, Lane};
 use model::config::ConfigDigest;
 use model::version::FormatVersion;
 use model::{CommitNumber, CoordinatorId, HostId, Result, SqlError, SqlState};
+use parking_lot::Mutex;
 use protocol::{ClusterState, CopyAhead, HEARTBEAT, Watermark, Witnesses};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -76,6 +78,8 @@ pub(crate) struct Vouching {
     /// Set once the log is proven to have lost commits.
     alarm: watch::Sender<bool>,
     continuity: Continuity,
+    /// The standbys that have said that they have continuity.
+    continuous_standbys: Mutex<BTreeSet<CoordinatorId>>,
 }
 
 impl Vouching {
@@ -89,6 +93,7 @@ impl Vouching {
             awaited: watch::Sender::new(None),
             alarm: watch::Sender::new(false),
             continuity,
+            continuous_standbys: Mutex::default(),
         }
     }
 
@@ -103,6 +108,13 @@ impl Vouching {
     /// Returns when the log is proven to have lost commits.
     pub async fn alarm(&self) {
         let _sender_is_here = self.alarm.subscribe().wait_for(|is_raised| *is_raised).await.is_ok();
+    }
+
+    /// Notes that a standby has continuity, and returns whether two coordinators now do.
+    fn makes_two(&self, standby: CoordinatorId, leader_has_continuity: bool) -> bool {
+        let mut standbys = self.continuous_standbys.lock();
+        standbys.insert(standby);
+        standbys.len() + usize::from(leader_has_continuity) >= 2
     }
 
     fn verdict(&self) -> Option<bool> {
@@ -231,7 +243,7 @@ impl Leader {
         let config_digest = peers.config.digest();
         let mut awaited = self.vouching.awaited.subscribe();
         loop {
-            let update = witnesses.borrow().update_for(host).filter(|_| !self.has_met_unknown_commit());
+            let update = if self.has_met_unknown_commit() { None } else { witnesses.borrow().update_for(host) };
             let question = AskWitness { config_digest, update };
             let Ok(Ok(held)) = timeout(CALL_TIMEOUT, peers.network.call(&address, &question)).await else {
                 sleep(REDIAL_INTERVAL).await;
@@ -257,7 +269,7 @@ impl Leader {
             let is_log_current = vouching.verdict();
             let has_continuity = vouching.continuity.update(is_log_current);
             let answer = peers.call(standby, &ShareContinuity { config_digest, is_log_current }, CALL_TIMEOUT).await;
-            if has_continuity && matches!(answer, Ok(true)) && !vouching.is_vouched_for() {
+            if matches!(answer, Ok(true)) && !vouching.is_vouched_for() && vouching.makes_two(standby, has_continuity) {
                 vouching.witnesses.send_modify(Witnesses::vouch);
             }
             sleep(if is_log_current.is_some() && answer.is_ok() { HEARTBEAT } else { REDIAL_INTERVAL }).await;
