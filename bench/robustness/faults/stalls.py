@@ -255,6 +255,26 @@ def roles_go_home_after_a_short_partition(rig):
     require(not timed_out, f"{timed_out} connections timed out well after the partition had healed")
 
 
+def one_disk_fills_under_small_writes(rig):
+    """A write may be rolled back with its primary, but is never told that the disk is full while another copy has room."""
+    session = connect(rig)
+    committed = 0
+    errors = Counter()
+    session.execute("CREATE TABLE t (n int) DISTRIBUTED BY (n)")
+    has_left = lambda: not any(host == HOSTS[-1] and role == "primary" for host, _, role in roles(rig))
+    with rig.full_disk(HOSTS[-1]):
+        moved = in_background(wait_for, has_left, PROMISED_RECOVERY)
+        while not moved.done():
+            try:
+                session.execute("INSERT INTO t SELECT generate_series(1, 4000)")
+                committed += 1
+            except psycopg.Error as error:
+                errors[error.sqlstate] += 1
+    require(moved.result(), "the full host kept its primaries")
+    require(set(errors) <= {"40001"}, f"small writes failed: {dict(errors)}")
+    require(session.execute("SELECT count(*) FROM t").fetchone() == (4000 * committed,), "rows are missing")
+
+
 def connections_timed_out():
     """Returns the sum of the hosts' kernels' counts."""
     total = 0
@@ -362,6 +382,7 @@ SCENARIOS = {
         clients_vanish,
         roles_go_home_under_writers,
         roles_go_home_after_a_short_partition,
+        one_disk_fills_under_small_writes,
         host_dies_while_every_link_is_full,
         a_former_leader_gives_back_its_connections,
         a_former_leader_gives_back_its_memory,

@@ -29,6 +29,8 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 /// unless the whole network is slow.
 const CHUNKS_THAT_ARE_PROGRESS: u64 = 8;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// The leader takes a role from a copy whose disk has been full for 5 s, if the other member has room.
+const FULL_DISK_PATIENCE: Duration = Duration::from_secs(10);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks the mirror of an epoch to fetch and flush a prepared transaction.
@@ -82,20 +84,34 @@ pub fn take_offer(server: &Server, offer: Offer) -> Result<()> {
 }
 
 /// The primary's side.
+///
+/// Data files leave the last of a disk to the logs, so a write that has no data files did not fill the disk on which it
+/// fails. It waits for the leader to replace that copy. A load fails at once, since only its rollback may make room.
 pub async fn prepare(server: Arc<Server>, call: Prepare) -> Result<Vote> {
     check_segment(server.segment, call.segment)?;
-    let admitted = server.admit(|replica| replica.may_prepare(&call, server.store.applied())).await;
+    match try_to_prepare(&server, &call).await {
+        Err(error) if error.state == SqlState::DISK_FULL && !server.store.has_data_files(call.txn) => {
+            let mut changes = server.replica.subscribe();
+            let next_epoch = changes.wait_for(|replica| replica.membership().epoch != call.epoch);
+            timeout(FULL_DISK_PATIENCE, next_epoch).await.map(|_| Vote::Superseded).map_err(|_| error)
+        }
+        outcome => outcome,
+    }
+}
+
+async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
+    let admitted = server.admit(|replica| replica.may_prepare(call, server.store.applied())).await;
     let Some((mirror, replica)) = admitted.and_then(|replica| Some((replica.membership().mirror?, replica))) else {
         return Ok(Vote::Superseded);
     };
     #[cfg(feature = "next-format")]
-    crate::next_format::announce_prepare(&server, mirror).await?;
+    crate::next_format::announce_prepare(server, mirror).await?;
     let writes = server.store.prepare(call.txn, &call.statements)?;
     // A primary that was promoted in mid-commit has the record from its time as the mirror, and should have the files.
     server.store.accept(writes.clone())?;
 
     let request = Mirror { segment: server.segment, epoch: call.epoch, writes };
-    let both = async { tokio::try_join!(server.store.flushed(), send_to_mirror(&server, mirror, &request)) };
+    let both = async { tokio::try_join!(server.store.flushed(), send_to_mirror(server, mirror, &request)) };
     debug_assert!(
         replica.membership().epoch == call.epoch && replica.tenure().is_some(),
         "only the primary of the epoch that a prepare names may vote on it"

@@ -232,6 +232,11 @@ impl Store {
         Ok(())
     }
 
+    /// Whether a transaction's unprepared work includes any file that is too large to be kept in the log.
+    pub fn has_data_files(&self, txn: TxnId) -> bool {
+        self.state.lock().work.get(&txn).is_some_and(|work| work.files().any(|file| file.inline.is_none()))
+    }
+
     /// Returns once everything queued before the call is on the disk.
     pub async fn flushed(&self) -> Result<()> {
         let queued = self.state.lock().log.jobs_queued;

@@ -13,11 +13,14 @@ use std::time::{Duration, SystemTime};
 
 use model::ClusterId;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+use nix::sys::statvfs::fstatvfs;
 
 use super::disk::{self, FILE};
 use super::store::{Image, Store};
 
 const INTERVAL: Duration = Duration::from_secs(30);
+/// The copy must not take the last of the disk from the logs.
+const LEAST_FREE_BYTES: u64 = 16 << 20;
 const COPY_FILE: &str = "raft.redb.scrubbing";
 /// An empty file, last modified when the log was last found sound or written afresh.
 const MARKER_FILE: &str = "scrubbed";
@@ -71,12 +74,16 @@ async fn find_damage(store: &Store, path: PathBuf, copy: PathBuf, cluster: Clust
     .await
 }
 
-/// Returns the failure, if the file is gone or part of it cannot be read.
+/// Returns the failure, if the file is gone or part of it cannot be read. Fails if a copy would not fit.
 fn read_from_disk(path: &Path) -> io::Result<Option<io::Error>> {
     let mut file = match fs::File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Some(error)),
         opened => opened?,
     };
+    let space = fstatvfs(&file)?;
+    if space.blocks_available() * space.fragment_size() < file.metadata()?.len() + LEAST_FREE_BYTES {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
     // Otherwise this would check the page cache, and not the disk.
     let _ = posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
     Ok(io::copy(&mut file, &mut io::sink()).err())
