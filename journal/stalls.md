@@ -113,9 +113,13 @@ So the test shows the cause gone; the failed statement itself was seen only on t
 
     python bench/robustness/faults --stalls short_partition
 
-## Not changed: a full disk
+## A full disk
 
-One full disk fails small writes with `53100` until its roles have moved, which takes at least the 5 s for which a disk must have been unfit. That is by reading. The transaction is rolled back, as the code promises, but a
+One full disk used to fail small writes with `53100` until its roles have moved, which takes at least the 5 s for which a disk must have been unfit. That is by reading. The transaction is rolled back, as the code promises, but a
 client that retries only on `40001` gives up. A copy cannot tell by itself whether every disk is full, so the leader would have to choose the code.
 That is not a small change. The error names no segment, spilling shares its code, and the leader hears of a full disk up to 1.5 s later. A load that is too large also fills one disk first: given `40001` it would be repeated
 for ever, and made to wait it would keep the disk full and drive the roles off it. The code could be chosen safely only after the rollback has freed what it can.
+
+The smallest writes have since been mended without the leader. Data files leave the last 32 MiB to the logs, so a write that is kept wholly in the log (under 64 KiB a file)
+did not fill the disk. Its prepare waits up to 10 s for the next epoch. It then commits with a new mirror, or gets `40001` if the primary was the one replaced.
+In `--stalls one_disk`, release 0.1 gave `53100` 631 times, and this gave none. A write with data files still gets `53100` at once.

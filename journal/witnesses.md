@@ -25,7 +25,14 @@ That wait would have been added to every failover in which a host died. But a di
 rejoining makes up for one. So two coordinators that have kept running since the log was last vouched for vouch for it themselves, in one round trip.
 One would not do, since it may have been lagging while the other two committed and were then restored.
 
-The hosts' calls need cluster version 2, so a cluster that was upgraded from 0.1 has witnesses only after `raise-version`.
+The hosts' calls need cluster version 2, so a cluster that was upgraded from 0.1 has witnesses only after `raise-version`, and a log from before that does not ask them.
+
+Medians of 400 alternating statements, on four hosts of a test build, on one heavily loaded machine:
+
+| | Before | After |
+| --- | ---: | ---: |
+| `INSERT` of one row | 11.4 ms | 11.8 ms |
+| `CREATE OR REPLACE VIEW` | 5.4 ms | 6.9 ms |
 
 ## One coordinator with an old disk
 
@@ -43,4 +50,5 @@ the copy is opened as a start would open it. It is then compared with memory, be
 
 - If every host that recorded a commit is down or was restored too, and the rest are a majority, the old log answers until one that is ahead is heard from.
   Nothing can tell that from a whole backup with a host down.
+- A leader that is waiting for the hosts does not hand over to a standby that reaches more of them.
 - The pause of the writer while a large Raft file is copied was not measured.
