@@ -149,7 +149,7 @@ That found what neither suite has:
 - By reading, `1e-45::float8::numeric` was 0.
 
 Where PostgreSQL's `to_char` ends its text early by accident, we refuse rather than copy the accident. `cbrt(27)` is 3.0000000000000004 in glibc and 3 in Rust, which is right;
-we call glibc, since the reference is PostgreSQL's answer. `round(1.5, 50)` now fails, because a `numeric` has no room for the zeros, and `length` of its text showed that.
+we call glibc, since the reference is PostgreSQL's answer. `round(1.5, 50)` is now refused with 0A000, because a `numeric` has no room for the zeros, and `length` of its text showed that.
 
 `current_setting` was first made merely volatile, so that it is not folded while planning. That was not enough: the binder computes effects after the other outputs, and columns are computed
 one at a time. It is right for a plain SELECT list, and other statements that set and read one setting are refused.

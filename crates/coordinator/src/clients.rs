@@ -102,7 +102,9 @@ impl ClientLease {
                     return Err(dismissed());
                 }
                 if !state.is_paused {
-                    state.clients.entry(self.id).and_modify(|client| client.busy_since = Some(Instant::now()));
+                    let client = state.clients.get_mut(&self.id).expect("a client is registered while its lease lasts");
+                    let earlier = client.busy_since.replace(Instant::now());
+                    assert!(earlier.is_none(), "a drain must not take an idle client for a busy one");
                     self.is_busy = true;
                     break;
                 }

@@ -202,6 +202,11 @@ impl Leader {
             sleep(DECISION_INTERVAL).await;
             let applied = self.applied();
             let oldest_snapshot = self.pins.oldest();
+            // A later leader knows nothing of this term's snapshots.
+            debug_assert!(
+                applied.term != self.term() || oldest_snapshot.is_none_or(|oldest| applied.state.horizon() <= oldest),
+                "the horizon must not pass a live snapshot"
+            );
             let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;
             if applied.state.draining().is_some() {
                 let tenures = self.routes_in_use.tenures();

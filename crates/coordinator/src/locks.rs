@@ -136,6 +136,7 @@ impl LockTable {
             }
         }
         if lock.holders.is_empty() {
+            assert!(lock.queue.is_empty(), "nobody waits for a lock that nobody holds");
             self.locks.remove(&object);
         }
     }
@@ -195,7 +196,7 @@ impl Lock {
     }
 
     fn grant(&mut self, position: usize) {
-        debug_assert!(
+        assert!(
             self.conflicting_holders(position).next().is_none(),
             "a lock must not be granted while another transaction holds it in a conflicting mode"
         );

@@ -178,6 +178,7 @@ impl Stages {
     pub(crate) fn finish_site(&mut self, site: Site) {
         for stage in self.stages.values_mut().filter(|stage| stage.runs_on(site, self.grid)) {
             stage.report.finished_sites += 1;
+            debug_assert!(stage.report.finished_sites <= stage.site_count, "a site finishes an attempt only once");
             if stage.report.finished_sites == stage.site_count && stage.state == StageState::Running {
                 stage.state = StageState::Finished;
             }

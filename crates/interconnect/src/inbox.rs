@@ -147,6 +147,11 @@ impl<T> Inbox<T> {
             Notice::End { rows } => self.end(from, rows)?,
         }
         self.grant_in_turn();
+        debug_assert_eq!(
+            self.allowances_used,
+            self.envelopes.iter().filter(|envelope| !envelope.granted).map(|envelope| envelope.bytes).sum::<usize>(),
+            "every buffered envelope counts against the budget"
+        );
         Ok(())
     }
 
@@ -155,6 +160,7 @@ impl<T> Inbox<T> {
         if rows != stream.rows {
             return Err(SqlError::interrupted(format!("{from} sent {rows} rows, but {} arrived", stream.rows)));
         }
+        assert!(!stream.ended, "a stream that was counted as ended twice would hide another's missing rows");
         stream.ended = true;
         self.ended_streams += 1;
         // A sender may have asked for room and then been stopped short, by a LIMIT above it.

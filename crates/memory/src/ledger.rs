@@ -109,6 +109,7 @@ impl Ledger {
 
     /// Whether an account may grow to `holding`. The ledger's sums must already include the growth.
     pub fn allows(self, holding: Holding, purpose: Purpose) -> bool {
+        debug_assert!(holding.claim() <= self.claimed, "the ledger's sums must include the growth");
         if holding.is_client && !self.has_room_for_client(holding, purpose) {
             return false;
         }

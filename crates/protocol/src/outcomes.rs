@@ -26,7 +26,8 @@ pub(crate) struct Outcomes {
 
 impl Outcomes {
     pub fn record_commit(&mut self, txn: TxnId) {
-        self.committed.insert(txn);
+        let earlier = self.committed.insert(txn);
+        assert!(earlier.is_none(), "transaction {txn} committed twice");
         if self.committed.len() > REMEMBERED_COMMITS {
             self.forgotten_through = self.forgotten_through.max(self.committed.remove_min());
         }

@@ -95,8 +95,11 @@ impl Replica {
         }
         let mut previous = heartbeat.after;
         for &(commit, txn) in &heartbeat.commits {
-            if store.applied() == previous && !store.commit(commit, txn) {
-                break;
+            if store.applied() == previous {
+                if !store.commit(commit, txn) {
+                    break;
+                }
+                assert!(store.applied() >= commit, "a store that accepts a commit must have applied it");
             }
             previous = commit;
         }

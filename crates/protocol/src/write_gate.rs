@@ -67,6 +67,10 @@ impl WriteGate {
 
     /// Called once the log has applied or rejected every switchover that was proposed.
     pub fn reopen(&mut self) {
+        for segment in &self.closed {
+            let is_inside = |writer: &Writer| writer.segments.contains(segment.0.into());
+            assert!(!self.writers.values().any(is_inside), "a transaction is inside the closed gate of {segment}");
+        }
         self.closed.clear();
     }
 

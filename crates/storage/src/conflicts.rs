@@ -57,6 +57,7 @@ pub(crate) fn rows_at(files: &[(FileId, u32)], positions: impl Iterator<Item = u
     let mut file = 0;
     let mut start = 0;
     for position in positions {
+        assert!(position >= start, "positions must not go back to an earlier file");
         while position >= start + u64::from(files[file].1) {
             start += u64::from(files[file].1);
             file += 1;

@@ -173,7 +173,9 @@ impl Manifest {
 
 impl Table {
     fn position(&self, file: FileId) -> Option<usize> {
-        self.positions.get(&file).map(|position| *position as usize)
+        let position = *self.positions.get(&file)? as usize;
+        assert_eq!(self.entries[position].file.id, file, "the index of a table's files is out of date");
+        Some(position)
     }
 
     fn push(&mut self, entry: Entry) {

@@ -94,7 +94,28 @@ impl Step {
         let varies = match &node.operator {
             Operator::CteScan { .. } => !self.constant.contains_key(&node.id),
             Operator::Scan(scan) => !scan.runtime_filters.is_empty(),
-            _ => false,
+            Operator::SystemScan { .. }
+            | Operator::Values { .. }
+            | Operator::ClientData
+            | Operator::SplitFiles { .. }
+            | Operator::ParseCopy(_)
+            | Operator::ReadParquet { .. }
+            | Operator::Series { .. }
+            | Operator::Filter(_)
+            | Operator::Project(_)
+            | Operator::Join(_)
+            | Operator::Aggregate { .. }
+            | Operator::Window(_)
+            | Operator::PartitionTopN(_)
+            | Operator::Sort { .. }
+            | Operator::Limit { .. }
+            | Operator::UnionAll { .. }
+            | Operator::With { .. }
+            | Operator::Recursive { .. }
+            | Operator::Motion(_)
+            | Operator::OnlyOn(_)
+            | Operator::Delete { .. }
+            | Operator::Insert { .. } => false,
         };
         !varies && node.inputs.iter().all(|input| self.is_constant(input))
     }

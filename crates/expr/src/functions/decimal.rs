@@ -133,7 +133,11 @@ fn rounded_type(args: &[Expr]) -> Option<Type> {
 }
 
 fn rounded(r: Row, rounding: Rounding) -> Result<Cell> {
-    ok(round(r.numeric(0), r.int_or(1, 0), rounding)?)
+    let places = r.int_or(1, 0);
+    if places > MAX_DIGITS.into() {
+        return fail!(FEATURE_NOT_SUPPORTED, "rounding to more than {MAX_DIGITS} decimal places is not supported");
+    }
+    ok(round(r.numeric(0), places, rounding)?)
 }
 
 /// Rounding to a fixed number of places after the point is a cast.

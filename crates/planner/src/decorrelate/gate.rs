@@ -20,7 +20,24 @@ pub(super) fn node_can_fail(node: &Logical) -> bool {
         Logical::Series { series, .. } => {
             !matches!(&series.step, Expr::Literal(step, _) if step.as_int().is_some_and(|step| step != 0))
         }
-        _ => false,
+        Logical::Scan(_)
+        | Logical::SystemScan(_)
+        | Logical::Values { .. }
+        | Logical::CopyIn(_)
+        | Logical::Filter { .. }
+        | Logical::Project { .. }
+        | Logical::Join { .. }
+        | Logical::Aggregate { .. }
+        | Logical::GroupingSets { .. }
+        | Logical::Window { .. }
+        | Logical::Sort { .. }
+        | Logical::Limit { .. }
+        | Logical::UnionAll { .. }
+        | Logical::With { .. }
+        | Logical::CteScan { .. }
+        | Logical::Recursive { .. }
+        | Logical::Delete { .. }
+        | Logical::Insert { .. } => false,
     };
     fails_by_itself || node.exprs().into_iter().any(Expr::can_fail)
 }

@@ -46,6 +46,8 @@ impl ClusterState {
                 assert_eq!(copies[..2], self.layout.homes[position], "a segment's first copies are its homes");
                 let others = copies.iter().filter(|copy| !homes.contains(copy));
                 *copies = homes.iter().chain(others).copied().collect();
+                let is_alone = |copy: &Place| copies.iter().filter(|other| other.host == copy.host).count() == 1;
+                debug_assert!(copies.iter().all(is_alone), "a host has at most one copy of a segment");
             }
         }
         if self.layout.is_founded() {

@@ -263,6 +263,20 @@ impl ClusterState {
 
     /// Applies an entry that was appended in `term`, and returns the latest commit number.
     pub fn apply(&mut self, term: Term, command: &Command) -> Result<CommitNumber, Rejection> {
+        let before = self.counters();
+        let outcome = self.apply_command(term, command);
+        let after = self.counters();
+        assert!(before.iter().zip(&after).all(|(old, new)| old <= new), "a counter fell: {before:?} to {after:?}");
+        assert!(outcome.is_ok() || before == after, "a rejected command changed the state: {before:?} to {after:?}");
+        outcome.map(|()| self.commit)
+    }
+
+    /// The numbers that never fall.
+    fn counters(&self) -> [u64; 6] {
+        [self.commit.0, self.epoch.0, self.horizon.0, self.version.0.into(), self.layout_version, self.sweep]
+    }
+
+    fn apply_command(&mut self, term: Term, command: &Command) -> Result<(), Rejection> {
         match *command {
             Command::Commit(ref record) => self.apply_commit(term, record)?,
             Command::Reconfigure { segment, from, primary, whole_at, mirror } => {
@@ -280,7 +294,7 @@ impl ClusterState {
             Command::Undrain(host) => self.draining = self.draining.filter(|draining| *draining != host),
             Command::RaiseVersion(version) => self.version = self.version.max(version),
         }
-        Ok(self.commit)
+        Ok(())
     }
 
     fn apply_commit(&mut self, term: Term, record: &CommitRecord) -> Result<(), Rejection> {
@@ -366,6 +380,7 @@ impl ClusterState {
     fn add_copy(&mut self, segment: SegmentId, host: HostId) -> Result<(), Rejection> {
         require(self.membership(segment).copies.iter().all(|copy| copy.host != host))?;
         let place = self.free_places(host).next().ok_or(Rejection::Superseded)?;
+        debug_assert!(self.copies().all(|(_, used)| used != place), "two copies must not share a slot");
         self.segment_mut(segment).membership.copies.push(place);
         self.epoch = self.epoch.next();
         Ok(())
@@ -377,6 +392,7 @@ impl ClusterState {
         require(membership.epoch == epoch && is_another(membership.primary) && is_another(membership.mirror))?;
         require(membership.rank(place) == 2)?;
         membership.copies.retain(|copy| *copy != place);
+        debug_assert!(membership.copies.len() >= 2, "a segment keeps the copies at both of its homes");
         self.epoch = self.epoch.next();
         Ok(())
     }

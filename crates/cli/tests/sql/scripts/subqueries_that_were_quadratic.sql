@@ -10,6 +10,14 @@ SET statement_timeout = '30s';
 SELECT id, (SELECT count(*) FROM big b WHERE b.id > big.id) FROM big ORDER BY 1 DESC LIMIT 3;
 SELECT k, (SELECT max(id) FROM big WHERE a = k) FROM small ORDER BY 2, 1 LIMIT 2;
 
+-- A subquery that one row reaches is computed for that row, and a limit under an inequality is taken once for all rows.
+CREATE TABLE bigger AS SELECT n FROM generate_series(1, 500000) n DISTRIBUTED BY (n);
+ANALYZE bigger;
+SET ledgerline.disabled_rules = '';
+SELECT count(CASE WHEN n = 1 THEN (SELECT max(b.n) FROM bigger b WHERE b.n > bigger.n) END) FROM bigger;
+SELECT count((SELECT b.id FROM big b WHERE b.id <= big.id LIMIT 1)) FROM big;
+RESET ledgerline.disabled_rules;
+
 -- An outer join whose only key is a subquery's result is still a hash join when subqueries are exact.
 SET ledgerline.speculative_subqueries = off;
 SELECT count(*), count(b.id) FROM (SELECT (SELECT x FROM small WHERE k = a) + id AS next FROM big) s LEFT JOIN big b ON b.id = s.next;
