@@ -105,6 +105,10 @@ async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wir
                     |reply: &Reply| matches!(reply, Reply::Error { code, .. } if expected.starts_with(code));
                 (!got.iter().any(is_expected)).then(|| format!("expected {expected}, got {got:?}"))
             }
+            // PostgreSQL may time out too, and that is no agreement.
+            None if got.iter().any(|reply| matches!(reply, Reply::Error { code, .. } if code == "57014")) => {
+                Some("Ledgerline timed out".to_owned())
+            }
             None => match difference(&sql, &reference.query(&without_distribution(&sql)).await, &got) {
                 None if queries == Queries::AlsoAsViews && can_be_view(&sql, &mut reference).await => {
                     match view_round_trip(&mut ours, &mut reference, &sql, &sql).await {

@@ -23,7 +23,8 @@ SELECT 1::missing(1 + 1);
 SELECT 1::text(-2);
 
 -- Intervals.
-SELECT interval(0) '1.6 seconds', interval(1) '-1.25 seconds', interval '1.678' second(2), interval '1:02.55' minute to second(1);
+SELECT interval(0) '1.6 seconds';
+SELECT interval(1) '-1.25 seconds', interval '1.678' second(2), interval '1:02.55' minute to second(1);
 SELECT '3'::interval day, interval '1-2' year to month;
 -- expect: 0A000
 SELECT s::interval(0) FROM t;
