@@ -10,10 +10,11 @@ SET statement_timeout = '30s';
 SELECT id, (SELECT count(*) FROM big b WHERE b.id > big.id) FROM big ORDER BY 1 DESC LIMIT 3;
 SELECT k, (SELECT max(id) FROM big WHERE a = k) FROM small ORDER BY 2, 1 LIMIT 2;
 
--- A subquery that one row reaches is computed for that row, and a limit under an inequality is taken once for all rows.
+-- A subquery that few rows reach is computed for those rows, and a limit under an inequality is taken once for all rows.
 CREATE TABLE bigger AS SELECT n FROM generate_series(1, 500000) n DISTRIBUTED BY (n);
 ANALYZE bigger;
 SET ledgerline.disabled_rules = '';
+SELECT n, (SELECT max(b.n) FROM bigger b WHERE b.n > bigger.n) FROM bigger ORDER BY n LIMIT 3;
 SELECT count(CASE WHEN n = 1 THEN (SELECT max(b.n) FROM bigger b WHERE b.n > bigger.n) END) FROM bigger;
 SELECT count((SELECT b.id FROM big b WHERE b.id <= big.id LIMIT 1)) FROM big;
 RESET ledgerline.disabled_rules;
