@@ -320,6 +320,8 @@ pub(crate) struct Write {
     pub table: Name,
     pub alias: Option<Alias>,
     pub action: WriteAction,
+    /// The first target that is written `column.field`. No column has fields, but which error it is depends on the table.
+    pub assigned_field: Option<(String, String)>,
     pub returning: Option<Vec<Output>>,
 }
 

@@ -316,10 +316,16 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Binds an expression that may use the rows of outer queries, but not those of its own.
-    pub fn without_variables(&mut self, clause: Clause, expr: &ast::Expr) -> Result<Expr> {
+    /// Binds an expression that may use the rows of outer queries, but not those of its own. As in PostgreSQL, an
+    /// aggregate or a type that `convert` rejects is reported before a variable.
+    pub fn without_variables(
+        &mut self,
+        clause: Clause,
+        expr: &ast::Expr,
+        convert: impl FnOnce(Expr) -> Result<Expr>,
+    ) -> Result<Expr> {
         let first_reference = self.referenced_levels.len();
-        let bound = self.standalone(clause, expr)?;
+        let bound = convert(self.in_clause(clause, |binder| binder.standalone(clause, expr))?)?;
         if self.referenced_levels[first_reference..].contains(&(self.levels.len() - 1)) {
             let message = format!("a limit or an offset in {} must not contain variables", clause.name());
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));

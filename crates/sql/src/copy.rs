@@ -33,6 +33,7 @@ impl Binder<'_> {
         if copy.path.is_some() {
             self.require_may_load_files()?;
         }
+        self.refuse_writing_to_system(name)?;
         let table = self.table(name)?;
         self.require_on_rows(table.id, Privileges::INSERT);
         self.lock(table.id, LockMode::Append);

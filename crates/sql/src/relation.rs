@@ -10,6 +10,7 @@ use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
+use crate::refusal::refuse;
 use crate::scope::{Field, Source};
 
 pub(crate) const SEGMENT_ID: &str = "gp_segment_id";
@@ -74,6 +75,11 @@ impl Binder<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// PostgreSQL lets a superuser write to its catalogs. Ours are computed when they are read.
+    pub fn refuse_writing_to_system(&self, name: &[String]) -> Result<()> {
+        refuse(self.is_superuser() && self.is_system_relation(name), "writing to a system catalog")
     }
 
     pub fn table(&self, name: &[String]) -> Result<Arc<Table>> {

@@ -57,6 +57,7 @@ pub(crate) enum Clause {
     AggregateArgument,
     WindowArgument,
     WindowDefinition,
+    FrameOffset,
 }
 
 impl Clause {
@@ -80,6 +81,7 @@ impl Clause {
             Clause::AggregateArgument => "aggregate function calls",
             Clause::WindowArgument => "window function calls",
             Clause::WindowDefinition => "window definitions",
+            Clause::FrameOffset => "window frame offsets",
         }
     }
 }
@@ -111,6 +113,10 @@ pub(crate) struct Level {
 pub(crate) struct Cte {
     pub name: String,
     pub rows: Result<(CteId, Vec<Field>), NotYet>,
+    /// The level of the query that it belongs to.
+    pub level: usize,
+    /// How often it has been read so far.
+    pub reads: usize,
 }
 
 /// Why a name that is in scope may not be used.

@@ -63,11 +63,19 @@ pub(crate) fn row_of(table: &Table, values: &[Column]) -> Source {
 
 impl Binder<'_> {
     pub fn write(&mut self, write: &ast::Write) -> Result<Statement> {
-        let ast::Write { with, table: name, alias, action, returning } = write;
+        let ast::Write { with, table: name, alias, action, returning, assigned_field } = write;
+        self.refuse_writing_to_system(name)?;
         let alias = alias.as_ref();
         let Relation::Table(table) = self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? else {
             return Err(SqlError::unsupported("writing to a view"));
         };
+        if let Some((column, field)) = assigned_field {
+            let ty = table.columns[column_position(&table, column)?].ty;
+            let message = format!(
+                "cannot assign to field \"{field}\" of column \"{column}\" because its type {ty} is not a composite type"
+            );
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
         let (verb, mode, privilege) = match action {
             ast::WriteAction::Insert { .. } => (WriteVerb::Insert, LockMode::Append, Privileges::INSERT),
             ast::WriteAction::Update { .. } => (WriteVerb::Update, LockMode::Modify, Privileges::UPDATE),

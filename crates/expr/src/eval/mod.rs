@@ -234,7 +234,22 @@ struct Compiler<'a> {
     per_value: bool,
 }
 
+/// The date or timestamp beneath a cast that nobody wrote.
+fn widened_datetime(expr: &Expr) -> Option<&Expr> {
+    let Expr::Cast { input, to, explicit: false } = expr else { return None };
+    matches!((input.ty(), to), (Type::Date, Type::Timestamp) | (Type::Date | Type::Timestamp, Type::TimestampTz))
+        .then_some(input)
+}
+
 impl Compiler<'_> {
+    /// PostgreSQL compares dates and timestamps of different types without a cast, so ours must not fail.
+    fn compile_compared(&self, operand: &Expr) -> Result<Node> {
+        let Some(input) = widened_datetime(operand) else { return self.compile(operand) };
+        let args = std::slice::from_ref(input);
+        let call = Call::new(&cast::FOR_COMPARISON, args, operand.ty(), self.clock);
+        Ok(Kind::Call(call.into(), self.compile_all(args)?).into_node(operand.ty()))
+    }
+
     fn compile(&self, expr: &Expr) -> Result<Node> {
         let rules = &self.clock.rules;
         if self.per_value && rules.is_enabled(Rule::DictionaryEvaluation) && dictionary::suits(expr) {
@@ -282,7 +297,12 @@ impl Compiler<'_> {
             }
             Expr::Compare(op, left, right) => {
                 check_alike([&**left, right])?;
-                Kind::Compare(*op, Box::new([self.compile(left)?, self.compile(right)?]))
+                // Only one side may be out of range, since two such values would seem equal.
+                let sides = match widened_datetime(left) {
+                    Some(_) => [self.compile_compared(left)?, self.compile(right)?],
+                    None => [self.compile(left)?, self.compile_compared(right)?],
+                };
+                Kind::Compare(*op, Box::new(sides))
             }
             Expr::And(parts) => Kind::And(self.compile_all(parts)?),
             Expr::Or(parts) => Kind::Or(self.compile_all(parts)?),
@@ -290,11 +310,12 @@ impl Compiler<'_> {
             Expr::IsNull(operand) => Kind::IsNull(boxed(operand)?),
             Expr::InList(sought, items) => {
                 check_alike(items.iter().chain([&**sought]))?;
+                let compiled = Box::new(self.compile_compared(sought)?);
                 match Set::gather(items, sought.ty()) {
                     (Some(set), rest) if rules.try_fire(Rule::HashedInList) => {
-                        Kind::InList(boxed(sought)?, Some(set), self.compile_all(rest)?)
+                        Kind::InList(compiled, Some(set), self.compile_all(rest)?)
                     }
-                    _ => Kind::InList(boxed(sought)?, None, self.compile_all(items)?),
+                    _ => Kind::InList(compiled, None, self.compile_all(items)?),
                 }
             }
             Expr::Case { branches, otherwise } => match dictionary::as_choice(branches, otherwise) {

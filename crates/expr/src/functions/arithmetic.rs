@@ -65,7 +65,7 @@ pub const FUNCTIONS: &[Overload] = with_integer_operators![
     function("+", &[Float8], Float8, |r| ok(r.float(0))).infallible(),
     function("-", &[Float4], Float4, |r| ok(-r.float(0))).infallible(),
     function("-", &[Float8], Float8, |r| ok(-r.float(0))).kernel(|_, args| map(&args[0], |x: f64| (-x, false))).infallible(),
-    function("(frame_edge)", &[Float8, Float8, Float8], Float8, frame_edge).infallible(),
+    function("(frame_edge)", &[Float8, Float8, Float8], Float8, frame_edge),
     function("@ abs", &[Float4], Float4, |r| ok(r.float(0).abs())).infallible(),
     function("@ abs", &[Float8], Float8, |r| ok(r.float(0).abs())).kernel(|_, args| map(&args[0], |x: f64| (x.abs(), false))).infallible(),
 ];
@@ -119,6 +119,9 @@ fn float_sum(r: Row) -> Result<Cell> {
 
 /// A window's sort key plus a RANGE offset. It may overflow; and where two infinities cancel, it is the third argument.
 fn frame_edge(r: Row) -> Result<Cell> {
+    if r.float(1).is_nan() {
+        return fail!(INVALID_PRECEDING_OR_FOLLOWING_SIZE, "invalid preceding or following size in window function");
+    }
     let edge = r.float(0) + r.float(1);
     ok(if edge.is_nan() && !r.float(0).is_nan() { r.float(2) } else { edge })
 }

@@ -3,7 +3,7 @@
 use arrow::array::ArrayRef;
 use model::{Interval, Layout, Numeric, Result, Type};
 
-use super::call::Call;
+use super::call::{Call, Row};
 use super::decimal::by_numerics;
 use super::string::build_text;
 use super::{ANY, Overload, function, ok};
@@ -24,6 +24,14 @@ pub const EXPLICIT: Overload =
     function("", &[ANY], ANY, |r| convert(r.cell(0), r.ty(0), r.call.ty, true, &r.call.clock)).kernel(kernel);
 pub const ASSIGNMENT: Overload =
     function("", &[ANY], ANY, |r| convert(r.cell(0), r.ty(0), r.call.ty, false, &r.call.clock)).kernel(kernel);
+/// The conversion of a date or timestamp that is only compared with one of a wider type.
+pub const FOR_COMPARISON: Overload = function("", &[ANY], ANY, convert_for_comparison).kernel(kernel);
+
+/// A value that is out of the wider type's range lies between all of that type's finite values and an infinity.
+fn convert_for_comparison(r: Row) -> Result<Cell> {
+    convert_datetime(r.int(0), r.ty(0), r.call.ty, &r.call.clock)
+        .or_else(|_| ok(if r.int(0) < 0 { i64::MIN + 1 } else { i64::MAX - 1 }))
+}
 
 /// The scale of an integer or a `Decimal`.
 pub fn fixed_scale_of(ty: Type) -> Option<u8> {

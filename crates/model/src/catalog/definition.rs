@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use crate::{ColumnNumber, ObjectId, Type, Value};
+use crate::{ColumnNumber, ObjectId, Registry, Type, Value};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Definition {
@@ -54,6 +54,14 @@ pub enum Term {
 impl Definition {
     pub fn relations(&self) -> impl Iterator<Item = ObjectId> {
         self.dependencies.iter().copied()
+    }
+
+    /// The schemas that it names as a `regnamespace`.
+    pub fn schemas(&self) -> impl Iterator<Item = ObjectId> {
+        self.terms.iter().filter_map(|term| match term {
+            Term::Constant(Value::Int(oid), Type::Reg(Registry::Namespace)) => Some(ObjectId(*oid as u32)),
+            _ => None,
+        })
     }
 
     pub fn entry(&self, index: RangeIndex) -> Option<&RangeEntry> {

@@ -405,7 +405,11 @@ impl Session {
             "read committed" => TransactionMode { isolation: Some(Isolation::ReadCommitted), read_only: None },
             switch => TransactionMode { isolation: None, read_only: Some(switch == "on") },
         };
-        self.open_transaction().set_mode(mode)
+        // PostgreSQL 15 lets RESET skip the checks, by a mistake. Later versions refuse it, with this SQLSTATE.
+        self.open_transaction().set_mode(mode).map_err(|error| match value {
+            Some(_) => error,
+            None => SqlError::unsupported(format!("resetting {name} after a query or a savepoint")),
+        })
     }
 
     pub(super) fn show(&self, name: &str) -> Result<String> {

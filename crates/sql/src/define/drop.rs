@@ -56,12 +56,39 @@ impl Binder<'_> {
         }
         self.drop_relations(relations, cascade)?;
         schemas.dedup();
-        schemas.into_iter().try_for_each(|name| self.change(CatalogChange::DropSchema { name }))?;
+        self.drop_schemas(schemas, cascade)?;
         Ok(self.defined(match kind {
             ObjectKind::Table => "DROP TABLE",
             ObjectKind::View => "DROP VIEW",
             ObjectKind::Schema => "DROP SCHEMA",
         }))
+    }
+
+    /// Drops schemas that are empty by now. A view depends on a schema that it names as a `regnamespace`.
+    pub(super) fn drop_schemas(&mut self, names: Vec<String>, cascade: bool) -> Result<()> {
+        let dropped: HashSet<_> = names.iter().filter_map(|name| self.catalog.schema_id(name)).collect();
+        if dropped.is_empty() {
+            return Ok(());
+        }
+        names.into_iter().try_for_each(|name| self.change(CatalogChange::DropSchema { name }))?;
+        let depends = |relation: &&Relation| matches!(relation, Relation::View(view) if view.query.schemas().any(|id| dropped.contains(&id)));
+        let views: Vec<_> = self.catalog.relations().filter(depends).cloned().collect();
+        for view in &views {
+            self.cascade_to(&format!("view {}", view.name().name), cascade)?;
+        }
+        self.drop_relations(views.iter().map(Relation::id).collect(), cascade)?;
+        self.drop_expressions_naming(&dropped, cascade)
+    }
+
+    fn cascade_to(&mut self, dependent: &str, cascade: bool) -> Result<()> {
+        if !cascade {
+            let message = "cannot drop desired object(s) because other objects depend on them";
+            return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                .detail(format!("{dependent} depends on them"))
+                .hint("Use DROP ... CASCADE to drop the dependent objects too."));
+        }
+        self.notice(SqlState::SUCCESSFUL_COMPLETION, format!("drop cascades to {dependent}"));
+        Ok(())
     }
 
     pub(super) fn drop_relations(&mut self, mut pending: Vec<ObjectId>, cascade: bool) -> Result<()> {
@@ -98,22 +125,17 @@ impl Binder<'_> {
         self.drop_expressions_naming(&dropped, cascade)
     }
 
-    /// A default or a check depends on a relation that it names as a `regclass`.
+    /// A default or a check depends on a relation or schema that it names as a `regclass` or `regnamespace`.
     fn drop_expressions_naming(&mut self, dropped: &HashSet<ObjectId>, cascade: bool) -> Result<()> {
-        let depends = |definition: &Definition| definition.relations().any(|id| dropped.contains(&id));
+        let depends = |definition: &Definition| {
+            definition.relations().chain(definition.schemas()).any(|id| dropped.contains(&id))
+        };
         let has_dependents = |table: &&Arc<Table>| {
             let defaults = table.columns.iter().flat_map(|column| &column.default);
             defaults.chain(table.checks.iter().map(|check| &check.condition)).any(depends)
         };
         for old in self.catalog.tables().filter(has_dependents).cloned().collect::<Vec<_>>() {
-            let dependent = format!("a default or check of table {}", old.name.name);
-            if !cascade {
-                let message = "cannot drop desired object(s) because other objects depend on them";
-                return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                    .detail(format!("{dependent} depends on them"))
-                    .hint("Use DROP ... CASCADE to drop the dependent objects too."));
-            }
-            self.notice(SqlState::SUCCESSFUL_COMPLETION, format!("drop cascades to {dependent}"));
+            self.cascade_to(&format!("a default or check of table {}", old.name.name), cascade)?;
             let mut new = Table::clone(&old);
             new.checks.retain(|check| !depends(&check.condition));
             for column in &mut new.columns {

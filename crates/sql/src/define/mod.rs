@@ -22,6 +22,9 @@ use crate::Statement;
 use crate::binder::Binder;
 use crate::syntax::RoleName;
 
+/// The schemas that PostgreSQL always has, and that are not in the catalog.
+const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "pg_toast"];
+
 impl Binder<'_> {
     fn change(&mut self, change: CatalogChange) -> Result<()> {
         match &change {
@@ -72,7 +75,8 @@ impl Binder<'_> {
                 .find(|schema| *schema == temp_schema || self.catalog.has_schema(schema)))
             .ok_or_else(|| SqlError::new(SqlState::INVALID_SCHEMA_NAME, "no schema has been selected to create in"))?,
         };
-        if schema != temp_schema && is_reserved(&schema) {
+        let exists = SYSTEM_SCHEMAS.contains(&schema.as_str()) || self.catalog.has_schema(&schema);
+        if schema != temp_schema && is_reserved(&schema) && exists {
             return Err(SqlError::new(
                 SqlState::INSUFFICIENT_PRIVILEGE,
                 format!("permission denied to create \"{schema}.{name}\""),

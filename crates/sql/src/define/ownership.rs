@@ -4,7 +4,7 @@
 //! only to a role that the giver could become anyway, and only under its lock: otherwise the old owner could replace
 //! a view's text in a transaction that commits after the view has changed hands.
 
-use model::catalog::{CatalogChange, DATABASE, Privileges, Relation};
+use model::catalog::{DATABASE, Privileges, Relation};
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use super::grants::Edit;
@@ -58,7 +58,7 @@ impl Binder<'_> {
             self.is_owned_by(relation.id(), &roles) || cascade && schemas.contains(&relation.name().schema)
         };
         self.drop_relations(self.catalog.relations().filter(is_dropped).map(Relation::id).collect(), cascade)?;
-        schemas.into_iter().try_for_each(|name| self.change(CatalogChange::DropSchema { name }))?;
+        self.drop_schemas(schemas, cascade)?;
 
         let revoke = Edit { verb: GrantVerb::Revoke, privileges: Privileges::all(), grantees: roles.clone() };
         let before = self.catalog.clone();

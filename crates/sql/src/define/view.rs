@@ -54,9 +54,8 @@ impl Binder<'_> {
                 let new = view(old.id);
                 self.check_replacement(&old, &fields)?;
                 check_same_digits(&old, &new)?;
-                // This fails if the view would now read itself.
+                refuse(self.depends_on_itself(&new), "a view that depends on itself")?;
                 self.for_stored_text().expand_view(&new)?;
-                refuse(self.depends_on_itself(&new), "a view that depends on itself through a regclass")?;
                 self.replace(Relation::View(old), Relation::View(new))?;
             }
         }

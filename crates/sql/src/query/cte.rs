@@ -34,7 +34,7 @@ impl Binder<'_> {
         }
         let in_scope = self.ctes.len();
         for cte in ctes.iter().filter(|_| *recursive) {
-            self.ctes.push(Cte { name: cte.alias.name.clone(), rows: Err(NotYet::DefinedLater) });
+            self.declare_cte(&cte.alias.name, Err(NotYet::DefinedLater));
         }
         let mut definitions = Vec::new();
         for ast::Cte { alias, query, materialized } in ctes {
@@ -43,7 +43,7 @@ impl Binder<'_> {
             let (plan, mut fields) = self.materialize(rows)?;
             rename_fields(&mut fields, alias, "WITH query")?;
             let id = self.columns.add_cte();
-            self.ctes.push(Cte { name: alias.name.clone(), rows: Ok((id, fields)) });
+            self.declare_cte(&alias.name, Ok((id, fields)));
             definitions.push((id, plan, *materialized));
         }
         let mut rows = bind(self)?;
@@ -59,8 +59,13 @@ impl Binder<'_> {
         Ok(rows)
     }
 
+    fn declare_cte(&mut self, name: &str, rows: Result<(CteId, Vec<Field>), NotYet>) {
+        self.ctes.push(Cte { name: name.to_owned(), rows, level: self.levels.len(), reads: 0 });
+    }
+
     pub(super) fn read_cte(&mut self, name: &str) -> Result<Option<(Logical, Source)>> {
-        let Some(cte) = self.ctes.iter().rfind(|cte| cte.name == name) else { return Ok(None) };
+        let Some(cte) = self.ctes.iter_mut().rfind(|cte| cte.name == name) else { return Ok(None) };
+        cte.reads += 1;
         let (id, defined) = cte.rows.clone().map_err(|reason| match reason {
             NotYet::InItsOwnSeed => invalid_recursion(name, "within its non-recursive term"),
             NotYet::DefinedLater => SqlError::unsupported("naming a later query of WITH RECURSIVE"),
@@ -83,7 +88,7 @@ impl Binder<'_> {
         let name = &alias.name;
         let id = self.columns.add_cte();
         let position = self.ctes.len();
-        self.ctes.push(Cte { name: name.clone(), rows: Err(NotYet::InItsOwnSeed) });
+        self.declare_cte(name, Err(NotYet::InItsOwnSeed));
         let rows = match &query.body {
             ast::Body::SetOperations(first, operations)
                 if let [earlier @ .., ast::SetOperation { operator: ast::SetOperator::Union, all, right }] =

@@ -241,7 +241,8 @@ impl Binder<'_> {
         let inputs: Vec<_> = keys.iter().map(|key| as_column(&expr::key_of(key.clone()))).collect();
         let padded = |key: &Expr| expr::needs_key(key.ty()).then(|| self.any_value(key.clone(), &mut aggregates));
         let padded: Vec<_> = keys.iter().map(padded).collect();
-        let plan = plan.extend(computed);
+        let is_degenerate = keys.is_empty() && aggregates.is_empty();
+        let plan = if is_degenerate && self.may_discard(&plan) { Logical::unit() } else { plan.extend(computed) };
 
         let (plan, outputs, set_number) = if sets.len() == 1 {
             (plan.aggregate(inputs.clone(), aggregates), inputs, None)
@@ -288,6 +289,14 @@ impl Binder<'_> {
             }
         }
         Ok((plan, Grouped { key_targets, has_several_sets: sets.len() > 1, replacements, lost }))
+    }
+
+    /// Without keys or aggregates, the groups do not depend on the input, and PostgreSQL does not run it. We keep it
+    /// only for what is still to be learned from it: the types of parameters, stored literals, and recursion.
+    fn may_discard(&self, input: &Logical) -> bool {
+        let mut reads_cte = false;
+        input.visit(&mut |node| reads_cte |= matches!(node, Logical::CteScan { .. }));
+        !self.is_describing() && self.recorder.is_none() && !reads_cte
     }
 
     /// Groups by all of `columns`. One that needs a key is grouped by that, and replaced by a member of its group.

@@ -232,7 +232,11 @@ fn is_number(arg: &Expr) -> bool {
 
 impl Binder<'_> {
     pub(super) fn aggregate(&mut self, call: &Call) -> Result<Expr> {
+        if lacks_sorted_argument(call) {
+            return Err(no_such_function(&call.name, &self.scalars(&call.args)?));
+        }
         check_syntax(call)?;
+        let cte_reads: Vec<_> = self.ctes.iter().map(|cte| cte.reads).collect();
         let first_reference = self.referenced_levels.len();
         let clause = if call.over.is_some() { Clause::WindowArgument } else { Clause::AggregateArgument };
         let keys = if call.within_group.is_empty() { &call.order_by } else { &call.within_group };
@@ -264,6 +268,10 @@ impl Binder<'_> {
             }
         };
         if let Place::Group(level) = place {
+            // The aggregate is computed in its own query, where such a CTE is not in scope.
+            let reads_nested_cte =
+                self.ctes.iter().zip(cte_reads).any(|(cte, before)| cte.level > level && cte.reads > before);
+            refuse(reads_nested_cte, "an outer-level aggregate that uses a nested CTE")?;
             self.check_not_nested(level, args.iter().chain(&filter).chain(order_by.iter().map(|key| &key.expr)))?;
         }
         let float_order = order_by.iter().cloned().map(SortKey::by_key).collect();
@@ -352,6 +360,12 @@ impl Binder<'_> {
         };
         Err(SqlError::new(SqlState::GROUPING_ERROR, message))
     }
+}
+
+/// Whether an ordered-set aggregate has no WITHIN GROUP, and its arguments do not make up for that.
+fn lacks_sorted_argument(call: &Call) -> bool {
+    let arguments = if call.name == "mode" { 1 } else { 2 };
+    ORDERED_SET.contains(&call.name.as_str()) && call.within_group.is_empty() && call.args.len() != arguments
 }
 
 fn check_syntax(call: &Call) -> Result<()> {

@@ -99,6 +99,13 @@ impl Binder<'_> {
     /// `value op ANY (array)`, or ALL.
     pub(super) fn quantified_array(&mut self, value: Expr, symbol: &str, array: Expr, all: bool) -> Result<Expr> {
         let op = compare_op(symbol);
+        let element = if array.ty() == Type::Unknown { Some(Type::Unknown) } else { array.ty().element() };
+        if let (None, Some(element)) = (op, element)
+            && expr::call(symbol, vec![Expr::null(value.ty()), Expr::null(element)])
+                .is_ok_and(|test| test.ty() != Type::Bool)
+        {
+            return Err(wrong_use("op ANY/ALL (array) requires operator to yield boolean".to_owned()));
+        }
         let array = match array.ty() {
             Type::Unknown => {
                 let element = op.map(|_| value.ty().unconstrained()).filter(|ty| *ty != Type::Unknown);

@@ -1,7 +1,7 @@
 //! Literals and casts.
 
 use expr::{Coercion, Expr};
-use model::{Result, Type, Value};
+use model::{Result, SqlError, Type, Value};
 
 use crate::binder::Binder;
 use crate::syntax::ast;
@@ -33,6 +33,9 @@ impl Binder<'_> {
         }
         let target = type_name::resolve(written)?;
         let input = match operand {
+            ast::Expr::Array(_) if matches!(written.name.as_str(), "oidvector" | "int2vector") => {
+                return Err(SqlError::unsupported(format!("making an {} with ARRAY", written.name)));
+            }
             ast::Expr::Array(items) => self.array(items, target.ty.element())?,
             _ => self.scalar(operand)?,
         };

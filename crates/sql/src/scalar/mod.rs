@@ -83,8 +83,9 @@ pub(crate) fn unify_in_place(construct: &str, mut exprs: Vec<&mut Expr>) -> Resu
 impl Binder<'_> {
     /// Binds an expression that may not use the rows of the query around it, as a `bigint`.
     pub fn count(&mut self, clause: Clause, count: &ast::Expr) -> Result<Expr> {
-        let count = self.without_variables(clause, count)?;
-        argument_of(clause.name(), count, Type::Int8, Coercion::Assignment)
+        self.without_variables(clause, count, |count| {
+            argument_of(clause.name(), count, Type::Int8, Coercion::Assignment)
+        })
     }
 
     pub fn scalar(&mut self, expr: &ast::Expr) -> Result<Expr> {

@@ -76,7 +76,7 @@ impl Binder<'_> {
 
     fn check_frame(&mut self, frame: &ast::Frame, sort_keys: usize) -> Result<()> {
         check_sort_keys(frame, sort_keys)?;
-        offsets(frame).try_for_each(|offset| self.without_variables(Clause::WindowDefinition, offset).map(drop))
+        offsets(frame).try_for_each(|offset| self.without_variables(Clause::FrameOffset, offset, Ok).map(drop))
     }
 
     fn named_window(&mut self, name: &str) -> Result<ast::Window> {
@@ -179,7 +179,12 @@ impl Binder<'_> {
         // PostgreSQL asks whether the clause allows windows before it looks at an aggregate around one.
         let clause = match self.level().around_aggregate {
             Some(
-                around @ (Clause::Having | Clause::WindowDefinition | Clause::Where | Clause::On | Clause::Filter),
+                around @ (Clause::Having
+                | Clause::WindowDefinition
+                | Clause::FrameOffset
+                | Clause::Where
+                | Clause::On
+                | Clause::Filter),
             ) => around,
             _ => self.level().clause,
         };
@@ -195,11 +200,12 @@ impl Binder<'_> {
             clause => return Err(windowing_error(format!("window functions are not allowed in {}", clause.name()))),
         }
         let window = match over {
-            ast::Over::Named(name) => self.named_window(name)?,
-            ast::Over::Defined(window) => self.inherit(window)?,
+            ast::Over::Named(name) => Ok(self.named_window(name)?),
+            ast::Over::Defined(window) => self.inherit(window),
         };
-        self.record_window(over, &window);
         let defined = self.in_clause(Clause::WindowDefinition, |binder| {
+            let window = window?;
+            binder.record_window(over, &window);
             let partition_by = binder.scalars(window.partition_by.iter())?.into_iter().map(comparable);
             let partition_by = partition_by.map(|key| key.map(expr::key_of)).collect::<Result<_>>()?;
             let mut order_by: Vec<_> = binder.sort_keys(&window.order_by)?.into_iter().map(SortKey::by_key).collect();
@@ -225,8 +231,12 @@ impl Binder<'_> {
                         self.range_bound(key, offset, is_before, which).map(FrameBound::Value)
                     }
                     _ => {
-                        let count = self.count(Clause::WindowDefinition, offset)?;
+                        let count = self.count(Clause::FrameOffset, offset)?;
                         let count = self.frame_offset(&count, which)?.as_int().unwrap_or(0) as i64;
+                        if count < 0 {
+                            let message = format!("frame {which} offset must not be negative");
+                            return Err(SqlError::new(SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE, message));
+                        }
                         Ok(FrameBound::Offset(if is_before { -count } else { count }))
                     }
                 }
@@ -249,24 +259,16 @@ impl Binder<'_> {
     }
 
     fn range_bound(&mut self, key: &SortKey, offset: &ast::Expr, is_before: bool, which: &str) -> Result<Expr> {
-        let key_type = key.expr.ty();
-        let offset = self.without_variables(Clause::WindowDefinition, offset)?;
-        let unsupported = |rest: String| {
-            SqlError::unsupported(format!("RANGE with offset PRECEDING/FOLLOWING for column type {key_type}{rest}"))
-        };
-        let offset_type = match key_type {
-            Type::Int2 | Type::Int4 | Type::Int8 => Type::Int8,
-            Type::Decimal { .. } if offset.ty().is_exact_number() => offset.ty(),
-            Type::Decimal { .. } | Type::Numeric => Type::Numeric,
-            Type::Float4 | Type::Float8 => Type::Float8,
-            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => Type::Interval,
-            _ => return Err(unsupported(String::new())),
-        };
         let mut offset =
-            coerce_or(offset, offset_type, Coercion::Implicit, |ty| unsupported(format!(" and offset type {ty}")))?;
+            self.without_variables(Clause::FrameOffset, offset, |offset| range_offset(key.expr.ty(), offset))?;
         let size = self.frame_offset(&offset, which)?;
         let is_added = is_before == key.descending;
         let value = widened(key.expr.clone())?;
+        let is_negative = expr::compare(CompareOp::Lt, offset.clone(), super::literal::quoted("0"))?;
+        let is_nan = matches!(size, Value::Float(size) if size.is_nan());
+        if is_nan || self.constant(&is_negative)? == Some(Value::Bool(true)) {
+            return invalid_bound(value);
+        }
         if let Value::Float(size) = size {
             let limit = if (which == "starting") == key.descending { f64::INFINITY } else { f64::NEG_INFINITY };
             let [shift, limit] =
@@ -280,7 +282,7 @@ impl Binder<'_> {
         expr::call(if is_added { "+" } else { "-" }, vec![value, offset])
     }
 
-    /// The value of an offset, which must be a constant that is not negative.
+    /// The value of an offset, which must be a constant. While describing, one that has parameters is NULL.
     fn frame_offset(&mut self, offset: &Expr, which: &str) -> Result<Value> {
         match self.constant(offset)? {
             None if offset.columns().is_empty() => Ok(Value::Null),
@@ -288,19 +290,35 @@ impl Binder<'_> {
             Some(Value::Null) => {
                 Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, format!("frame {which} offset must not be null")))
             }
-            Some(value) => {
-                let is_negative = expr::compare(CompareOp::Lt, offset.clone(), super::literal::quoted("0"))?;
-                let is_nan = matches!(value, Value::Float(size) if size.is_nan());
-                match is_nan || self.constant(&is_negative)? == Some(Value::Bool(true)) {
-                    true => Err(SqlError::new(
-                        SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE,
-                        format!("frame {which} offset must not be negative"),
-                    )),
-                    false => Ok(value),
-                }
-            }
+            Some(value) => Ok(value),
         }
     }
+}
+
+/// Gives a RANGE offset the type that goes with the sort key's.
+fn range_offset(key_type: Type, offset: Expr) -> Result<Expr> {
+    let unsupported = |rest: String| {
+        SqlError::unsupported(format!("RANGE with offset PRECEDING/FOLLOWING for column type {key_type}{rest}"))
+    };
+    let offset_type = match key_type {
+        Type::Int2 | Type::Int4 | Type::Int8 => Type::Int8,
+        Type::Decimal { .. } if offset.ty().is_exact_number() => offset.ty(),
+        Type::Decimal { .. } | Type::Numeric => Type::Numeric,
+        Type::Float4 | Type::Float8 => Type::Float8,
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => Type::Interval,
+        _ => return Err(unsupported(String::new())),
+    };
+    coerce_or(offset, offset_type, Coercion::Implicit, |ty| unsupported(format!(" and offset type {ty}")))
+}
+
+/// The bound for a RANGE offset that is negative or NaN. As in PostgreSQL, it fails at the first key that is not NULL.
+fn invalid_bound(key: Expr) -> Result<Expr> {
+    let edge = expr::call("(frame_edge)", vec![Expr::Literal(Value::Float(f64::NAN), Type::Float8); 3])?;
+    // A segment of release 0.1 returns NaN instead of failing. The cast makes it fail too.
+    let failure = expr::compare(CompareOp::Eq, expr::coerce(edge, Type::Int8, Coercion::Explicit)?, Expr::bigint(0))?;
+    let null = Expr::null(key.ty());
+    let branches = vec![(super::is_null(key.clone()), null.clone()), (failure, key)];
+    Ok(Expr::Case { branches, otherwise: Box::new(null) })
 }
 
 /// A key in a type in which an offset neither overflows easily nor wraps round at midnight.

@@ -13,7 +13,7 @@ mod query;
 mod record;
 mod writer;
 
-use expr::Expr;
+use expr::{Coercion, Expr};
 pub use expression::ROW_ARRAY_OFFSET;
 use model::catalog::{Catalog, Definition, Table, TableColumn};
 use model::{ObjectId, Registry, Result, Type};
@@ -107,7 +107,12 @@ impl<'a> Binder<'a> {
         let outer = std::mem::take(&mut self.levels);
         let value = self.standalone(Clause::Default, default);
         self.levels = outer;
-        assign(value?, column, "default expression")
+        let mut value = value?;
+        // A literal that is too long for the column fails only when the default is used.
+        if value.ty() == Type::Unknown {
+            value = expr::coerce(value, column.ty.unconstrained(), Coercion::Assignment)?;
+        }
+        assign(value, column, "default expression")
     }
 
     fn row_condition(&mut self, condition: &ast::Expr, row: Source) -> Result<Expr> {

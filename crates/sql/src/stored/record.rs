@@ -35,15 +35,13 @@ fn session_literal(expr: &Expr) -> Option<(&str, Type)> {
     let text = untyped_text(input)?;
     let is_moment =
         matches!(to.element().unwrap_or(*to), Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz);
-    (is_moment || matches!(to, Type::Reg(registry) if can_be_renamed(*registry))).then_some((text, *to))
+    (is_moment || matches!(to, Type::Reg(registry) if is_stored_by_oid(*registry))).then_some((text, *to))
 }
 
-/// Whether the name of such an object may come to find another, by a rename or by the search path.
-fn can_be_renamed(registry: Registry) -> bool {
+/// Whether the name of such an object may come to find another, by a rename, a drop or the search path.
+fn is_stored_by_oid(registry: Registry) -> bool {
     match registry {
-        Registry::Class | Registry::Type | Registry::Role => true,
-        // ALTER SCHEMA cannot rename.
-        Registry::Namespace => false,
+        Registry::Class | Registry::Type | Registry::Role | Registry::Namespace => true,
         // Every function is built in. Its name is kept, since a later release may give it another oid.
         Registry::Proc | Registry::Procedure => false,
     }

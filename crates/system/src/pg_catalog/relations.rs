@@ -238,6 +238,10 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
     if let Some(view) = as_users_view(relation) {
         found.push((rule, own, 'i'));
         found.extend(view.query.relations().map(|id| (rule, class(id), 'n')));
+        // As in PostgreSQL, nothing is recorded for the system's own schemas.
+        let named: Vec<_> = view.query.schemas().collect();
+        let schemas = snapshot.catalog.schemas().filter(|(_, id)| named.contains(id));
+        found.extend(schemas.map(|(_, id)| (rule, (PG_NAMESPACE.heading.id, Some(id)), 'n')));
     }
     found
 }

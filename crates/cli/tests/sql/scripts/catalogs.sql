@@ -62,7 +62,7 @@ CREATE VIEW own_tables AS SELECT relname, pg_get_userbyid(relowner) FROM pg_clas
 SELECT * FROM own_tables;
 CREATE TABLE inventory AS SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'script_catalogs';
 SELECT table_name, count(*) FROM inventory GROUP BY 1;
--- expect: 42501
+-- expect: 0A000
 DELETE FROM pg_class;
 -- expect: 42501
 DROP TABLE pg_catalog.pg_class;

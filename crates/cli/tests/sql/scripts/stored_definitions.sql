@@ -140,7 +140,7 @@ DROP TABLE retyped CASCADE;
 INSERT INTO typed_by_default (id) VALUES (3);
 TABLE typed_by_default;
 
--- A regnamespace is stored by name, which is sound only while no schema can be renamed. A regrole cannot be stored.
+-- A regnamespace is stored as its oid, and a regproc as its name. A regrole cannot be stored.
 CREATE SCHEMA stored_before;
 CREATE VIEW placing AS SELECT 'stored_before'::regnamespace::text AS place, 'now'::regproc::text AS routine, 'abs(int)'::regprocedure::text AS overload;
 -- expect: 0A000

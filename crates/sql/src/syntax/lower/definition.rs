@@ -45,7 +45,7 @@ impl Lowering<'_> {
             temporary: is_temporary(relation),
             replace: view.replace,
             column_names: strings(&view.aliases)?,
-            query: Box::new(self.query(required(&view.query)?)?),
+            query: Box::new(self.query_within("a view", required(&view.query)?)?),
         }))
     }
 

@@ -12,11 +12,15 @@ use crate::command::Command;
 use crate::refusal::refuse;
 use crate::syntax::syntax_error;
 
+/// In a set operation, INTO belongs to the first SELECT.
+fn into_clause(select: &SelectStmt) -> Option<&raw::IntoClause> {
+    std::iter::successors(Some(select), |select| select.larg.as_deref()).last()?.into_clause.as_deref()
+}
+
 impl Lowering<'_> {
     /// `SELECT ... INTO` is another spelling of CREATE TABLE AS.
     pub(super) fn select_statement(&mut self, select: &SelectStmt) -> Result<Command> {
-        let leftmost = std::iter::successors(Some(select), |select| select.larg.as_deref()).last().unwrap_or(select);
-        let Some(into) = &leftmost.into_clause else {
+        let Some(into) = into_clause(select) else {
             return Ok(Command::Query(Box::new(self.select_query(select)?)));
         };
         self.into_location = Some(required(&into.rel)?.location);
@@ -29,6 +33,13 @@ impl Lowering<'_> {
             Kind::SelectStmt(select) => self.select_query(select),
             _ => Err(SqlError::unsupported("a data-modifying statement inside another")),
         }
+    }
+
+    /// The query of a statement in which PostgreSQL calls SELECT INTO unsupported, rather than a syntax error.
+    pub(super) fn query_within(&mut self, statement: &str, node: &Node) -> Result<Query> {
+        let has_into = matches!(kind(node)?, Kind::SelectStmt(select) if into_clause(select).is_some());
+        refuse(has_into, &format!("SELECT INTO in {statement}"))?;
+        self.query(node)
     }
 
     fn select_query(&mut self, select: &SelectStmt) -> Result<Query> {

@@ -60,7 +60,7 @@ impl Lowering<'_> {
         let rows = match &copy.relation {
             Some(table) if copy.is_from => CopyRows::IntoTable(relation_name(table), strings(&copy.attlist)?),
             Some(table) => CopyRows::OutOfTable(relation_name(table), strings(&copy.attlist)?),
-            None => CopyRows::OutOfQuery(Box::new(self.query(required(&copy.query)?)?)),
+            None => CopyRows::OutOfQuery(Box::new(self.query_within("COPY", required(&copy.query)?)?)),
         };
         let path = (!is_client).then(|| copy.filename.clone());
         Ok(Command::Copy(Copy { rows, path, options: option_values(&copy.options)?, rejects }))
@@ -105,6 +105,7 @@ pub(super) fn vacuum(vacuum: &raw::VacuumStmt) -> Result<Command> {
     let unrecognized = |name: &str| Err(syntax_error(format!("unrecognized {command} option \"{name}\"")));
     let mut analyzes = !vacuum.is_vacuumcmd;
     let mut is_full = false;
+    let mut is_parallel = false;
     let mut processes_toast = true;
     for (name, value) in option_values(&vacuum.options)? {
         match name.as_str() {
@@ -114,10 +115,13 @@ pub(super) fn vacuum(vacuum: &raw::VacuumStmt) -> Result<Command> {
             "full" => is_full = value.boolean(&name)?,
             "process_toast" => processes_toast = value.boolean(&name)?,
             "freeze" | "disable_page_skipping" | "truncate" => drop(value.boolean(&name)?),
-            "index_cleanup" | "parallel" => {}
+            "index_cleanup" if matches!(&value, OptionValue::One(word) if word.eq_ignore_ascii_case("auto")) => {}
+            "index_cleanup" => drop(value.boolean(&name)?),
+            "parallel" => is_parallel = parallel_workers(&value)? > 0,
             _ => return unrecognized(&name),
         }
     }
+    refuse(is_full && is_parallel, "VACUUM FULL in parallel")?;
     refuse(is_full && !processes_toast, "VACUUM FULL without PROCESS_TOAST")?;
     let table = |node: &Node| {
         let table = contents!(node, VacuumRelation)?;
@@ -126,6 +130,13 @@ pub(super) fn vacuum(vacuum: &raw::VacuumStmt) -> Result<Command> {
     };
     let tables = vacuum.rels.iter().map(table).collect::<Result<_>>()?;
     Ok(if vacuum.is_vacuumcmd { Command::Vacuum(tables) } else { Command::Analyze(tables) })
+}
+
+fn parallel_workers(value: &OptionValue) -> Result<u16> {
+    match value {
+        OptionValue::One(digits) if let Ok(workers @ ..=1024) = digits.parse::<u16>() => Ok(workers),
+        _ => Err(syntax_error("parallel option requires a value between 0 and 1024")),
+    }
 }
 
 fn option_values(nodes: &[Node]) -> Result<Vec<(String, OptionValue)>> {

@@ -4,7 +4,7 @@ use grammar::raw::{self, Node};
 use model::Result;
 
 use super::query::alias;
-use super::{Kind, Lowering, contents, kind, malformed, relation_name, required};
+use super::{Kind, Lowering, contents, kind, malformed, relation_name, required, string};
 use crate::ast::{Assignment, Search, Write, WriteAction};
 use crate::command::Command;
 use crate::refusal::refuse;
@@ -19,6 +19,7 @@ impl Lowering<'_> {
             &insert.with_clause,
             &insert.relation,
             WriteAction::Insert { columns, rows },
+            &insert.cols,
             &insert.returning_clause,
         )
     }
@@ -27,12 +28,12 @@ impl Lowering<'_> {
         let assignments = self.assignments(&update.target_list)?;
         let search = self.search(&update.from_clause, &update.where_clause)?;
         let action = WriteAction::Update { assignments, search };
-        self.write(&update.with_clause, &update.relation, action, &update.returning_clause)
+        self.write(&update.with_clause, &update.relation, action, &update.target_list, &update.returning_clause)
     }
 
     pub(super) fn delete(&mut self, delete: &raw::DeleteStmt) -> Result<Command> {
         let action = WriteAction::Delete(self.search(&delete.using_clause, &delete.where_clause)?);
-        self.write(&delete.with_clause, &delete.relation, action, &delete.returning_clause)
+        self.write(&delete.with_clause, &delete.relation, action, &[], &delete.returning_clause)
     }
 
     fn write(
@@ -40,6 +41,7 @@ impl Lowering<'_> {
         with: &Option<raw::WithClause>,
         table: &Option<raw::RangeVar>,
         action: WriteAction,
+        targets: &[Node],
         returning: &Option<raw::ReturningClause>,
     ) -> Result<Command> {
         let table = required(table)?;
@@ -49,6 +51,7 @@ impl Lowering<'_> {
             table: relation_name(table),
             alias: alias(&table.alias)?,
             action,
+            assigned_field: targets.iter().find_map(assigned_field),
             returning: returning.as_ref().map(|clause| self.outputs(&clause.exprs)).transpose()?,
         })))
     }
@@ -78,11 +81,13 @@ impl Lowering<'_> {
 
 fn target_column(target: &Node) -> Result<String> {
     let target = contents!(target, ResTarget)?;
-    if let Some(Node { node: Some(Kind::String(field)) }) = target.indirection.first() {
-        // Usually the table's name was put before the column's. No column has fields.
-        let message = format!("column \"{}.{}\" does not exist", target.name, field.sval);
-        return Err(model::SqlError::new(model::SqlState::UNDEFINED_COLUMN, message));
-    }
-    refuse(!target.indirection.is_empty(), "assigning to a part of an array")?;
+    let is_subscript = |step: &Node| matches!(step.node, Some(Kind::AIndices(_)));
+    refuse(target.indirection.first().is_some_and(is_subscript), "assigning to a part of an array")?;
     Ok(target.name.clone())
+}
+
+fn assigned_field(target: &Node) -> Option<(String, String)> {
+    let Some(Kind::ResTarget(target)) = &target.node else { return None };
+    let field = string(target.indirection.first()?).unwrap_or_else(|_| "*".to_owned());
+    Some((target.name.clone(), field))
 }
