@@ -157,3 +157,16 @@ one at a time. It is right for a plain SELECT list, and other statements that se
 Three of our first fixes were refusals of things that people use, and the review turned them into answers. `distkey::int2[]` has a type of its own, which shows to clients as
 an array but starts at 0; dropping the cast inside calls would have been less code, but would not have survived a subquery. A sum of `real` is rounded after each term if the query
 orders the terms, and otherwise keeps the more accurate double. `round(x::numeric, 2)` answers for a tiny float, since the digits that do not fit cannot change the result.
+
+## Failing at the right time, for the right reason
+
+Release 0.1 blamed 27 statements that PostgreSQL answers, apart from those with a bad DISTRIBUTED BY, and gave 47 another SQLSTATE. Most were checks made in another order. These needed a decision:
+
+- **Far dates in comparisons.** PostgreSQL has operators for mixed types, and we cast one side. New functions would have been a new format, and would have hidden
+  the cast from the rules that prune files. So the plan is unchanged, and the evaluator lets an implicit cast directly beneath a comparison saturate. The key of a hash join
+  is computed apart from its comparison, and still fails.
+- **A negative or NaN RANGE offset** fails in PostgreSQL only when a key is measured by it. The bound is now an expression that fails for any key but NULL. It is made of
+  functions that 0.1 has, in such a way that a segment of 0.1 fails too.
+- **HAVING without keys or aggregates** does not run its input. The binder drops it, and not a rule, because switching a rule off must not bring an error back.
+- **Writing to a catalog, a view that reads itself, and a late RESET of the transaction's mode** are 0A000. PostgreSQL 15 allows each, so our errors had blamed the statement for our own limit.
+- **Not mended.** A cursor computes rows ahead, so its first FETCH may report the error of a later row. Failing one row at a time would not help, since segments deliver rows in no fixed order.

@@ -95,7 +95,12 @@ impl<'a> Binder<'a> {
     pub fn default_of(&mut self, column: &TableColumn) -> Result<Expr> {
         let Some(definition) = &column.default else { return Ok(Expr::null(column.ty)) };
         let default = parse_expr(&exact_sql(&self.catalog, definition, &[])?)?;
-        self.default_value(&default, column)
+        let value = self.default_value(&default, column)?;
+        // As in PostgreSQL, a literal that does not fit the column fails the statement even if it has no rows.
+        if !self.is_describing() && matches!(&value, Expr::Cast { input, .. } if matches!(**input, Expr::Literal(..))) {
+            self.constant(&value)?;
+        }
+        Ok(value)
     }
 
     pub fn check_condition(&mut self, table: &Table, definition: &Definition, row: Source) -> Result<Expr> {

@@ -53,6 +53,7 @@ CREATE TABLE label (id int, short varchar(2) DEFAULT 'long', amount numeric(2, 1
 INSERT INTO label VALUES (1, 'ok', 1);
 INSERT INTO label (id, amount) VALUES (2, 1);
 INSERT INTO label (id, short) VALUES (3, 'ok');
+INSERT INTO label (id, amount) SELECT id, 1 FROM reading WHERE id > 9;
 TABLE label;
 CREATE TABLE unreadable (amount numeric(2, 1) DEFAULT 'many');
 
