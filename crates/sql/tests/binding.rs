@@ -171,5 +171,5 @@ fn views_that_double_at_each_step_are_refused_in_the_end() {
 #[test]
 fn a_view_cannot_be_made_to_read_itself() {
     let sql = "CREATE VIEW a AS SELECT 1 x; CREATE VIEW b AS TABLE a; CREATE OR REPLACE VIEW a AS TABLE b";
-    assert_eq!(freight().define(sql).unwrap_err().state, SqlState::INVALID_OBJECT_DEFINITION);
+    assert_eq!(freight().define(sql).unwrap_err().state, SqlState::FEATURE_NOT_SUPPORTED);
 }
